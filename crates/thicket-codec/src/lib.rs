@@ -1,0 +1,1 @@
+//! Text model, entropy coder and trainer for short messages.

@@ -1,0 +1,1 @@
+//! The Thicket protocol as a state machine without I/O.

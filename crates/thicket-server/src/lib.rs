@@ -1,0 +1,1 @@
+//! The Thicket daemon: modem adapters, client APIs and web page.

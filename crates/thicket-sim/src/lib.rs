@@ -1,0 +1,1 @@
+//! Link model, simulator, emulator, promise checker and reports.

@@ -1,0 +1,3 @@
+//! The `thicket` command line.
+
+fn main() {}
