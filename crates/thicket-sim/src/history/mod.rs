@@ -1,0 +1,76 @@
+//! The records of a run: `history.jsonl` (what clients saw) and `frames.jsonl` (what crossed the links).
+//!
+//! Nodes, links and rooms are indexes into the scenario. Records borrow their strings, so creating one does not
+//! allocate. Files hold times rounded down to milliseconds.
+
+mod reader;
+mod writer;
+
+pub use reader::{read_frames, read_history};
+pub use writer::RecordWriter;
+
+pub const HISTORY_FILE_NAME: &str = "history.jsonl";
+pub const FRAMES_FILE_NAME: &str = "frames.jsonl";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryRecord<'a> {
+    pub time_us: u64,
+    pub event: HistoryEvent<'a>,
+}
+
+/// `line` is an index into [`Scenario::get_actions`](crate::scenario::Scenario::get_actions).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HistoryEvent<'a> {
+    /// The origin saved the message.
+    Ack { node: usize, line: usize, message_id: &'a str },
+    /// The origin refused the message.
+    Busy { node: usize, line: usize },
+    /// The send failed or timed out; the message may or may not have been saved.
+    Error { node: usize, line: usize },
+    /// A client of `node` can read the message.
+    Deliver(Delivery<'a>),
+    /// The message can be previewed at `node`, but waits for earlier ones from its origin.
+    Held { node: usize, message_id: &'a str },
+    /// Overload made `node` start or stop dropping all hints.
+    Shedding { node: usize, active: bool },
+    /// `node` dropped `count` hints since its previous record of this kind.
+    HintDropped { node: usize, count: u64 },
+    /// `node` received `count` hints from other nodes since its previous record of this kind.
+    HintShown { node: usize, count: u64 },
+    /// Fault `index` started. `node` is the resolved target of a node fault.
+    Fault { index: usize, node: Option<usize> },
+}
+
+/// A message as `node` decoded it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delivery<'a> {
+    pub node: usize,
+    pub message_id: &'a str,
+    pub origin: usize,
+    pub room: usize,
+    pub user: &'a str,
+    /// See [`compute_body_crc32`].
+    pub body_crc32: u32,
+    /// Shown out of order, after the origin lost its disk.
+    pub recovered: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FrameRecord<'a> {
+    pub time_us: u64,
+    pub link: usize,
+    pub event: FrameEvent<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameEvent<'a> {
+    /// `bytes` is the datagram length.
+    Offer { from: usize, bytes: usize },
+    /// `messages` holds the ID of every message decoded from the frame, including those that `to` already has.
+    Arrive { to: usize, messages: &'a [&'a str] },
+}
+
+/// Returns the zlib CRC-32 of the UTF-8 encoding of `body`.
+pub fn compute_body_crc32(body: &str) -> u32 {
+    crc32fast::hash(body.as_bytes())
+}

@@ -1,0 +1,135 @@
+//! Streams records from JSON Lines files. Unknown fields are ignored, since the formats may gain fields.
+
+use std::borrow::Cow;
+use std::path::Path;
+
+use serde::Deserialize;
+
+use super::{Delivery, FrameEvent, FrameRecord, HistoryEvent, HistoryRecord};
+use crate::input::{FileError, parse_json, read_lines, require_field};
+use crate::scenario::{NameIndex, Scenario, ScenarioNames};
+
+/// A string that borrows from the line unless it has escapes. serde never borrows a bare `Cow` inside a container.
+#[derive(Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+#[derive(Deserialize)]
+struct HistoryJson<'a> {
+    t_ms: f64,
+    #[serde(borrow)]
+    event: Text<'a>,
+    node: Option<Text<'a>>,
+    line: Option<usize>,
+    message_id: Option<Text<'a>>,
+    origin: Option<Text<'a>>,
+    room: Option<Text<'a>>,
+    user: Option<Text<'a>>,
+    body_crc32: Option<u32>,
+    #[serde(default)]
+    recovered: bool,
+    active: Option<bool>,
+    count: Option<u64>,
+    index: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct FrameJson<'a> {
+    t_ms: f64,
+    #[serde(borrow)]
+    event: Text<'a>,
+    link: Text<'a>,
+    from: Option<Text<'a>>,
+    to: Option<Text<'a>>,
+    bytes: Option<u32>,
+    #[serde(default)]
+    messages: Vec<Text<'a>>,
+}
+
+impl HistoryJson<'_> {
+    fn to_event(&self, names: &ScenarioNames) -> Result<HistoryEvent<'_>, String> {
+        let get_node = || resolve_field(&names.nodes, &self.node, "node");
+        let get_line = || require_field(self.line, "line");
+        let get_count = || require_field(self.count, "count");
+        let get_message_id = || require_text(&self.message_id, "message_id");
+        Ok(match &*self.event.0 {
+            "deliver" => HistoryEvent::Deliver(Delivery {
+                node: get_node()?,
+                message_id: get_message_id()?,
+                origin: resolve_field(&names.nodes, &self.origin, "origin")?,
+                room: resolve_field(&names.rooms, &self.room, "room")?,
+                user: require_text(&self.user, "user")?,
+                body_crc32: require_field(self.body_crc32, "body_crc32")?,
+                recovered: self.recovered,
+            }),
+            "ack" => HistoryEvent::Ack { node: get_node()?, line: get_line()?, message_id: get_message_id()? },
+            "busy" => HistoryEvent::Busy { node: get_node()?, line: get_line()? },
+            "error" => HistoryEvent::Error { node: get_node()?, line: get_line()? },
+            "held" => HistoryEvent::Held { node: get_node()?, message_id: get_message_id()? },
+            "shedding" => HistoryEvent::Shedding { node: get_node()?, active: require_field(self.active, "active")? },
+            "hint_dropped" => HistoryEvent::HintDropped { node: get_node()?, count: get_count()? },
+            "hint_shown" => HistoryEvent::HintShown { node: get_node()?, count: get_count()? },
+            "fault" => HistoryEvent::Fault {
+                index: require_field(self.index, "index")?,
+                node: self.node.is_some().then(get_node).transpose()?,
+            },
+            event => return Err(format!("event is {event:?}, which is not a history event")),
+        })
+    }
+}
+
+/// Calls `handle_record` with each record of the `history.jsonl` at `path`.
+pub fn read_history(
+    path: &Path,
+    scenario: &Scenario,
+    mut handle_record: impl FnMut(&HistoryRecord),
+) -> Result<(), FileError> {
+    let names = ScenarioNames::new(scenario);
+    read_lines(path, |line| {
+        let json: HistoryJson = parse_json(line)?;
+        handle_record(&HistoryRecord { time_us: convert_time(json.t_ms)?, event: json.to_event(&names)? });
+        Ok(())
+    })
+}
+
+/// Calls `handle_record` with each record of the `frames.jsonl` at `path`.
+pub fn read_frames(
+    path: &Path,
+    scenario: &Scenario,
+    mut handle_record: impl FnMut(&FrameRecord),
+) -> Result<(), FileError> {
+    let names = ScenarioNames::new(scenario);
+    read_lines(path, |line| {
+        let json: FrameJson = parse_json(line)?;
+        let link = names.links.resolve_name("link", &json.link.0)?;
+        let resolve_end = |name: &Option<Text>, field: &str| {
+            let node = resolve_field(&names.nodes, name, field)?;
+            if scenario.links[link].get_ends().contains(&node) {
+                return Ok(node);
+            }
+            Err(format!("{field} is {:?}, which is not an end of link {:?}", scenario.nodes[node].name, json.link.0))
+        };
+        let messages: Vec<&str> = json.messages.iter().map(|message_id| &*message_id.0).collect();
+        let event = match &*json.event.0 {
+            "offer" => FrameEvent::Offer {
+                from: resolve_end(&json.from, "from")?,
+                bytes: require_field(json.bytes, "bytes")? as usize,
+            },
+            "arrive" => FrameEvent::Arrive { to: resolve_end(&json.to, "to")?, messages: &messages },
+            event => return Err(format!("event is {event:?}, expected offer or arrive")),
+        };
+        handle_record(&FrameRecord { time_us: convert_time(json.t_ms)?, link, event });
+        Ok(())
+    })
+}
+
+fn convert_time(t_ms: f64) -> Result<u64, String> {
+    if t_ms < 0.0 { Err(format!("t_ms is {t_ms}, expected 0 or more")) } else { Ok((t_ms * 1000.0).round() as u64) }
+}
+
+fn require_text<'a>(text: &'a Option<Text>, field: &str) -> Result<&'a str, String> {
+    require_field(text.as_ref().map(|text| &*text.0), field)
+}
+
+fn resolve_field(names: &NameIndex, name: &Option<Text>, field: &str) -> Result<usize, String> {
+    names.resolve_name(field, require_text(name, field)?)
+}

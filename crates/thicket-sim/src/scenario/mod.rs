@@ -1,0 +1,82 @@
+//! A scenario: topology, rooms, faults and workload. `docs/scenarios.md` defines the file formats.
+//!
+//! Files refer to nodes, links and rooms by name. In memory, a reference is an index into [`Scenario::nodes`],
+//! [`Scenario::links`] or [`Scenario::rooms`].
+
+mod fault;
+mod file;
+mod names;
+mod topology;
+mod validation;
+mod workload;
+
+pub use fault::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector};
+pub use names::{NameIndex, ScenarioNames};
+pub use topology::{Budget, Fade, HalfDuplex, Link, Modem, Node, Room};
+pub use validation::ValidationError;
+pub use workload::{Action, ActionKind, MAX_BODY_BYTES, PresenceStatus, Priority};
+
+pub const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
+
+/// Rounds to the nearest microsecond, saturating at 0 and `u64::MAX`.
+pub fn convert_seconds_to_us(seconds: f64) -> u64 {
+    (seconds * MICROSECONDS_PER_SECOND as f64).round() as u64
+}
+
+pub fn convert_us_to_seconds(microseconds: u64) -> f64 {
+    microseconds as f64 / MICROSECONDS_PER_SECOND as f64
+}
+
+/// Read one with [`Scenario::load`], or construct one and call [`Scenario::validate`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Scenario {
+    pub name: String,
+    /// Actions later than this are skipped.
+    pub duration_s: f64,
+    /// The run ends at most this long after `duration_s`.
+    pub drain_s: f64,
+    pub nodes: Vec<Node>,
+    pub links: Vec<Link>,
+    pub rooms: Vec<Room>,
+    pub faults: Vec<Fault>,
+    /// Sorted by time, including actions later than `duration_s`. Drivers use [`Scenario::get_actions`].
+    pub workload: Vec<Action>,
+}
+
+impl Scenario {
+    /// Returns the actions up to `duration_s`. An action's index is its `line` in the history.
+    pub fn get_actions(&self) -> &[Action] {
+        let duration_us = self.get_duration_us();
+        &self.workload[..self.workload.partition_point(|action| action.at_us <= duration_us)]
+    }
+
+    pub fn get_duration_us(&self) -> u64 {
+        convert_seconds_to_us(self.duration_s)
+    }
+
+    /// Returns the latest end of a run, `duration_s + drain_s`.
+    pub fn get_deadline_us(&self) -> u64 {
+        convert_seconds_to_us(self.duration_s + self.drain_s)
+    }
+
+    /// Divides the time of every action by `rate_scale`. Fault times and `duration_s` are not scaled.
+    pub fn scale_rate(&mut self, rate_scale: f64) -> Result<(), ValidationError> {
+        if !(rate_scale.is_finite() && rate_scale > 0.0) {
+            return Err(ValidationError(format!("rate_scale is {rate_scale}, expected a finite number above 0")));
+        }
+        for action in &mut self.workload {
+            action.at_us = (action.at_us as f64 / rate_scale).ceil() as u64;
+        }
+        Ok(())
+    }
+
+    /// Returns, for each node, the indexes of its links in ascending order.
+    pub fn list_links_by_node(&self) -> Vec<Vec<usize>> {
+        let mut links_by_node = vec![Vec::new(); self.nodes.len()];
+        for (index, link) in self.links.iter().enumerate() {
+            links_by_node[link.a].push(index);
+            links_by_node[link.b].push(index);
+        }
+        links_by_node
+    }
+}

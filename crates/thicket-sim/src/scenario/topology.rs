@@ -1,0 +1,209 @@
+//! Nodes, modems, links and rooms. `NodeId` is a name in files and an index in memory.
+
+use serde::{Deserialize, Serialize};
+
+const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
+const DEFAULT_MTU_BYTES: u32 = 240;
+const DEFAULT_BLOCK_BYTES: u32 = 1;
+const DEFAULT_BUFFER_BYTES: u32 = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    pub name: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub modems: Vec<Modem>,
+}
+
+impl Node {
+    pub fn new(name: impl Into<String>) -> Self {
+        Self { name: name.into(), modems: Vec::new() }
+    }
+
+    /// Returns the index in `modems` of the modem that `link` shares at this node, if any.
+    pub fn find_modem(&self, link: &Link) -> Option<usize> {
+        let name = link.modem.as_ref()?;
+        self.modems.iter().position(|modem| modem.name == *name)
+    }
+}
+
+/// A modem that all of a node's links with this `modem` name share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Modem {
+    pub name: String,
+    pub bps: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub budget: Option<Budget>,
+}
+
+/// A node may offer at most `bytes` wire bytes in any interval of `window_s`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Budget {
+    pub bytes: u64,
+    pub window_s: f64,
+}
+
+/// Clear intervals and fades alternate, both with exponentially distributed durations.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fade {
+    pub mean_interval_s: f64,
+    pub mean_duration_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HalfDuplex {
+    /// The cost of each change of direction.
+    pub turnaround_ms: u32,
+}
+
+/// A link between nodes `a` and `b`. Each value applies to each direction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link<NodeId = usize> {
+    pub name: String,
+    pub a: NodeId,
+    pub b: NodeId,
+    pub bps: u32,
+    /// Mean one-way delay after the last bit is sent.
+    pub latency_ms: u32,
+    /// Each frame's delay is uniform in `latency_ms * [1 - jitter, 1 + jitter]`.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub jitter: f64,
+    /// Probability that a frame is lost.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub loss: f64,
+    /// Probability, for each wire bit, of an error that loses the frame.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub bit_error_rate: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fade: Option<Fade>,
+    /// Probability that a frame arrives twice.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub duplicate: f64,
+    /// Probability that a frame arrives with a flipped bit.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub corrupt: f64,
+    /// What the modem adds to each datagram.
+    #[serde(default = "get_constant::<DEFAULT_FRAME_OVERHEAD_BYTES>")]
+    pub frame_overhead_bytes: u32,
+    /// The largest datagram.
+    #[serde(default = "get_constant::<DEFAULT_MTU_BYTES>")]
+    pub mtu_bytes: u32,
+    /// The wire size is rounded up to a multiple of this.
+    #[serde(default = "get_constant::<DEFAULT_BLOCK_BYTES>", skip_serializing_if = "is_equal::<DEFAULT_BLOCK_BYTES>")]
+    pub block_bytes: u32,
+    /// Airtime before a frame that does not directly follow another in the same direction.
+    #[serde(default, skip_serializing_if = "is_equal::<0>")]
+    pub preamble_ms: u32,
+    /// The most wire bytes that may wait for transmission.
+    #[serde(
+        default = "get_constant::<DEFAULT_BUFFER_BYTES>",
+        skip_serializing_if = "is_equal::<DEFAULT_BUFFER_BYTES>"
+    )]
+    pub buffer_bytes: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub budget: Option<Budget>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub half_duplex: Option<HalfDuplex>,
+    /// The name of a shared modem at one or both ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub modem: Option<String>,
+}
+
+impl<NodeId> Link<NodeId> {
+    /// Returns a link with the default value of every optional field.
+    pub fn new(name: impl Into<String>, a: NodeId, b: NodeId, bps: u32, latency_ms: u32) -> Self {
+        Self {
+            name: name.into(),
+            a,
+            b,
+            bps,
+            latency_ms,
+            jitter: 0.0,
+            loss: 0.0,
+            bit_error_rate: 0.0,
+            fade: None,
+            duplicate: 0.0,
+            corrupt: 0.0,
+            frame_overhead_bytes: DEFAULT_FRAME_OVERHEAD_BYTES,
+            mtu_bytes: DEFAULT_MTU_BYTES,
+            block_bytes: DEFAULT_BLOCK_BYTES,
+            preamble_ms: 0,
+            buffer_bytes: DEFAULT_BUFFER_BYTES,
+            budget: None,
+            half_duplex: None,
+            modem: None,
+        }
+    }
+
+    /// Returns a link with the same name and settings between `a` and `b`.
+    pub fn with_ends<OtherId>(&self, a: OtherId, b: OtherId) -> Link<OtherId> {
+        Link {
+            name: self.name.clone(),
+            a,
+            b,
+            bps: self.bps,
+            latency_ms: self.latency_ms,
+            jitter: self.jitter,
+            loss: self.loss,
+            bit_error_rate: self.bit_error_rate,
+            fade: self.fade,
+            duplicate: self.duplicate,
+            corrupt: self.corrupt,
+            frame_overhead_bytes: self.frame_overhead_bytes,
+            mtu_bytes: self.mtu_bytes,
+            block_bytes: self.block_bytes,
+            preamble_ms: self.preamble_ms,
+            buffer_bytes: self.buffer_bytes,
+            budget: self.budget,
+            half_duplex: self.half_duplex,
+            modem: self.modem.clone(),
+        }
+    }
+
+    /// Returns `datagram_bytes` plus the frame overhead, rounded up to whole blocks.
+    pub fn get_wire_bytes(&self, datagram_bytes: usize) -> u64 {
+        (datagram_bytes as u64 + u64::from(self.frame_overhead_bytes)).next_multiple_of(u64::from(self.block_bytes))
+    }
+}
+
+impl Link {
+    /// Returns the sender of each direction: `a` for direction 0 and `b` for direction 1.
+    pub fn get_ends(&self) -> [usize; 2] {
+        [self.a, self.b]
+    }
+
+    /// Returns the direction in which `sender`, which must be `a` or `b`, transmits.
+    pub fn get_direction(&self, sender: usize) -> usize {
+        debug_assert!(sender == self.a || sender == self.b, "node {sender} is not an end of link {}", self.name);
+        usize::from(sender != self.a)
+    }
+
+    /// Returns the end that is not `node`.
+    pub fn get_peer(&self, node: usize) -> usize {
+        self.get_ends()[1 - self.get_direction(node)]
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Room<NodeId = usize> {
+    pub name: String,
+    pub nodes: Vec<NodeId>,
+}
+
+fn get_constant<const VALUE: u32>() -> u32 {
+    VALUE
+}
+
+fn is_equal<const VALUE: u32>(value: &u32) -> bool {
+    *value == VALUE
+}
+
+fn is_zero(value: &f64) -> bool {
+    *value == 0.0
+}
