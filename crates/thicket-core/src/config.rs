@@ -1,0 +1,127 @@
+//! What a node is told at its start.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::federation::Federation;
+use crate::message::{RoomId, ServerId};
+
+/// The length of a handshake datagram, and so the smallest usable MTU.
+pub const MIN_MTU_BYTES: usize = 48;
+
+/// An X25519 key.
+pub type Key = [u8; 32];
+
+/// A limit on the wire bytes offered in any interval of length `window`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Budget {
+    pub bytes: u64,
+    pub window: Duration,
+}
+
+/// A modem that several links share.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ModemConfig {
+    pub bps: f64,
+    pub budget: Option<Budget>,
+}
+
+/// The nominal properties of a link. Each applies to both directions.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LinkConfig {
+    pub peer: ServerId,
+    pub peer_public_key: Key,
+    pub bps: f64,
+    /// The mean one-way delay after the last bit of a frame.
+    pub latency: Duration,
+    /// The delay varies within `latency` x (1 ± `jitter`).
+    pub jitter: f64,
+    pub frame_overhead_bytes: usize,
+    pub mtu_bytes: usize,
+    /// The wire size is rounded up to a multiple of this.
+    pub block_bytes: usize,
+    pub preamble: Duration,
+    /// The cost of a change of direction on a half-duplex link; `None` on a full-duplex link.
+    pub turnaround: Option<Duration>,
+    pub budget: Option<Budget>,
+    /// An index in [`Config::modems`].
+    pub modem: Option<usize>,
+}
+
+impl LinkConfig {
+    pub fn get_wire_bytes(&self, datagram_bytes: usize) -> usize {
+        (datagram_bytes + self.frame_overhead_bytes).next_multiple_of(self.block_bytes)
+    }
+}
+
+#[derive(Clone)]
+pub struct Config {
+    pub server: ServerId,
+    pub private_key: Key,
+    pub federation: Arc<Federation>,
+    pub links: Vec<LinkConfig>,
+    pub modems: Vec<ModemConfig>,
+    /// Names the model that codes this node's text: 0 for the first built-in model, otherwise a prefix of its hash.
+    pub text_model: u32,
+}
+
+/// A configuration value that is out of range.
+#[derive(Debug, thiserror::Error)]
+#[error("{field} is {value}, but must be {requirement}")]
+pub struct ConfigError {
+    pub field: String,
+    pub value: String,
+    pub requirement: String,
+}
+
+/// Returns an error built from the other arguments unless `is_valid`.
+pub(crate) fn check_value(
+    is_valid: bool,
+    field: impl ToString,
+    value: impl ToString,
+    requirement: impl ToString,
+) -> Result<(), ConfigError> {
+    if is_valid {
+        return Ok(());
+    }
+    Err(ConfigError { field: field.to_string(), value: value.to_string(), requirement: requirement.to_string() })
+}
+
+impl Config {
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        for (index, modem) in self.modems.iter().enumerate() {
+            check_value(modem.bps >= 1.0, format_args!("modems[{index}].bps"), modem.bps, "at least 1")?;
+        }
+        for (index, link) in self.links.iter().enumerate() {
+            self.validate_link(link)
+                .map_err(|error| ConfigError { field: format!("links[{index}].{}", error.field), ..error })?;
+        }
+        Ok(())
+    }
+
+    fn validate_link(&self, link: &LinkConfig) -> Result<(), ConfigError> {
+        check_value(link.peer != self.server, "peer", link.peer.0, "another server")?;
+        check_value(link.bps >= 1.0, "bps", link.bps, "at least 1")?;
+        check_value((0.0..=1.0).contains(&link.jitter), "jitter", link.jitter, "between 0 and 1")?;
+        check_value(link.mtu_bytes >= MIN_MTU_BYTES, "mtu_bytes", link.mtu_bytes, "at least 48")?;
+        check_value(link.block_bytes >= 1, "block_bytes", link.block_bytes, "at least 1")?;
+        if let Some(modem) = link.modem {
+            check_value(modem < self.modems.len(), "modem", modem, "the index of a modem")?;
+        }
+        let minimum_bytes = 2 * link.get_wire_bytes(MIN_MTU_BYTES) as u64;
+        for budget in [link.budget, link.modem.and_then(|modem| self.modems[modem].budget)].into_iter().flatten() {
+            let requirement = format_args!("at least {minimum_bytes}, the size of two handshake frames");
+            check_value(budget.bytes >= minimum_bytes, "budget.bytes", budget.bytes, requirement)?;
+            check_value(!budget.window.is_zero(), "budget.window", 0, "positive")?;
+        }
+        Ok(())
+    }
+
+    /// Returns the configured rooms that this server is in.
+    pub fn list_configured_rooms(&self) -> impl Iterator<Item = RoomId> {
+        let rooms = self.federation.get_rooms().iter().enumerate();
+        rooms
+            .filter(|(_, members)| members.contains(&self.server))
+            .map(|(index, _)| RoomId::from_configured_index(index))
+    }
+}

@@ -1,0 +1,52 @@
+//! What a node tells the application.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Delivery, Gap, Hint, Message, MessageId, RoomId};
+use crate::storage::StorageError;
+
+/// Events are released only after the writes that they describe are durable.
+#[derive(Clone, Debug, PartialEq)]
+#[non_exhaustive]
+pub enum Event {
+    /// The message was appended to the timeline.
+    Shown(Arc<Message>, Delivery),
+    /// The message is stored and can be previewed, but waits for earlier messages of its origin.
+    Held(Arc<Message>),
+    /// The gap was appended to the timeline.
+    Gap(Gap),
+    /// A neighbour has stored this message of ours. It may be reported more than once.
+    Forwarded(MessageId),
+    /// A hint from another server.
+    Hint(Hint),
+    /// This many hints were dropped.
+    HintsDropped(u32),
+    /// Overload made the node start or stop dropping all hints. Sends are refused only while this is `true`.
+    Shedding(bool),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum BusyReason {
+    #[error("too many of this server's messages are waiting for its links")]
+    OriginBacklog,
+    #[error("the links toward this room's servers are congested")]
+    Congestion,
+}
+
+/// Why a message was not accepted. A refused message leaves no trace.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum SendError {
+    #[error("busy: {reason}; retry in {} s", retry_after.as_secs())]
+    Busy { reason: BusyReason, retry_after: Duration },
+    #[error("this server is not in room {}", .0.0)]
+    NotInRoom(RoomId),
+    #[error("{0}")]
+    InvalidDraft(String),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}

@@ -1,0 +1,83 @@
+//! The settings that all servers of a federation share.
+
+use sha2::{Digest, Sha256};
+
+use crate::config::{ConfigError, check_value};
+use crate::message::{RoomId, ServerId};
+use crate::room_set::RoomSet;
+
+pub const DEFAULT_TREE_COUNT: usize = 8;
+pub const MAX_TREE_COUNT: usize = 32;
+pub const MAX_REDUNDANCY: usize = 4;
+
+/// Fixed when the federation is founded. Neighbours compare its digest and refuse to exchange messages if it differs.
+///
+/// It does not list the servers, so the roster can grow. A server added later joins rooms at run time.
+#[derive(Debug)]
+pub struct Federation {
+    rooms: Vec<Vec<ServerId>>,
+    pub(crate) tree_count: usize,
+    pub(crate) redundancy: usize,
+    pub(crate) digest: u32,
+    /// The configured rooms of each server, by server index.
+    rooms_by_server: Vec<RoomSet>,
+    /// Indexes of the configured rooms, largest room first. A room's rank in this list is its code on the wire.
+    pub(crate) rooms_by_rank: Vec<usize>,
+    pub(crate) ranks_by_room: Vec<usize>,
+}
+
+impl Federation {
+    /// `rooms` lists the member servers of each configured room. Each message travels down `redundancy` trees.
+    pub fn new(mut rooms: Vec<Vec<ServerId>>, tree_count: usize, redundancy: usize) -> Result<Self, ConfigError> {
+        check_value((1..=MAX_TREE_COUNT).contains(&tree_count), "tree_count", tree_count, "between 1 and 32")?;
+        let limit = tree_count.min(MAX_REDUNDANCY);
+        check_value(
+            (1..=limit).contains(&redundancy),
+            "redundancy",
+            redundancy,
+            format_args!("between 1 and {limit}"),
+        )?;
+
+        let mut hasher = Sha256::new_with_prefix([tree_count as u8, redundancy as u8]);
+        let mut rooms_by_server = Vec::new();
+        for (index, members) in rooms.iter_mut().enumerate() {
+            members.sort_unstable();
+            members.dedup();
+            hasher.update((members.len() as u32).to_be_bytes());
+            for member in members {
+                hasher.update(member.0.to_be_bytes());
+                let server_index = usize::from(member.0);
+                rooms_by_server.resize_with(rooms_by_server.len().max(server_index + 1), RoomSet::default);
+                rooms_by_server[server_index].insert(RoomId::from_configured_index(index));
+            }
+        }
+        let digest = hasher.finalize().iter().take(4).fold(0, |digest, &byte| digest << 8 | u32::from(byte));
+
+        let mut rooms_by_rank: Vec<usize> = (0..rooms.len()).collect();
+        rooms_by_rank.sort_by_key(|&index| std::cmp::Reverse(rooms[index].len()));
+        let mut ranks_by_room = vec![0; rooms.len()];
+        for (rank, &index) in rooms_by_rank.iter().enumerate() {
+            ranks_by_room[index] = rank;
+        }
+        Ok(Self { rooms, tree_count, redundancy, digest, rooms_by_server, rooms_by_rank, ranks_by_room })
+    }
+
+    /// Returns the member servers of each configured room, in ascending order.
+    pub fn get_rooms(&self) -> &[Vec<ServerId>] {
+        &self.rooms
+    }
+
+    /// Returns the highest server index in any configured room, plus 1.
+    pub(crate) fn get_founder_count(&self) -> usize {
+        self.rooms_by_server.len()
+    }
+
+    pub(crate) fn get_configured_rooms(&self, server: ServerId) -> Option<&RoomSet> {
+        self.rooms_by_server.get(usize::from(server.0))
+    }
+
+    /// Returns the tree that carries copy `replica` (below the redundancy) of the messages of `origin`.
+    pub fn get_tree(&self, origin: ServerId, replica: usize) -> usize {
+        (usize::from(origin.0) + replica * (self.tree_count / self.redundancy)) % self.tree_count
+    }
+}

@@ -1,0 +1,183 @@
+//! Identifiers, messages and hints.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// The largest payload: a body of 8,192 bytes that the text model cannot compress, with room for its escape code.
+pub const MAX_PAYLOAD_BYTES: usize = 8_200;
+pub const MAX_USER_NAME_BYTES: usize = 64;
+
+/// A server's index in the roster. Indexes are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServerId(pub u16);
+
+/// A link's index in [`Config::links`](crate::Config::links).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LinkId(pub usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RoomId(pub u64);
+
+impl RoomId {
+    /// The room that every server is in. It carries records, such as membership changes, and no chat.
+    pub const FEDERATION: Self = Self(0);
+
+    /// Returns the ID of the room at `index` in [`Federation::rooms`](crate::Federation::get_rooms).
+    pub const fn from_configured_index(index: usize) -> Self {
+        Self(index as u64 + 1)
+    }
+
+    /// Returns the ID of a room created at run time. `nonce` is random, because `creator` may have lost its disk.
+    pub const fn from_creator(creator: ServerId, nonce: u32) -> Self {
+        Self((creator.0 as u64 + 1) << 32 | nonce as u64)
+    }
+
+    /// Returns `None` for [`Self::FEDERATION`] and for rooms created at run time.
+    pub fn get_configured_index(self) -> Option<usize> {
+        (1..1 << 32).contains(&self.0).then(|| self.0 as usize - 1)
+    }
+}
+
+/// Names the messages that one origin saved between one start and the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogId {
+    pub origin: ServerId,
+    /// Drawn at random at each start, because a node cannot tell a restored disk from a current one.
+    pub incarnation: u32,
+}
+
+/// Unique across the federation. Its text form is `ORIGIN-INCARNATION-SEQUENCE`, as in `17-9f3a01c2-42`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MessageId {
+    pub log: LogId,
+    /// Counts from 0 over all rooms. Sequence 0 is always a [`MessageKind::Lineage`] record.
+    pub sequence: u32,
+}
+
+impl fmt::Display for MessageId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:08x}-{}", self.log.origin.0, self.log.incarnation, self.sequence)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("message_id {0:?} does not have the form ORIGIN-INCARNATION-SEQUENCE")]
+pub struct ParseMessageIdError(String);
+
+impl FromStr for MessageId {
+    type Err = ParseMessageIdError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_fields = || {
+            let (origin, rest) = text.split_once('-')?;
+            let (incarnation, sequence) = rest.split_once('-')?;
+            let incarnation = u32::from_str_radix(incarnation, 16).ok()?;
+            let log = LogId { origin: ServerId(origin.parse().ok()?), incarnation };
+            Some(Self { log, sequence: sequence.parse().ok()? })
+        };
+        parse_fields().ok_or_else(|| ParseMessageIdError(text.to_owned()))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    #[default]
+    Normal,
+    Urgent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum MessageKind {
+    /// Chat text, coded with the model that [`Message::text_model`] names.
+    Text,
+    /// A change to the list of rooms or their members. The transport does not read the payload.
+    Directory,
+    /// A signed change to the roster. The transport does not read the payload.
+    Roster,
+    /// The transport's own record of an origin's earlier logs and their gaps. It is never shown.
+    Lineage,
+}
+
+/// A bit string, most significant bit first. `bytes` has `bit_count.div_ceil(8)` bytes and is padded with zeros.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Payload {
+    pub bytes: Vec<u8>,
+    pub bit_count: usize,
+}
+
+impl From<Vec<u8>> for Payload {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self { bit_count: bytes.len() * 8, bytes }
+    }
+}
+
+/// What the application passes to [`Node::send_message`](crate::Node::send_message).
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub room: RoomId,
+    pub kind: MessageKind,
+    pub priority: Priority,
+    /// At most [`MAX_USER_NAME_BYTES`]; may be empty.
+    pub user: Arc<str>,
+    pub payload: Payload,
+}
+
+/// One entry of a log. Every field is the same on every server.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message {
+    pub id: MessageId,
+    pub room: RoomId,
+    pub kind: MessageKind,
+    pub priority: Priority,
+    pub user: Arc<str>,
+    /// The origin's wall clock, in minutes since the Unix epoch. Order never depends on it.
+    pub sent_minute: u32,
+    /// The origin's [`Config::text_model`](crate::Config::text_model).
+    pub text_model: u32,
+    pub payload: Payload,
+}
+
+/// How a shown message relates to the messages of its origin that were shown before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Delivery {
+    InOrder,
+    /// The origin lost its disk, and this message may be older than ones already shown.
+    Recovered,
+    /// Sent before this server joined the room, and requested by [`Node::fetch_history`](crate::Node::fetch_history).
+    History,
+}
+
+/// The sequence numbers `start..end` of `log`, of which no copy was found. Their rooms are unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Gap {
+    pub log: LogId,
+    pub start: u32,
+    pub end: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Presence {
+    Online,
+    Unavailable,
+    Offline,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum HintKind {
+    Typing(RoomId),
+    Presence(Presence),
+}
+
+/// A notice that is neither stored nor resent, and is dropped where a link has no spare airtime.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hint {
+    pub origin: ServerId,
+    pub user: Arc<str>,
+    pub kind: HintKind,
+}

@@ -1,0 +1,72 @@
+//! Sets of rooms.
+
+use std::collections::BTreeSet;
+
+use fixedbitset::FixedBitSet;
+
+use crate::message::RoomId;
+
+/// A set of rooms. Every set contains [`RoomId::FEDERATION`].
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RoomSet {
+    is_universal: bool,
+    configured: FixedBitSet,
+    created: BTreeSet<RoomId>,
+}
+
+impl RoomSet {
+    /// Returns the set of all rooms, including those that do not exist yet.
+    pub fn new_universal() -> Self {
+        Self { is_universal: true, ..Self::default() }
+    }
+
+    pub fn insert(&mut self, room: RoomId) {
+        match room.get_configured_index() {
+            Some(index) => self.configured.grow_and_insert(index),
+            None if room == RoomId::FEDERATION => {}
+            None => drop(self.created.insert(room)),
+        }
+    }
+
+    pub fn contains(&self, room: RoomId) -> bool {
+        self.is_universal
+            || match room.get_configured_index() {
+                Some(index) => self.configured.contains(index),
+                None => room == RoomId::FEDERATION || self.created.contains(&room),
+            }
+    }
+
+    pub fn is_superset(&self, other: &Self) -> bool {
+        self.is_universal
+            || std::ptr::eq(self, other)
+            || !other.is_universal
+                && self.configured.is_superset(&other.configured)
+                && self.created.is_superset(&other.created)
+    }
+
+    pub fn union_with(&mut self, other: &Self) {
+        self.is_universal |= other.is_universal;
+        self.configured.union_with(&other.configured);
+        self.created.extend(&other.created);
+    }
+
+    pub fn intersect_with(&mut self, other: &Self) {
+        if self.is_universal {
+            self.clone_from(other);
+        } else if !other.is_universal {
+            self.configured.intersect_with(&other.configured);
+            self.created.retain(|room| other.created.contains(room));
+        }
+    }
+
+    /// Iterates over the rooms that were inserted.
+    pub fn iter(&self) -> impl Iterator<Item = RoomId> {
+        self.configured.ones().map(RoomId::from_configured_index).chain(self.created.iter().copied())
+    }
+}
+
+impl PartialEq for RoomSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.is_superset(other) && other.is_superset(self)
+    }
+}

@@ -1,0 +1,158 @@
+//! What a node reports about itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::{LinkId, ServerId};
+
+/// What a transmitted bit was spent on. Every wire bit is in exactly one class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BitClass {
+    /// Payloads and their length codes.
+    Text,
+    /// The other fields of messages, and the ranges that a sender reports as holding nothing for the receiver.
+    MessageHeader,
+    /// Frame numbers, flags, padding and authentication tags.
+    FrameHeader,
+    /// What the modem adds to a datagram.
+    ModemOverhead,
+    Acknowledgement,
+    Handshake,
+    /// The control stream: trees, subscriptions and positions.
+    TreeControl,
+    Hint,
+    /// Data that is sent again because the peer reported its frame as lost.
+    Resend,
+}
+
+impl BitClass {
+    /// The names used in reports and metrics, in the order of the variants.
+    pub const NAMES: [&str; 9] = [
+        "text",
+        "message_header",
+        "frame_header",
+        "modem_overhead",
+        "acknowledgement",
+        "handshake",
+        "tree_control",
+        "hint",
+        "resend",
+    ];
+}
+
+/// A number of bits for each [`BitClass`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BitCounts([u64; BitClass::NAMES.len()]);
+
+impl BitCounts {
+    pub fn get(&self, class: BitClass) -> u64 {
+        self.0[class as usize]
+    }
+
+    /// Iterates over the name and the count of each class.
+    pub fn iter(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        BitClass::NAMES.into_iter().zip(self.0)
+    }
+
+    pub fn get_total(&self) -> u64 {
+        self.0.iter().sum()
+    }
+
+    pub fn add_counts(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(count, added)| *count += added);
+    }
+
+    pub(crate) fn add_bits(&mut self, class: BitClass, bit_count: usize) {
+        self.0[class as usize] += bit_count as u64;
+    }
+}
+
+/// Totals for one link since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkCounters {
+    pub sent_bits: BitCounts,
+    pub sent_frames: u64,
+    /// Messages sent for the first time on this link.
+    pub sent_messages: u64,
+    pub resent_messages: u64,
+    /// Sent frames that the peer reported as lost.
+    pub lost_frames: u64,
+    pub received_frames: u64,
+    /// Datagrams that were truncated, corrupted, forged or from an earlier session.
+    pub unauthenticated_datagrams: u64,
+    /// Authentic datagrams that had arrived before, or had been reported as lost.
+    pub replayed_datagrams: u64,
+    /// Authentic frames that could not be parsed. Each ends the session.
+    pub malformed_frames: u64,
+    pub established_sessions: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkState {
+    /// One of many peers on a shared modem, with which no session is needed.
+    Standby,
+    Connecting,
+    Up,
+    /// The session exists, but probes go unanswered, so the trees avoid the link.
+    Unresponsive,
+    /// The peer's wire version or federation settings differ, as the text explains.
+    Incompatible(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub peer: ServerId,
+    pub state: LinkState,
+    /// The sending rate estimated from acknowledgements; at most the nominal rate.
+    pub measured_bps: f64,
+    pub round_trip_s: Option<f64>,
+    /// The recent fraction of sent frames that were lost.
+    pub loss: f64,
+    /// How long the oldest live message has waited for this link.
+    pub queue_delay_s: f64,
+    /// Sequence numbers that the peer has requested and that exist. Some may be for rooms that it does not need.
+    pub backlog: u64,
+    pub counters: LinkCounters,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TreeStatus {
+    /// `None` while this node has no path to a root.
+    pub root: Option<ServerId>,
+    pub parent: Option<LinkId>,
+    pub children: Vec<LinkId>,
+    /// Hops from the root.
+    pub depth: u32,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounters {
+    /// Parents lost to a failure.
+    pub repairs: u64,
+    /// Parents changed to improve the balance.
+    pub moves: u64,
+    pub refused_sends: u64,
+    pub dropped_hints: u64,
+    /// Messages that arrived when they were stored already.
+    pub duplicate_messages: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// In the order of [`Config::links`](crate::Config::links).
+    pub links: Vec<LinkStatus>,
+    pub trees: Vec<TreeStatus>,
+    /// Set from the start until the neighbours have answered, and while `missing_count` is large.
+    pub is_catching_up: bool,
+    /// Sequence numbers that are known to exist and are not yet shown or known to be for other rooms.
+    pub missing_count: u64,
+    /// The estimated time until `missing_count` is 0, if it is falling.
+    pub catch_up_remaining_s: Option<f64>,
+    /// This node's own messages that no neighbour has acknowledged.
+    pub unsent_count: u64,
+    pub is_shedding: bool,
+    /// Set while the node is stopped by a storage failure.
+    pub storage_error: Option<String>,
+    pub counters: NodeCounters,
+}

@@ -1,0 +1,140 @@
+//! A store in memory, for the simulator and for tests.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{StateEntry, Storage, StorageError};
+use crate::message::{Delivery, Gap, LogId, Message, MessageId};
+
+type Bytes = SmallVec<[u8; 24]>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TimelineEntry {
+    Message(MessageId, Delivery),
+    Gap(Gap),
+}
+
+#[derive(Clone)]
+struct Row {
+    sequence: u32,
+    is_shown: bool,
+    message: Arc<Message>,
+}
+
+/// Call [`Storage::roll_back`] to model a crash, and clone the store to model a snapshot.
+#[derive(Clone, Default)]
+pub struct MemoryStorage {
+    /// While set, every commit of a write fails.
+    pub is_full: bool,
+    state: FxHashMap<Bytes, Bytes>,
+    /// The rows of each log, in ascending order of sequence.
+    logs: FxHashMap<LogId, Vec<Row>>,
+    timeline: Vec<TimelineEntry>,
+    committed_timeline_length: usize,
+    uncommitted_state: Vec<(Bytes, Bytes)>,
+    uncommitted_messages: Vec<MessageId>,
+}
+
+impl MemoryStorage {
+    /// Returns the committed timeline, oldest entry first.
+    pub fn get_timeline(&self) -> &[TimelineEntry] {
+        &self.timeline[..self.committed_timeline_length]
+    }
+
+    /// Returns the rows of the log of `id`, and the result of a binary search for `id` in them.
+    fn find_row(&mut self, id: MessageId) -> (&mut Vec<Row>, Result<usize, usize>) {
+        let rows = self.logs.entry(id.log).or_default();
+        let index = find_first_row(rows, id.sequence);
+        let is_found = rows.get(index).is_some_and(|row| row.sequence == id.sequence);
+        (rows, if is_found { Ok(index) } else { Err(index) })
+    }
+}
+
+/// Returns the index of the first row at or after `sequence`. Most calls are for the end of the log.
+fn find_first_row(rows: &[Row], sequence: u32) -> usize {
+    match rows {
+        [.., last] if last.sequence < sequence => rows.len(),
+        [.., previous, _] if previous.sequence < sequence => rows.len() - 1,
+        _ => rows.partition_point(|row| row.sequence < sequence),
+    }
+}
+
+impl Storage for MemoryStorage {
+    fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
+        let entries = self.state.iter().chain(self.uncommitted_state.iter().map(|(key, value)| (key, value)));
+        let sorted: BTreeMap<_, _> = entries.map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
+        Ok(sorted.into_iter().collect())
+    }
+
+    fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        self.uncommitted_state.push((Bytes::from_slice(key), Bytes::from_slice(value)));
+        Ok(())
+    }
+
+    fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
+        let (rows, Err(index)) = self.find_row(message.id) else { return Ok(false) };
+        rows.insert(index, Row { sequence: message.id.sequence, is_shown: false, message: message.clone() });
+        self.uncommitted_messages.push(message.id);
+        Ok(true)
+    }
+
+    fn read_messages(
+        &mut self,
+        log: LogId,
+        sequences: Range<u32>,
+        limit: usize,
+    ) -> Result<Vec<Arc<Message>>, StorageError> {
+        let rows = self.logs.get(&log).map_or(&[][..], Vec::as_slice);
+        let rows = rows[find_first_row(rows, sequences.start)..].iter().take_while(|row| row.sequence < sequences.end);
+        Ok(rows.take(limit).map(|row| row.message.clone()).collect())
+    }
+
+    fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {
+        let (rows, Ok(index)) = self.find_row(message.id) else {
+            return Err(StorageError(format!("message {} is not stored", message.id)));
+        };
+        let is_new = !std::mem::replace(&mut rows[index].is_shown, true);
+        if is_new {
+            self.timeline.push(TimelineEntry::Message(message.id, delivery));
+        }
+        Ok(is_new)
+    }
+
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
+        self.timeline.push(TimelineEntry::Gap(gap));
+        Ok(())
+    }
+
+    fn commit(&mut self) -> Result<(), StorageError> {
+        let has_writes = !self.uncommitted_state.is_empty()
+            || !self.uncommitted_messages.is_empty()
+            || self.timeline.len() > self.committed_timeline_length;
+        if self.is_full && has_writes {
+            return Err(StorageError("the disk is full".to_owned()));
+        }
+        self.state.extend(self.uncommitted_state.drain(..));
+        self.uncommitted_messages.clear();
+        self.committed_timeline_length = self.timeline.len();
+        Ok(())
+    }
+
+    fn roll_back(&mut self) {
+        self.uncommitted_state.clear();
+        for entry in self.timeline.split_off(self.committed_timeline_length) {
+            if let TimelineEntry::Message(id, _) = entry
+                && let (rows, Ok(index)) = self.find_row(id)
+            {
+                rows[index].is_shown = false;
+            }
+        }
+        for id in std::mem::take(&mut self.uncommitted_messages) {
+            if let (rows, Ok(index)) = self.find_row(id) {
+                rows.remove(index);
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The interface to durable storage.
+
+mod memory;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+pub use memory::{MemoryStorage, TimelineEntry};
+
+use crate::message::{Delivery, Gap, LogId, Message};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("storage failed: {0}")]
+pub struct StorageError(pub String);
+
+/// A key and its value, both opaque to the store.
+pub type StateEntry = (Vec<u8>, Vec<u8>);
+
+/// A transactional store. The first write opens a transaction, and reads see the open transaction's writes.
+pub trait Storage {
+    /// Returns the latest value of every key, in ascending order of key.
+    fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError>;
+
+    fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError>;
+
+    /// Returns `false`, and changes nothing, if a message with this ID is stored already.
+    fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError>;
+
+    /// Returns the first `limit` stored messages of `log` within `sequences`, in ascending order.
+    fn read_messages(
+        &mut self,
+        log: LogId,
+        sequences: Range<u32>,
+        limit: usize,
+    ) -> Result<Vec<Arc<Message>>, StorageError>;
+
+    /// Appends a stored message to the timeline that clients read. Returns `false` if it is there already.
+    fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError>;
+
+    /// Appends a gap to the timeline.
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError>;
+
+    /// Makes all writes of the open transaction durable, or none. Does nothing if no transaction is open.
+    fn commit(&mut self) -> Result<(), StorageError>;
+
+    /// Discards the open transaction, if any.
+    fn roll_back(&mut self);
+}
