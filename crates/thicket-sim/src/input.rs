@@ -39,21 +39,49 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
     Ok(text)
 }
 
+/// Reads the non-blank lines of a file, without byte order mark or line terminator.
+pub(crate) struct LineReader {
+    path: PathBuf,
+    reader: BufReader<File>,
+    buffer: String,
+    line_number: usize,
+}
+
+impl LineReader {
+    pub(crate) fn open(path: &Path) -> Result<Self, FileError> {
+        let file = File::open(path).map_err(|cause| FileError::from_io(path, cause))?;
+        let reader = BufReader::with_capacity(1 << 16, file);
+        Ok(Self { path: path.to_owned(), reader, buffer: String::new(), line_number: 0 })
+    }
+
+    /// Advances to the next line, or returns false at the end of the file.
+    pub(crate) fn read_next_line(&mut self) -> Result<bool, FileError> {
+        loop {
+            self.buffer.clear();
+            self.line_number += 1;
+            match self.reader.read_line(&mut self.buffer) {
+                Ok(0) => return Ok(false),
+                Ok(_) if self.get_line().trim_start().is_empty() => {}
+                Ok(_) => return Ok(true),
+                Err(cause) => return Err(self.locate_error(cause.to_string())),
+            }
+        }
+    }
+
+    pub(crate) fn get_line(&self) -> &str {
+        self.buffer.trim_start_matches(BYTE_ORDER_MARK).trim_end_matches(['\r', '\n'])
+    }
+
+    pub(crate) fn locate_error(&self, message: String) -> FileError {
+        FileError::InvalidLine { path: self.path.clone(), line_number: self.line_number, message }
+    }
+}
+
 /// Calls `handle_line` with each non-blank line of `path`, without byte order mark or line terminator.
 pub fn read_lines(path: &Path, mut handle_line: impl FnMut(&str) -> Result<(), String>) -> Result<(), FileError> {
-    let file = File::open(path).map_err(|cause| FileError::from_io(path, cause))?;
-    let mut reader = BufReader::with_capacity(1 << 16, file);
-    let mut buffer = String::new();
-    for line_number in 1.. {
-        let locate_error = |message| FileError::InvalidLine { path: path.to_owned(), line_number, message };
-        buffer.clear();
-        if reader.read_line(&mut buffer).map_err(|cause| locate_error(cause.to_string()))? == 0 {
-            break;
-        }
-        let line = buffer.trim_start_matches(BYTE_ORDER_MARK).trim_end_matches(['\r', '\n']);
-        if !line.trim_start().is_empty() {
-            handle_line(line).map_err(locate_error)?;
-        }
+    let mut reader = LineReader::open(path)?;
+    while reader.read_next_line()? {
+        handle_line(reader.get_line()).map_err(|message| reader.locate_error(message))?;
     }
     Ok(())
 }

@@ -1,6 +1,9 @@
 //! Link model, simulator, emulator, promise checker and reports.
 
+pub mod analysis;
+pub mod checker;
 pub mod history;
 pub mod input;
+pub mod latency;
 pub mod link_model;
 pub mod scenario;

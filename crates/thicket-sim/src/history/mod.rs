@@ -6,6 +6,7 @@
 mod reader;
 mod writer;
 
+pub(crate) use reader::FrameReader;
 pub use reader::{read_frames, read_history};
 pub use writer::RecordWriter;
 

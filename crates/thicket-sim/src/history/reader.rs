@@ -6,7 +6,7 @@ use std::path::Path;
 use serde::Deserialize;
 
 use super::{Delivery, FrameEvent, FrameRecord, HistoryEvent, HistoryRecord};
-use crate::input::{FileError, parse_json, read_lines, require_field};
+use crate::input::{FileError, LineReader, parse_json, read_lines, require_field};
 use crate::scenario::{NameIndex, Scenario, ScenarioNames};
 
 /// A string that borrows from the line unless it has escapes. serde never borrows a bare `Cow` inside a container.
@@ -97,9 +97,55 @@ pub fn read_frames(
     scenario: &Scenario,
     mut handle_record: impl FnMut(&FrameRecord),
 ) -> Result<(), FileError> {
-    let names = ScenarioNames::new(scenario);
-    read_lines(path, |line| {
-        let json: FrameJson = parse_json(line)?;
+    FrameReader::open(path, scenario)?.read_until(u64::MAX, &mut handle_record)
+}
+
+/// Reads `frames.jsonl` in steps, so that it can be merged with the history by time.
+pub(crate) struct FrameReader<'a> {
+    scenario: &'a Scenario,
+    names: ScenarioNames,
+    lines: LineReader,
+    /// The time of the current line, if it was too late for the last call of `read_until`.
+    pending_time_us: Option<u64>,
+}
+
+impl<'a> FrameReader<'a> {
+    pub(crate) fn open(path: &Path, scenario: &'a Scenario) -> Result<Self, FileError> {
+        Ok(Self {
+            scenario,
+            names: ScenarioNames::new(scenario),
+            lines: LineReader::open(path)?,
+            pending_time_us: None,
+        })
+    }
+
+    /// Calls `handle_record` with each unread record before the first that is later than `limit_us`.
+    pub(crate) fn read_until(
+        &mut self,
+        limit_us: u64,
+        handle_record: &mut impl FnMut(&FrameRecord),
+    ) -> Result<(), FileError> {
+        while self.pending_time_us.is_none_or(|time_us| time_us <= limit_us) {
+            if self.pending_time_us.is_none() && !self.lines.read_next_line()? {
+                break;
+            }
+            let mut pending_time_us = None;
+            let result = self.parse_line(|record| {
+                if record.time_us <= limit_us {
+                    handle_record(record);
+                } else {
+                    pending_time_us = Some(record.time_us);
+                }
+            });
+            result.map_err(|message| self.lines.locate_error(message))?;
+            self.pending_time_us = pending_time_us;
+        }
+        Ok(())
+    }
+
+    fn parse_line(&self, handle_record: impl FnOnce(&FrameRecord)) -> Result<(), String> {
+        let Self { scenario, names, lines, .. } = self;
+        let json: FrameJson = parse_json(lines.get_line())?;
         let link = names.links.resolve_name("link", &json.link.0)?;
         let resolve_end = |name: &Option<Text>, field: &str| {
             let node = resolve_field(&names.nodes, name, field)?;
@@ -119,7 +165,7 @@ pub fn read_frames(
         };
         handle_record(&FrameRecord { time_us: convert_time(json.t_ms)?, link, event });
         Ok(())
-    })
+    }
 }
 
 fn convert_time(t_ms: f64) -> Result<u64, String> {

@@ -1,0 +1,133 @@
+//! The scenario's faults with their targets resolved, and the outages that they cause.
+
+use std::ops::Range;
+
+use super::messages::SentMessage;
+use crate::analysis::{Components, Demand, Network, find_thin_cuts};
+use crate::scenario::{Fault, FaultKind, NodeFault, NodeSelector, Scenario};
+
+/// A request or a frame that reaches a node this long before its fault may be lost in the fault.
+pub(super) const FAULT_LEAD_S: f64 = 5.0;
+/// A send this long before a snapshot may not be in it.
+const SNAPSHOT_TOLERANCE_S: f64 = 1.0;
+/// A node has an outage while its rooms need more than this share of a cut that it is behind.
+const OUTAGE_UTILIZATION: f64 = 0.8;
+
+pub(super) struct FaultTimeline<'a> {
+    scenario: &'a Scenario,
+    /// The target of each node fault. `@busiest_relay` is `None` until the fault starts.
+    targets: Vec<Option<usize>>,
+    faults_by_node: Vec<Vec<(&'a Fault, NodeFault)>>,
+}
+
+impl<'a> FaultTimeline<'a> {
+    pub(super) fn new(scenario: &'a Scenario) -> Self {
+        let targets = vec![None; scenario.faults.len()];
+        let mut timeline = Self { scenario, targets, faults_by_node: vec![Vec::new(); scenario.nodes.len()] };
+        for (index, fault) in scenario.faults.iter().enumerate() {
+            if let FaultKind::Node { node: NodeSelector::Index(node), .. } = fault.kind {
+                timeline.resolve_target(index, node);
+            }
+        }
+        timeline
+    }
+
+    /// Sets the target of fault `index`, unless it has one or is a link fault.
+    pub(super) fn resolve_target(&mut self, index: usize, node: usize) {
+        let fault = &self.scenario.faults[index];
+        if let (FaultKind::Node { fault: node_fault, .. }, None) = (&fault.kind, self.targets[index]) {
+            self.targets[index] = Some(node);
+            self.faults_by_node[node].push((fault, *node_fault));
+        }
+    }
+
+    pub(super) fn get_target(&self, index: usize) -> Option<usize> {
+        self.targets[index]
+    }
+
+    pub(super) fn are_targets_resolved(&self) -> bool {
+        let mut faults = self.scenario.faults.iter().zip(&self.targets);
+        faults.all(|(fault, target)| target.is_some() || !matches!(fault.kind, FaultKind::Node { .. }))
+    }
+
+    /// Returns the faults of `node` that start at most [`FAULT_LEAD_S`] after `time_s` and end at most `lag_s` before.
+    pub(super) fn iter_faults_near(&self, node: usize, time_s: f64, lag_s: f64) -> impl Iterator<Item = NodeFault> {
+        let is_near = move |fault: &Fault| (fault.at_s - FAULT_LEAD_S..=fault.get_end_s() + lag_s).contains(&time_s);
+        self.faults_by_node[node].iter().filter(move |(fault, _)| is_near(fault)).map(|&(_, kind)| kind)
+    }
+
+    /// Returns whether a disk loss up to `time_s` destroyed the origin's own copy of `send`.
+    pub(super) fn is_erased_at_origin(&self, send: &SentMessage, time_s: f64) -> bool {
+        self.faults_by_node[send.content.origin].iter().any(|(fault, kind)| {
+            let is_absent_from_disk = match *kind {
+                NodeFault::Wipe => true,
+                NodeFault::Restore { snapshot_at_s } => send.sent_s > snapshot_at_s - SNAPSHOT_TOLERANCE_S,
+                _ => false,
+            };
+            is_absent_from_disk && (send.sent_s..=time_s).contains(&fault.at_s)
+        })
+    }
+
+    /// Returns the components that remain under the permanent faults.
+    pub(super) fn find_final_components(&self) -> Components {
+        self.build_network(f64::MAX).find_components()
+    }
+
+    /// Returns, for each node, the intervals in seconds in which faults stop it, cut it off or leave it without
+    /// enough capacity. A node that lacks capacity even without faults has outages only of the first two kinds.
+    pub(super) fn compute_outages(&self, demand: &Demand) -> Vec<Vec<Range<f64>>> {
+        let mut outages: Vec<Vec<Range<f64>>> = vec![Vec::new(); self.scenario.nodes.len()];
+        if self.scenario.faults.is_empty() {
+            return outages;
+        }
+        let is_always_congested = find_congested_nodes(&Network::new(self.scenario), demand);
+        let mut times_s: Vec<f64> =
+            self.scenario.faults.iter().flat_map(|fault| [fault.at_s, fault.get_end_s()]).collect();
+        times_s.sort_by(f64::total_cmp);
+        times_s.dedup();
+        for (&start_s, &end_s) in times_s.iter().zip(&times_s[1..]) {
+            let network = self.build_network(start_s);
+            let (components, is_congested) = (network.find_components(), find_congested_nodes(&network, demand));
+            for (node, intervals) in outages.iter_mut().enumerate() {
+                if components.is_in_main(node) && (!is_congested[node] || is_always_congested[node]) {
+                    continue;
+                }
+                match intervals.last_mut() {
+                    Some(last) if last.end == start_s => last.end = end_s,
+                    _ => intervals.push(start_s..end_s),
+                }
+            }
+        }
+        outages
+    }
+
+    /// Returns the network under the faults that are active at `time_s`. A one-way cut removes the whole link.
+    fn build_network(&self, time_s: f64) -> Network<'a> {
+        let mut network = Network::new(self.scenario);
+        let faults = self.scenario.faults.iter().zip(&self.targets);
+        for (fault, target) in faults.filter(|(fault, _)| (fault.at_s..fault.get_end_s()).contains(&time_s)) {
+            match fault.kind {
+                FaultKind::CutLink { link, .. } => network.link_bps[link] = None,
+                FaultKind::Partition { ref nodes } => network.isolate_nodes(nodes),
+                FaultKind::DegradeLink { link, degradation } => {
+                    let bps = f64::from(degradation.bps.unwrap_or(self.scenario.links[link].bps));
+                    let goodput_bps = bps * (1.0 - degradation.loss.unwrap_or(0.0));
+                    network.link_bps[link] = network.link_bps[link].and(Some(goodput_bps));
+                }
+                FaultKind::Node { fault: NodeFault::ClockJump { .. }, .. } => {}
+                FaultKind::Node { .. } => network.isolate_nodes(target.as_slice()),
+            }
+        }
+        network
+    }
+}
+
+fn find_congested_nodes(network: &Network, demand: &Demand) -> Vec<bool> {
+    let mut is_congested = vec![false; network.scenario.nodes.len()];
+    for cut in find_thin_cuts(network, 1) {
+        if demand.compute_inbound_bps(&cut.nodes) > OUTAGE_UTILIZATION * cut.capacity_bps {
+            cut.nodes.iter().for_each(|&node| is_congested[node] = true);
+        }
+    }
+    is_congested
+}

@@ -1,0 +1,182 @@
+//! Checks what crossed the links: budgets, crossings, and that nothing is shown without having arrived.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use fixedbitset::FixedBitSet;
+
+use super::faults::FAULT_LEAD_S;
+use super::messages::get_or_insert_entry;
+use super::{CLOCK_TOLERANCE_US, Context, ViolationKind};
+use crate::history::{FrameEvent, FrameRecord};
+use crate::link_model::OfferMeters;
+use crate::scenario::{FaultKind, NodeFault, convert_seconds_to_us, convert_us_to_seconds};
+
+#[derive(Default)]
+struct MessageTrace {
+    /// The nodes at which the message has arrived.
+    receivers: FixedBitSet,
+    /// A unary count for each link, in the bits that `FrameChecker::crossing_bits` assigns.
+    crossings: FixedBitSet,
+}
+
+/// A message at a node at a time.
+#[derive(Clone, Copy)]
+pub(super) struct Observation {
+    pub(super) time_us: u64,
+    pub(super) node: usize,
+    pub(super) message: usize,
+}
+
+pub(super) struct FrameChecker {
+    redundancy: usize,
+    meters: OfferMeters,
+    /// Offers minus arrivals, by link and direction.
+    outstanding_frames: Vec<[u64; 2]>,
+    traces: Vec<MessageTrace>,
+    /// Each link's `redundancy` bits. They are assigned at first use, since most links of a dense graph stay unused.
+    crossing_bits: Vec<Option<Range<usize>>>,
+    assigned_bit_count: usize,
+    /// (link, arrival), delayed until any fault that would excuse the arrival has started.
+    pending_crossings: VecDeque<(usize, Observation)>,
+    /// Deliveries and previews that precede their arrival record.
+    unexplained_displays: VecDeque<Observation>,
+    /// Those that outlasted the clock tolerance. Each is a violation unless its node is the origin.
+    expired_displays: Vec<Observation>,
+    /// (time, fault index) of the disk losses that have not yet restarted the counts, latest first.
+    pending_disk_losses: Vec<(u64, usize)>,
+    pub(super) crossing_count: u64,
+    pub(super) wire_bytes: u64,
+}
+
+impl FrameChecker {
+    pub(super) fn new(context: &Context, redundancy: usize) -> Self {
+        let scenario = context.scenario;
+        let mut pending_disk_losses = Vec::new();
+        for (index, fault) in scenario.faults.iter().enumerate() {
+            if let FaultKind::Node { fault: NodeFault::Wipe | NodeFault::Restore { .. }, .. } = fault.kind {
+                pending_disk_losses.push((fault.get_start_us(), index));
+            }
+        }
+        pending_disk_losses.sort_by_key(|&disk_loss| Reverse(disk_loss));
+        Self {
+            redundancy,
+            meters: OfferMeters::new(&scenario.nodes, &scenario.links),
+            outstanding_frames: vec![[0; 2]; scenario.links.len()],
+            traces: Vec::new(),
+            crossing_bits: vec![None; scenario.links.len()],
+            assigned_bit_count: 0,
+            pending_crossings: VecDeque::new(),
+            unexplained_displays: VecDeque::new(),
+            expired_displays: Vec::new(),
+            pending_disk_losses,
+            crossing_count: 0,
+            wire_bytes: 0,
+        }
+    }
+
+    pub(super) fn record_frame(&mut self, context: &mut Context, record: &FrameRecord) {
+        let FrameRecord { time_us, link: link_index, event } = *record;
+        let (nodes, link) = (&context.scenario.nodes, &context.scenario.links[link_index]);
+        let describe_frame =
+            |from: usize| format!("link={} from={} t_ms={}", link.name, nodes[from].name, time_us / 1000);
+        self.advance_time(context, time_us);
+        match event {
+            FrameEvent::Offer { from, bytes } => {
+                self.outstanding_frames[link_index][link.get_direction(from)] += 1;
+                self.wire_bytes += link.get_wire_bytes(bytes);
+                let violations = self.meters.record_offer(time_us, nodes, link_index, link, from, bytes);
+                for (is_violated, kind) in [
+                    (violations.exceeds_mtu, ViolationKind::MtuExceeded),
+                    (violations.exceeds_line_rate, ViolationKind::LineRateExceeded),
+                    (violations.exceeds_budget, ViolationKind::BudgetExceeded),
+                ] {
+                    if is_violated {
+                        context.violations.add_violation(kind, || format!("{} bytes={bytes}", describe_frame(from)));
+                    }
+                }
+            }
+            FrameEvent::Arrive { to, messages } => {
+                let from = link.get_peer(to);
+                match &mut self.outstanding_frames[link_index][link.get_direction(from)] {
+                    0 => context.violations.add_violation(ViolationKind::ArrivalWithoutOffer, || describe_frame(from)),
+                    frame_count => *frame_count -= 1,
+                }
+                for message_id in messages {
+                    let message = context.messages.intern_id(message_id);
+                    get_or_insert_entry(&mut self.traces, message).receivers.grow_and_insert(to);
+                    self.pending_crossings.push_back((link_index, Observation { time_us, node: to, message }));
+                }
+            }
+        }
+    }
+
+    /// Records that a node showed or held a message.
+    pub(super) fn record_display(&mut self, display: Observation) {
+        if !get_or_insert_entry(&mut self.traces, display.message).receivers.contains(display.node) {
+            self.unexplained_displays.push_back(display);
+        }
+    }
+
+    pub(super) fn check_final_state(&mut self, context: &mut Context) {
+        self.advance_time(context, u64::MAX);
+        for &Observation { time_us, node, message } in &self.expired_displays {
+            if context.messages.get_send(message).is_some_and(|send| send.content.origin != node) {
+                context.report_message(ViolationKind::ShownWithoutArrival, time_us, node, message);
+            }
+        }
+    }
+
+    /// Runs the delayed checks that no record from `now_us` onward can affect.
+    fn advance_time(&mut self, context: &mut Context, now_us: u64) {
+        let get_age_us = |observation: &Observation| now_us.saturating_sub(observation.time_us);
+        while let Some(display) =
+            self.unexplained_displays.pop_front_if(|display| get_age_us(display) > CLOCK_TOLERANCE_US)
+        {
+            if !self.traces[display.message].receivers.contains(display.node) {
+                self.expired_displays.push(display);
+            }
+        }
+        let lead_us = convert_seconds_to_us(FAULT_LEAD_S) + CLOCK_TOLERANCE_US;
+        while let Some((link, arrival)) =
+            self.pending_crossings.pop_front_if(|(_, arrival)| get_age_us(arrival) > lead_us)
+        {
+            while let Some((_, index)) = self.pending_disk_losses.pop_if(|(time_us, _)| *time_us <= arrival.time_us) {
+                self.reset_crossings(context, index);
+            }
+            self.count_crossing(context, link, arrival);
+        }
+    }
+
+    /// Restarts the count of every message on the links of the node that lost its disk in fault `fault_index`.
+    fn reset_crossings(&mut self, context: &Context, fault_index: usize) {
+        let Some(node) = context.faults.get_target(fault_index) else { return };
+        let links = context.scenario.links.iter().zip(&self.crossing_bits);
+        let node_links = links.filter(|(link, _)| link.get_ends().contains(&node));
+        let mask: FixedBitSet = node_links.filter_map(|(_, bits)| bits.clone()).flatten().collect();
+        self.traces.iter_mut().for_each(|trace| trace.crossings.difference_with(&mask));
+    }
+
+    fn count_crossing(&mut self, context: &mut Context, link: usize, arrival: Observation) {
+        let Observation { time_us, node, message } = arrival;
+        let discards_frames = |fault| matches!(fault, NodeFault::Kill | NodeFault::DiskFull);
+        if context.faults.iter_faults_near(node, convert_us_to_seconds(time_us), 0.0).any(discards_frames) {
+            return;
+        }
+        self.crossing_count += 1;
+        let bits = self.crossing_bits[link].get_or_insert_with(|| {
+            self.assigned_bit_count += self.redundancy;
+            self.assigned_bit_count - self.redundancy..self.assigned_bit_count
+        });
+        let crossings = &mut self.traces[message].crossings;
+        crossings.grow(self.assigned_bit_count);
+        match bits.clone().find(|&bit| !crossings.contains(bit)) {
+            Some(free_bit) => crossings.insert(free_bit),
+            None => context.violations.add_violation(ViolationKind::RedundancyExceeded, || {
+                let (link, to) = (&context.scenario.links[link].name, &context.scenario.nodes[node].name);
+                format!("message_id={} link={link} to={to} t_ms={}", context.messages.get_id(message), time_us / 1000)
+            }),
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Records when each (message, member) pair was first shown, and aggregates the latencies.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::messages::SentMessage;
+use super::{Context, LatencyFigures, WINDOW_S, get_window_index};
+use crate::analysis::{Demand, PLANNED_MESSAGE_BITS};
+use crate::latency::LatencyHistogram;
+use crate::scenario::convert_us_to_seconds;
+
+/// Above this many messages, those that every member has shown are aggregated and their times are freed.
+const MAX_RETAINED_MESSAGES: usize = 100_000;
+/// A message sent this long before an outage may be affected by it, and a node needs this long to find a healed link.
+const TRANSITION_S: f64 = 120.0;
+
+/// Absolute times, infinite until the event occurs.
+#[derive(Clone, Copy)]
+struct PairTimes {
+    shown_s: f64,
+    /// The earlier of the times of `deliver` and `held`.
+    visible_s: f64,
+}
+
+const NOT_SHOWN: PairTimes = PairTimes { shown_s: f64::INFINITY, visible_s: f64::INFINITY };
+
+pub(super) struct TimingRecorder {
+    /// The index of each (room, node) pair in `Room::nodes`.
+    member_indexes: FxHashMap<(usize, usize), usize>,
+    /// The acknowledged messages that are not yet aggregated, with the times of each member.
+    times_by_message: FxHashMap<usize, Box<[PairTimes]>>,
+    retention_limit: usize,
+    aggregate: Option<LatencyAggregate>,
+}
+
+impl TimingRecorder {
+    pub(super) fn new(context: &Context) -> Self {
+        let mut member_indexes = FxHashMap::default();
+        for (room_index, room) in context.scenario.rooms.iter().enumerate() {
+            member_indexes.extend(room.nodes.iter().enumerate().map(|(index, &node)| ((room_index, node), index)));
+        }
+        Self {
+            member_indexes,
+            times_by_message: FxHashMap::default(),
+            retention_limit: MAX_RETAINED_MESSAGES,
+            aggregate: None,
+        }
+    }
+
+    pub(super) fn record_ack(&mut self, context: &Context, message: usize) {
+        self.times_by_message.insert(message, vec![NOT_SHOWN; context.get_members(message).len()].into());
+        if self.times_by_message.len() < self.retention_limit {
+            return;
+        }
+        // Aggregation needs the outages, which depend on the target of every fault.
+        if context.faults.are_targets_resolved() {
+            let aggregate = self.aggregate.get_or_insert_with(|| LatencyAggregate::new(context));
+            let is_complete = |times: &[PairTimes]| times.iter().all(|pair| pair.shown_s.is_finite());
+            for (message, times) in self.times_by_message.extract_if(|_, times| is_complete(times)) {
+                aggregate.add_message(context, message, &times, |_| true);
+            }
+        }
+        self.retention_limit = self.times_by_message.len() + MAX_RETAINED_MESSAGES / 10;
+    }
+
+    /// Records a `deliver` event if `is_shown`, and a `held` event otherwise.
+    pub(super) fn record_display(
+        &mut self,
+        context: &Context,
+        time_us: u64,
+        node: usize,
+        message: usize,
+        is_shown: bool,
+    ) {
+        if let Some(send) = context.messages.get_send(message)
+            && let Some(&member_index) = self.member_indexes.get(&(send.content.room, node))
+            && let Some(times) = self.times_by_message.get_mut(&message)
+        {
+            let (pair, time_s) = (&mut times[member_index], convert_us_to_seconds(time_us));
+            pair.visible_s = pair.visible_s.min(time_s);
+            if is_shown {
+                pair.shown_s = pair.shown_s.min(time_s);
+            }
+        }
+    }
+
+    /// `is_due` receives (message, node) for each pair that was never shown, and decides whether it counts.
+    pub(super) fn into_aggregate(self, context: &Context, is_due: impl Fn(usize, usize) -> bool) -> LatencyAggregate {
+        let mut aggregate = self.aggregate.unwrap_or_else(|| LatencyAggregate::new(context));
+        for (message, times) in self.times_by_message {
+            aggregate.add_message(context, message, &times, |node| is_due(message, node));
+        }
+        aggregate
+    }
+}
+
+#[derive(Default)]
+pub(super) struct WindowHistograms {
+    pub(super) all: LatencyHistogram,
+    pub(super) bystander: LatencyHistogram,
+}
+
+/// The histograms behind [`LatencyFigures`].
+#[derive(Default)]
+pub(super) struct LatencyAggregate {
+    outages_by_node: Vec<Vec<Range<f64>>>,
+    pub(super) all: LatencyHistogram,
+    pub(super) urgent: LatencyHistogram,
+    urgent_or_held: LatencyHistogram,
+    bystander: LatencyHistogram,
+    live_to_rejoined: LatencyHistogram,
+    live_from_rejoined: LatencyHistogram,
+    by_server: Vec<LatencyHistogram>,
+    pub(super) by_window: BTreeMap<u64, WindowHistograms>,
+    longest_catch_up_s: f64,
+}
+
+impl LatencyAggregate {
+    /// Computes the outages for the mean load of the messages acknowledged so far.
+    fn new(context: &Context) -> Self {
+        let iter_sends = || context.messages.iter_acknowledged().map(|(_, send)| send);
+        let first_s = iter_sends().map(|send| send.sent_s).fold(f64::INFINITY, f64::min);
+        let span_s = iter_sends().map(|send| send.sent_s - first_s).fold(1.0, f64::max);
+        let mut demand = Demand::new(context.scenario);
+        for SentMessage { content, .. } in iter_sends() {
+            demand.add_traffic(content.origin, content.room, PLANNED_MESSAGE_BITS / span_s);
+        }
+        Self {
+            outages_by_node: context.faults.compute_outages(&demand),
+            by_server: vec![LatencyHistogram::default(); context.scenario.nodes.len()],
+            ..Self::default()
+        }
+    }
+
+    fn add_message(&mut self, context: &Context, message: usize, times: &[PairTimes], is_due: impl Fn(usize) -> bool) {
+        let send = context.messages.get_send(message).expect("an acknowledged message has a send");
+        let (origin, sent_s) = (send.content.origin, send.sent_s);
+        let origin_rejoin_s = find_rejoin_time(&self.outages_by_node[origin], sent_s);
+        let window = self.by_window.entry(get_window_index(sent_s)).or_default();
+        for (&node, pair) in context.get_members(message).iter().zip(times) {
+            if node == origin || (pair.shown_s.is_infinite() && !is_due(node)) {
+                continue;
+            }
+            let (latency_s, preview_latency_s) = (pair.shown_s - sent_s, pair.visible_s - sent_s);
+            self.all.add_sample(latency_s);
+            self.by_server[node].add_sample(latency_s);
+            window.all.add_sample(latency_s);
+            if send.is_urgent {
+                self.urgent.add_sample(latency_s);
+                self.urgent_or_held.add_sample(preview_latency_s);
+            }
+            let node_rejoin_s = find_rejoin_time(&self.outages_by_node[node], sent_s);
+            match origin_rejoin_s.into_iter().chain(node_rejoin_s).reduce(f64::max) {
+                None => {
+                    self.bystander.add_sample(latency_s);
+                    window.bystander.add_sample(latency_s);
+                }
+                Some(rejoin_s) if sent_s < rejoin_s && rejoin_s.is_finite() => {
+                    self.longest_catch_up_s = self.longest_catch_up_s.max(pair.shown_s - rejoin_s);
+                }
+                Some(rejoin_s) if sent_s <= rejoin_s + TRANSITION_S => {}
+                Some(_) if origin_rejoin_s.is_some() => self.live_from_rejoined.add_sample(preview_latency_s),
+                Some(_) => self.live_to_rejoined.add_sample(preview_latency_s),
+            }
+        }
+    }
+
+    pub(super) fn compute_figures(&self, context: &Context) -> LatencyFigures {
+        let by_server: Vec<_> = self.by_server.iter().map(LatencyHistogram::compute_summary).collect();
+        let get_p99 = |node: usize| by_server[node].p99.unwrap_or(f64::INFINITY);
+        let measured_servers = (0..by_server.len()).filter(|&node| by_server[node].count > 0);
+        let worst_server = measured_servers.max_by(|&x, &y| get_p99(x).total_cmp(&get_p99(y)));
+        let window_summaries = self.by_window.values().map(|window| window.bystander.compute_summary());
+        let window_p99s =
+            window_summaries.filter(|summary| summary.count > 0).map(|summary| summary.p99.unwrap_or(f64::INFINITY));
+        LatencyFigures {
+            all: self.all.compute_summary(),
+            urgent: self.urgent.compute_summary(),
+            urgent_or_held: self.urgent_or_held.compute_summary(),
+            bystander: self.bystander.compute_summary(),
+            live_to_rejoined: self.live_to_rejoined.compute_summary(),
+            live_from_rejoined: self.live_from_rejoined.compute_summary(),
+            worst_server: worst_server.map(|node| context.scenario.nodes[node].name.clone()),
+            worst_server_p99_s: worst_server.and_then(|node| by_server[node].p99),
+            worst_window_bystander_p99_s: window_p99s.reduce(f64::max).filter(|p99| p99.is_finite()),
+            longest_catch_up_s: Some(self.longest_catch_up_s.round()).filter(|seconds| seconds.is_finite()),
+            nodes_with_outages: self.outages_by_node.iter().filter(|outages| !outages.is_empty()).count(),
+            by_server,
+        }
+    }
+}
+
+/// Returns the end of the last outage that affects a message sent at `sent_s`. A node counts as catching up for as
+/// long as its outage lasted, and at least for one window.
+fn find_rejoin_time(outages: &[Range<f64>], sent_s: f64) -> Option<f64> {
+    let affects_message = |outage: &&Range<f64>| {
+        let catch_up_s = (outage.end - outage.start).max(WINDOW_S as f64);
+        (outage.start - TRANSITION_S..=outage.end + catch_up_s).contains(&sent_s)
+    };
+    outages.iter().rfind(affects_message).map(|outage| outage.end)
+}
