@@ -24,8 +24,12 @@ pub struct LatencySummary {
 impl LatencyHistogram {
     /// `latency_s` is infinite for a message that was never delivered.
     pub fn add_sample(&mut self, latency_s: f64) {
+        self.add_samples(latency_s, 1);
+    }
+
+    pub fn add_samples(&mut self, latency_s: f64, count: u64) {
         // The cast saturates, so infinity becomes INFINITE_BUCKET.
-        *self.counts_by_bucket.entry((latency_s * BUCKETS_PER_SECOND + 0.5) as u32).or_default() += 1;
+        *self.counts_by_bucket.entry((latency_s * BUCKETS_PER_SECOND + 0.5) as u32).or_default() += count;
     }
 
     /// Returns each distinct latency in seconds, ascending, with the number of samples at or below it.

@@ -6,4 +6,5 @@ pub mod history;
 pub mod input;
 pub mod latency;
 pub mod link_model;
+pub mod report;
 pub mod scenario;

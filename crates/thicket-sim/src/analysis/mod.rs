@@ -1,9 +1,15 @@
 //! Properties of a scenario that hold for any protocol: connectivity, thin cuts and physical limits.
 
+mod bounds;
 mod cuts;
 mod demand;
 mod network;
+mod paths;
+mod resilience;
 
-pub(crate) use cuts::find_thin_cuts;
+pub use bounds::{Bounds, CutLoad, MessageSize};
+pub(crate) use cuts::{Cut, find_thin_cuts};
 pub(crate) use demand::{Demand, PLANNED_MESSAGE_BITS};
 pub(crate) use network::{Components, Network};
+pub use paths::{PathFinder, PathTree};
+pub use resilience::{FailurePoint, Resilience};

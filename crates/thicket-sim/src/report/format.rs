@@ -1,0 +1,68 @@
+//! Formats figures for the terminal summary and the page.
+
+use super::{Driver, Report};
+use crate::latency::LatencySummary;
+use crate::scenario::MICROSECONDS_PER_SECOND;
+
+const MAX_LISTED_NAMES: usize = 6;
+
+/// Groups the digits of `count` by thousands.
+pub(super) fn format_count(count: u64) -> String {
+    if count < 1000 { count.to_string() } else { format!("{},{:03}", format_count(count / 1000), count % 1000) }
+}
+
+pub(super) fn format_percent(fraction: f64) -> String {
+    format!("{:.0}%", 100.0 * fraction)
+}
+
+/// Formats one percentile of a distribution with `sample_count` samples.
+pub(super) fn format_latency(latency_s: Option<f64>, sample_count: u64) -> String {
+    match latency_s {
+        Some(seconds) => format!("{seconds:.1} s"),
+        None if sample_count == 0 => "none".to_owned(),
+        None => "never".to_owned(),
+    }
+}
+
+/// Returns p50, p95, p99 and the maximum.
+pub(super) fn format_percentiles(summary: &LatencySummary) -> [String; 4] {
+    [summary.p50, summary.p95, summary.p99, summary.max].map(|latency_s| format_latency(latency_s, summary.count))
+}
+
+pub(super) fn format_names(names: &[String]) -> String {
+    match names.split_at_checked(MAX_LISTED_NAMES) {
+        Some((listed, omitted @ [_, ..])) => format!("{} and {} more", listed.join(", "), omitted.len()),
+        _ => names.join(", "),
+    }
+}
+
+pub(super) fn describe_run(report: &Report) -> String {
+    let Report { scenario, run, .. } = report;
+    let driver = match run.driver {
+        Driver::Simulator => "simulator",
+        Driver::Cluster => "real processes",
+    };
+    let [nodes, links, rooms] =
+        [scenario.nodes.len(), scenario.links.len(), scenario.rooms.len()].map(|count| format_count(count as u64));
+    format!(
+        "{driver}, {nodes} servers, {links} links, {rooms} rooms, {:.2} messages/s, {} s, redundancy {}, seed {}",
+        report.bounds.messages_per_s,
+        format_count(run.end_time_us / MICROSECONDS_PER_SECOND),
+        run.redundancy,
+        run.seed
+    )
+}
+
+/// Returns the labelled latency distributions that have samples.
+pub(super) fn list_latency_rows(report: &Report) -> Vec<(&'static str, LatencySummary)> {
+    let latency = &report.check.latency;
+    let mut rows = vec![("all", latency.all), ("urgent", latency.urgent)];
+    if latency.nodes_with_outages > 0 {
+        rows.push(("bystanders of faults", latency.bystander));
+        rows.push(("live to rejoined", latency.live_to_rejoined));
+        rows.push(("live from rejoined", latency.live_from_rejoined));
+    }
+    rows.push(("physical floor", report.bounds.floor));
+    rows.retain(|(_, summary)| summary.count > 0);
+    rows
+}

@@ -1,0 +1,195 @@
+//! The result of a run as `report.json`, `report.html` and a terminal summary (its `Display` implementation).
+//!
+//! A report contains no wall-clock time, so the same run gives the same bytes.
+
+mod chart;
+mod format;
+mod layout;
+mod map;
+mod page;
+mod plots;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use serde::Serialize;
+
+use crate::analysis::{Bounds, MessageSize, Resilience};
+use crate::checker::{CheckResult, Promise};
+use crate::input::FileError;
+use crate::link_model::LinkCounters;
+use crate::scenario::Scenario;
+
+pub const JSON_FILE_NAME: &str = "report.json";
+pub const HTML_FILE_NAME: &str = "report.html";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Driver {
+    /// Virtual time in one process.
+    Simulator,
+    /// One process for each node.
+    Cluster,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct RunInfo {
+    pub driver: Driver,
+    pub seed: u64,
+    pub rate_scale: f64,
+    pub redundancy: usize,
+    /// The scenario time at which the run ended.
+    pub end_time_us: u64,
+}
+
+/// What only the nodes know. The report omits each part that is empty.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct ProtocolDetails {
+    /// The spanning trees at the end of the run.
+    pub trees: Vec<Tree>,
+    /// The bits of all offered datagrams, by purpose. The report adds the links' frame overhead.
+    pub datagram_bits: Vec<NamedAmount>,
+    /// The mean seconds that the slowest 1% of deliveries spent on each cause, such as queueing.
+    pub tail_delay_by_cause_s: Vec<NamedAmount>,
+    /// The mean seconds that the slowest 1% of deliveries spent at each link, largest first.
+    pub tail_delay_by_link_s: Vec<NamedAmount>,
+    /// The number of deliveries that were compared with the healthy-path bound.
+    pub healthy_path_check_count: u64,
+    /// Totals over all nodes, such as resends and grafts.
+    pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Tree {
+    /// The nodes without a parent: one, unless the tree is split.
+    pub roots: Vec<usize>,
+    /// The link from each other node to its parent.
+    pub links: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct NamedAmount {
+    pub name: String,
+    pub amount: f64,
+}
+
+impl NamedAmount {
+    pub fn new(name: impl Into<String>, amount: f64) -> Self {
+        Self { name: name.into(), amount }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Kept,
+    Violated,
+    NotChecked,
+}
+
+impl Verdict {
+    fn get_label(self) -> &'static str {
+        match self {
+            Self::Kept => "kept",
+            Self::Violated => "VIOLATED",
+            Self::NotChecked => "not checked",
+        }
+    }
+}
+
+/// A link that carried at least one frame. Arrays hold the directions `a` to `b` and `b` to `a`.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct LinkActivity<'a> {
+    pub index: usize,
+    pub name: &'a str,
+    /// The share of the run in which the busier direction transmitted, or either direction of a half-duplex link.
+    pub utilization: f64,
+    pub counters: [LinkCounters; 2],
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report<'a> {
+    #[serde(skip)]
+    scenario: &'a Scenario,
+    pub scenario_name: &'a str,
+    pub run: RunInfo,
+    pub verdicts: BTreeMap<Promise, Verdict>,
+    #[serde(flatten)]
+    pub check: CheckResult,
+    pub bounds: Bounds,
+    pub resilience: Resilience,
+    pub protocol: ProtocolDetails,
+    /// Busiest first.
+    pub links: Vec<LinkActivity<'a>>,
+}
+
+impl<'a> Report<'a> {
+    /// `link_counters` is [`LinkModel::list_counters`](crate::link_model::LinkModel::list_counters) after the run.
+    pub fn new(
+        scenario: &'a Scenario,
+        run: RunInfo,
+        check: CheckResult,
+        link_counters: &[[LinkCounters; 2]],
+        protocol: ProtocolDetails,
+    ) -> Self {
+        Self {
+            scenario,
+            scenario_name: &scenario.name,
+            run,
+            verdicts: Promise::ALL.map(|promise| (promise, decide_verdict(promise, &check, &protocol))).into(),
+            check,
+            bounds: Bounds::new(scenario, MessageSize::default()),
+            resilience: Resilience::new(scenario),
+            protocol,
+            links: rank_links(scenario, link_counters, run.end_time_us),
+        }
+    }
+
+    /// Writes `report.json` and `report.html` into an existing directory.
+    pub fn write_files(&self, output_directory: &Path) -> Result<(), FileError> {
+        let json = serde_json::to_string_pretty(self).expect("every map key in a report is a string") + "\n";
+        for (file_name, content) in [(JSON_FILE_NAME, json), (HTML_FILE_NAME, self.render_html())] {
+            let path = output_directory.join(file_name);
+            fs::write(&path, content).map_err(|cause| FileError::from_io(&path, cause))?;
+        }
+        Ok(())
+    }
+
+    /// Returns a page that has no scripts and loads no other resource.
+    pub fn render_html(&self) -> String {
+        page::render_page(self).into_string()
+    }
+
+    fn sum_link_counters(&self, get_count: impl Fn(&LinkCounters) -> u64) -> u64 {
+        self.links.iter().flat_map(|link| &link.counters).map(get_count).sum()
+    }
+}
+
+fn decide_verdict(promise: Promise, check: &CheckResult, protocol: &ProtocolDetails) -> Verdict {
+    match promise {
+        _ if check.violations.iter().any(|violation| violation.kind.get_promise() == promise) => Verdict::Violated,
+        Promise::Crossings | Promise::Budgets if check.frames.is_none() => Verdict::NotChecked,
+        Promise::HealthyPath if protocol.healthy_path_check_count == 0 => Verdict::NotChecked,
+        _ => Verdict::Kept,
+    }
+}
+
+fn rank_links<'a>(scenario: &'a Scenario, link_counters: &[[LinkCounters; 2]], run_us: u64) -> Vec<LinkActivity<'a>> {
+    let mut links = Vec::new();
+    for (index, (link, &counters)) in scenario.links.iter().zip(link_counters).enumerate() {
+        if counters.iter().any(|direction| direction.offered_frames > 0) {
+            let [forward_us, reverse_us] = counters.map(|direction| direction.airtime_us);
+            let busy_us = if link.half_duplex.is_some() { forward_us + reverse_us } else { forward_us.max(reverse_us) };
+            links.push(LinkActivity {
+                index,
+                name: &link.name,
+                utilization: busy_us as f64 / run_us.max(1) as f64,
+                counters,
+            });
+        }
+    }
+    links.sort_by(|x, y| y.utilization.total_cmp(&x.utilization));
+    links
+}
