@@ -2,6 +2,7 @@
 
 pub mod analysis;
 pub mod checker;
+pub mod generator;
 pub mod history;
 pub mod input;
 pub mod latency;

@@ -1,0 +1,98 @@
+//! Generates the fault schedule of each preset.
+
+use std::ops::Range;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::topology::District;
+use super::{Preset, Random};
+use crate::analysis::Network;
+use crate::scenario::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector, Scenario};
+
+const REJOIN_OUTAGE_S: f64 = 7200.0;
+const MIN_FAULT_DURATION_S: f64 = 5.0;
+
+/// `interval_s` is the time in which clients send.
+pub(super) fn generate_faults(
+    preset: Preset,
+    scenario: &Scenario,
+    districts: &[District],
+    interval_s: &Range<f64>,
+    rng: &mut Random,
+) -> Vec<Fault> {
+    let (period_s, maximum_duration_s) = match preset {
+        Preset::RelayDeath => return generate_relay_deaths(interval_s),
+        Preset::Rejoin => return generate_partitions(scenario, districts, interval_s),
+        Preset::Chaos => (40, 900.0),
+        Preset::Week => (600, 7200.0),
+        _ => return Vec::new(),
+    };
+    let mut pending_kinds = Vec::new();
+    let draw_fault = |at_s: u64| {
+        if pending_kinds.is_empty() {
+            pending_kinds = draw_fault_kinds(scenario, districts, at_s, rng);
+        }
+        let duration_s = MIN_FAULT_DURATION_S * (maximum_duration_s / MIN_FAULT_DURATION_S).powf(rng.random());
+        Fault {
+            at_s: at_s as f64,
+            duration_s: Some(duration_s.round()),
+            kind: pending_kinds.pop().expect("refilled above"),
+        }
+    };
+    (interval_s.start as u64..interval_s.end as u64).step_by(period_s).skip(1).map(draw_fault).collect()
+}
+
+fn generate_relay_deaths(interval_s: &Range<f64>) -> Vec<Fault> {
+    let period_s = ((interval_s.end - interval_s.start) / 5.0).floor();
+    let durations_s = [None, Some((period_s / 8.0).ceil()), None, Some((period_s / 2.0).ceil())];
+    let kind = FaultKind::Node { node: NodeSelector::BusiestRelay, fault: NodeFault::Kill };
+    let build_fault = |(count, duration_s)| Fault {
+        at_s: interval_s.start + f64::from(count) * period_s,
+        duration_s,
+        kind: kind.clone(),
+    };
+    (1u32..).zip(durations_s).map(build_fault).collect()
+}
+
+/// Cuts off the first district, and a thin, a median and a well-connected camp elsewhere. The outage is shortened to
+/// 40% of `interval_s` if that is less than two hours.
+fn generate_partitions(scenario: &Scenario, districts: &[District], interval_s: &Range<f64>) -> Vec<Fault> {
+    let capacities = Network::new(scenario).compute_node_capacities();
+    let mut camps: Vec<usize> = districts[1..].iter().flat_map(|district| &district.nodes).copied().collect();
+    camps.sort_by(|&x, &y| capacities[x].total_cmp(&capacities[y]));
+    let mut groups = vec![districts[0].nodes.clone()];
+    groups.extend([1, 5, 8].into_iter().filter_map(|decile| Some(vec![*camps.get(camps.len() * decile / 10)?])));
+    groups.dedup();
+    let length_s = interval_s.end - interval_s.start;
+    let (at_s, duration_s) =
+        ((interval_s.start + length_s / 30.0).floor(), Some(REJOIN_OUTAGE_S.min((0.4 * length_s).ceil())));
+    groups.into_iter().map(|nodes| Fault { at_s, duration_s, kind: FaultKind::Partition { nodes } }).collect()
+}
+
+/// Returns one fault of each kind in random order, each valid from `earliest_s`.
+fn draw_fault_kinds(scenario: &Scenario, districts: &[District], earliest_s: u64, rng: &mut Random) -> Vec<FaultKind> {
+    let node_faults = [
+        NodeFault::Kill,
+        NodeFault::Pause,
+        NodeFault::Wipe,
+        NodeFault::Restore { snapshot_at_s: earliest_s.saturating_sub(rng.random_range(10..=120)) as f64 },
+        NodeFault::DiskFull,
+        NodeFault::ClockJump { offset_s: f64::from(rng.random_range(-50i32..=50).pow(3)) },
+    ];
+    let draw_target =
+        |fault| FaultKind::Node { node: NodeSelector::Index(rng.random_range(0..scenario.nodes.len())), fault };
+    let mut kinds = Vec::from(node_faults.map(draw_target));
+    kinds.extend(districts.choose(rng).map(|district| FaultKind::Partition { nodes: district.nodes.clone() }));
+    if !scenario.links.is_empty() {
+        let [cut_link, one_way_link, degraded_link] = [(); 3].map(|()| rng.random_range(0..scenario.links.len()));
+        let sender = scenario.links[one_way_link].get_ends()[rng.random_range(0..2)];
+        let bps = scenario.links[degraded_link].bps;
+        let degradation = LinkDegradation { bps: Some((bps / 4).max(75).min(bps)), latency_ms: None, loss: Some(0.2) };
+        kinds.push(FaultKind::CutLink { link: cut_link, from: None });
+        kinds.push(FaultKind::CutLink { link: one_way_link, from: Some(sender) });
+        kinds.push(FaultKind::DegradeLink { link: degraded_link, degradation });
+    }
+    kinds.shuffle(rng);
+    kinds
+}

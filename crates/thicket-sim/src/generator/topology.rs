@@ -1,0 +1,202 @@
+//! Generates nodes and links: HF districts on a satellite backbone, or an overlay on shared uplinks.
+
+use std::cmp::Reverse;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand_distr::{Distribution, StandardNormal, UnitDisc};
+use rustc_hash::FxHashSet;
+
+use super::Random;
+use crate::scenario::{Fade, HalfDuplex, Link, Modem, Node, Scenario};
+
+pub(super) const MAX_SATELLITE_BPS: u32 = 2000;
+const NODES_PER_DISTRICT: usize = 24;
+const NODES_PER_HUB: usize = 8;
+const JITTER: f64 = 0.4;
+const HF_OVERHEAD_BYTES: u32 = 6;
+/// Districts lie on a hexagonal grid with a spacing of 1, so neighboring districts nearly touch.
+const DISTRICT_RADIUS: f64 = 0.48;
+/// The HF modes: the longest effective distance, and the rate in bps.
+const HF_MODES: [(f64, u32); 5] = [(0.075, 1200), (0.14, 600), (0.24, 300), (0.34, 150), (f64::INFINITY, 100)];
+/// A hub's larger antenna divides the effective distance by this.
+const HUB_ANTENNA_GAIN: f64 = 1.8;
+/// The rates of shared satellite modems, one entry for each twentieth of the camps.
+const UPLINK_RATES_BPS: [u32; 20] =
+    [2000, 1200, 600, 2000, 300, 1200, 2000, 100, 1200, 600, 2000, 1200, 2000, 600, 300, 1200, 2000, 600, 1200, 2000];
+
+/// Camps in one area. The first ones are its hubs, which have satellite terminals.
+pub(super) struct District {
+    pub(super) nodes: Vec<usize>,
+}
+
+impl District {
+    fn get_hubs(&self) -> &[usize] {
+        &self.nodes[..self.nodes.len().div_ceil(NODES_PER_HUB)]
+    }
+}
+
+/// Adds the nodes and assigns them to districts at random, so that a name says nothing about a node's role.
+pub(super) fn add_nodes(scenario: &mut Scenario, node_count: usize, rng: &mut Random) -> Vec<District> {
+    scenario.nodes = (0..node_count).map(|index| Node::new(format!("camp-{index:03}"))).collect();
+    let mut nodes: Vec<usize> = (0..node_count).collect();
+    nodes.shuffle(rng);
+    split_districts(nodes)
+}
+
+pub(super) fn split_districts(nodes: Vec<usize>) -> Vec<District> {
+    let district_count = nodes.len().div_ceil(NODES_PER_DISTRICT).max(2).min(nodes.len());
+    let get_start = |district: usize| district * nodes.len() / district_count;
+    (0..district_count)
+        .map(|index| District { nodes: nodes[get_start(index)..get_start(index + 1)].to_vec() })
+        .collect()
+}
+
+pub(super) fn add_district_links(scenario: &mut Scenario, districts: &[District], rng: &mut Random) {
+    let sites = place_sites(districts, rng);
+    let mut builder = LinkBuilder::new(&mut scenario.links, rng);
+    builder.add_backbone(districts);
+    for district in districts {
+        // Each camp first links to the nearest site that is already connected.
+        for (index, &camp) in district.nodes.iter().enumerate().skip(district.get_hubs().len()) {
+            let peer = sort_by_distance(&sites, camp, district.nodes[..index].to_vec())[0];
+            builder.add_hf_link(camp, peer, &sites);
+        }
+    }
+    for camp in 0..sites.len() {
+        for peer in
+            sort_by_distance(&sites, camp, (0..sites.len()).filter(|&peer| peer != camp).collect()).into_iter().take(6)
+        {
+            if builder.rng.random_bool(0.21) {
+                builder.add_hf_link(camp, peer, &sites);
+            }
+        }
+    }
+}
+
+/// Gives each node one shared modem. Unless `is_complete`, each links to a few peers, preferring fast ones.
+pub(super) fn add_uplinks(scenario: &mut Scenario, is_complete: bool, rng: &mut Random) {
+    let mut rates: Vec<u32> = UPLINK_RATES_BPS.into_iter().cycle().take(scenario.nodes.len()).collect();
+    rates.shuffle(rng);
+    let mut ranking: Vec<usize> = (0..rates.len()).collect();
+    ranking.shuffle(rng);
+    ranking.sort_by_key(|&node| Reverse(rates[node]));
+    let relays = &ranking[..ranking.partition_point(|&node| rates[node] >= 1200)];
+    let mut builder = LinkBuilder::new(&mut scenario.links, rng);
+    for (rank, &node) in ranking.iter().enumerate().skip(1) {
+        let mut peers = ranking[..rank].to_vec();
+        if !is_complete {
+            // A link to a relay of lower rank keeps the overlay connected.
+            peers = vec![relays[builder.rng.random_range(0..rank.min(relays.len()))]];
+            peers.extend(relays.sample(builder.rng, if rates[node] < 600 { 1 } else { 4 }));
+        }
+        peers.into_iter().for_each(|peer| builder.add_satellite_link(node, peer, rates[node].min(rates[peer])));
+    }
+    scenario.links.iter_mut().for_each(|link| link.modem = Some("satellite".to_owned()));
+    for (node, bps) in scenario.nodes.iter_mut().zip(rates) {
+        node.modems = vec![Modem { name: "satellite".to_owned(), bps, budget: None }];
+    }
+}
+
+/// Moves all HF links of each node onto one half-duplex radio, as fast as the fastest of them.
+pub(super) fn share_field_radios(scenario: &mut Scenario) {
+    for link in scenario.links.iter_mut().filter(|link| link.frame_overhead_bytes == HF_OVERHEAD_BYTES) {
+        link.modem = Some("hf".to_owned());
+        link.half_duplex = Some(HalfDuplex { turnaround_ms: 900 });
+        link.preamble_ms = 700;
+        // About 4 s of airtime.
+        link.mtu_bytes = link.bps / 2;
+        link.bit_error_rate = 4e-5;
+        link.fade = Some(Fade { mean_interval_s: 240.0, mean_duration_s: 7.0 });
+        for node in link.get_ends() {
+            let modems = &mut scenario.nodes[node].modems;
+            let bps = modems.first().map_or(link.bps, |modem| modem.bps.max(link.bps));
+            *modems = vec![Modem { name: "hf".to_owned(), bps, budget: None }];
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Site {
+    x: f64,
+    y: f64,
+    is_hub: bool,
+}
+
+fn place_sites(districts: &[District], rng: &mut Random) -> Vec<Site> {
+    let mut sites = vec![Site::default(); districts.iter().map(|district| district.nodes.len()).sum()];
+    let column_count = districts.len().isqrt() + 1;
+    for (index, district) in districts.iter().enumerate() {
+        let (row, column) = (index / column_count, index % column_count);
+        let (center_x, center_y) = (column as f64 + (row % 2) as f64 / 2.0, row as f64 * 0.75f64.sqrt());
+        for &node in &district.nodes {
+            let [x, y]: [f64; 2] = UnitDisc.sample(rng);
+            let is_hub = district.get_hubs().contains(&node);
+            sites[node] = Site { x: center_x + DISTRICT_RADIUS * x, y: center_y + DISTRICT_RADIUS * y, is_hub };
+        }
+    }
+    sites
+}
+
+fn compute_effective_distance(a: Site, b: Site) -> f64 {
+    (a.x - b.x).hypot(a.y - b.y) / if a.is_hub || b.is_hub { HUB_ANTENNA_GAIN } else { 1.0 }
+}
+
+fn sort_by_distance(sites: &[Site], node: usize, mut peers: Vec<usize>) -> Vec<usize> {
+    let get_distance = |peer: usize| compute_effective_distance(sites[node], sites[peer]);
+    peers.sort_by(|&x, &y| get_distance(x).total_cmp(&get_distance(y)));
+    peers
+}
+
+/// Appends links, skipping loops and repeated pairs.
+struct LinkBuilder<'a> {
+    links: &'a mut Vec<Link>,
+    linked_pairs: FxHashSet<(usize, usize)>,
+    rng: &'a mut Random,
+}
+
+impl<'a> LinkBuilder<'a> {
+    fn new(links: &'a mut Vec<Link>, rng: &'a mut Random) -> Self {
+        Self { links, linked_pairs: FxHashSet::default(), rng }
+    }
+
+    /// Joins the hubs by a ring in each district, a ring over all districts, and a ring in random order.
+    fn add_backbone(&mut self, districts: &[District]) {
+        let mut hubs: Vec<usize> = districts.iter().flat_map(District::get_hubs).copied().collect();
+        districts.iter().for_each(|district| self.add_satellite_ring(district.get_hubs(), &[MAX_SATELLITE_BPS]));
+        self.add_satellite_ring(&hubs, &[MAX_SATELLITE_BPS]);
+        hubs.shuffle(self.rng);
+        self.add_satellite_ring(&hubs, &[1200, MAX_SATELLITE_BPS]);
+    }
+
+    fn add_satellite_ring(&mut self, nodes: &[usize], rates_bps: &[u32]) {
+        for (index, &node) in nodes.iter().enumerate() {
+            self.add_satellite_link(node, nodes[(index + 1) % nodes.len()], rates_bps[index % rates_bps.len()]);
+        }
+    }
+
+    fn add_satellite_link(&mut self, a: usize, b: usize, bps: u32) {
+        let latency_ms = 50 * self.rng.random_range(12..=42);
+        self.add_link(Link {
+            loss: 0.01,
+            mtu_bytes: if bps >= 1200 { 480 } else { 240 },
+            ..Link::new("", a, b, bps, latency_ms)
+        });
+    }
+
+    /// The rate follows from the distance, with log-normal shadowing.
+    fn add_hf_link(&mut self, a: usize, b: usize, sites: &[Site]) {
+        let shadowing = (0.6 * self.rng.sample::<f64, _>(StandardNormal)).exp();
+        let distance = shadowing * compute_effective_distance(sites[a], sites[b]);
+        let (_, bps) = HF_MODES[HF_MODES.partition_point(|&(limit, _)| limit < distance)];
+        let latency_ms = 50 * self.rng.random_range(30..=80);
+        let loss = f64::from(self.rng.random_range(5..=55)) / 1000.0;
+        self.add_link(Link { loss, frame_overhead_bytes: HF_OVERHEAD_BYTES, ..Link::new("", a, b, bps, latency_ms) });
+    }
+
+    fn add_link(&mut self, link: Link) {
+        if link.a != link.b && self.linked_pairs.insert((link.a.min(link.b), link.a.max(link.b))) {
+            self.links.push(Link { name: format!("link-{}", self.links.len()), jitter: JITTER, ..link });
+        }
+    }
+}
