@@ -9,3 +9,8 @@ pub mod latency;
 pub mod link_model;
 pub mod report;
 pub mod scenario;
+pub mod fault_schedule;
+pub mod node_config;
+pub mod progress;
+pub mod recorder;
+pub mod simulator;

@@ -45,6 +45,8 @@ pub struct Arrival {
     /// The start of the preamble, or of the first bit if there is none.
     pub transmit_start_us: u64,
     pub transmit_end_us: u64,
+    /// The delay after `transmit_end_us`, without the wait for the receiver's shared modem.
+    pub propagation_us: u64,
 }
 
 /// The result of an offer, for the driver's records. A node must not learn it.
@@ -263,8 +265,9 @@ impl LinkModel {
             channel.directions[direction].counters.lost_frames += 1;
             return Err(DropReason::Loss);
         }
+        let propagation_us = channel.draw_delay_us(link);
         let arrival = Arrival {
-            time_us: transmission.end + channel.draw_delay_us(link),
+            time_us: transmission.end + propagation_us,
             link: link_index,
             from,
             to: link.get_peer(from),
@@ -275,6 +278,7 @@ impl LinkModel {
             offered_us: now_us,
             transmit_start_us: transmission.start,
             transmit_end_us: transmission.end,
+propagation_us,
         };
         self.schedule_frame(FrameInFlight { arrival, is_received: false });
         Ok(())

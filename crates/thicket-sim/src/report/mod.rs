@@ -21,6 +21,7 @@ use crate::checker::{CheckResult, Promise};
 use crate::input::FileError;
 use crate::link_model::LinkCounters;
 use crate::scenario::Scenario;
+use crate::simulator::SimulatorFigures;
 
 pub const JSON_FILE_NAME: &str = "report.json";
 pub const HTML_FILE_NAME: &str = "report.html";
@@ -59,6 +60,8 @@ pub struct ProtocolDetails {
     pub healthy_path_check_count: u64,
     /// Totals over all nodes, such as resends and grafts.
     pub counters: BTreeMap<String, u64>,
+    #[serde(flatten)]
+    pub simulator: Option<SimulatorFigures>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]

@@ -1,0 +1,187 @@
+//! Splits the time of each delivery by cause, along the path on which the message first reached the node.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::iter;
+
+use rustc_hash::FxHashMap;
+use thicket_core::MessageId;
+
+use crate::link_model::Arrival;
+use crate::scenario::{ActionKind, Scenario};
+
+/// The names of the entries of [`Delay`].
+pub(super) const CAUSE_NAMES: [&str; 5] = ["propagation", "serialization", "queueing", "loss recovery", "order"];
+
+/// Microseconds by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Delay(pub(super) [u64; CAUSE_NAMES.len()]);
+
+impl Delay {
+    pub(super) fn get_total_us(&self) -> u64 {
+        self.0.iter().sum()
+    }
+
+    fn add_delay(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum_us, added_us)| *sum_us += added_us);
+    }
+}
+
+/// The sum of the delays of `count` deliveries.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct DelaySum {
+    pub(super) delay: Delay,
+    pub(super) count: u64,
+}
+
+impl DelaySum {
+    fn add_sample(&mut self, delay: &Delay) {
+        self.delay.add_delay(delay);
+        self.count += 1;
+    }
+}
+
+/// The first arrival of a message at a node.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Hop {
+    link: usize,
+    from: usize,
+    /// From the arrival at `from` to this arrival.
+    delay: Delay,
+}
+
+/// The frames that have carried a message toward a node that does not have it yet.
+#[derive(Default)]
+struct Attempts {
+    first_offer_us: u64,
+    /// The total of the frames that were not lost, which are fragments if there are several.
+    serialization_us: u64,
+    has_loss: bool,
+}
+
+/// What a node that has the message contributes to later hops.
+#[derive(Clone, Copy, Default)]
+struct Holder {
+    /// `None` at the origin.
+    hop: Option<Hop>,
+    /// From the send to the arrival here.
+    path_delay: Delay,
+}
+
+struct Trace {
+    sent_us: u64,
+    /// The other members that have not shown the message. The trace is dropped when none is left.
+    waiting_member_count: usize,
+    attempts: FxHashMap<usize, Attempts>,
+    /// With a flag that is set once the node has shown the message.
+    holders: FxHashMap<usize, (Holder, bool)>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct SlowDelivery {
+    total_us: u64,
+    delay: Delay,
+    path: Vec<Hop>,
+}
+
+pub(super) struct DelayTracer {
+    traces: FxHashMap<MessageId, Trace>,
+    pub(super) all_deliveries: DelaySum,
+    /// At most `slow_capacity` of the slowest deliveries.
+    slow_deliveries: BinaryHeap<Reverse<SlowDelivery>>,
+    /// 1% of the deliveries that occur if no send is refused.
+    slow_capacity: usize,
+}
+
+impl DelayTracer {
+    pub(super) fn new(scenario: &Scenario) -> Self {
+        let pair_counts = scenario.get_actions().iter().map(|action| match action.kind {
+            ActionKind::Message { room, .. } => scenario.rooms[room].nodes.len(),
+            _ => 0,
+        });
+        Self {
+            traces: FxHashMap::default(),
+            all_deliveries: DelaySum::default(),
+            slow_deliveries: BinaryHeap::new(),
+            slow_capacity: pair_counts.sum::<usize>().div_ceil(100),
+        }
+    }
+
+    pub(super) fn record_send(&mut self, id: MessageId, sent_us: u64, saved_us: u64, member_count: usize) {
+        if member_count > 1 {
+            let holder = Holder { hop: None, path_delay: Delay([0, 0, saved_us - sent_us, 0, 0]) };
+            let holders = [(id.log.origin.0.into(), (holder, true))].into_iter().collect();
+            let waiting_member_count = member_count - 1;
+            self.traces.insert(id, Trace { sent_us, waiting_member_count, attempts: FxHashMap::default(), holders });
+        }
+    }
+
+    /// `serialization_us` is `None` if the frame is known to be lost.
+    pub(super) fn record_offer(&mut self, now_us: u64, id: MessageId, to: usize, serialization_us: Option<u64>) {
+        let Some(trace) = self.traces.get_mut(&id) else { return };
+        let attempts = trace.attempts.entry(to).or_insert(Attempts { first_offer_us: now_us, ..Default::default() });
+        attempts.serialization_us += serialization_us.unwrap_or(0);
+        attempts.has_loss |= serialization_us.is_none();
+    }
+
+    pub(super) fn record_arrival(&mut self, now_us: u64, id: MessageId, arrival: &Arrival) {
+        let Some(trace) = self.traces.get_mut(&id) else { return };
+        let attempts = trace.attempts.remove(&arrival.to).unwrap_or_default();
+        let (Some(&(sender, _)), None) = (trace.holders.get(&arrival.from), trace.holders.get(&arrival.to)) else {
+            return;
+        };
+        let available_us = trace.sent_us + sender.path_delay.get_total_us();
+        let delay = split_hop_delay(available_us, now_us, &attempts, arrival);
+        let mut holder = Holder { hop: Some(Hop { link: arrival.link, from: arrival.from, delay }), ..sender };
+        holder.path_delay.add_delay(&delay);
+        trace.holders.insert(arrival.to, (holder, false));
+    }
+
+    pub(super) fn record_delivery(&mut self, now_us: u64, id: MessageId, node: usize) {
+        let Some(trace) = self.traces.get_mut(&id) else { return };
+        let Some((holder, is_shown @ false)) = trace.holders.get_mut(&node) else { return };
+        *is_shown = true;
+        let (last_hop, mut delay, total_us) = (holder.hop, holder.path_delay, now_us - trace.sent_us);
+        delay.add_delay(&Delay([0, 0, 0, 0, total_us.saturating_sub(delay.get_total_us())]));
+        self.all_deliveries.add_sample(&delay);
+
+        let is_full = self.slow_deliveries.len() >= self.slow_capacity;
+        if !is_full || self.slow_deliveries.peek().is_some_and(|Reverse(fastest)| fastest.total_us < total_us) {
+            let path = iter::successors(last_hop, |hop| trace.holders[&hop.from].0.hop).collect();
+            self.slow_deliveries.push(Reverse(SlowDelivery { total_us, delay, path }));
+            if is_full {
+                self.slow_deliveries.pop();
+            }
+        }
+        trace.waiting_member_count -= 1;
+        if trace.waiting_member_count == 0 {
+            self.traces.remove(&id);
+        }
+    }
+
+    /// Returns the sum over the slowest 1% of deliveries, and its parts by (link, sender).
+    pub(super) fn sum_tail(&self) -> (DelaySum, BTreeMap<(usize, usize), DelaySum>) {
+        let mut slowest_first: Vec<_> = self.slow_deliveries.iter().collect();
+        slowest_first.sort_unstable();
+        let (mut total, mut by_link) = (DelaySum::default(), BTreeMap::<_, DelaySum>::new());
+        for Reverse(delivery) in slowest_first.into_iter().take(self.all_deliveries.count.div_ceil(100) as usize) {
+            total.add_sample(&delivery.delay);
+            for hop in &delivery.path {
+                by_link.entry((hop.link, hop.from)).or_default().add_sample(&hop.delay);
+            }
+        }
+        (total, by_link)
+    }
+}
+
+/// Splits the interval from `available_us`, when the sender had the message, to `now_us`, when `arrival` completed it.
+fn split_hop_delay(available_us: u64, now_us: u64, attempts: &Attempts, arrival: &Arrival) -> Delay {
+    let propagation_us = arrival.propagation_us;
+    let last_frame_us = arrival.transmit_end_us - arrival.transmit_start_us;
+    let earlier_attempts_us = arrival.offered_us.saturating_sub(attempts.first_offer_us.max(available_us));
+    let earlier_fragments_us = attempts.serialization_us.saturating_sub(last_frame_us).min(earlier_attempts_us);
+    let recovery_us = if attempts.has_loss { earlier_attempts_us - earlier_fragments_us } else { 0 };
+    let serialization_us = last_frame_us + earlier_fragments_us;
+    let queueing_us = now_us.saturating_sub(available_us + propagation_us + serialization_us + recovery_us);
+    Delay([propagation_us, serialization_us, queueing_us, recovery_us, 0])
+}

@@ -1,0 +1,58 @@
+//! A node's disk: a [`MemoryStorage`] whose messages are shared with the disks of the other nodes.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use thicket_core::{Delivery, Gap, LogId, MemoryStorage, Message, MessageId, StateEntry, Storage, StorageError};
+
+/// A clone is a snapshot that uses the same table of interned messages.
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub contents: MemoryStorage,
+    interned_messages: Rc<RefCell<FxHashMap<MessageId, Arc<Message>>>>,
+}
+
+impl Storage for Disk {
+    fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
+        self.contents.load_state()
+    }
+
+    fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        self.contents.put_state(key, value)
+    }
+
+    fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
+        let mut interned_messages = self.interned_messages.borrow_mut();
+        let interned = &*interned_messages.entry(message.id).or_insert_with(|| message.clone());
+        // A copy that differs is stored unchanged, so that interning cannot hide a decoding error.
+        self.contents.insert_message(if interned == message { interned } else { message })
+    }
+
+    fn read_messages(
+        &mut self,
+        log: LogId,
+        sequences: Range<u32>,
+        limit: usize,
+    ) -> Result<Vec<Arc<Message>>, StorageError> {
+        self.contents.read_messages(log, sequences, limit)
+    }
+
+    fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {
+        self.contents.show_message(message, delivery)
+    }
+
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
+        self.contents.show_gap(gap)
+    }
+
+    fn commit(&mut self) -> Result<(), StorageError> {
+        self.contents.commit()
+    }
+
+    fn roll_back(&mut self) {
+        self.contents.roll_back();
+    }
+}

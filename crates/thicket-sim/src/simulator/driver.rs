@@ -1,0 +1,233 @@
+//! Passes datagrams, timeouts and client actions to the nodes, and records their output.
+
+use std::cmp::Reverse;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use thicket_core::{
+    Delivery, Draft, Event, HintKind, Instant, LinkId, Message, MessageId, MessageKind, Node, Presence, Priority,
+    RoomId, SendError, Transmit,
+};
+
+use super::{SimulationError, Simulator};
+use crate::history::{self, FrameEvent, FrameRecord, HistoryEvent};
+use crate::link_model::{Arrival, compute_serialization_us};
+use crate::recorder::HintOutcome;
+use crate::scenario::{self, ActionKind, MICROSECONDS_PER_SECOND, PresenceStatus};
+
+pub(super) const CLIENT_TIMEOUT_US: u64 = 30 * MICROSECONDS_PER_SECOND;
+/// The number of small datagrams that a default Linux socket buffer holds.
+const SOCKET_BUFFER_DATAGRAMS: usize = 256;
+/// A node with more timeouts and transmissions than this in one second of virtual time is in a busy loop.
+const MAX_EVENTS_PER_SECOND: u32 = 50_000;
+
+impl Simulator<'_> {
+    pub(super) fn process_arrival(&mut self) -> Result<(), SimulationError> {
+        let Some(mut arrival) = self.links.poll_arrival(self.now_us) else { return Ok(()) };
+        if self.arrival_filter.as_mut().is_some_and(|filter| !filter(&mut arrival)) {
+            return Ok(());
+        }
+        let host = &mut self.hosts[arrival.to];
+        if !host.condition.is_paused {
+            return self.deliver_datagram(&arrival);
+        }
+        if host.node.is_some() && host.socket_buffer.len() < SOCKET_BUFFER_DATAGRAMS {
+            host.socket_buffer.push(arrival);
+        }
+        Ok(())
+    }
+
+    /// Passes a datagram to its receiver now, if the receiver is running.
+    pub fn deliver_datagram(&mut self, arrival: &Arrival) -> Result<(), SimulationError> {
+        let host = &mut self.hosts[arrival.to];
+        let Some(core) = &mut host.node else { return Ok(()) };
+        let link_id = LinkId(host.link_indexes.partition_point(|&index| index < arrival.link));
+        // A copy made by `duplicate` yields messages only if the node dropped the original, which it then replaces.
+        if let Some(ids) = core.handle_datagram(Instant::from_micros(self.now_us), link_id, &arrival.datagram)
+            && !(arrival.is_duplicate && ids.is_empty())
+        {
+            self.record_arrival(arrival, &ids);
+        }
+        self.flush_node(arrival.to)
+    }
+
+    fn record_arrival(&mut self, arrival: &Arrival, ids: &[MessageId]) {
+        for &id in ids {
+            intern_id(&mut self.id_strings, id);
+self.delays.record_arrival(self.now_us, id, arrival);
+        }
+        let messages: SmallVec<[&str; 16]> = ids.iter().map(|id| &*self.id_strings[id]).collect();
+        let event = FrameEvent::Arrive { to: arrival.to, messages: &messages };
+        self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link: arrival.link, event });
+    }
+
+    pub(super) fn process_timer(&mut self) -> Result<(), SimulationError> {
+        let Some(Reverse((time_us, node))) = self.timers.pop() else { return Ok(()) };
+        let host = &mut self.hosts[node];
+        if time_us != host.timer_entry_us {
+            return Ok(());
+        }
+        host.timer_entry_us = u64::MAX;
+        let timeout_us = host.timeout_us;
+        if timeout_us > time_us {
+            self.set_timeout(node, timeout_us);
+            return Ok(());
+        }
+        self.count_activity(node)?;
+        self.call_node(node, Node::handle_timeout).map(drop)
+    }
+
+    /// A postponed timeout keeps its heap entry, which is reinserted when it expires.
+    pub(super) fn set_timeout(&mut self, node: usize, timeout_us: u64) {
+        let host = &mut self.hosts[node];
+        host.timeout_us = timeout_us.max(self.now_us);
+        if host.timeout_us < host.timer_entry_us {
+            host.timer_entry_us = host.timeout_us;
+            self.timers.push(Reverse((host.timeout_us, node)));
+        }
+    }
+
+    pub(super) fn process_action(&mut self) -> Result<(), SimulationError> {
+        let Some(line) = self.remaining_lines.next() else { return Ok(()) };
+        let condition = self.hosts[self.scenario.workload[line].node].condition;
+        if condition.is_paused && !condition.is_stopped {
+            self.blocked_lines.push_back(line);
+            return Ok(());
+        }
+        self.perform_action(line)
+    }
+
+    pub(super) fn process_client_timeout(&mut self) {
+        let Some(line) = self.blocked_lines.pop_front() else { return };
+        let action = &self.scenario.workload[line];
+        if matches!(action.kind, ActionKind::Message { .. }) {
+            self.recorder.record_history(self.now_us, HistoryEvent::Error { node: action.node, line });
+        }
+    }
+
+    pub(super) fn perform_action(&mut self, line: usize) -> Result<(), SimulationError> {
+        let action = &self.scenario.workload[line];
+        let user = action.user.as_str().into();
+        let hint_kind = match action.kind {
+            ActionKind::Message { room, priority, ref body } => {
+                let priority = match priority {
+                    scenario::Priority::Urgent => Priority::Urgent,
+                    scenario::Priority::Normal => Priority::Normal,
+                };
+                let member_count = self.scenario.rooms[room].nodes.len();
+let (room, payload) = (RoomId::from_configured_index(room), self.text.get_payload(body).clone());
+                return self.send_message(line, member_count, Draft { room, kind: MessageKind::Text, priority, user, payload });
+            }
+            ActionKind::Typing { room } => HintKind::Typing(RoomId::from_configured_index(room)),
+            ActionKind::Presence { status: PresenceStatus::Online } => HintKind::Presence(Presence::Online),
+            ActionKind::Presence { status: PresenceStatus::Unavailable } => HintKind::Presence(Presence::Unavailable),
+            ActionKind::Presence { status: PresenceStatus::Offline } => HintKind::Presence(Presence::Offline),
+        };
+        self.call_node(action.node, |core, now| core.send_hint(now, user, hint_kind)).map(drop)
+    }
+
+    fn send_message(&mut self, line: usize, member_count: usize, draft: Draft) -> Result<(), SimulationError> {
+        let (node, now) = (self.scenario.workload[line].node, Instant::from_micros(self.now_us));
+        let result = self.hosts[node].node.as_mut().map(|core| {
+            let id = core.send_message(now, draft)?;
+            core.commit(now)?;
+            Ok(id)
+        });
+        match result {
+            Some(Ok(id)) => {
+self.delays.record_send(id, self.scenario.workload[line].at_us, self.now_us, member_count);
+                let message_id = intern_id(&mut self.id_strings, id);
+                self.recorder.record_history(self.now_us, HistoryEvent::Ack { node, line, message_id });
+                self.flush_node(node)
+            }
+            Some(Err(SendError::Busy { .. })) => {
+                // The `shedding` record that this send caused precedes its reply.
+                self.flush_node(node)?;
+                self.recorder.record_history(self.now_us, HistoryEvent::Busy { node, line });
+                Ok(())
+            }
+            Some(Err(_)) | None => {
+                self.recorder.record_history(self.now_us, HistoryEvent::Error { node, line });
+                self.flush_node(node)
+            }
+        }
+    }
+
+    /// Commits the inputs of `node`, and processes its datagrams, events and timeout.
+    pub(super) fn flush_node(&mut self, node: usize) -> Result<(), SimulationError> {
+        let now = Instant::from_micros(self.now_us);
+        let Some(core) = &mut self.hosts[node].node else { return Ok(()) };
+        // After a failed commit the node rolls back and restarts by itself.
+        let _ = core.commit(now);
+        while let Some(transmit) = self.hosts[node].node.as_mut().and_then(|core| core.poll_transmit(now)) {
+            self.count_activity(node)?;
+            self.offer_frame(node, transmit);
+        }
+        while let Some(event) = self.hosts[node].node.as_mut().and_then(Node::poll_event) {
+            self.record_event(node, event);
+        }
+        let timeout = self.get_node(node).map_or(Instant::NEVER, Node::poll_timeout);
+        self.set_timeout(node, timeout.as_micros());
+        Ok(())
+    }
+
+    fn offer_frame(&mut self, node: usize, transmit: Transmit) {
+        let link = self.hosts[node].link_indexes[transmit.link.0];
+        let event = FrameEvent::Offer { from: node, bytes: transmit.datagram.len() };
+        self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link, event });
+        let settings = &self.scenario.links[link];
+        let serialization_us = compute_serialization_us(settings.get_wire_bytes(transmit.datagram.len()), settings.bps);
+        let outcome = self.links.offer_frame(self.now_us, link, node, transmit.datagram);
+        let peer = settings.get_peer(node);
+        let is_lost = outcome.drop_reason.is_some() || self.links.is_cut(link, node) || self.get_node(peer).is_none();
+        for id in transmit.messages {
+            self.delays.record_offer(self.now_us, id, peer, (!is_lost).then_some(serialization_us));
+        }
+    }
+
+    fn record_event(&mut self, node: usize, event: Event) {
+        match event {
+            Event::Shown(message, delivery) if message.kind == MessageKind::Text => {
+                self.record_delivery(node, &message, delivery);
+            }
+            Event::Held(message) if message.kind == MessageKind::Text => {
+                let message_id = intern_id(&mut self.id_strings, message.id);
+                self.recorder.record_history(self.now_us, HistoryEvent::Held { node, message_id });
+            }
+            Event::Shedding(active) => self.recorder.record_history(self.now_us, HistoryEvent::Shedding { node, active }),
+            Event::Hint(_) => self.recorder.record_hints(self.now_us, node, HintOutcome::Shown, 1),
+            Event::HintsDropped(count) => self.recorder.record_hints(self.now_us, node, HintOutcome::Dropped, count.into()),
+            _ => {}
+        }
+    }
+
+    fn record_delivery(&mut self, node: usize, message: &Message, delivery: Delivery) {
+self.delays.record_delivery(self.now_us, message.id, node);
+        let delivery = history::Delivery {
+            node,
+            message_id: intern_id(&mut self.id_strings, message.id),
+            origin: message.id.log.origin.0.into(),
+            room: message.room.get_configured_index().expect("the workload uses only configured rooms"),
+            user: &message.user,
+            body_crc32: self.text.get_decoded_crc32(&message.payload),
+            recovered: delivery == Delivery::Recovered,
+        };
+        self.recorder.record_history(self.now_us, HistoryEvent::Deliver(delivery));
+    }
+
+    fn count_activity(&mut self, node: usize) -> Result<(), SimulationError> {
+        let second = self.now_us / MICROSECONDS_PER_SECOND;
+        let activity = &mut self.hosts[node].activity;
+        let event_count = if activity.0 == second { activity.1 + 1 } else { 1 };
+        *activity = (second, event_count);
+        if event_count <= MAX_EVENTS_PER_SECOND {
+            return Ok(());
+        }
+        let node = self.scenario.nodes[node].name.clone();
+        Err(SimulationError::BusyLoop { node, event_count, time_ms: self.now_us / 1000 })
+    }
+}
+
+fn intern_id(id_strings: &mut FxHashMap<MessageId, Box<str>>, id: MessageId) -> &str {
+    id_strings.entry(id).or_insert_with(|| id.to_string().into())
+}

@@ -1,0 +1,117 @@
+//! Applies faults to the simulated links and machines.
+
+use std::mem;
+
+use rand::RngExt;
+use thicket_core::{ConfigError, Instant, MemoryStorage, Node};
+
+use super::{Disk, SimulationError, Simulator};
+use crate::fault_schedule::{FaultPhase, FaultStep};
+use crate::history::HistoryEvent;
+use crate::scenario::{FaultKind, NodeFault, convert_us_to_seconds};
+
+/// The wall clock at time 0: 2027-01-01 00:00 UTC.
+const START_UNIX_TIME_S: f64 = 1_798_761_600.0;
+
+impl Simulator<'_> {
+    pub(super) fn process_fault_step(&mut self) -> Result<(), SimulationError> {
+        let step = self.faults.poll_step(self.now_us, |node| self.links.get_offered_wire_bytes(node));
+        let Some(FaultStep { phase, index, node }) = step else { return Ok(()) };
+        match phase {
+            FaultPhase::Snapshot => {
+                for node in node.map_or(0..self.hosts.len(), |node| node..node + 1) {
+                    self.snapshots.insert((index, node), self.get_disk(node).clone());
+                }
+                return Ok(());
+            }
+            FaultPhase::Start => {
+                self.recorder.record_history(self.now_us, HistoryEvent::Fault { index, node });
+                self.links.start_fault(index, &self.scenario.faults[index].kind);
+            }
+            FaultPhase::End => self.links.end_fault(self.now_us, index),
+        }
+        let Some(node) = node else { return Ok(()) };
+        self.apply_condition(node)?;
+        if phase == FaultPhase::Start {
+            self.apply_disk_loss(index, node);
+        }
+        Ok(())
+    }
+
+    /// Returns the disk of a running or stopped node.
+    pub fn get_disk(&self, node: usize) -> &Disk {
+        self.get_node(node).map_or(&self.hosts[node].detached_disk, Node::get_storage)
+    }
+
+    pub(super) fn start_node(&mut self, node: usize) -> Result<(), ConfigError> {
+        let unix_time_s = self.get_unix_time_s(node);
+        let host = &mut self.hosts[node];
+        let contents = mem::take(&mut host.detached_disk.contents);
+        let mut disk = host.detached_disk.clone();
+        disk.contents = contents;
+        disk.contents.is_full = host.condition.is_disk_full;
+        let now = Instant::from_micros(self.now_us);
+        host.node = Some(Node::new(host.config.clone(), disk, self.seed_rng.random(), now, unix_time_s)?);
+        self.set_timeout(node, self.now_us);
+        Ok(())
+    }
+
+    fn stop_node(&mut self, node: usize) {
+        let host = &mut self.hosts[node];
+        host.socket_buffer.clear();
+        if let Some(core) = host.node.take() {
+            self.stopped_totals.add_status(&core.get_status(Instant::from_micros(self.now_us)));
+            host.detached_disk = core.into_storage();
+        }
+    }
+
+    /// Makes the machine of `node` match the combined effect of its active faults.
+    fn apply_condition(&mut self, node: usize) -> Result<(), SimulationError> {
+        let condition = self.faults.get_condition(node);
+        let previous = mem::replace(&mut self.hosts[node].condition, condition);
+        let unix_time_s = self.get_unix_time_s(node);
+        match &mut self.hosts[node].node {
+            _ if condition.is_stopped => self.stop_node(node),
+            None => self.start_node(node)?,
+            Some(core) => {
+                core.get_storage_mut().contents.is_full = condition.is_disk_full;
+                if condition.clock_offset_s != previous.clock_offset_s {
+                    core.set_wall_clock(Instant::from_micros(self.now_us), unix_time_s);
+                }
+            }
+        }
+        if previous.is_paused && (condition.is_stopped || !condition.is_paused) {
+            self.release_blocked_inputs(node)?;
+        }
+        Ok(())
+    }
+
+    /// Passes the inputs that waited during a pause to `node`, which has been resumed or stopped.
+    fn release_blocked_inputs(&mut self, node: usize) -> Result<(), SimulationError> {
+        // A resumed process may run its expired timers before or after it reads its sockets.
+        if self.seed_rng.random() {
+            self.call_node(node, Node::handle_timeout)?;
+        }
+        for arrival in mem::take(&mut self.hosts[node].socket_buffer) {
+            self.deliver_datagram(&arrival)?;
+        }
+        let (lines, other_lines) = self.blocked_lines.iter().partition(|&&line| self.scenario.workload[line].node == node);
+        self.blocked_lines = other_lines;
+        lines.into_iter().try_for_each(|line| self.perform_action(line))?;
+        self.set_timeout(node, self.now_us);
+        Ok(())
+    }
+
+    /// Does nothing unless fault `index`, which has stopped `node`, is `wipe_node` or `restore_node`.
+    fn apply_disk_loss(&mut self, index: usize, node: usize) {
+        if let FaultKind::Node { fault: NodeFault::Wipe | NodeFault::Restore { .. }, .. } = self.scenario.faults[index].kind {
+            let snapshot = self.snapshots.remove(&(index, node));
+            self.hosts[node].detached_disk.contents = snapshot.map_or_else(MemoryStorage::default, |disk| disk.contents);
+            self.snapshots.retain(|&(fault_index, _), _| fault_index != index);
+        }
+    }
+
+    fn get_unix_time_s(&self, node: usize) -> u64 {
+        (START_UNIX_TIME_S + convert_us_to_seconds(self.now_us) + self.hosts[node].condition.clock_offset_s) as u64
+    }
+}

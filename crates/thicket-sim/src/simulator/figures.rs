@@ -1,0 +1,158 @@
+//! The figures that only the simulator can measure, for `report.json` and the terminal.
+
+use std::cmp::Reverse;
+use std::fmt;
+
+use serde::Serialize;
+use thicket_core::BitClass;
+
+use super::delay::{CAUSE_NAMES, DelaySum};
+use super::utilization::AirtimeSample;
+use super::{ProtocolTotals, Simulator};
+use crate::report::{NamedAmount, ProtocolDetails, Tree};
+use crate::scenario::convert_us_to_seconds;
+
+const MAX_REPORTED_LINKS: usize = 30;
+const MAX_PRINTED_LINKS: usize = 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SimulatorFigures {
+    /// Reported in [`ProtocolDetails::counters`].
+    #[serde(skip)]
+    pub totals: ProtocolTotals,
+    pub header_bits_per_crossing: f64,
+    pub text_bits_per_crossing: f64,
+    /// The mean of a frame's header, acknowledgement and tag.
+    pub frame_header_bytes: f64,
+    /// The link direction or shared modem with the highest utilization in the second half of `duration_s`. Without a
+    /// workload, this is the cost of an idle federation.
+    pub busiest_transmitter: Option<NamedAmount>,
+    /// The mean seconds of all deliveries, by cause.
+    pub mean_delay_s: Vec<NamedAmount>,
+    /// Reported in [`ProtocolDetails::tail_delay_by_cause_s`].
+    #[serde(skip)]
+    pub tail_delay_s: Vec<NamedAmount>,
+    /// The link directions on which the slowest 1% of deliveries spent the most time.
+    pub tail_links: Vec<TailLink>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct TailLink {
+    pub name: String,
+    pub bps: u32,
+    pub loss: f64,
+    /// In the second half of `duration_s`.
+    pub utilization: f64,
+    /// The fraction of the slowest 1% of deliveries that crossed the link.
+    pub tail_share: f64,
+    /// The mean seconds that those deliveries spent on it, by cause.
+    pub delay_s: Vec<NamedAmount>,
+}
+
+impl Simulator<'_> {
+    /// Returns the part of a report that the nodes and the delay tracer supply, with utilization over `interval`.
+    pub(super) fn compute_details(&self, interval: &AirtimeSample) -> ProtocolDetails {
+        let totals = self.compute_totals();
+        let (tail, tail_by_link) = self.delays.sum_tail();
+        let mut tail_by_link: Vec<_> = tail_by_link.into_iter().collect();
+        tail_by_link.sort_by_key(|(_, sum)| Reverse(sum.delay.get_total_us()));
+        tail_by_link.truncate(MAX_REPORTED_LINKS);
+        let build_tail_link = |((index, from), sum): ((usize, usize), DelaySum)| TailLink {
+            name: super::utilization::format_direction(self.scenario, index, from),
+            bps: self.scenario.links[index].bps,
+            loss: self.scenario.links[index].loss,
+            utilization: interval.compute_link_utilization(self.scenario, index, from),
+            tail_share: sum.count as f64 / tail.count as f64,
+            delay_s: list_mean_delays(&sum),
+        };
+        let tail_links: Vec<_> = tail_by_link.into_iter().map(build_tail_link).collect();
+
+        let get_mean_bits = |class, count: u64| totals.sent_bits.get(class) as f64 / count.max(1) as f64;
+        let frame_classes = [BitClass::FrameHeader, BitClass::Acknowledgement].into_iter();
+        let modem_overhead_name = BitClass::NAMES[BitClass::ModemOverhead as usize];
+        let datagram_bits = totals.sent_bits.iter().filter(|&(name, _)| name != modem_overhead_name);
+        let get_tail_delay = |link: &TailLink| NamedAmount::new(&link.name, link.tail_share * sum_amounts(&link.delay_s));
+        ProtocolDetails {
+            trees: self.list_trees(),
+            datagram_bits: datagram_bits.map(|(name, bit_count)| NamedAmount::new(name, bit_count as f64)).collect(),
+            tail_delay_by_cause_s: list_mean_delays(&tail),
+            tail_delay_by_link_s: tail_links.iter().map(get_tail_delay).collect(),
+            healthy_path_check_count: 0,
+            counters: totals.list_counters(),
+            simulator: Some(SimulatorFigures {
+                totals,
+                header_bits_per_crossing: get_mean_bits(BitClass::MessageHeader, totals.sent_messages),
+                text_bits_per_crossing: get_mean_bits(BitClass::Text, totals.sent_messages),
+                frame_header_bytes: frame_classes.map(|class| get_mean_bits(class, totals.sent_frames) / 8.0).sum(),
+                busiest_transmitter: interval.find_busiest_transmitter(self.scenario),
+                mean_delay_s: list_mean_delays(&self.delays.all_deliveries),
+                tail_delay_s: list_mean_delays(&tail),
+                tail_links,
+            }),
+        }
+    }
+
+    /// Returns the current spanning trees of the running nodes.
+    pub fn list_trees(&self) -> Vec<Tree> {
+        let mut trees = vec![Tree::default(); self.options.tree_count];
+        for (node, host) in self.hosts.iter().enumerate() {
+            for (tree, status) in trees.iter_mut().zip(self.get_status(node).unwrap_or_default().trees) {
+                match status.parent {
+                    Some(link) => tree.links.push(host.link_indexes[link.0]),
+                    None => tree.roots.push(node),
+                }
+            }
+        }
+        trees
+    }
+}
+
+fn list_mean_delays(sum: &DelaySum) -> Vec<NamedAmount> {
+    let means_s = sum.delay.0.map(|total_us| convert_us_to_seconds(total_us / sum.count.max(1)));
+    CAUSE_NAMES.into_iter().zip(means_s).map(|(name, mean_s)| NamedAmount::new(name, mean_s)).collect()
+}
+
+fn sum_amounts(amounts: &[NamedAmount]) -> f64 {
+    amounts.iter().map(|entry| entry.amount).sum()
+}
+
+impl fmt::Display for SimulatorFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let ProtocolTotals { sent_bits, sent_frames, lost_frames, resent_messages, repairs, moves, .. } = self.totals;
+        let percent_per_bit = 100.0 / sent_bits.get_total().max(1) as f64;
+        let shares = sent_bits.iter().map(|(name, bits)| format!("{name} {:.1}%", bits as f64 * percent_per_bit));
+        writeln!(formatter, "wire bits: {}", shares.collect::<Vec<_>>().join(", "))?;
+        writeln!(
+            formatter,
+            "per crossing: {:.1} text bits, {:.1} header bits; per frame: {:.1} bytes of header, acknowledgement and tag",
+            self.text_bits_per_crossing, self.header_bits_per_crossing, self.frame_header_bytes
+        )?;
+        writeln!(
+            formatter,
+            "frames: {sent_frames}, {lost_frames} lost; resends: {resent_messages}; repairs: {repairs}; moves: {moves}"
+        )?;
+        if let Some(NamedAmount { name, amount }) = &self.busiest_transmitter {
+            writeln!(formatter, "busiest transmitter in the second half: {name}, {:.2}%", 100.0 * amount)?;
+        }
+        if self.tail_links.is_empty() {
+            return Ok(());
+        }
+        writeln!(formatter, "\n  total  {}  (mean seconds)", CAUSE_NAMES.join("  "))?;
+        write_delay_row(formatter, &self.mean_delay_s, format_args!("all deliveries"))?;
+        write_delay_row(formatter, &self.tail_delay_s, format_args!("slowest 1%, of which"))?;
+        for TailLink { name, bps, loss, utilization, tail_share, delay_s } in self.tail_links.iter().take(MAX_PRINTED_LINKS) {
+            let [share, utilization, loss] = [tail_share, utilization, loss].map(|fraction| 100.0 * fraction);
+            let label = format_args!("{share:3.0}% on {name}: {bps} bps, {utilization:.0}% busy, {loss:.0}% loss");
+            write_delay_row(formatter, delay_s, label)?;
+        }
+        Ok(())
+    }
+}
+
+fn write_delay_row(formatter: &mut fmt::Formatter, delay_s: &[NamedAmount], label: fmt::Arguments) -> fmt::Result {
+    write!(formatter, "{:7.1}", sum_amounts(delay_s))?;
+    for NamedAmount { name, amount } in delay_s {
+        write!(formatter, "  {amount:width$.1}", width = name.len())?;
+    }
+    writeln!(formatter, "  {label}")
+}

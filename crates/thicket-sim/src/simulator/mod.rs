@@ -1,0 +1,326 @@
+//! Runs a scenario in virtual time: the production protocol core on disks in memory, behind the link model.
+//!
+//! The same scenario and options give the same records. Times are in microseconds.
+
+mod delay;
+mod figures;
+mod utilization;
+mod disk;
+mod driver;
+mod faults;
+mod text;
+mod totals;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::path::Path;
+
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rustc_hash::FxHashMap;
+use thicket_core::{Config, ConfigError, DEFAULT_TREE_COUNT, Instant, MessageId, Node, Status};
+
+use crate::checker::{CheckResult, Checker, CheckerOptions};
+use crate::fault_schedule::{FaultSchedule, NodeCondition};
+use crate::input::FileError;
+use crate::link_model::{Arrival, LinkModel};
+use crate::node_config::build_node_configs;
+use crate::recorder::Recorder;
+use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario, ValidationError};
+use crate::report::{Driver, Report, RunInfo};
+use delay::DelayTracer;
+pub use disk::Disk;
+pub use figures::{SimulatorFigures, TailLink};
+pub use utilization::AirtimeSample;
+use text::TextCache;
+pub use totals::ProtocolTotals;
+
+/// The interval at which [`Simulator::run_to_end`] tests whether the run is complete.
+const COMPLETION_POLL_INTERVAL_US: u64 = 10 * MICROSECONDS_PER_SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SimulatorOptions {
+    pub seed: u64,
+    pub tree_count: usize,
+    pub redundancy: usize,
+    /// Sends UTF-8 without the text codec, to measure the codec's gain or to save its CPU time.
+    pub raw_text: bool,
+}
+
+impl Default for SimulatorOptions {
+    fn default() -> Self {
+        Self { seed: 1, tree_count: DEFAULT_TREE_COUNT, redundancy: 1, raw_text: false }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SimulationError {
+    #[error(transparent)]
+    Scenario(#[from] ValidationError),
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("busy loop: node={node} had {event_count} timeouts and transmissions in the second before t_ms={time_ms}")]
+    BusyLoop { node: String, event_count: u32, time_ms: u64 },
+}
+
+/// The machine of one node.
+struct Host {
+    config: Config,
+    /// The scenario's index of each entry of `config.links`.
+    link_indexes: Vec<usize>,
+    /// `None` while the node is stopped.
+    node: Option<Node<Disk>>,
+    /// The disk of a stopped node. A running node owns the contents.
+    detached_disk: Disk,
+    condition: NodeCondition,
+    /// Datagrams that arrived during a pause.
+    socket_buffer: Vec<Arrival>,
+    /// The node's latest [`Node::poll_timeout`].
+    timeout_us: u64,
+    /// The time of this node's valid entry in [`Simulator::timers`]; at most `timeout_us`.
+    timer_entry_us: u64,
+    /// A second of virtual time, and the number of timeouts and transmissions in it.
+    activity: (u64, u32),
+}
+
+/// At equal times, events occur in the order of the variants.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum EventSource {
+    Fault,
+    Arrival,
+    Timer,
+    Action,
+    ClientTimeout,
+}
+
+type ArrivalFilter<'a> = Box<dyn FnMut(&mut Arrival) -> bool + 'a>;
+
+pub struct Simulator<'a> {
+    scenario: &'a Scenario,
+    options: SimulatorOptions,
+    now_us: u64,
+    hosts: Vec<Host>,
+    links: LinkModel,
+    faults: FaultSchedule<'a>,
+    /// Disks for `restore_node`, by fault index and node.
+    snapshots: FxHashMap<(usize, usize), Disk>,
+    /// (time, node), earliest first.
+    timers: BinaryHeap<Reverse<(u64, usize)>>,
+    /// The workload lines that are not yet sent.
+    remaining_lines: std::ops::Range<usize>,
+    /// Workload lines that wait for a paused node, oldest first.
+    blocked_lines: VecDeque<usize>,
+    text: TextCache<'a>,
+    /// The text form of each message ID, so that it is formatted once.
+    id_strings: FxHashMap<MessageId, Box<str>>,
+    recorder: Recorder<'a>,
+    delays: DelayTracer,
+    /// Draws the seed of each node start.
+    seed_rng: Xoshiro256PlusPlus,
+    /// The counters of the nodes that were killed.
+    stopped_totals: ProtocolTotals,
+    arrival_filter: Option<ArrivalFilter<'a>>,
+}
+
+impl<'a> Simulator<'a> {
+    /// Starts every node at time 0 with an empty disk.
+    pub fn new(scenario: &'a Scenario, options: SimulatorOptions) -> Result<Self, SimulationError> {
+        Self::with_config_override(scenario, options, |_| {})
+    }
+
+    /// Like [`Self::new`], but applies `override_config` to the configuration of each node.
+    pub fn with_config_override(
+        scenario: &'a Scenario,
+        options: SimulatorOptions,
+        override_config: impl FnMut(&mut Config),
+    ) -> Result<Self, SimulationError> {
+        scenario.validate()?;
+        let mut configs = build_node_configs(scenario, options.tree_count, options.redundancy, options.seed)?;
+        configs.iter_mut().for_each(override_config);
+        let empty_disk = Disk::default();
+        let hosts = configs.into_iter().zip(scenario.list_links_by_node()).map(|(config, link_indexes)| Host {
+            config,
+            link_indexes,
+            node: None,
+            detached_disk: empty_disk.clone(),
+            condition: NodeCondition::default(),
+            socket_buffer: Vec::new(),
+            timeout_us: u64::MAX,
+            timer_entry_us: u64::MAX,
+            activity: (0, 0),
+        });
+        let mut simulator = Self {
+            scenario,
+            options,now_us: 0,
+            hosts: hosts.collect(),
+            links: LinkModel::new(scenario, options.seed),
+            faults: FaultSchedule::new(scenario),
+            snapshots: FxHashMap::default(),
+            timers: BinaryHeap::new(),
+            remaining_lines: 0..scenario.get_actions().len(),
+            blocked_lines: VecDeque::new(),
+            text: TextCache::new(scenario.get_actions(), options.raw_text),
+            id_strings: FxHashMap::default(),
+            recorder: Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true }),
+delays: DelayTracer::new(scenario),
+            seed_rng: Xoshiro256PlusPlus::seed_from_u64(!options.seed),
+            stopped_totals: ProtocolTotals::default(),
+            arrival_filter: None,
+        };
+        for node in 0..scenario.nodes.len() {
+            simulator.start_node(node)?;
+        }
+        Ok(simulator)
+    }
+
+    /// Writes later records to `history.jsonl` in `output_directory`, and to `frames.jsonl` if `is_tracing`.
+    pub fn create_files(&mut self, output_directory: &Path, is_tracing: bool) -> Result<(), FileError> {
+        self.recorder.create_files(output_directory, is_tracing)
+    }
+
+    /// Calls `filter` with each datagram that reaches a node. It may edit the datagram, or return `false` to drop it.
+    pub fn set_arrival_filter(&mut self, filter: impl FnMut(&mut Arrival) -> bool + 'a) {
+        self.arrival_filter = Some(Box::new(filter));
+    }
+
+    /// Processes every event up to and including `time_us`.
+    pub fn run_until_time(&mut self, time_us: u64) -> Result<(), SimulationError> {
+        self.run_until(time_us, |_| false).map(drop)
+    }
+
+    /// Evaluates `predicate` now and after each event. Returns `false` if it is still false at `deadline_us`.
+    pub fn run_until(
+        &mut self,
+        deadline_us: u64,
+        mut predicate: impl FnMut(&mut Self) -> bool,
+    ) -> Result<bool, SimulationError> {
+        while !predicate(self) {
+            let Some((time_us, source)) = self.find_next_event().filter(|&(time_us, _)| time_us <= deadline_us) else {
+                self.now_us = self.now_us.max(deadline_us);
+                return Ok(false);
+            };
+            self.now_us = time_us;
+            match source {
+                EventSource::Fault => self.process_fault_step()?,
+                EventSource::Arrival => self.process_arrival()?,
+                EventSource::Timer => self.process_timer()?,
+                EventSource::Action => self.process_action()?,
+                EventSource::ClientTimeout => self.process_client_timeout(),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Runs until the scenario's deadline, or until [`Self::is_complete`]. Calls `observe` every 10 s of virtual time.
+    pub fn run_to_end(&mut self, mut observe: impl FnMut(&mut Self)) -> Result<(), SimulationError> {
+        let deadline_us = self.scenario.get_deadline_us();
+        loop {
+            self.run_until_time(deadline_us.min(self.now_us + COMPLETION_POLL_INTERVAL_US))?;
+            observe(self);
+            if self.now_us >= deadline_us || self.is_complete() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Calls [`Self::run_to_end`] and [`Self::finish`], and builds the report. `rate_scale` is only reported.
+    pub fn run_to_report(mut self, rate_scale: f64, mut observe: impl FnMut(&mut Self)) -> Result<Report<'a>, SimulationError> {
+        let duration_us = self.scenario.get_duration_us();
+        let mut samples = [(duration_us / 2, None), (duration_us, None)];
+        self.run_to_end(|simulator| {
+            for (_, sample) in samples.iter_mut().filter(|(time_us, _)| *time_us <= simulator.now_us) {
+                sample.get_or_insert_with(|| simulator.sample_airtime());
+            }
+            observe(simulator);
+        })?;
+        let [first_half, whole] = samples.map(|(_, sample)| sample.expect("a run lasts at least duration_s"));
+        let details = self.compute_details(&whole.subtract_sample(&first_half));
+        let SimulatorOptions { seed, redundancy, .. } = self.options;
+        let run = RunInfo { driver: Driver::Simulator, seed, rate_scale, redundancy, end_time_us: self.now_us };
+        let (scenario, link_counters) = (self.scenario, self.links.list_counters());
+        Ok(Report::new(scenario, run, self.finish()?, &link_counters, details))
+    }
+
+    /// Returns whether `duration_s` and the faults are over, and every acknowledged message is shown where it is due.
+    pub fn is_complete(&mut self) -> bool {
+        self.now_us >= self.scenario.get_duration_us()
+            && self.faults.poll_timeout().is_none()
+            && self.get_checker_mut().is_delivery_complete()
+    }
+
+    pub fn get_scenario(&self) -> &'a Scenario {
+        self.scenario
+    }
+
+    pub fn get_time_us(&self) -> u64 {
+        self.now_us
+    }
+
+    /// Returns `None` while the node is stopped.
+    pub fn get_node(&self, node: usize) -> Option<&Node<Disk>> {
+        self.hosts[node].node.as_ref()
+    }
+
+    /// Calls `operation` on a node, then commits and processes its output. Returns `None` if it is stopped or paused.
+    pub fn call_node<Output>(
+        &mut self,
+        node: usize,
+        operation: impl FnOnce(&mut Node<Disk>, Instant) -> Output,
+    ) -> Result<Option<Output>, SimulationError> {
+        let host = &mut self.hosts[node];
+        let Some(core) = host.node.as_mut().filter(|_| !host.condition.is_paused) else { return Ok(None) };
+        let output = operation(core, Instant::from_micros(self.now_us));
+        self.flush_node(node)?;
+        Ok(Some(output))
+    }
+
+    /// Returns `None` while the node is stopped.
+    pub fn get_status(&self, node: usize) -> Option<Status> {
+        self.get_node(node).map(|core| core.get_status(Instant::from_micros(self.now_us)))
+    }
+
+    /// Returns the sum of the counters of all nodes, across restarts.
+    pub fn compute_totals(&self) -> ProtocolTotals {
+        let mut totals = self.stopped_totals;
+        (0..self.hosts.len()).filter_map(|node| self.get_status(node)).for_each(|status| totals.add_status(&status));
+        totals
+    }
+
+    /// Returns what the links have transmitted since time 0.
+    pub fn sample_airtime(&self) -> AirtimeSample {
+        AirtimeSample::new(&self.links, self.now_us)
+    }
+
+    pub fn get_link_model(&self) -> &LinkModel {
+        &self.links
+    }
+
+    /// Returns the scenario's index of each link of `node`, in the order of its link IDs.
+    pub fn get_link_indexes(&self, node: usize) -> &[usize] {
+        &self.hosts[node].link_indexes
+    }
+
+    pub fn get_checker_mut(&mut self) -> &mut Checker<'a> {
+        self.recorder.get_checker_mut()
+    }
+
+    /// Runs the final checks and closes the files.
+    pub fn finish(self) -> Result<CheckResult, FileError> {
+        self.recorder.finish()
+    }
+
+    fn find_next_event(&self) -> Option<(u64, EventSource)> {
+        let get_action_us = |line: usize| self.scenario.workload[line].at_us;
+        let client_timeout_us = self.blocked_lines.front().map(|&line| get_action_us(line) + driver::CLIENT_TIMEOUT_US);
+        let candidates = [
+            (self.faults.poll_timeout(), EventSource::Fault),
+            (self.links.poll_timeout(), EventSource::Arrival),
+            (self.timers.peek().map(|&Reverse((time_us, _))| time_us), EventSource::Timer),
+            (self.remaining_lines.clone().next().map(get_action_us), EventSource::Action),
+            (client_timeout_us, EventSource::ClientTimeout),
+        ];
+        candidates.into_iter().filter_map(|(time_us, source)| Some((time_us?, source))).min()
+    }
+}

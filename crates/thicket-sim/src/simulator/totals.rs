@@ -1,0 +1,48 @@
+//! Sums the counters of [`Status`] over nodes and restarts.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use thicket_core::{BitCounts, Status};
+
+/// The fields are those of [`thicket_core::LinkCounters`] and [`thicket_core::NodeCounters`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ProtocolTotals {
+    #[serde(skip)]
+    pub sent_bits: BitCounts,
+    pub sent_frames: u64,
+    pub sent_messages: u64,
+    pub resent_messages: u64,
+    pub lost_frames: u64,
+    pub unauthenticated_datagrams: u64,
+    pub replayed_datagrams: u64,
+    pub malformed_frames: u64,
+    pub established_sessions: u64,
+    pub repairs: u64,
+    pub moves: u64,
+    pub duplicate_messages: u64,
+}
+
+impl ProtocolTotals {
+    /// Returns every field except `sent_bits`, by name.
+    pub fn list_counters(&self) -> BTreeMap<String, u64> {
+        serde_json::to_value(self).and_then(serde_json::from_value).expect("every serialized field is an integer")
+    }
+
+    pub fn add_status(&mut self, status: &Status) {
+        for counters in status.links.iter().map(|link| &link.counters) {
+            self.sent_bits.add_counts(&counters.sent_bits);
+            self.sent_frames += counters.sent_frames;
+            self.sent_messages += counters.sent_messages;
+            self.resent_messages += counters.resent_messages;
+            self.lost_frames += counters.lost_frames;
+            self.unauthenticated_datagrams += counters.unauthenticated_datagrams;
+            self.replayed_datagrams += counters.replayed_datagrams;
+            self.malformed_frames += counters.malformed_frames;
+            self.established_sessions += counters.established_sessions;
+        }
+        self.repairs += status.counters.repairs;
+        self.moves += status.counters.moves;
+        self.duplicate_messages += status.counters.duplicate_messages;
+    }
+}

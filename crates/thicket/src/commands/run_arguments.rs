@@ -1,0 +1,54 @@
+//! The arguments and the output that `sim run` and `cluster run` share.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use thicket_core::DEFAULT_TREE_COUNT;
+use thicket_sim::report::{HTML_FILE_NAME, Report};
+use thicket_sim::scenario::Scenario;
+
+#[derive(Args)]
+pub struct RunArguments {
+    /// The scenario file
+    #[arg(value_name = "SCENARIO.json")]
+    pub scenario_path: PathBuf,
+    /// The directory for the history and the report
+    #[arg(long = "out", value_name = "DIR")]
+    pub output_directory: PathBuf,
+    /// The seed of the keys and of the links' delay and loss
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub seed: u64,
+    /// Divide the time of every workload action by X
+    #[arg(long, value_name = "X", default_value_t = 1.0)]
+    pub rate_scale: f64,
+    /// The number of trees that each message travels down
+    #[arg(long, value_name = "R", default_value_t = 1)]
+    pub redundancy: usize,
+    /// The number of spanning trees
+    #[arg(long = "trees", value_name = "N", default_value_t = DEFAULT_TREE_COUNT)]
+    pub tree_count: usize,
+    /// Also write frames.jsonl
+    #[arg(long = "trace")]
+    pub is_tracing: bool,
+}
+
+impl RunArguments {
+    /// Reads the scenario and applies `--rate-scale`.
+    pub fn load_scenario(&self) -> anyhow::Result<Scenario> {
+        let mut scenario = Scenario::load(&self.scenario_path)?;
+        scenario.scale_rate(self.rate_scale)?;
+        Ok(scenario)
+    }
+
+    /// Writes the report files and prints the summary. Returns an error if a promise was violated.
+    pub fn publish_report(&self, report: &Report) -> anyhow::Result<()> {
+        report.write_files(&self.output_directory)?;
+        println!("{report}");
+        if let Some(figures) = &report.protocol.simulator {
+            println!("{figures}");
+        }
+        println!("report: {}", self.output_directory.join(HTML_FILE_NAME).display());
+        anyhow::ensure!(report.check.violations.is_empty(), "the run violated a promise");
+Ok(())
+    }
+}

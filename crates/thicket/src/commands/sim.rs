@@ -1,0 +1,43 @@
+//! `thicket sim`: runs in virtual time.
+
+
+use clap::{Args, Subcommand};
+use thicket_sim::progress::create_progress_bar;
+use thicket_sim::scenario::MICROSECONDS_PER_SECOND;
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
+
+use super::run_arguments::RunArguments;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a scenario, check the promises and write a report
+    Run(SimRunArguments),
+}
+
+#[derive(Args)]
+pub struct SimRunArguments {
+    #[command(flatten)]
+    run: RunArguments,
+    /// Send text as UTF-8, without the text model
+    #[arg(long)]
+    raw_text: bool,
+}
+
+impl Command { pub fn run(self) -> anyhow::Result<()> { match self { Self::Run(arguments) => run_scenario(arguments), } }
+}
+
+fn run_scenario(SimRunArguments { run, raw_text }: SimRunArguments) -> anyhow::Result<()> {
+    let scenario = run.load_scenario()?;
+    let progress = create_progress_bar(scenario.get_duration_us() / MICROSECONDS_PER_SECOND, "s");
+    let options = SimulatorOptions { seed: run.seed, tree_count: run.tree_count, redundancy: run.redundancy, raw_text };
+    let mut simulator = Simulator::new(&scenario, options)?;
+    simulator.create_files(&run.output_directory, run.is_tracing)?;
+    let report = simulator.run_to_report(run.rate_scale, |simulator| {
+        progress.set_position(simulator.get_time_us() / MICROSECONDS_PER_SECOND);
+        if simulator.get_time_us() > scenario.get_duration_us() {
+            progress.set_message("draining");
+        }
+    })?;
+    drop(progress);
+    run.publish_report(&report)
+}
