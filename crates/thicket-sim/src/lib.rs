@@ -2,15 +2,15 @@
 
 pub mod analysis;
 pub mod checker;
+pub mod fault_schedule;
 pub mod generator;
 pub mod history;
 pub mod input;
 pub mod latency;
 pub mod link_model;
-pub mod report;
-pub mod scenario;
-pub mod fault_schedule;
 pub mod node_config;
 pub mod progress;
 pub mod recorder;
+pub mod report;
+pub mod scenario;
 pub mod simulator;

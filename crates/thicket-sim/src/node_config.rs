@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use thicket_core::{Budget, Config, ConfigError, Federation, Key, LinkConfig, ModemConfig, ServerId, derive_public_key};
+use thicket_core::{
+    Budget, Config, ConfigError, Federation, Key, LinkConfig, ModemConfig, ServerId, derive_public_key,
+};
 
 use crate::scenario::{self, Link, Scenario};
 

@@ -278,7 +278,7 @@ impl LinkModel {
             offered_us: now_us,
             transmit_start_us: transmission.start,
             transmit_end_us: transmission.end,
-propagation_us,
+            propagation_us,
         };
         self.schedule_frame(FrameInFlight { arrival, is_received: false });
         Ok(())

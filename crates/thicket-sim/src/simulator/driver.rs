@@ -54,7 +54,7 @@ impl Simulator<'_> {
     fn record_arrival(&mut self, arrival: &Arrival, ids: &[MessageId]) {
         for &id in ids {
             intern_id(&mut self.id_strings, id);
-self.delays.record_arrival(self.now_us, id, arrival);
+            self.delays.record_arrival(self.now_us, id, arrival);
         }
         let messages: SmallVec<[&str; 16]> = ids.iter().map(|id| &*self.id_strings[id]).collect();
         let event = FrameEvent::Arrive { to: arrival.to, messages: &messages };
@@ -115,8 +115,12 @@ self.delays.record_arrival(self.now_us, id, arrival);
                     scenario::Priority::Normal => Priority::Normal,
                 };
                 let member_count = self.scenario.rooms[room].nodes.len();
-let (room, payload) = (RoomId::from_configured_index(room), self.text.get_payload(body).clone());
-                return self.send_message(line, member_count, Draft { room, kind: MessageKind::Text, priority, user, payload });
+                let (room, payload) = (RoomId::from_configured_index(room), self.text.get_payload(body).clone());
+                return self.send_message(
+                    line,
+                    member_count,
+                    Draft { room, kind: MessageKind::Text, priority, user, payload },
+                );
             }
             ActionKind::Typing { room } => HintKind::Typing(RoomId::from_configured_index(room)),
             ActionKind::Presence { status: PresenceStatus::Online } => HintKind::Presence(Presence::Online),
@@ -135,7 +139,7 @@ let (room, payload) = (RoomId::from_configured_index(room), self.text.get_payloa
         });
         match result {
             Some(Ok(id)) => {
-self.delays.record_send(id, self.scenario.workload[line].at_us, self.now_us, member_count);
+                self.delays.record_send(id, self.scenario.workload[line].at_us, self.now_us, member_count);
                 let message_id = intern_id(&mut self.id_strings, id);
                 self.recorder.record_history(self.now_us, HistoryEvent::Ack { node, line, message_id });
                 self.flush_node(node)
@@ -194,15 +198,19 @@ self.delays.record_send(id, self.scenario.workload[line].at_us, self.now_us, mem
                 let message_id = intern_id(&mut self.id_strings, message.id);
                 self.recorder.record_history(self.now_us, HistoryEvent::Held { node, message_id });
             }
-            Event::Shedding(active) => self.recorder.record_history(self.now_us, HistoryEvent::Shedding { node, active }),
+            Event::Shedding(active) => {
+                self.recorder.record_history(self.now_us, HistoryEvent::Shedding { node, active })
+            }
             Event::Hint(_) => self.recorder.record_hints(self.now_us, node, HintOutcome::Shown, 1),
-            Event::HintsDropped(count) => self.recorder.record_hints(self.now_us, node, HintOutcome::Dropped, count.into()),
+            Event::HintsDropped(count) => {
+                self.recorder.record_hints(self.now_us, node, HintOutcome::Dropped, count.into())
+            }
             _ => {}
         }
     }
 
     fn record_delivery(&mut self, node: usize, message: &Message, delivery: Delivery) {
-self.delays.record_delivery(self.now_us, message.id, node);
+        self.delays.record_delivery(self.now_us, message.id, node);
         let delivery = history::Delivery {
             node,
             message_id: intern_id(&mut self.id_strings, message.id),

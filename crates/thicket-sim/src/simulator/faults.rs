@@ -95,7 +95,8 @@ impl Simulator<'_> {
         for arrival in mem::take(&mut self.hosts[node].socket_buffer) {
             self.deliver_datagram(&arrival)?;
         }
-        let (lines, other_lines) = self.blocked_lines.iter().partition(|&&line| self.scenario.workload[line].node == node);
+        let (lines, other_lines) =
+            self.blocked_lines.iter().partition(|&&line| self.scenario.workload[line].node == node);
         self.blocked_lines = other_lines;
         lines.into_iter().try_for_each(|line| self.perform_action(line))?;
         self.set_timeout(node, self.now_us);
@@ -104,9 +105,12 @@ impl Simulator<'_> {
 
     /// Does nothing unless fault `index`, which has stopped `node`, is `wipe_node` or `restore_node`.
     fn apply_disk_loss(&mut self, index: usize, node: usize) {
-        if let FaultKind::Node { fault: NodeFault::Wipe | NodeFault::Restore { .. }, .. } = self.scenario.faults[index].kind {
+        if let FaultKind::Node { fault: NodeFault::Wipe | NodeFault::Restore { .. }, .. } =
+            self.scenario.faults[index].kind
+        {
             let snapshot = self.snapshots.remove(&(index, node));
-            self.hosts[node].detached_disk.contents = snapshot.map_or_else(MemoryStorage::default, |disk| disk.contents);
+            self.hosts[node].detached_disk.contents =
+                snapshot.map_or_else(MemoryStorage::default, |disk| disk.contents);
             self.snapshots.retain(|&(fault_index, _), _| fault_index != index);
         }
     }

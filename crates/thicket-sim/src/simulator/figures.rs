@@ -71,7 +71,8 @@ impl Simulator<'_> {
         let frame_classes = [BitClass::FrameHeader, BitClass::Acknowledgement].into_iter();
         let modem_overhead_name = BitClass::NAMES[BitClass::ModemOverhead as usize];
         let datagram_bits = totals.sent_bits.iter().filter(|&(name, _)| name != modem_overhead_name);
-        let get_tail_delay = |link: &TailLink| NamedAmount::new(&link.name, link.tail_share * sum_amounts(&link.delay_s));
+        let get_tail_delay =
+            |link: &TailLink| NamedAmount::new(&link.name, link.tail_share * sum_amounts(&link.delay_s));
         ProtocolDetails {
             trees: self.list_trees(),
             datagram_bits: datagram_bits.map(|(name, bit_count)| NamedAmount::new(name, bit_count as f64)).collect(),
@@ -140,7 +141,9 @@ impl fmt::Display for SimulatorFigures {
         writeln!(formatter, "\n  total  {}  (mean seconds)", CAUSE_NAMES.join("  "))?;
         write_delay_row(formatter, &self.mean_delay_s, format_args!("all deliveries"))?;
         write_delay_row(formatter, &self.tail_delay_s, format_args!("slowest 1%, of which"))?;
-        for TailLink { name, bps, loss, utilization, tail_share, delay_s } in self.tail_links.iter().take(MAX_PRINTED_LINKS) {
+        for TailLink { name, bps, loss, utilization, tail_share, delay_s } in
+            self.tail_links.iter().take(MAX_PRINTED_LINKS)
+        {
             let [share, utilization, loss] = [tail_share, utilization, loss].map(|fraction| 100.0 * fraction);
             let label = format_args!("{share:3.0}% on {name}: {bps} bps, {utilization:.0}% busy, {loss:.0}% loss");
             write_delay_row(formatter, delay_s, label)?;

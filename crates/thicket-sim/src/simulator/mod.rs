@@ -3,13 +3,13 @@
 //! The same scenario and options give the same records. Times are in microseconds.
 
 mod delay;
-mod figures;
-mod utilization;
 mod disk;
 mod driver;
 mod faults;
+mod figures;
 mod text;
 mod totals;
+mod utilization;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -26,14 +26,14 @@ use crate::input::FileError;
 use crate::link_model::{Arrival, LinkModel};
 use crate::node_config::build_node_configs;
 use crate::recorder::Recorder;
-use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario, ValidationError};
 use crate::report::{Driver, Report, RunInfo};
+use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario, ValidationError};
 use delay::DelayTracer;
 pub use disk::Disk;
 pub use figures::{SimulatorFigures, TailLink};
-pub use utilization::AirtimeSample;
 use text::TextCache;
 pub use totals::ProtocolTotals;
+pub use utilization::AirtimeSample;
 
 /// The interval at which [`Simulator::run_to_end`] tests whether the run is complete.
 const COMPLETION_POLL_INTERVAL_US: u64 = 10 * MICROSECONDS_PER_SECOND;
@@ -153,7 +153,8 @@ impl<'a> Simulator<'a> {
         });
         let mut simulator = Self {
             scenario,
-            options,now_us: 0,
+            options,
+            now_us: 0,
             hosts: hosts.collect(),
             links: LinkModel::new(scenario, options.seed),
             faults: FaultSchedule::new(scenario),
@@ -164,7 +165,7 @@ impl<'a> Simulator<'a> {
             text: TextCache::new(scenario.get_actions(), options.raw_text),
             id_strings: FxHashMap::default(),
             recorder: Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true }),
-delays: DelayTracer::new(scenario),
+            delays: DelayTracer::new(scenario),
             seed_rng: Xoshiro256PlusPlus::seed_from_u64(!options.seed),
             stopped_totals: ProtocolTotals::default(),
             arrival_filter: None,
@@ -226,7 +227,11 @@ delays: DelayTracer::new(scenario),
     }
 
     /// Calls [`Self::run_to_end`] and [`Self::finish`], and builds the report. `rate_scale` is only reported.
-    pub fn run_to_report(mut self, rate_scale: f64, mut observe: impl FnMut(&mut Self)) -> Result<Report<'a>, SimulationError> {
+    pub fn run_to_report(
+        mut self,
+        rate_scale: f64,
+        mut observe: impl FnMut(&mut Self),
+    ) -> Result<Report<'a>, SimulationError> {
         let duration_us = self.scenario.get_duration_us();
         let mut samples = [(duration_us / 2, None), (duration_us, None)];
         self.run_to_end(|simulator| {

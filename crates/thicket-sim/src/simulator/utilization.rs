@@ -48,7 +48,8 @@ impl AirtimeSample {
         }
         for (node, wire_bytes) in scenario.nodes.iter().zip(modem_bytes) {
             for (modem, wire_bytes) in node.modems.iter().zip(wire_bytes) {
-                let utilization = compute_serialization_us(wire_bytes, modem.bps) as f64 / self.duration_us.max(1) as f64;
+                let utilization =
+                    compute_serialization_us(wire_bytes, modem.bps) as f64 / self.duration_us.max(1) as f64;
                 transmitters.push(NamedAmount::new(format!("modem {} of {}", modem.name, node.name), utilization));
             }
         }

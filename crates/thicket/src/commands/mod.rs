@@ -9,16 +9,16 @@ pub enum Command {
     /// Generate a scenario, compute its physical limits, or check a run of it
     #[command(subcommand)]
     Scenario(scenario::Command),
-/// Run the protocol in virtual time
-#[command(subcommand)]
-Sim(sim::Command),
+    /// Run the protocol in virtual time
+    #[command(subcommand)]
+    Sim(sim::Command),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Scenario(command) => command.run(),
-Self::Sim(command) => command.run(),
+            Self::Sim(command) => command.run(),
         }
     }
 }

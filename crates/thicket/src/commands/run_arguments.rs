@@ -49,6 +49,6 @@ impl RunArguments {
         }
         println!("report: {}", self.output_directory.join(HTML_FILE_NAME).display());
         anyhow::ensure!(report.check.violations.is_empty(), "the run violated a promise");
-Ok(())
+        Ok(())
     }
 }

@@ -1,6 +1,5 @@
 //! `thicket sim`: runs in virtual time.
 
-
 use clap::{Args, Subcommand};
 use thicket_sim::progress::create_progress_bar;
 use thicket_sim::scenario::MICROSECONDS_PER_SECOND;
@@ -23,7 +22,12 @@ pub struct SimRunArguments {
     raw_text: bool,
 }
 
-impl Command { pub fn run(self) -> anyhow::Result<()> { match self { Self::Run(arguments) => run_scenario(arguments), } }
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Run(arguments) => run_scenario(arguments),
+        }
+    }
 }
 
 fn run_scenario(SimRunArguments { run, raw_text }: SimRunArguments) -> anyhow::Result<()> {
