@@ -1,1 +1,14 @@
-//! The Thicket daemon: modem adapters, client APIs and web page.
+//! The Thicket daemon: modem adapters, client APIs and web page. Start at [`Server`].
+
+pub mod config;
+pub mod driver;
+pub mod files;
+mod http;
+pub mod keys;
+mod links;
+pub mod roster;
+mod server;
+pub mod testing;
+pub mod text;
+
+pub use server::{Server, ServerContext};

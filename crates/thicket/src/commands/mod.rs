@@ -3,6 +3,7 @@
 mod run_arguments;
 mod scenario;
 mod sim;
+mod serve;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -12,6 +13,8 @@ pub enum Command {
     /// Run the protocol in virtual time
     #[command(subcommand)]
     Sim(sim::Command),
+    /// Run one server
+    Serve(serve::Command),
 }
 
 impl Command {
@@ -19,6 +22,7 @@ impl Command {
         match self {
             Self::Scenario(command) => command.run(),
             Self::Sim(command) => command.run(),
+            Self::Serve(command) => command.run(),
         }
     }
 }

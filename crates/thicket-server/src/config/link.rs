@@ -1,0 +1,91 @@
+//! The `[[links]]` and `[[modems]]` sections. Names, units and defaults are those of scenario files.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use super::is_default;
+
+const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
+const DEFAULT_MTU_BYTES: u32 = 240;
+
+/// At most `bytes` wire bytes are offered in any interval of `window_s`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BudgetConfig {
+    pub bytes: u64,
+    pub window_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HalfDuplexConfig {
+    pub turnaround_ms: u32,
+}
+
+/// A transmitter that several links share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ModemConfig {
+    pub name: String,
+    pub bps: u32,
+    pub budget: Option<BudgetConfig>,
+}
+
+/// Links with the same `bind` share a socket. A datagram belongs to the link whose `remote` is its source address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UdpConfig {
+    pub bind: SocketAddr,
+    pub remote: SocketAddr,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkConfig {
+    pub name: String,
+    /// The roster name of the server at the other end.
+    pub peer: String,
+    pub bps: u32,
+    pub latency_ms: u32,
+    #[serde(default)]
+    pub jitter: f64,
+    #[serde(default = "get_constant::<DEFAULT_FRAME_OVERHEAD_BYTES>")]
+    pub frame_overhead_bytes: u32,
+    #[serde(default = "get_constant::<DEFAULT_MTU_BYTES>")]
+    pub mtu_bytes: u32,
+    #[serde(default = "get_constant::<1>")]
+    pub block_bytes: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub preamble_ms: u32,
+    /// The name of an entry of `modems`.
+    pub modem: Option<String>,
+    pub budget: Option<BudgetConfig>,
+    pub half_duplex: Option<HalfDuplexConfig>,
+    pub udp: Option<UdpConfig>,
+}
+
+impl LinkConfig {
+    /// Returns a link with every default. The caller then sets its adapter, such as `udp`.
+    pub fn new(name: impl Into<String>, peer: impl Into<String>, bps: u32, latency_ms: u32) -> Self {
+        Self {
+            name: name.into(),
+            peer: peer.into(),
+            bps,
+            latency_ms,
+            jitter: 0.0,
+            frame_overhead_bytes: DEFAULT_FRAME_OVERHEAD_BYTES,
+            mtu_bytes: DEFAULT_MTU_BYTES,
+            block_bytes: 1,
+            preamble_ms: 0,
+            modem: None,
+            budget: None,
+            half_duplex: None,
+            udp: None,
+        }
+    }
+}
+
+fn get_constant<const VALUE: u32>() -> u32 {
+    VALUE
+}

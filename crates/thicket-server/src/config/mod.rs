@@ -1,0 +1,115 @@
+//! One server's configuration file. `docs/configuration.md` describes every field.
+
+mod client;
+mod link;
+mod resolve;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+pub use client::*;
+pub use link::{BudgetConfig, HalfDuplexConfig, LinkConfig, ModemConfig, UdpConfig};
+pub(crate) use resolve::ResolvedConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{read_toml, write_toml};
+pub use crate::testing::TestingConfig;
+
+pub const DEFAULT_HTTP_PORT: u16 = 8008;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerConfig {
+    /// This server's name in the roster.
+    pub name: String,
+    #[serde(default = "get_default_key_file")]
+    pub key_file: PathBuf,
+    #[serde(default = "get_default_roster_file")]
+    pub roster_file: PathBuf,
+    #[serde(default = "get_default_data_directory")]
+    pub data_directory: PathBuf,
+    /// The address of the client APIs and the web page. Port 0 selects a free port.
+    #[serde(default = "get_default_listen")]
+    pub listen: SocketAddr,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub client: ClientConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub text: TextConfig,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub modems: Vec<ModemConfig>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<LinkConfig>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub testing: TestingConfig,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TextConfig {
+    /// The model file that codes this server's messages, instead of the built-in model.
+    pub model: Option<PathBuf>,
+    /// Model files that are used only to decode: those of other servers and of older messages.
+    pub additional_models: Vec<PathBuf>,
+}
+
+impl ServerConfig {
+    /// Returns a configuration without links and with every default.
+    pub fn new(name: impl Into<String>) -> Self {
+        Self {
+            name: name.into(),
+            key_file: get_default_key_file(),
+            roster_file: get_default_roster_file(),
+            data_directory: get_default_data_directory(),
+            listen: get_default_listen(),
+            client: ClientConfig::default(),
+            text: TextConfig::default(),
+            modems: Vec::new(),
+            links: Vec::new(),
+            testing: TestingConfig::default(),
+        }
+    }
+
+    /// Parses the file at `path`. Relative paths in it are relative to its directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml(path)?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_toml(path, self)
+    }
+
+    /// Prefixes every relative path with `base_directory`.
+    pub fn resolve_paths(&mut self, base_directory: &Path) {
+        [&mut self.key_file, &mut self.roster_file, &mut self.data_directory]
+            .into_iter()
+            .chain(&mut self.text.model)
+            .chain(&mut self.text.additional_models)
+            .chain(&mut self.testing.trace_file)
+            .chain(&mut self.testing.fault_file)
+            .for_each(|path| *path = base_directory.join(&path));
+        self.client.resolve_paths(base_directory);
+    }
+}
+
+fn get_default_key_file() -> PathBuf {
+    "server.key".into()
+}
+
+fn get_default_roster_file() -> PathBuf {
+    "roster.toml".into()
+}
+
+fn get_default_data_directory() -> PathBuf {
+    "data".into()
+}
+
+fn get_default_listen() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, DEFAULT_HTTP_PORT).into()
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

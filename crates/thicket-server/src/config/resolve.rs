@@ -1,0 +1,64 @@
+//! Combines a configuration file, a roster and a key into the core's configuration.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use thicket_core::{Budget, Config, ServerId};
+
+use super::{BudgetConfig, LinkConfig, ModemConfig, ServerConfig};
+use crate::keys::{PublicKey, ServerKey};
+use crate::roster::Roster;
+
+pub(crate) struct ResolvedConfig {
+    pub core: Config,
+    /// For each of the core's links, its index in [`ServerConfig::links`], ascending. A link whose peer is retired or
+    /// not yet in the roster is omitted.
+    pub link_indexes: Vec<usize>,
+}
+
+impl ResolvedConfig {
+    pub fn new(config: &ServerConfig, roster: &Roster, key: &ServerKey, text_model: u32) -> Result<Self> {
+        let server = roster.find_server(&config.name);
+        let server = server.with_context(|| format!("name {:?} is not in the roster", config.name))?;
+        let (mut links, mut link_indexes) = (Vec::new(), Vec::new());
+        for (index, link) in config.links.iter().enumerate() {
+            if let Some(peer) = roster.find_server(&link.peer)
+                && let Some(entry) = roster.get_server(peer).filter(|entry| !entry.retired)
+            {
+                links.push(convert_link(link, peer, entry.public_key, &config.modems));
+                link_indexes.push(index);
+            }
+        }
+        let federation = Arc::new(roster.build_federation()?);
+        let modems = config.modems.iter().map(convert_modem).collect();
+        let core = Config { server, private_key: key.0, federation, links, modems, text_model };
+        core.validate()?;
+        Ok(Self { core, link_indexes })
+    }
+}
+
+fn convert_budget(budget: BudgetConfig) -> Budget {
+    Budget { bytes: budget.bytes, window: Duration::try_from_secs_f64(budget.window_s).unwrap_or_default() }
+}
+
+fn convert_modem(modem: &ModemConfig) -> thicket_core::ModemConfig {
+    thicket_core::ModemConfig { bps: modem.bps.into(), budget: modem.budget.map(convert_budget) }
+}
+
+fn convert_link(link: &LinkConfig, peer: ServerId, key: PublicKey, modems: &[ModemConfig]) -> thicket_core::LinkConfig {
+    thicket_core::LinkConfig {
+        peer,
+        peer_public_key: key.0,
+        bps: link.bps.into(),
+        latency: Duration::from_millis(link.latency_ms.into()),
+        jitter: link.jitter,
+        frame_overhead_bytes: link.frame_overhead_bytes as usize,
+        mtu_bytes: link.mtu_bytes as usize,
+        block_bytes: link.block_bytes as usize,
+        preamble: Duration::from_millis(link.preamble_ms.into()),
+        turnaround: link.half_duplex.map(|half_duplex| Duration::from_millis(half_duplex.turnaround_ms.into())),
+        budget: link.budget.map(convert_budget),
+        modem: modems.iter().position(|modem| Some(&modem.name) == link.modem.as_ref()),
+    }
+}

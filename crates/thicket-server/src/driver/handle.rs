@@ -1,0 +1,117 @@
+//! How other threads reach the node.
+
+use std::sync::{Arc, mpsc};
+
+use thicket_core::{Event, Instant, StorageError};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
+
+use super::{Clock, Driver, SqliteNode};
+use crate::roster::Roster;
+
+/// The most inputs that may wait for the node's thread. Further callers wait in order of arrival.
+const MAX_QUEUED_INPUTS: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CallError {
+    /// The transaction was rolled back.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("the server is shutting down")]
+    Stopped,
+}
+
+/// Receives the outcome of the commit that follows a call.
+pub(super) type Completion = Box<dyn FnOnce(Result<(), StorageError>)>;
+type Operation = Box<dyn FnOnce(&mut Driver, Instant) -> Completion + Send>;
+
+pub(super) enum Input {
+    Datagram { link_index: usize, datagram: Vec<u8> },
+    Call(Operation),
+    Stop,
+}
+
+pub(super) type QueuedInput = (Input, OwnedSemaphorePermit);
+
+/// A cloneable handle to the node's thread.
+#[derive(Clone)]
+pub struct NodeHandle {
+    inputs: mpsc::Sender<QueuedInput>,
+    queue_permits: Arc<Semaphore>,
+    events: broadcast::WeakSender<Event>,
+    roster: watch::Receiver<Arc<Roster>>,
+    clock: Arc<Clock>,
+}
+
+impl NodeHandle {
+    pub(super) fn new(driver: &Driver, inputs: mpsc::Sender<QueuedInput>) -> Self {
+        Self {
+            inputs,
+            queue_permits: Arc::new(Semaphore::new(MAX_QUEUED_INPUTS)),
+            events: driver.events.downgrade(),
+            roster: driver.roster.subscribe(),
+            clock: driver.clock.clone(),
+        }
+    }
+
+    /// Runs `operation` on the node's thread and returns its result once its writes are durable. Concurrent calls
+    /// share a commit. Dropping the future does not cancel a queued operation.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut SqliteNode, Instant) -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        let (value, commit_result) = self.call_driver(|driver, now| operation(&mut driver.node, now)).await?;
+        Ok(commit_result.map(|()| value)?)
+    }
+
+    /// Like [`Self::call`], but also returns the result while storage fails. For reads such as `get_status`.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&SqliteNode, Instant) -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        Ok(self.call_driver(|driver, now| operation(&driver.node, now)).await?.0)
+    }
+
+    /// Returns the events from now on, each after its commit. A receiver that lags reads the timeline instead.
+    pub fn subscribe_events(&self) -> broadcast::Receiver<Event> {
+        self.events.upgrade().map_or_else(|| broadcast::channel(1).1, |events| events.subscribe())
+    }
+
+    /// Returns the roster with every update that has been applied.
+    pub fn get_roster(&self) -> Arc<Roster> {
+        self.roster.borrow().clone()
+    }
+
+    pub fn get_clock(&self) -> &Clock {
+        &self.clock
+    }
+
+    /// Returns the result of `operation` and the outcome of the commit that followed it.
+    pub(super) async fn call_driver<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut Driver, Instant) -> T + Send + 'static,
+    ) -> Result<(T, Result<(), StorageError>), CallError> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_input(Input::Call(Box::new(|driver, now| {
+            let value = operation(driver, now);
+            Box::new(|commit_result| drop(sender.send((value, commit_result))))
+        })))
+        .await;
+        receiver.await.map_err(|_| CallError::Stopped)
+    }
+
+    /// `link_index` is an index in `ServerConfig::links`.
+    pub(crate) async fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) {
+        self.send_input(Input::Datagram { link_index, datagram }).await;
+    }
+
+    /// Makes the node's thread commit the inputs queued so far and exit.
+    pub(crate) async fn request_stop(&self) {
+        self.send_input(Input::Stop).await;
+    }
+
+    /// Drops `input` if the node's thread has exited.
+    async fn send_input(&self, input: Input) {
+        let permit = self.queue_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        drop(self.inputs.send((input, permit)));
+    }
+}

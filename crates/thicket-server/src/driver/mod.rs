@@ -1,0 +1,178 @@
+//! The thread that owns the protocol state machine and its storage.
+//!
+//! Each iteration takes every queued input, commits once, and only then transmits, publishes events and answers.
+
+mod clock;
+mod handle;
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+pub use clock::Clock;
+pub use handle::{CallError, NodeHandle};
+use handle::{Input, QueuedInput};
+use thicket_core::{Event, Instant, LinkId, Node, StorageError};
+use thicket_store::SqliteStorage;
+use tokio::sync::{broadcast, watch};
+
+use crate::config::{ResolvedConfig, ServerConfig};
+use crate::keys::generate_secret;
+use crate::links::LinkSender;
+use crate::roster::Roster;
+use crate::testing::{InjectedFaults, TraceEvent, TraceWriter};
+
+pub type SqliteNode = Node<SqliteStorage>;
+
+/// The most inputs in one transaction, which bounds the delay of the first.
+const MAX_BATCH_INPUTS: usize = 256;
+const EVENT_CAPACITY: usize = 1024;
+const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(crate) struct Driver {
+    node: SqliteNode,
+    config: Arc<ServerConfig>,
+    resolved: ResolvedConfig,
+    /// In the order of `config.links`.
+    senders: Vec<LinkSender>,
+    clock: Arc<Clock>,
+    events: broadcast::Sender<Event>,
+    roster: watch::Sender<Arc<Roster>>,
+    trace: Option<TraceWriter>,
+    faults: InjectedFaults,
+}
+
+impl Driver {
+    pub fn new(
+        config: Arc<ServerConfig>,
+        resolved: ResolvedConfig,
+        roster: Roster,
+        storage: SqliteStorage,
+        senders: Vec<LinkSender>,
+    ) -> Result<Self> {
+        let clock = Arc::new(Clock::new(config.testing.time_scale));
+        let trace = config.testing.trace_file.as_deref().map(TraceWriter::open).transpose();
+        let unix_time_s = clock.get_unix_time_ms() / 1000;
+        Ok(Self {
+            node: Node::new(resolved.core.clone(), storage, generate_secret(), clock.get_now(), unix_time_s)?,
+            config,
+            resolved,
+            senders,
+            clock,
+            events: broadcast::Sender::new(EVENT_CAPACITY),
+            roster: watch::Sender::new(Arc::new(roster)),
+            trace: trace.context("cannot open testing.trace_file")?,
+            faults: InjectedFaults::default(),
+        })
+    }
+
+    /// Returns a handle, and the blocking function that runs the node until the handle stops it.
+    pub fn into_runner(self) -> (NodeHandle, impl FnOnce() -> Result<()> + Send) {
+        let (sender, receiver) = mpsc::channel();
+        (NodeHandle::new(&self, sender), move || self.run_until_stopped(&receiver))
+    }
+
+    fn run_until_stopped(mut self, inputs: &mpsc::Receiver<QueuedInput>) -> Result<()> {
+        let mut timeout = Duration::ZERO;
+        loop {
+            let first_input = match inputs.recv_timeout(timeout) {
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                result => result.ok(),
+            };
+            let batch = first_input.into_iter().chain(inputs.try_iter()).take(MAX_BATCH_INPUTS);
+            if self.process_batch(batch.map(|(input, _permit)| input)) {
+                return Ok(());
+            }
+            let idle_interval = (self.node.poll_timeout() - self.clock.get_now()).min(MAX_IDLE_INTERVAL);
+            timeout = self.clock.convert_to_real(idle_interval);
+        }
+    }
+
+    /// Returns whether the batch contained a request to stop.
+    fn process_batch(&mut self, batch: impl Iterator<Item = Input>) -> bool {
+        self.apply_injected_faults();
+        self.update_wall_clock();
+        let mut completions = Vec::new();
+        let mut is_stopping = false;
+        for input in batch {
+            let now = self.clock.get_now();
+            match input {
+                Input::Datagram { link_index, datagram } => self.handle_datagram(now, link_index, &datagram),
+                Input::Call(operation) => {
+                    completions.push((self.node.get_storage().get_rollback_count(), operation(self, now)));
+                }
+                Input::Stop => is_stopping = true,
+            }
+        }
+        let now = self.clock.get_now();
+        if self.node.poll_timeout() <= now {
+            self.node.handle_timeout(now);
+        }
+        let commit_result = self.node.commit(now);
+        let final_rollback_count = self.node.get_storage().get_rollback_count();
+        self.transmit_datagrams();
+        self.publish_events();
+        for (rollback_count, complete) in completions {
+            // A later input of the batch may have failed, rolled this call back, and left a transaction that commits.
+            complete(match &commit_result {
+                Ok(()) if rollback_count != final_rollback_count => {
+                    Err(StorageError("the transaction was rolled back after a failed write".to_owned()))
+                }
+                result => result.clone(),
+            });
+        }
+        is_stopping
+    }
+
+    fn handle_datagram(&mut self, now: Instant, link_index: usize, datagram: &[u8]) {
+        if let Ok(link) = self.resolved.link_indexes.binary_search(&link_index)
+            && let Some(messages) = self.node.handle_datagram(now, LinkId(link), datagram)
+            && let Some(trace) = &mut self.trace
+        {
+            let messages = messages.iter().map(ToString::to_string).collect();
+            trace.write_event(TraceEvent::Arrive { link: self.config.links[link_index].name.clone(), messages });
+        }
+    }
+
+    /// Reads the clock for each datagram: budgets apply when it is offered, which is after the commit's fsync.
+    fn transmit_datagrams(&mut self) {
+        while let Some(transmit) = self.node.poll_transmit(self.clock.get_now()) {
+            self.senders[self.resolved.link_indexes[transmit.link.0]].send_datagram(&transmit.datagram);
+        }
+    }
+
+    fn publish_events(&mut self) {
+        while let Some(event) = self.node.poll_event() {
+            if let Some(trace) = &mut self.trace
+                && let Some(trace_event) = TraceEvent::from_event(&event)
+            {
+                trace.write_event(trace_event);
+            }
+            // Sending fails only if there is no subscriber.
+            drop(self.events.send(event));
+        }
+    }
+
+    fn update_wall_clock(&mut self) {
+        let unix_time_ms = self.clock.get_unix_time_ms();
+        self.node.set_wall_clock(self.clock.get_now(), unix_time_ms / 1000);
+        self.node.get_storage_mut().set_unix_time_ms(unix_time_ms);
+    }
+
+    fn apply_injected_faults(&mut self) {
+        let Some(path) = &self.config.testing.fault_file else { return };
+        let result = InjectedFaults::load(path).map_err(anyhow::Error::from).and_then(|faults| {
+            if faults != self.faults {
+                self.clock.set_injected_offset(faults.clock_offset_s);
+                let storage = self.node.get_storage_mut();
+                storage.read(|connection| connection.pragma_update(None, "query_only", faults.disk_full))?;
+                self.faults = faults;
+            }
+            Ok(())
+        });
+        if let Err(error) = result {
+            tracing::error!(%error, "cannot apply testing.fault_file");
+        }
+    }
+}

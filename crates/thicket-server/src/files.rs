@@ -1,0 +1,32 @@
+//! Reads and writes the text files that operators handle.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Returns the UTF-8 content of `path` without its byte order mark.
+pub fn read_text(path: &Path) -> Result<String> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Parses the TOML file at `path`. An error quotes the line that holds the invalid field.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text(path)?).with_context(|| format!("{} is invalid", path.display()))
+}
+
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    fs::write(path, toml::to_string(value)?).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Creates a file that only its owner can read. Fails if `path` exists.
+pub fn create_private_file(path: &Path, content: &str) -> Result<()> {
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| file.write_all(content.as_bytes()).and_then(|()| file.sync_all()))
+        .with_context(|| format!("cannot create {}", path.display()))
+}

@@ -1,0 +1,94 @@
+//! Keys and key files. Both halves of a key are written as 64 hexadecimal digits.
+
+use std::fmt;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use hex::FromHex;
+use serde::{Deserialize, Serialize};
+use thicket_core::Key;
+
+use crate::files::{create_private_file, read_text};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct PublicKey(pub Key);
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Key::from_hex(text.trim()).map(Self).map_err(|_| format!("public key {text:?} is not 64 hexadecimal digits"))
+    }
+}
+
+impl TryFrom<String> for PublicKey {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<PublicKey> for String {
+    fn from(key: PublicKey) -> Self {
+        key.to_string()
+    }
+}
+
+/// A server's X25519 private key, which authenticates its links.
+#[derive(Clone)]
+pub struct ServerKey(pub Key);
+
+impl ServerKey {
+    const LABEL: &str = "thicket-server-private-key";
+
+    pub fn generate() -> Self {
+        Self(generate_secret())
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        read_key_file(path, Self::LABEL).map(Self)
+    }
+
+    /// Creates the key file, private to its owner. Fails if `path` exists.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_key_file(path, Self::LABEL, &self.0)
+    }
+
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(thicket_core::derive_public_key(&self.0))
+    }
+}
+
+/// Returns 32 bytes from the operating system's random number generator.
+pub fn generate_secret() -> [u8; 32] {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret).expect("the operating system has a random number generator");
+    secret
+}
+
+fn write_key_file(path: &Path, label: &str, key: &Key) -> Result<()> {
+    create_private_file(path, &format!("{label} {}\n", hex::encode(key)))
+}
+
+/// Errors never quote the content of the file.
+fn read_key_file(path: &Path, label: &str) -> Result<Key> {
+    let text = read_text(path)?;
+    let mode = std::fs::metadata(path)?.permissions().mode() & 0o777;
+    let path = path.display();
+    ensure!(
+        mode & 0o077 == 0,
+        "key file {path} has mode {mode:o}, so other users can access it; run `chmod 600 {path}`"
+    );
+    let key = text.trim().strip_prefix(label).and_then(|digits| Key::from_hex(digits.trim()).ok());
+    key.with_context(|| format!("key file {path} must contain `{label}` followed by 64 hexadecimal digits"))
+}

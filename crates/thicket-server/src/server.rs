@@ -1,0 +1,121 @@
+//! Starts and stops the parts of one server.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use thicket_core::ServerId;
+use thicket_store::{ReaderPool, SqliteStorage};
+use tokio::net::TcpListener;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio_util::sync::CancellationToken;
+
+use crate::config::{ResolvedConfig, ServerConfig};
+use crate::driver::{Driver, NodeHandle};
+use crate::http::start_client_apis;
+use crate::keys::ServerKey;
+use crate::links::Adapters;
+use crate::roster::Roster;
+use crate::text::TextCodec;
+
+/// How long requests in progress may continue after a shutdown begins.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the client APIs and the operator's endpoints share.
+#[derive(Clone)]
+pub struct ServerContext {
+    pub config: Arc<ServerConfig>,
+    pub server_id: ServerId,
+    pub node: NodeHandle,
+    pub readers: ReaderPool,
+    pub codec: Arc<TextCodec>,
+    /// Cancelled when the server begins to shut down.
+    pub shutdown: CancellationToken,
+}
+
+/// A running server. Dropping it stops it without waiting; [`Self::stop`] waits.
+pub struct Server {
+    context: ServerContext,
+    client_address: SocketAddr,
+    driver: JoinHandle<Result<()>>,
+    /// Tasks that end by themselves once `context.shutdown` is cancelled.
+    listener_tasks: JoinSet<Result<()>>,
+    /// Tasks that run until they are aborted.
+    background_tasks: JoinSet<Result<()>>,
+}
+
+impl Server {
+    /// Opens the data directory, binds every socket and starts the node.
+    pub async fn start(config: ServerConfig) -> Result<Self> {
+        let config = Arc::new(config);
+        let roster = Roster::load(&config.roster_file)?;
+        let key = ServerKey::load(&config.key_file)?;
+        let codec = Arc::new(TextCodec::load(&config.text)?);
+        let resolved = ResolvedConfig::new(&config, &roster, &key, codec.get_sending_model())?;
+        let server_id = resolved.core.server;
+
+        let storage = SqliteStorage::open(&config.data_directory)?;
+        let readers = storage.create_reader_pool();
+        let listener =
+            TcpListener::bind(config.listen).await.with_context(|| format!("cannot bind listen {}", config.listen))?;
+        let client_address = listener.local_addr()?;
+        let (adapters, senders) = Adapters::open(&config.links)?;
+
+        let (node, run_driver) = Driver::new(config.clone(), resolved, roster, storage, senders)?.into_runner();
+        let shutdown = CancellationToken::new();
+        let shutdown_guard = shutdown.clone().drop_guard();
+        let driver = tokio::task::spawn_blocking(move || {
+            let _shutdown_guard = shutdown_guard;
+            run_driver()
+        });
+        let context = ServerContext { config, server_id, node, readers, codec, shutdown };
+        let (listener_tasks, background_tasks) = Default::default();
+        let mut server = Self { context, client_address, driver, listener_tasks, background_tasks };
+        server.listener_tasks.spawn(start_client_apis(server.context.clone(), listener).await?);
+        adapters.spawn_tasks(&server.context.node, &mut server.background_tasks);
+        tracing::info!(name = server.context.config.name, listen = %client_address, "server started");
+        Ok(server)
+    }
+
+    pub fn get_context(&self) -> &ServerContext {
+        &self.context
+    }
+
+    /// Returns the bound address of the client APIs.
+    pub fn get_client_address(&self) -> SocketAddr {
+        self.client_address
+    }
+
+    /// Runs until `stop_signal` completes or a part of the server fails, and then shuts down.
+    pub async fn run_until(mut self, stop_signal: impl Future<Output = ()>) -> Result<()> {
+        let task_result = tokio::select! {
+            () = stop_signal => Ok(Ok(())),
+            () = self.context.shutdown.cancelled() => Ok(Ok(())),
+            Some(result) = self.listener_tasks.join_next() => result,
+            Some(result) = self.background_tasks.join_next() => result,
+        };
+        self.stop().await?;
+        task_result?
+    }
+
+    /// Finishes the requests in progress, commits, and releases the sockets and the data directory.
+    pub async fn stop(mut self) -> Result<()> {
+        self.context.shutdown.cancel();
+        let join_listeners = async { while self.listener_tasks.join_next().await.is_some() {} };
+        if tokio::time::timeout(SHUTDOWN_TIMEOUT, join_listeners).await.is_err() {
+            self.listener_tasks.shutdown().await;
+        }
+        self.background_tasks.shutdown().await;
+        self.context.node.request_stop().await;
+        (&mut self.driver).await.context("the node's thread panicked")??;
+        tracing::info!("server stopped");
+        Ok(())
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.context.shutdown.cancel();
+    }
+}

@@ -1,0 +1,120 @@
+//! The `[testing]` section: accelerated time, a trace and fault injection. None of it belongs in a deployment.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use serde::{Deserialize, Serialize};
+use thicket_core::{Delivery, Event, MessageKind};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TestingConfig {
+    /// The protocol's clock runs this many times faster than real time, and so do its links' rates.
+    pub time_scale: f64,
+    /// [`TraceRecord`]s are appended to this file as JSON lines.
+    pub trace_file: Option<PathBuf>,
+    /// [`InjectedFaults`] are read from this file before each batch of inputs. An absent file means no fault.
+    pub fault_file: Option<PathBuf>,
+}
+
+impl Default for TestingConfig {
+    fn default() -> Self {
+        Self { time_scale: 1.0, trace_file: None, fault_file: None }
+    }
+}
+
+/// The JSON content of [`TestingConfig::fault_file`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct InjectedFaults {
+    /// Every database write fails.
+    pub disk_full: bool,
+    /// Added to the wall clock.
+    pub clock_offset_s: f64,
+}
+
+impl InjectedFaults {
+    /// Replaces the file atomically, so that the server never reads part of it.
+    pub fn save(&self, path: &Path) -> io::Result<()> {
+        let temporary_path = path.with_added_extension("new");
+        fs::write(&temporary_path, serde_json::to_vec(self)?)?;
+        fs::rename(temporary_path, path)
+    }
+
+    pub(crate) fn load(path: &Path) -> io::Result<Self> {
+        match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            result => Ok(serde_json::from_slice(&result?)?),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TraceRecord {
+    /// The host's wall clock, neither scaled nor offset.
+    pub unix_time_us: u64,
+    #[serde(flatten)]
+    pub event: TraceEvent,
+}
+
+/// Only text messages are traced. Message IDs are in their text form.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum TraceEvent {
+    /// A datagram was accepted on the link with this name. Written before the commit; all other events, after it.
+    Arrive {
+        link: String,
+        messages: Vec<String>,
+    },
+    Shown {
+        message_id: String,
+        delivery: Delivery,
+    },
+    Held {
+        message_id: String,
+    },
+    Shedding {
+        active: bool,
+    },
+    HintDropped {
+        count: u32,
+    },
+    HintShown,
+}
+
+impl TraceEvent {
+    pub(crate) fn from_event(event: &Event) -> Option<Self> {
+        match event {
+            Event::Shown(message, delivery) if message.kind == MessageKind::Text => {
+                Some(Self::Shown { message_id: message.id.to_string(), delivery: *delivery })
+            }
+            Event::Held(message) if message.kind == MessageKind::Text => {
+                Some(Self::Held { message_id: message.id.to_string() })
+            }
+            Event::Shedding(active) => Some(Self::Shedding { active: *active }),
+            Event::HintsDropped(count) => Some(Self::HintDropped { count: *count }),
+            Event::Hint(_) => Some(Self::HintShown),
+            _ => None,
+        }
+    }
+}
+
+/// Writes each record with one unbuffered system call, so that SIGKILL cannot discard a written record.
+pub(crate) struct TraceWriter(File);
+
+impl TraceWriter {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        File::options().append(true).create(true).open(path).map(Self)
+    }
+
+    pub fn write_event(&mut self, event: TraceEvent) {
+        let record = TraceRecord { unix_time_us: UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64, event };
+        let mut line = serde_json::to_vec(&record).expect("a trace record has only string keys");
+        line.push(b'\n');
+        if let Err(error) = self.0.write_all(&line) {
+            tracing::error!(%error, "cannot write to testing.trace_file");
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Why a database cannot be opened.
+
+use std::path::{Path, PathBuf};
+
+use rusqlite::ErrorCode;
+use thicket_core::StorageError;
+
+use crate::SCHEMA_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum OpenError {
+    #[error("data_directory {path} is in use by another process")]
+    Locked { path: PathBuf },
+    #[error(
+        "database {path} is damaged: {cause}. It was not modified. Restore a backup with `thicket restore`, or move \
+         the data directory away to fetch the history from other servers"
+    )]
+    Damaged { path: PathBuf, cause: String },
+    #[error("database {path} has schema version {version}, but this release supports at most {SCHEMA_VERSION}")]
+    NewerSchema { path: PathBuf, version: u32 },
+    #[error("{path}: {cause}")]
+    Io { path: PathBuf, cause: std::io::Error },
+    #[error("database {path}: {cause}")]
+    Sqlite { path: PathBuf, cause: rusqlite::Error },
+}
+
+impl OpenError {
+    pub(crate) fn from_io(path: &Path, cause: std::io::Error) -> Self {
+        Self::Io { path: path.to_owned(), cause }
+    }
+
+    pub(crate) fn from_damage(path: &Path, cause: impl ToString) -> Self {
+        Self::Damaged { path: path.to_owned(), cause: cause.to_string() }
+    }
+
+    pub(crate) fn from_sqlite(path: &Path, cause: rusqlite::Error) -> Self {
+        match cause.sqlite_error_code() {
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Self::from_damage(path, cause),
+            _ => Self::Sqlite { path: path.to_owned(), cause },
+        }
+    }
+}
+
+pub(crate) fn convert_error(cause: rusqlite::Error) -> StorageError {
+    StorageError(cause.to_string())
+}

@@ -1,0 +1,41 @@
+//! Read-only connections.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use rusqlite::{Connection, OpenFlags};
+use thicket_core::StorageError;
+
+use crate::error::convert_error;
+
+/// Opens one connection for each concurrent reader and reuses it. Readers never wait for the writer.
+#[derive(Clone)]
+pub struct ReaderPool {
+    path: PathBuf,
+    idle_connections: Arc<Mutex<Vec<Connection>>>,
+}
+
+impl ReaderPool {
+    pub(crate) fn new(path: PathBuf) -> Self {
+        Self { path, idle_connections: Arc::default() }
+    }
+
+    /// Runs `query` on one snapshot of the committed data. Blocks the calling thread.
+    pub fn read<T>(&self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Result<T, StorageError> {
+        let lock_pool = || self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner);
+        let idle_connection = lock_pool().pop();
+        let mut connection = idle_connection.map_or_else(|| open_read_only(&self.path), Ok).map_err(convert_error)?;
+        let result = connection.transaction().and_then(|transaction| query(&transaction));
+        lock_pool().push(connection);
+        result.map_err(convert_error)
+    }
+}
+
+pub(crate) fn open_read_only(path: &Path) -> rusqlite::Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(path, flags)?;
+    // Each commit invalidates a reader's page cache, so a cache above 256 KiB would rarely be used.
+    connection.pragma_update(None, "cache_size", -256)?;
+    connection.set_prepared_statement_cache_capacity(64);
+    Ok(connection)
+}

@@ -1,0 +1,68 @@
+//! Converts between the core's types and column values.
+
+use rusqlite::Row;
+use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
+
+/// The columns that [`decode_message`] expects at the start of a row.
+pub const MESSAGE_COLUMNS: &str = "messages.log, messages.sequence, messages.room, messages.kind, messages.is_urgent, \
+    messages.user, messages.sent_minute, messages.text_model, messages.bit_count, messages.payload";
+pub(crate) const MESSAGE_COLUMN_COUNT: usize = 10;
+
+/// Returns the value of the `log` column.
+pub fn encode_log(log: LogId) -> i64 {
+    i64::from(log.origin.0) << 32 | i64::from(log.incarnation)
+}
+
+pub(crate) fn decode_log(value: i64) -> LogId {
+    LogId { origin: ServerId((value >> 32) as u16), incarnation: value as u32 }
+}
+
+pub(crate) fn encode_kind(kind: MessageKind) -> u8 {
+    match kind {
+        MessageKind::Text => 0,
+        MessageKind::Directory => 1,
+        MessageKind::Roster => 2,
+        MessageKind::Lineage => 3,
+    }
+}
+
+fn decode_kind(row: &Row<'_>, column: usize) -> rusqlite::Result<MessageKind> {
+    match row.get(column)? {
+        0 => Ok(MessageKind::Text),
+        1 => Ok(MessageKind::Directory),
+        2 => Ok(MessageKind::Roster),
+        3 => Ok(MessageKind::Lineage),
+        value => Err(rusqlite::Error::IntegralValueOutOfRange(column, value)),
+    }
+}
+
+pub(crate) fn encode_delivery(delivery: Delivery) -> u8 {
+    match delivery {
+        Delivery::InOrder => 0,
+        Delivery::Recovered => 1,
+        Delivery::History => 2,
+    }
+}
+
+pub(crate) fn decode_delivery(row: &Row<'_>, column: usize) -> rusqlite::Result<Delivery> {
+    match row.get(column)? {
+        0 => Ok(Delivery::InOrder),
+        1 => Ok(Delivery::Recovered),
+        2 => Ok(Delivery::History),
+        value => Err(rusqlite::Error::IntegralValueOutOfRange(column, value)),
+    }
+}
+
+/// Reads a message from a row that starts with [`MESSAGE_COLUMNS`].
+pub fn decode_message(row: &Row<'_>) -> rusqlite::Result<Message> {
+    Ok(Message {
+        id: MessageId { log: decode_log(row.get(0)?), sequence: row.get(1)? },
+        room: RoomId(row.get::<_, i64>(2)? as u64),
+        kind: decode_kind(row, 3)?,
+        priority: if row.get(4)? { Priority::Urgent } else { Priority::Normal },
+        user: row.get(5)?,
+        sent_minute: row.get(6)?,
+        text_model: row.get(7)?,
+        payload: Payload { bit_count: row.get::<_, u32>(8)? as usize, bytes: row.get(9)? },
+    })
+}

@@ -1,0 +1,1 @@
+-- The tables of the client APIs: accounts, rooms and idempotency keys.

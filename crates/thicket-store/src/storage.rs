@@ -1,0 +1,243 @@
+//! The writing connection.
+
+use std::fs::{self, File, TryLockError};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rusqlite::{Connection, OpenFlags, params};
+use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage, StorageError};
+
+use crate::error::convert_error;
+use crate::rows::{MESSAGE_COLUMNS, decode_message, encode_delivery, encode_kind, encode_log};
+use crate::timeline::GAP_ROOM;
+use crate::{OpenError, ReaderPool, schema};
+
+pub const DATABASE_FILE_NAME: &str = "thicket.db";
+
+/// The node's store: SQLite in WAL mode with an fsync at every commit.
+pub struct SqliteStorage {
+    connection: Connection,
+    path: PathBuf,
+    /// The first failed write of the open transaction, which can then only be rolled back.
+    write_error: Option<StorageError>,
+    rollback_count: u64,
+    unix_time_ms: u64,
+    epoch_tag: i64,
+    /// Declared last, so that the lock is released after the connection closes.
+    _directory_lock: File,
+}
+
+impl SqliteStorage {
+    /// Opens the database in `data_directory`, creating both if they are absent, and locks the directory.
+    pub fn open(data_directory: &Path) -> Result<Self, OpenError> {
+        let directory_lock = lock_directory(data_directory)?;
+        let path = data_directory.join(DATABASE_FILE_NAME);
+        if !path.try_exists().map_err(|cause| OpenError::from_io(&path, cause))? {
+            create_database(&path)?;
+            directory_lock.sync_all().map_err(|cause| OpenError::from_io(data_directory, cause))?;
+        }
+        let convert_error = |cause| OpenError::from_sqlite(&path, cause);
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = Connection::open_with_flags(&path, flags).map_err(convert_error)?;
+        let version = schema::check_version(&connection, &path)?;
+        connection
+            .execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8388608")
+            .and_then(|()| schema::upgrade_schema(&connection, version))
+            .map_err(convert_error)?;
+        connection.set_prepared_statement_cache_capacity(64);
+        let epoch_tag = getrandom::u64().expect("the operating system has a random number generator") as i64;
+        Ok(Self {
+            connection,
+            path,
+            write_error: None,
+            rollback_count: 0,
+            unix_time_ms: 0,
+            epoch_tag,
+            _directory_lock: directory_lock,
+        })
+    }
+
+    pub fn create_reader_pool(&self) -> ReaderPool {
+        ReaderPool::new(self.path.clone())
+    }
+
+    /// Runs `statements` in the open transaction, opening one if necessary.
+    ///
+    /// An error fails the whole transaction and so restarts the protocol. Handle an expected conflict in SQL, with
+    /// `ON CONFLICT`, or inside the closure.
+    pub fn write<T>(&mut self, statements: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Result<T, StorageError> {
+        if let Some(error) = &self.write_error {
+            return Err(error.clone());
+        }
+        let begin_result =
+            if self.connection.is_autocommit() { self.execute_cached("BEGIN IMMEDIATE") } else { Ok(()) };
+        let result = begin_result.and_then(|()| statements(&self.connection)).map_err(convert_error);
+        self.write_error = result.as_ref().err().cloned();
+        result
+    }
+
+    /// Runs `query`, which sees the writes of the open transaction and must not write.
+    pub fn read<T>(&mut self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Result<T, StorageError> {
+        let had_transaction = !self.connection.is_autocommit();
+        let result = query(&self.connection).map_err(convert_error);
+        // SQLite may roll back by itself after an I/O error, even in a read.
+        if had_transaction && self.connection.is_autocommit() {
+            self.write_error.get_or_insert_with(|| StorageError("a failed read ended the transaction".to_owned()));
+        }
+        result
+    }
+
+    /// Sets the wall clock reading that is recorded with the following writes.
+    pub fn set_unix_time_ms(&mut self, unix_time_ms: u64) {
+        self.unix_time_ms = unix_time_ms;
+    }
+
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.unix_time_ms
+    }
+
+    /// Returns how many transactions were discarded. A write is durable if this is unchanged at the next commit.
+    pub fn get_rollback_count(&self) -> u64 {
+        self.rollback_count
+    }
+
+    fn execute_cached(&self, sql: &str) -> rusqlite::Result<()> {
+        self.connection.prepare_cached(sql)?.execute([]).map(drop)
+    }
+}
+
+/// Creates `data_directory`, private to its owner, and locks it until the result is dropped or the process ends.
+pub(crate) fn lock_directory(data_directory: &Path) -> Result<File, OpenError> {
+    let convert_error = |cause| OpenError::from_io(data_directory, cause);
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(data_directory).map_err(convert_error)?;
+    let directory = File::open(data_directory).map_err(convert_error)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(OpenError::Locked { path: data_directory.to_owned() }),
+        Err(TryLockError::Error(cause)) => Err(convert_error(cause)),
+    }
+}
+
+/// Builds the database under another name, so that a file at `path` without a schema always means damage.
+fn create_database(path: &Path) -> Result<(), OpenError> {
+    let temporary_path = path.with_extension("new");
+    let convert_io_error = |cause| OpenError::from_io(&temporary_path, cause);
+    let mut options = File::options();
+    let file = options.write(true).create(true).truncate(true).mode(0o600).open(&temporary_path);
+    let file = file.map_err(convert_io_error)?;
+    Connection::open(&temporary_path)
+        .and_then(|connection| {
+            connection.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF")?;
+            schema::upgrade_schema(&connection, 0)
+        })
+        .map_err(|cause| OpenError::from_sqlite(&temporary_path, cause))?;
+    file.sync_all().and_then(|()| fs::rename(&temporary_path, path)).map_err(convert_io_error)
+}
+
+/// Starts an epoch at `position` unless the last epoch already has `tag`.
+fn record_epoch(connection: &Connection, position: i64, tag: i64) -> rusqlite::Result<()> {
+    let sql = "INSERT INTO timeline_epochs SELECT ?1, ?2
+               WHERE ?2 IS NOT (SELECT tag FROM timeline_epochs ORDER BY first_position DESC LIMIT 1)";
+    connection.prepare_cached(sql)?.execute([position, tag]).map(drop)
+}
+
+impl Storage for SqliteStorage {
+    fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
+        self.read(|connection| {
+            let mut statement = connection.prepare("SELECT key, value FROM state ORDER BY key")?;
+            statement.query_map([], |row| row.try_into())?.collect()
+        })
+    }
+
+    fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        let sql = "INSERT INTO state VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2";
+        self.write(|connection| connection.prepare_cached(sql)?.execute([key, value]).map(drop))
+    }
+
+    fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
+        self.write(|connection| {
+            let mut statement = connection.prepare_cached(
+                "INSERT INTO messages
+                 (log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload)
+                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+            )?;
+            let row_count = statement.execute(params![
+                encode_log(message.id.log),
+                message.id.sequence,
+                message.room.0 as i64,
+                encode_kind(message.kind),
+                message.priority == Priority::Urgent,
+                message.user,
+                message.sent_minute,
+                message.text_model,
+                message.payload.bit_count as i64,
+                message.payload.bytes,
+            ])?;
+            Ok(row_count == 1)
+        })
+    }
+
+    fn read_messages(
+        &mut self,
+        log: LogId,
+        sequences: Range<u32>,
+        limit: usize,
+    ) -> Result<Vec<Arc<Message>>, StorageError> {
+        self.read(|connection| {
+            let mut statement = connection.prepare_cached(&format!(
+                "SELECT {MESSAGE_COLUMNS} FROM messages WHERE log = ? AND sequence >= ? AND sequence < ?
+                 ORDER BY sequence"
+            ))?;
+            let rows = statement.query_map(params![encode_log(log), sequences.start, sequences.end], decode_message)?;
+            rows.take(limit).map(|message| message.map(Arc::new)).collect()
+        })
+    }
+
+    fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {
+        let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
+        self.write(|connection| {
+            let (row_id, is_shown): (i64, bool) = connection
+                .prepare_cached("SELECT id, timeline_position NOT NULL FROM messages WHERE log = ? AND sequence = ?")?
+                .query_row(params![encode_log(message.id.log), message.id.sequence], |row| row.try_into())?;
+            if is_shown {
+                return Ok(false);
+            }
+            let position = connection
+                .prepare_cached("INSERT INTO timeline (room, shown_at_ms, message, delivery) VALUES (?, ?, ?, ?)")?
+                .insert(params![message.room.0 as i64, unix_time_ms, row_id, encode_delivery(delivery)])?;
+            connection
+                .prepare_cached("UPDATE messages SET timeline_position = ? WHERE id = ?")?
+                .execute([position, row_id])?;
+            record_epoch(connection, position, epoch_tag)?;
+            Ok(true)
+        })
+    }
+
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
+        let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
+        self.write(|connection| {
+            let sql = "INSERT INTO timeline (room, shown_at_ms, gap_log, gap_start, gap_end) VALUES (?, ?, ?, ?, ?)";
+            let parameters = params![GAP_ROOM.0 as i64, unix_time_ms, encode_log(gap.log), gap.start, gap.end];
+            record_epoch(connection, connection.prepare_cached(sql)?.insert(parameters)?, epoch_tag)
+        })
+    }
+
+    fn commit(&mut self) -> Result<(), StorageError> {
+        if self.write_error.is_none() && !self.connection.is_autocommit() {
+            self.write_error = self.execute_cached("COMMIT").err().map(convert_error);
+        }
+        self.write_error.clone().map_or(Ok(()), Err)
+    }
+
+    fn roll_back(&mut self) {
+        let has_transaction = !self.connection.is_autocommit();
+        if self.write_error.take().is_some() || has_transaction {
+            self.rollback_count += 1;
+        }
+        if has_transaction {
+            self.write_error = self.execute_cached("ROLLBACK").err().map(convert_error);
+        }
+    }
+}

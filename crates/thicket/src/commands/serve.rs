@@ -1,0 +1,63 @@
+//! `thicket serve`: runs one server.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use thicket_server::Server;
+use thicket_server::config::ServerConfig;
+use tokio::signal::unix::{SignalKind, signal};
+
+const WORKER_THREAD_COUNT: usize = 2;
+/// The node's thread, plus database reads, text decoding and password hashing. Idle threads exit.
+const MAX_BLOCKING_THREAD_COUNT: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Command {
+    /// The server's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The format of the log, which is written to standard error
+    #[arg(long, value_enum, default_value = "text")]
+    log_format: LogFormat,
+    /// The least severe level that is logged: error, warn, info or debug
+    #[arg(long, default_value = "info")]
+    log_level: tracing::Level,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        // Reporting a failed log write would panic if standard error is on a full disk.
+        let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+        let logger = logger.with_max_level(self.log_level).with_target(false);
+        match self.log_format {
+            LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Json => logger.json().flatten_event(true).init(),
+        }
+        let config = ServerConfig::load(&self.config)?;
+        tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(WORKER_THREAD_COUNT)
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()?
+            .block_on(run_server(config))
+    }
+}
+
+async fn run_server(config: ServerConfig) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let stop_signal = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    Server::start(config).await?.run_until(stop_signal).await
+}
