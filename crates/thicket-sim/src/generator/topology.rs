@@ -14,11 +14,13 @@ pub(super) const MAX_SATELLITE_BPS: u32 = 2000;
 const NODES_PER_DISTRICT: usize = 24;
 const NODES_PER_HUB: usize = 8;
 const JITTER: f64 = 0.4;
+/// The probability of a further link from a camp to each of its six nearest sites.
+const BACKUP_LINK_PROBABILITY: f64 = 0.22;
 const HF_OVERHEAD_BYTES: u32 = 6;
 /// Districts lie on a hexagonal grid with a spacing of 1, so neighboring districts nearly touch.
 const DISTRICT_RADIUS: f64 = 0.48;
 /// The HF modes: the longest effective distance, and the rate in bps.
-const HF_MODES: [(f64, u32); 5] = [(0.075, 1200), (0.14, 600), (0.24, 300), (0.34, 150), (f64::INFINITY, 100)];
+const HF_MODES: [(f64, u32); 5] = [(0.055, 1200), (0.11, 600), (0.2, 300), (0.29, 150), (f64::INFINITY, 100)];
 /// A hub's larger antenna divides the effective distance by this.
 const HUB_ANTENNA_GAIN: f64 = 1.8;
 /// The rates of shared satellite modems, one entry for each twentieth of the camps.
@@ -67,7 +69,7 @@ pub(super) fn add_district_links(scenario: &mut Scenario, districts: &[District]
         for peer in
             sort_by_distance(&sites, camp, (0..sites.len()).filter(|&peer| peer != camp).collect()).into_iter().take(6)
         {
-            if builder.rng.random_bool(0.21) {
+            if builder.rng.random_bool(BACKUP_LINK_PROBABILITY) {
                 builder.add_hf_link(camp, peer, &sites);
             }
         }
