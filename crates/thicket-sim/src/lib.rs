@@ -3,6 +3,7 @@
 pub mod analysis;
 pub mod checker;
 pub mod fault_schedule;
+pub mod fuzz;
 pub mod generator;
 pub mod history;
 pub mod input;

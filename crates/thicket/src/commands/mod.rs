@@ -2,8 +2,9 @@
 
 mod run_arguments;
 mod scenario;
-mod sim;
 mod serve;
+mod sim;
+mod sim_fuzz;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -6,11 +6,14 @@ use thicket_sim::scenario::MICROSECONDS_PER_SECOND;
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use super::run_arguments::RunArguments;
+use super::sim_fuzz::FuzzArguments;
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Run a scenario, check the promises and write a report
     Run(SimRunArguments),
+    /// Run random topologies, workloads and faults, and check the promises on each
+    Fuzz(FuzzArguments),
 }
 
 #[derive(Args)]
@@ -26,6 +29,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Run(arguments) => run_scenario(arguments),
+            Self::Fuzz(arguments) => arguments.run(),
         }
     }
 }

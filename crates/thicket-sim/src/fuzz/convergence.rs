@@ -1,0 +1,143 @@
+//! Checks that a run converges after its faults and returns to idle traffic.
+
+use thicket_core::TimelineEntry;
+
+use super::FuzzFailure;
+use crate::checker::CheckResult;
+use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector};
+use crate::simulator::{SimulationError, Simulator};
+
+const POLL_INTERVAL_US: u64 = 60 * MICROSECONDS_PER_SECOND;
+/// After the faults, a run that is incomplete fails if no node shows anything for this long.
+const PROGRESS_TIMEOUT_US: u64 = 2 * 86_400 * MICROSECONDS_PER_SECOND;
+const IDLE_WINDOW_US: u64 = 1800 * MICROSECONDS_PER_SECOND;
+const MAX_IDLE_WINDOW_COUNT: usize = 96;
+/// In an idle window, no link direction carries more frames than this: one a minute.
+const MAX_IDLE_FRAME_COUNT: u64 = 30;
+/// The same for a link that a permanent fault has cut, which a node with waiting traffic keeps probing.
+const MAX_PROBE_FRAME_COUNT: u64 = 120;
+
+/// Runs `simulator` until every message is delivered and the federation is idle, or until the first failure.
+pub fn run_to_convergence(mut simulator: Simulator) -> Result<CheckResult, FuzzFailure> {
+    let idle_result = if run_until_complete(&mut simulator)? { run_until_idle(&mut simulator) } else { Ok(()) };
+    let gap_result = check_gaps(&simulator);
+    let result = simulator.finish().map_err(SimulationError::from)?;
+    match result.violations.first() {
+        Some(violation) => Err(FuzzFailure::Violation(violation.clone())),
+        None => gap_result.and(idle_result).map(|()| result),
+    }
+}
+
+/// Returns `false` after a violation or a timeout.
+fn run_until_complete(simulator: &mut Simulator) -> Result<bool, SimulationError> {
+    let scenario = simulator.get_scenario();
+    let fault_times_us = scenario.faults.iter().map(|fault| fault.get_end_us().unwrap_or(fault.get_start_us()));
+    let mut last_progress_us = fault_times_us.fold(scenario.get_duration_us(), u64::max);
+    let mut shown_count = 0;
+    while !simulator.is_complete() {
+        let now_us = simulator.get_time_us();
+        let deadline_us = scenario.get_deadline_us().min(last_progress_us + PROGRESS_TIMEOUT_US);
+        if now_us >= deadline_us || simulator.get_checker_mut().iter_violations().next().is_some() {
+            return Ok(false);
+        }
+        simulator.run_until_time(now_us + POLL_INTERVAL_US)?;
+        let timelines = (0..scenario.nodes.len()).map(|node| simulator.get_disk(node).contents.get_timeline());
+        let previous_count = std::mem::replace(&mut shown_count, timelines.map(<[_]>::len).sum());
+        if shown_count != previous_count {
+            last_progress_us = last_progress_us.max(now_us);
+        }
+    }
+    Ok(true)
+}
+
+/// Runs until 30 minutes pass with only keep-alive traffic and with every node settled. Fails after two days.
+pub fn run_until_idle(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
+    let mut result = Ok(());
+    for _ in 0..MAX_IDLE_WINDOW_COUNT {
+        result = run_idle_window(simulator).and_then(|()| check_settled(simulator));
+        if matches!(result, Ok(()) | Err(FuzzFailure::Simulation(_))) {
+            break;
+        }
+    }
+    result
+}
+
+fn run_idle_window(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
+    let (initial_totals, initial_counters) = (simulator.compute_totals(), simulator.get_link_model().list_counters());
+    simulator.run_until_time(simulator.get_time_us() + IDLE_WINDOW_US)?;
+    let totals = simulator.compute_totals();
+    for (name, count) in [
+        ("sent_messages", totals.sent_messages - initial_totals.sent_messages),
+        ("moves", totals.moves - initial_totals.moves),
+    ] {
+        if count > 0 {
+            return Err(FuzzFailure::NotIdle(format!("{name}={count} in the last 30 minutes")));
+        }
+    }
+    let limit = if has_permanent_outage(simulator) { MAX_PROBE_FRAME_COUNT } else { MAX_IDLE_FRAME_COUNT };
+    for (index, (link, initial)) in simulator.get_scenario().links.iter().zip(initial_counters).enumerate() {
+        let counters = simulator.get_link_model().get_counters(index);
+        let frame_counts =
+            [0, 1].map(|direction| counters[direction].offered_frames - initial[direction].offered_frames);
+        if frame_counts.iter().any(|&count| count > limit) {
+            return Err(FuzzFailure::NotIdle(format!(
+                "link={} frames={frame_counts:?} in the last 30 minutes",
+                link.name
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Checks that each tree spans the federation and that no node waits for anything, unless an outage is permanent.
+fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
+    if has_permanent_outage(simulator) {
+        return Ok(());
+    }
+    for (index, tree) in simulator.list_trees().iter().enumerate() {
+        if tree.roots.len() != 1 {
+            return Err(FuzzFailure::NotSettled(format!("tree={index} roots={:?}", tree.roots)));
+        }
+    }
+    for (index, node) in simulator.get_scenario().nodes.iter().enumerate() {
+        let status = simulator.get_status(index).unwrap_or_default();
+        for (field, value) in [
+            ("missing_count", status.missing_count),
+            ("unsent_count", status.unsent_count),
+            ("is_catching_up", status.is_catching_up.into()),
+            ("is_shedding", status.is_shedding.into()),
+            ("storage_error", status.storage_error.is_some().into()),
+        ] {
+            if value > 0 {
+                return Err(FuzzFailure::NotSettled(format!("node={} {field}={value}", node.name)));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Checks that no timeline has a gap in the log of an origin that never lost its disk.
+fn check_gaps(simulator: &Simulator) -> Result<(), FuzzFailure> {
+    let scenario = simulator.get_scenario();
+    let has_disk_loss = |origin: usize| {
+        scenario.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Node { node, fault: NodeFault::Wipe | NodeFault::Restore { .. } }
+                if [NodeSelector::Index(origin), NodeSelector::BusiestRelay].contains(&node))
+        })
+    };
+    for (index, node) in scenario.nodes.iter().enumerate() {
+        for entry in simulator.get_disk(index).contents.get_timeline() {
+            if let TimelineEntry::Gap(gap) = entry
+                && !has_disk_loss(gap.log.origin.0.into())
+            {
+                return Err(FuzzFailure::NotSettled(format!("node={} shows {gap:?} without a disk loss", node.name)));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn has_permanent_outage(simulator: &Simulator) -> bool {
+    let mut permanent_faults = simulator.get_scenario().faults.iter().filter(|fault| fault.duration_s.is_none());
+    permanent_faults.any(|fault| !matches!(fault.kind, FaultKind::Node { fault: NodeFault::ClockJump { .. }, .. }))
+}

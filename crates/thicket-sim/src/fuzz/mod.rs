@@ -1,0 +1,83 @@
+//! Randomized fault testing. A seed determines a topology, a workload and faults; the run must keep every promise,
+//! converge after the faults, and return to idle traffic.
+
+mod campaign;
+mod convergence;
+mod faults;
+mod random;
+mod shrink;
+mod topology;
+mod workload;
+
+use std::panic::{self, AssertUnwindSafe};
+use std::path::Path;
+
+use rand::{RngExt, SeedableRng};
+use thicket_core::DEFAULT_TREE_COUNT;
+
+use crate::checker::Violation;
+use crate::scenario::{Scenario, convert_us_to_seconds};
+use crate::simulator::{SimulationError, Simulator, SimulatorOptions};
+pub use campaign::{Hang, run_seeds};
+pub use convergence::{run_to_convergence, run_until_idle};
+use random::{FuzzRng, choose_value};
+
+const MAX_NODE_COUNT: usize = 60;
+/// The time allowed for convergence. A 100 bps modem with a 20% budget may have to send 40 kB to each of 59 peers.
+const DRAIN_S: f64 = 30.0 * 86_400.0;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FuzzFailure {
+    #[error("{0}")]
+    Violation(Violation),
+    /// A node's final state is wrong although every message is delivered.
+    #[error("not settled: {0}")]
+    NotSettled(String),
+    #[error("not idle: {0}")]
+    NotIdle(String),
+    #[error("panic: {0}")]
+    Panic(String),
+    #[error(transparent)]
+    Simulation(#[from] SimulationError),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct FuzzCase {
+    pub scenario: Scenario,
+    pub options: SimulatorOptions,
+}
+
+impl FuzzCase {
+    pub fn from_seed(seed: u64) -> Self {
+        let rng = &mut FuzzRng::seed_from_u64(seed);
+        let (nodes, links) = topology::draw_topology(rng, MAX_NODE_COUNT);
+        let rooms = workload::draw_rooms(rng, nodes.len());
+        let name = format!("fuzz-{seed}");
+        let mut scenario = Scenario { name, drain_s: DRAIN_S, nodes, links, rooms, ..Scenario::default() };
+        let period_s = choose_value(rng, &[200.0, 600.0, 1500.0, 4000.0]);
+        scenario.faults = faults::draw_faults(rng, &scenario, period_s);
+        scenario.workload = workload::draw_workload(rng, &scenario, period_s);
+        scenario.duration_s = scenario.workload.last().map_or(0.0, |action| convert_us_to_seconds(action.at_us).ceil());
+
+        let tree_count = choose_value(rng, &[1, 2, 3, DEFAULT_TREE_COUNT, DEFAULT_TREE_COUNT]);
+        let redundancy = choose_value(rng, &[1, 1, 1, 1, 2, 2, 3]).min(tree_count);
+        // The codec takes more CPU time than the rest of a run. It adds payloads that end inside a byte.
+        let raw_text = scenario.workload.len() > 40 || rng.random_bool(0.8);
+        Self { scenario, options: SimulatorOptions { seed, tree_count, redundancy, raw_text } }
+    }
+
+    /// Runs the case and returns its first failure. Writes the history and the frames to `output_directory`, if given.
+    pub fn run_case(&self, output_directory: Option<&Path>) -> Result<(), FuzzFailure> {
+        let run_simulator = || {
+            let mut simulator = Simulator::new(&self.scenario, self.options)?;
+            if let Some(directory) = output_directory {
+                simulator.create_files(directory, true).map_err(SimulationError::from)?;
+            }
+            run_to_convergence(simulator).map(drop)
+        };
+        panic::catch_unwind(AssertUnwindSafe(run_simulator)).unwrap_or_else(|payload| {
+            let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+            Err(FuzzFailure::Panic(message.unwrap_or("the payload is not a string").to_owned()))
+        })
+    }
+}

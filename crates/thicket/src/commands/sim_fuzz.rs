@@ -1,0 +1,84 @@
+//! `thicket sim fuzz`: randomized fault testing.
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use thicket_sim::fuzz::{FuzzCase, run_seeds};
+use thicket_sim::progress::create_progress_bar;
+use thicket_sim::simulator::SimulatorOptions;
+
+#[derive(Args)]
+pub struct FuzzArguments {
+    /// The first seed
+    #[arg(long = "seed", value_name = "N", default_value_t = 0)]
+    first_seed: u64,
+    /// The number of consecutive seeds
+    #[arg(long = "count", value_name = "N", default_value_t = 1000, conflicts_with = "output_directory")]
+    seed_count: u64,
+    /// The number of threads [default: the number of cores]
+    #[arg(long = "jobs", value_name = "N")]
+    thread_count: Option<NonZero<usize>>,
+    /// Fail if one seed takes longer than this in wall-clock time
+    #[arg(long, value_name = "SECONDS", default_value_t = 600, conflicts_with = "output_directory")]
+    timeout_s: u64,
+    /// Run only the first seed, and write its scenario, history and frames to this directory
+    #[arg(long = "out", value_name = "DIR")]
+    output_directory: Option<PathBuf>,
+    /// First reduce the failing scenario to a minimal one with the same kind of failure
+    #[arg(long, requires = "output_directory")]
+    shrink: bool,
+}
+
+impl FuzzArguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        match &self.output_directory {
+            Some(directory) => self.replay_seed(directory),
+            None => self.run_campaign(),
+        }
+    }
+
+    fn run_campaign(&self) -> anyhow::Result<()> {
+        let Self { first_seed, seed_count, .. } = *self;
+        let end_seed = first_seed.checked_add(seed_count);
+        let end_seed =
+            end_seed.with_context(|| format!("--seed {first_seed} plus --count {seed_count} exceeds 64 bits"))?;
+        let thread_count = self.thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
+        let progress = create_progress_bar(seed_count, "seeds");
+        let mut failure_count = 0;
+        run_seeds(first_seed..end_seed, thread_count.get(), Duration::from_secs(self.timeout_s), |seed, result| {
+            progress.inc(1);
+            if let Err(failure) = result {
+                failure_count += 1;
+                let replay_command = format!("thicket sim fuzz --seed {seed} --out fuzz-{seed}");
+                progress.suspend(|| println!("seed {seed}: {failure}\n  replay: {replay_command}"));
+            }
+        })?;
+        drop(progress);
+        ensure!(failure_count == 0, "{failure_count} of {seed_count} seeds failed");
+        println!("{seed_count} seeds passed");
+        Ok(())
+    }
+
+    fn replay_seed(&self, output_directory: &Path) -> anyhow::Result<()> {
+        let mut case = FuzzCase::from_seed(self.first_seed);
+        if self.shrink
+            && let Err(failure) = case.run_case(None)
+        {
+            case = case.shrink_case(failure);
+        }
+        let scenario_path = case.scenario.save(output_directory)?;
+        let SimulatorOptions { seed, tree_count, redundancy, raw_text, .. } = case.options;
+        println!(
+            "for a report: thicket sim run {} --out {} --seed {seed} --trees {tree_count} --redundancy {redundancy}{} --trace",
+            scenario_path.display(),
+            output_directory.display(),
+            if raw_text { " --raw-text" } else { "" },
+        );
+        case.run_case(Some(output_directory)).with_context(|| format!("seed {seed}"))?;
+        println!("seed {seed} passed");
+        Ok(())
+    }
+}
