@@ -1,0 +1,5 @@
+//! For each promise, a correct history passes and a deliberately broken one is caught.
+
+mod fixture;
+mod latency;
+mod promises;
