@@ -7,6 +7,7 @@ use std::iter;
 use rustc_hash::FxHashMap;
 use thicket_core::MessageId;
 
+use super::healthy_path::{HealthyDelivery, HealthyPathChecker, SETTLING_TIME_US};
 use crate::link_model::Arrival;
 use crate::scenario::{ActionKind, Scenario};
 
@@ -66,10 +67,14 @@ struct Holder {
     hop: Option<Hop>,
     /// From the send to the arrival here.
     path_delay: Delay,
+    /// The healthy-path bound of `path_delay`, or `None` if a hop was not healthy.
+    bound_us: Option<u64>,
 }
 
 struct Trace {
     sent_us: u64,
+    /// The origin sent another message shortly before, so a wait for order counts as queueing.
+    has_recent_predecessor: bool,
     /// The other members that have not shown the message. The trace is dropped when none is left.
     waiting_member_count: usize,
     attempts: FxHashMap<usize, Attempts>,
@@ -86,6 +91,8 @@ struct SlowDelivery {
 
 pub(super) struct DelayTracer {
     traces: FxHashMap<MessageId, Trace>,
+    /// The time of the last send of each node.
+    last_send_us: Vec<u64>,
     pub(super) all_deliveries: DelaySum,
     /// At most `slow_capacity` of the slowest deliveries.
     slow_deliveries: BinaryHeap<Reverse<SlowDelivery>>,
@@ -101,6 +108,7 @@ impl DelayTracer {
         });
         Self {
             traces: FxHashMap::default(),
+            last_send_us: vec![0; scenario.nodes.len()],
             all_deliveries: DelaySum::default(),
             slow_deliveries: BinaryHeap::new(),
             slow_capacity: pair_counts.sum::<usize>().div_ceil(100),
@@ -108,11 +116,23 @@ impl DelayTracer {
     }
 
     pub(super) fn record_send(&mut self, id: MessageId, sent_us: u64, saved_us: u64, member_count: usize) {
+        let origin = usize::from(id.log.origin.0);
+        let has_recent_predecessor =
+            std::mem::replace(&mut self.last_send_us[origin], sent_us) + SETTLING_TIME_US > sent_us;
         if member_count > 1 {
-            let holder = Holder { hop: None, path_delay: Delay([0, 0, saved_us - sent_us, 0, 0]) };
-            let holders = [(id.log.origin.0.into(), (holder, true))].into_iter().collect();
+            let holder = Holder { hop: None, path_delay: Delay([0, 0, saved_us - sent_us, 0, 0]), bound_us: Some(0) };
+            let holders = [(origin, (holder, true))].into_iter().collect();
             let waiting_member_count = member_count - 1;
-            self.traces.insert(id, Trace { sent_us, waiting_member_count, attempts: FxHashMap::default(), holders });
+            self.traces.insert(
+                id,
+                Trace {
+                    sent_us,
+                    has_recent_predecessor,
+                    waiting_member_count,
+                    attempts: FxHashMap::default(),
+                    holders,
+                },
+            );
         }
     }
 
@@ -124,7 +144,7 @@ impl DelayTracer {
         attempts.has_loss |= serialization_us.is_none();
     }
 
-    pub(super) fn record_arrival(&mut self, now_us: u64, id: MessageId, arrival: &Arrival) {
+    pub(super) fn record_arrival(&mut self, now_us: u64, id: MessageId, arrival: &Arrival, paths: &HealthyPathChecker) {
         let Some(trace) = self.traces.get_mut(&id) else { return };
         let attempts = trace.attempts.remove(&arrival.to).unwrap_or_default();
         let (Some(&(sender, _)), None) = (trace.holders.get(&arrival.from), trace.holders.get(&arrival.to)) else {
@@ -134,20 +154,29 @@ impl DelayTracer {
         let delay = split_hop_delay(available_us, now_us, &attempts, arrival);
         let mut holder = Holder { hop: Some(Hop { link: arrival.link, from: arrival.from, delay }), ..sender };
         holder.path_delay.add_delay(&delay);
+        holder.bound_us = sender.bound_us.and_then(|bound_us| {
+            Some(bound_us + paths.compute_hop_bound_us(trace.sent_us, available_us..now_us, arrival)?)
+        });
         trace.holders.insert(arrival.to, (holder, false));
     }
 
-    pub(super) fn record_delivery(&mut self, now_us: u64, id: MessageId, node: usize) {
-        let Some(trace) = self.traces.get_mut(&id) else { return };
-        let Some((holder, is_shown @ false)) = trace.holders.get_mut(&node) else { return };
+    pub(super) fn record_delivery(&mut self, now_us: u64, id: MessageId, node: usize) -> Option<HealthyDelivery> {
+        let trace = self.traces.get_mut(&id)?;
+        let (holder, is_shown) = trace.holders.get_mut(&node).filter(|(_, is_shown)| !is_shown)?;
         *is_shown = true;
-        let (last_hop, mut delay, total_us) = (holder.hop, holder.path_delay, now_us - trace.sent_us);
+        let (Holder { hop: last_hop, path_delay: mut delay, bound_us }, total_us) = (*holder, now_us - trace.sent_us);
+        let iter_path = || iter::successors(last_hop, |hop| trace.holders[&hop.from].0.hop);
+        let healthy_delivery = bound_us.map(|bound_us| {
+            let elapsed_us = if trace.has_recent_predecessor { delay.get_total_us() } else { total_us };
+            let path = iter::once(node).chain(iter_path().map(|hop| hop.from)).take_while(|_| elapsed_us > bound_us);
+            HealthyDelivery { sent_us: trace.sent_us, elapsed_us, bound_us, path: path.collect() }
+        });
         delay.add_delay(&Delay([0, 0, 0, 0, total_us.saturating_sub(delay.get_total_us())]));
         self.all_deliveries.add_sample(&delay);
 
         let is_full = self.slow_deliveries.len() >= self.slow_capacity;
         if !is_full || self.slow_deliveries.peek().is_some_and(|Reverse(fastest)| fastest.total_us < total_us) {
-            let path = iter::successors(last_hop, |hop| trace.holders[&hop.from].0.hop).collect();
+            let path = iter_path().collect();
             self.slow_deliveries.push(Reverse(SlowDelivery { total_us, delay, path }));
             if is_full {
                 self.slow_deliveries.pop();
@@ -157,6 +186,7 @@ impl DelayTracer {
         if trace.waiting_member_count == 0 {
             self.traces.remove(&id);
         }
+        healthy_delivery
     }
 
     /// Returns the sum over the slowest 1% of deliveries, and its parts by (link, sender).

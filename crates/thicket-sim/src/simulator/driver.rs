@@ -54,7 +54,7 @@ impl Simulator<'_> {
     fn record_arrival(&mut self, arrival: &Arrival, ids: &[MessageId]) {
         for &id in ids {
             intern_id(&mut self.id_strings, id);
-            self.delays.record_arrival(self.now_us, id, arrival);
+            self.delays.record_arrival(self.now_us, id, arrival, &self.healthy_paths);
         }
         let messages: SmallVec<[&str; 16]> = ids.iter().map(|id| &*self.id_strings[id]).collect();
         let event = FrameEvent::Arrive { to: arrival.to, messages: &messages };
@@ -168,7 +168,12 @@ impl Simulator<'_> {
             self.offer_frame(node, transmit);
         }
         while let Some(event) = self.hosts[node].node.as_mut().and_then(Node::poll_event) {
-            self.record_event(node, event);
+            match &mut self.event_filter {
+                Some(filter) => {
+                    filter(self.now_us, node, event).into_iter().for_each(|event| self.record_event(node, event))
+                }
+                None => self.record_event(node, event),
+            }
         }
         let timeout = self.get_node(node).map_or(Instant::NEVER, Node::poll_timeout);
         self.set_timeout(node, timeout.as_micros());
@@ -180,7 +185,9 @@ impl Simulator<'_> {
         let event = FrameEvent::Offer { from: node, bytes: transmit.datagram.len() };
         self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link, event });
         let settings = &self.scenario.links[link];
-        let serialization_us = compute_serialization_us(settings.get_wire_bytes(transmit.datagram.len()), settings.bps);
+        let wire_bytes = settings.get_wire_bytes(transmit.datagram.len());
+        self.healthy_paths.record_offer(self.now_us, link, node, wire_bytes);
+        let serialization_us = compute_serialization_us(wire_bytes, settings.bps);
         let outcome = self.links.offer_frame(self.now_us, link, node, transmit.datagram);
         let peer = settings.get_peer(node);
         let is_lost = outcome.drop_reason.is_some() || self.links.is_cut(link, node) || self.get_node(peer).is_none();
@@ -210,7 +217,9 @@ impl Simulator<'_> {
     }
 
     fn record_delivery(&mut self, node: usize, message: &Message, delivery: Delivery) {
-        self.delays.record_delivery(self.now_us, message.id, node);
+        if let Some(healthy_delivery) = self.delays.record_delivery(self.now_us, message.id, node) {
+            self.check_healthy_delivery(message.id, healthy_delivery);
+        }
         let delivery = history::Delivery {
             node,
             message_id: intern_id(&mut self.id_strings, message.id),

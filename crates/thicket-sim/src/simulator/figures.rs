@@ -78,7 +78,7 @@ impl Simulator<'_> {
             datagram_bits: datagram_bits.map(|(name, bit_count)| NamedAmount::new(name, bit_count as f64)).collect(),
             tail_delay_by_cause_s: list_mean_delays(&tail),
             tail_delay_by_link_s: tail_links.iter().map(get_tail_delay).collect(),
-            healthy_path_check_count: 0,
+            healthy_path_check_count: self.healthy_paths.check_count,
             counters: totals.list_counters(),
             simulator: Some(SimulatorFigures {
                 totals,

@@ -7,6 +7,7 @@ mod disk;
 mod driver;
 mod faults;
 mod figures;
+mod healthy_path;
 mod text;
 mod totals;
 mod utilization;
@@ -18,7 +19,7 @@ use std::path::Path;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
-use thicket_core::{Config, ConfigError, DEFAULT_TREE_COUNT, Instant, MessageId, Node, Status};
+use thicket_core::{Config, ConfigError, DEFAULT_TREE_COUNT, Event, Instant, MessageId, Node, Status};
 
 use crate::checker::{CheckResult, Checker, CheckerOptions};
 use crate::fault_schedule::{FaultSchedule, NodeCondition};
@@ -31,6 +32,7 @@ use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario, ValidationError};
 use delay::DelayTracer;
 pub use disk::Disk;
 pub use figures::{SimulatorFigures, TailLink};
+use healthy_path::HealthyPathChecker;
 use text::TextCache;
 pub use totals::ProtocolTotals;
 pub use utilization::AirtimeSample;
@@ -97,6 +99,8 @@ enum EventSource {
 
 type ArrivalFilter<'a> = Box<dyn FnMut(&mut Arrival) -> bool + 'a>;
 
+type EventFilter<'a> = Box<dyn FnMut(u64, usize, Event) -> Vec<Event> + 'a>;
+
 pub struct Simulator<'a> {
     scenario: &'a Scenario,
     options: SimulatorOptions,
@@ -117,11 +121,13 @@ pub struct Simulator<'a> {
     id_strings: FxHashMap<MessageId, Box<str>>,
     recorder: Recorder<'a>,
     delays: DelayTracer,
+    healthy_paths: HealthyPathChecker<'a>,
     /// Draws the seed of each node start.
     seed_rng: Xoshiro256PlusPlus,
     /// The counters of the nodes that were killed.
     stopped_totals: ProtocolTotals,
     arrival_filter: Option<ArrivalFilter<'a>>,
+    event_filter: Option<EventFilter<'a>>,
 }
 
 impl<'a> Simulator<'a> {
@@ -166,9 +172,11 @@ impl<'a> Simulator<'a> {
             id_strings: FxHashMap::default(),
             recorder: Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true }),
             delays: DelayTracer::new(scenario),
+            healthy_paths: HealthyPathChecker::new(scenario),
             seed_rng: Xoshiro256PlusPlus::seed_from_u64(!options.seed),
             stopped_totals: ProtocolTotals::default(),
             arrival_filter: None,
+            event_filter: None,
         };
         for node in 0..scenario.nodes.len() {
             simulator.start_node(node)?;
@@ -183,7 +191,15 @@ impl<'a> Simulator<'a> {
 
     /// Calls `filter` with each datagram that reaches a node. It may edit the datagram, or return `false` to drop it.
     pub fn set_arrival_filter(&mut self, filter: impl FnMut(&mut Arrival) -> bool + 'a) {
+        // The filter may drop frames, so no path counts as healthy.
+        self.healthy_paths.end_us = 0;
         self.arrival_filter = Some(Box::new(filter));
+    }
+
+    /// Calls `filter` with each event of a node, and records the events that it returns instead. A test can use this to
+    /// observe the nodes, or to emulate a defective one. The other arguments are the time and the node.
+    pub fn set_event_filter(&mut self, filter: impl FnMut(u64, usize, Event) -> Vec<Event> + 'a) {
+        self.event_filter = Some(Box::new(filter));
     }
 
     /// Processes every event up to and including `time_us`.
@@ -219,6 +235,7 @@ impl<'a> Simulator<'a> {
         let deadline_us = self.scenario.get_deadline_us();
         loop {
             self.run_until_time(deadline_us.min(self.now_us + COMPLETION_POLL_INTERVAL_US))?;
+            self.observe_trees(0..self.hosts.len());
             observe(self);
             if self.now_us >= deadline_us || self.is_complete() {
                 return Ok(());

@@ -1,0 +1,160 @@
+//! Checks deliveries against the healthy-path bound of `docs/guarantees.md`.
+//!
+//! A hop is allowed its maximum latency, the airtime of the message's own frames, and the airtime of the frames queued
+//! ahead of them. So it is allowed no time in which the transmitter was idle while the sender had the message.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use thicket_core::{LinkId, MessageId};
+
+use super::Simulator;
+use crate::checker::ViolationKind;
+use crate::link_model::{Arrival, compute_serialization_us};
+use crate::scenario::{Fault, Link, MICROSECONDS_PER_SECOND, Scenario};
+
+/// The share of the line rate at which a node paces its frames.
+const PACING_SHARE: f64 = 0.995;
+/// Added to the airtime of each frame, for the rounding of timers.
+const TIMER_TOLERANCE_US: u64 = 1000;
+/// A path counts as healthy this long after the last change of a tree at any of its nodes.
+pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
+const MAX_IDLE_INTERVALS: usize = 64;
+
+#[derive(PartialEq, Eq, Hash)]
+enum TransmitterId {
+    Link { link: usize, from: usize },
+    Modem { node: usize, modem: usize },
+}
+
+#[derive(Default)]
+struct Transmitter {
+    busy_until_us: u64,
+    /// Newest first.
+    idle_intervals: VecDeque<Range<u64>>,
+}
+
+pub(super) struct HealthyPathChecker<'a> {
+    scenario: &'a Scenario,
+    /// Nothing is checked from this time on: the start of the first fault, or 0 if no link is eligible.
+    pub(super) end_us: u64,
+    is_link_eligible: Vec<bool>,
+    transmitters: FxHashMap<TransmitterId, Transmitter>,
+    /// Each node's parent and children in each tree, and when a change to them was last observed.
+    tree_links: Vec<(Vec<Vec<Option<LinkId>>>, u64)>,
+    pub(super) check_count: u64,
+}
+
+impl<'a> HealthyPathChecker<'a> {
+    pub(super) fn new(scenario: &'a Scenario) -> Self {
+        let is_link_eligible: Vec<_> = scenario.links.iter().map(|link| is_eligible(scenario, link)).collect();
+        let first_fault_us = scenario.faults.iter().map(Fault::get_start_us).fold(u64::MAX, u64::min);
+        Self {
+            scenario,
+            end_us: if is_link_eligible.contains(&true) { first_fault_us } else { 0 },
+            is_link_eligible,
+            transmitters: FxHashMap::default(),
+            tree_links: vec![Default::default(); scenario.nodes.len()],
+            check_count: 0,
+        }
+    }
+
+    pub(super) fn record_offer(&mut self, now_us: u64, link_index: usize, from: usize, wire_bytes: u64) {
+        if now_us >= self.end_us {
+            return;
+        }
+        let (link, node) = (&self.scenario.links[link_index], &self.scenario.nodes[from]);
+        let bps = node.find_modem(link).map_or(link.bps, |modem| node.modems[modem].bps.min(link.bps));
+        let paced_us = (compute_serialization_us(wire_bytes, bps) as f64 / PACING_SHARE) as u64;
+        let end_us = now_us + u64::from(link.preamble_ms) * 1000 + paced_us + TIMER_TOLERANCE_US;
+        let transmitter = self.transmitters.entry(self.get_transmitter_id(link_index, from)).or_default();
+        if transmitter.busy_until_us < now_us {
+            transmitter.idle_intervals.push_front(transmitter.busy_until_us..now_us);
+            transmitter.idle_intervals.truncate(MAX_IDLE_INTERVALS);
+        }
+        transmitter.busy_until_us = transmitter.busy_until_us.max(end_us);
+    }
+
+    /// Returns the time allowed for a hop that lasted for `hop_us` and ended with `arrival`, or `None` if the hop was
+    /// not healthy for a message sent at `sent_us`.
+    pub(super) fn compute_hop_bound_us(&self, sent_us: u64, hop_us: Range<u64>, arrival: &Arrival) -> Option<u64> {
+        let is_healthy = hop_us.end < self.end_us
+            && self.is_link_eligible[arrival.link]
+            && [arrival.from, arrival.to].iter().all(|&node| self.is_settled(node, sent_us));
+        let transmitter =
+            is_healthy.then(|| &self.transmitters[&self.get_transmitter_id(arrival.link, arrival.from)])?;
+        let get_overlap_us =
+            |idle: &Range<u64>| idle.end.min(arrival.offered_us).saturating_sub(idle.start.max(hop_us.start));
+        let idle_us: u64 =
+            transmitter.idle_intervals.iter().take_while(|idle| idle.end > hop_us.start).map(get_overlap_us).sum();
+        let link = &self.scenario.links[arrival.link];
+        let max_latency_us = (f64::from(link.latency_ms) * 1000.0 * (1.0 + link.jitter)).ceil() as u64;
+        let airtime_us = hop_us.end - hop_us.start - arrival.propagation_us - idle_us;
+        Some(airtime_us + max_latency_us)
+    }
+
+    fn is_settled(&self, node: usize, sent_us: u64) -> bool {
+        self.tree_links[node].1 + SETTLING_TIME_US <= sent_us
+    }
+
+    fn get_transmitter_id(&self, link: usize, from: usize) -> TransmitterId {
+        let modem = self.scenario.nodes[from].find_modem(&self.scenario.links[link]);
+        modem.map_or(TransmitterId::Link { link, from }, |modem| TransmitterId::Modem { node: from, modem })
+    }
+}
+
+/// Returns whether `link` loses no frame and has no budget below its line rate.
+fn is_eligible(scenario: &Scenario, link: &Link) -> bool {
+    let nodes = link.get_ends().map(|node| &scenario.nodes[node]);
+    let mut modems = nodes.into_iter().filter_map(|node| Some(&node.modems[node.find_modem(link)?]));
+    link.loss + link.bit_error_rate + link.corrupt == 0.0
+        && link.fade.is_none()
+        && link.budget.is_none()
+        && modems.all(|modem| modem.budget.is_none())
+}
+
+/// A delivery whose every hop was healthy.
+pub(super) struct HealthyDelivery {
+    pub(super) sent_us: u64,
+    pub(super) elapsed_us: u64,
+    pub(super) bound_us: u64,
+    /// The nodes of the path, from the receiver to the origin. Empty if the bound holds.
+    pub(super) path: Vec<usize>,
+}
+
+impl Simulator<'_> {
+    /// Records which of `nodes` have changed a parent or a child since the previous call.
+    pub(super) fn observe_trees(&mut self, nodes: impl Iterator<Item = usize>) {
+        if self.now_us >= self.healthy_paths.end_us {
+            return;
+        }
+        for node in nodes {
+            let trees = self.get_status(node).unwrap_or_default().trees.into_iter();
+            let links: Vec<Vec<_>> =
+                trees.map(|tree| tree.children.into_iter().map(Some).chain([tree.parent]).collect()).collect();
+            if links != self.healthy_paths.tree_links[node].0 {
+                self.healthy_paths.tree_links[node] = (links, self.now_us);
+            }
+        }
+    }
+
+    pub(super) fn check_healthy_delivery(&mut self, id: MessageId, delivery: HealthyDelivery) {
+        let HealthyDelivery { sent_us, elapsed_us, bound_us, path } = delivery;
+        self.observe_trees(path.iter().copied());
+        let checker = &mut self.healthy_paths;
+        if self.now_us >= checker.end_us || !path.iter().all(|&node| checker.is_settled(node, sent_us)) {
+            return;
+        }
+        checker.check_count += 1;
+        if elapsed_us > bound_us {
+            let names: Vec<_> = path.iter().rev().map(|&node| self.scenario.nodes[node].name.as_str()).collect();
+            let [sent_ms, elapsed_ms, bound_ms] = [sent_us, elapsed_us, bound_us].map(|time_us| time_us / 1000);
+            let example = format!(
+                "message_id={id} t_ms={sent_ms} elapsed_ms={elapsed_ms} bound_ms={bound_ms} path={}",
+                names.join(",")
+            );
+            self.get_checker_mut().report_violation(ViolationKind::HealthyPathExceeded, example);
+        }
+    }
+}
