@@ -2,11 +2,13 @@
 
 pub mod analysis;
 pub mod checker;
+pub mod emulator;
 pub mod fault_schedule;
 pub mod fuzz;
 pub mod generator;
 pub mod history;
 pub mod input;
+pub mod interrupt;
 pub mod latency;
 pub mod link_model;
 pub mod node_config;
@@ -15,3 +17,4 @@ pub mod recorder;
 pub mod report;
 pub mod scenario;
 pub mod simulator;
+pub mod table;

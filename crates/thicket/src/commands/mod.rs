@@ -1,5 +1,7 @@
 //! One module for each subcommand.
 
+mod emulate;
+mod link;
 mod run_arguments;
 mod scenario;
 mod serve;
@@ -14,6 +16,10 @@ pub enum Command {
     /// Run the protocol in virtual time
     #[command(subcommand)]
     Sim(sim::Command),
+    /// Run the link emulator between any UDP programs
+    Emulate(emulate::Command),
+    /// List, cut, heal or change the links of a running demo or emulator
+    Link(link::Command),
     /// Run one server
     Serve(serve::Command),
 }
@@ -23,6 +29,8 @@ impl Command {
         match self {
             Self::Scenario(command) => command.run(),
             Self::Sim(command) => command.run(),
+            Self::Emulate(command) => command.run(),
+            Self::Link(command) => command.run(),
             Self::Serve(command) => command.run(),
         }
     }
