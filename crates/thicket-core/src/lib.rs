@@ -1,21 +1,28 @@
 //! The Thicket protocol as a state machine without I/O, clocks or unseeded randomness. Start at [`Node`].
-#![allow(dead_code)]
 
 mod config;
+mod engine;
 mod event;
 mod federation;
+mod link;
+mod log;
 mod message;
 mod node;
+mod range_set;
+mod replication;
 mod room_set;
 mod status;
 mod storage;
 mod time;
+mod tree;
+mod wire;
 
 pub use config::{Budget, Config, ConfigError, Key, LinkConfig, MIN_MTU_BYTES, ModemConfig};
 pub use event::{BusyReason, Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, MAX_REDUNDANCY, MAX_TREE_COUNT};
+pub use link::derive_public_key;
 pub use message::*;
-pub use node::{Node, Transmit, derive_public_key};
+pub use node::{Node, Transmit};
 pub use status::*;
 pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry};
 pub use time::Instant;

@@ -35,6 +35,11 @@ impl RoomId {
         Self((creator.0 as u64 + 1) << 32 | nonce as u64)
     }
 
+    /// Returns whether [`Self::from_creator`] can produce this ID.
+    pub fn is_created(self) -> bool {
+        (1..=1 << 16).contains(&(self.0 >> 32))
+    }
+
     /// Returns `None` for [`Self::FEDERATION`] and for rooms created at run time.
     pub fn get_configured_index(self) -> Option<usize> {
         (1..1 << 32).contains(&self.0).then(|| self.0 as usize - 1)
@@ -124,6 +129,23 @@ pub struct Draft {
     /// At most [`MAX_USER_NAME_BYTES`]; may be empty.
     pub user: Arc<str>,
     pub payload: Payload,
+}
+
+impl Draft {
+    pub(crate) fn from_lineage(payload: Payload) -> Self {
+        Self {
+            room: RoomId::FEDERATION,
+            kind: MessageKind::Lineage,
+            priority: Priority::Normal,
+            user: Arc::default(),
+            payload,
+        }
+    }
+
+    pub(crate) fn into_message(self, id: MessageId, sent_minute: u32, text_model: u32) -> Message {
+        let Self { room, kind, priority, user, payload } = self;
+        Message { id, room, kind, priority, user, sent_minute, text_model, payload }
+    }
 }
 
 /// One entry of a log. Every field is the same on every server.

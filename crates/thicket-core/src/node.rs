@@ -1,10 +1,23 @@
-//! The interface between the protocol and its driver.
-#![allow(unused_variables)]
+//! The interface between the protocol and its driver, and the rule that nothing leaves the node before it is durable.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::*;
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+
+use crate::config::{Config, ConfigError};
+use crate::engine::Engine;
+use crate::event::{Event, SendError};
+use crate::message::{
+    Draft, HintKind, LinkId, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind, RoomId, ServerId,
+};
+use crate::status::Status;
+use crate::storage::{Storage, StorageError, Store};
+use crate::time::Instant;
+
+/// The interval between attempts to restart after a storage failure.
+const RESTART_INTERVAL_S: f64 = 3.0;
 
 /// A datagram to offer to a link now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,15 +28,12 @@ pub struct Transmit {
     pub messages: Vec<MessageId>,
 }
 
-/// Returns the X25519 public key of `private_key`, which is any 32 random bytes.
-pub fn derive_public_key(private_key: &Key) -> Key {
-    use snow::resolvers::CryptoResolver;
-    let mut dh = snow::resolvers::DefaultResolver.resolve_dh(&snow::params::DHChoice::Curve25519).unwrap();
-    dh.set(private_key);
-    dh.pubkey().try_into().unwrap()
+struct Failure {
+    error: StorageError,
+    restart_at: Instant,
 }
 
-/// One server's protocol state. This revision shows local messages only and does not use its links.
+/// One server's protocol state.
 ///
 /// After one or more inputs (`handle_*`, `send_*`, room changes), the driver calls, in this order:
 /// 1. [`Self::commit`], and acknowledges the accepted sends to their clients only if it succeeds;
@@ -33,14 +43,18 @@ pub fn derive_public_key(private_key: &Key) -> Key {
 /// `now` never decreases. After a storage failure the node rolls back, behaves as if it had crashed, and restarts by
 /// itself once writes succeed.
 pub struct Node<S> {
-    storage: S,
-    config: Config,
-    next_id: MessageId,
-    minute: u32,
+    config: Arc<Config>,
+    rng: ChaCha12Rng,
+    engine: Result<Box<Engine>, Failure>,
+    /// A monotonic time, and the Unix time in seconds at that moment.
+    wall_clock: (Instant, u64),
+    committed_at: Instant,
+    has_uncommitted_input: bool,
     events: VecDeque<Event>,
+    store: Store<S>,
 }
 
-impl<S: Storage> Node<S> {
+impl<S: Storage + 'static> Node<S> {
     /// `seed` must be secret and different at every start. `unix_time_s` is the wall clock at `now`.
     pub fn new(
         config: Config,
@@ -50,60 +64,119 @@ impl<S: Storage> Node<S> {
         unix_time_s: u64,
     ) -> Result<Self, ConfigError> {
         config.validate()?;
-        let incarnation = u32::from_be_bytes([seed[0], seed[1], seed[2], seed[3]]);
-        let next_id = MessageId { log: LogId { origin: config.server, incarnation }, sequence: 1 };
-        Ok(Self { storage, config, next_id, minute: (unix_time_s / 60) as u32, events: VecDeque::new() })
+        let (config, mut rng, mut store) =
+            (Arc::new(config), ChaCha12Rng::from_seed(seed), Store { error: None, storage });
+        Ok(Self {
+            engine: start_engine(now, &config, &mut store, &mut rng),
+            config,
+            rng,
+            wall_clock: (now, unix_time_s),
+            committed_at: now,
+            has_uncommitted_input: true,
+            events: VecDeque::new(),
+            store,
+        })
     }
 
     /// Reports that the wall clock reads `unix_time_s` at `now`. It is needed only after a clock step.
     pub fn set_wall_clock(&mut self, now: Instant, unix_time_s: u64) {
-        self.minute = (unix_time_s / 60) as u32;
+        self.wall_clock = (now, unix_time_s);
+    }
+
+    fn get_minute(&self, now: Instant) -> u32 {
+        (self.wall_clock.1.saturating_add((now - self.wall_clock.0).as_secs()) / 60) as u32
+    }
+
+    fn apply_input<T>(&mut self, input: impl FnOnce(&mut Engine, &mut Store) -> T) -> Result<T, StorageError> {
+        let engine = self.engine.as_mut().map_err(|failure| failure.error.clone())?;
+        self.has_uncommitted_input = true;
+        Ok(input(engine, &mut self.store))
     }
 
     /// Returns `None` if the datagram was dropped. Otherwise returns, for tracing, the text messages decoded from it,
     /// including those that were stored already.
     pub fn handle_datagram(&mut self, now: Instant, link: LinkId, datagram: &[u8]) -> Option<Vec<MessageId>> {
-        None
+        self.apply_input(|engine, store| engine.handle_datagram(now, store, link, datagram)).ok()?
     }
 
-    pub fn handle_timeout(&mut self, now: Instant) {}
+    pub fn handle_timeout(&mut self, _now: Instant) {
+        self.has_uncommitted_input = true;
+    }
 
     /// Writes a message in the open transaction. It is saved once [`Self::commit`] succeeds.
     pub fn send_message(&mut self, now: Instant, draft: Draft) -> Result<MessageId, SendError> {
-        let Draft { room, kind, priority, user, payload } = draft;
-        let (id, text_model) = (self.next_id, self.config.text_model);
-        let message =
-            Arc::new(Message { id, room, kind, priority, user, sent_minute: self.minute, text_model, payload });
-        self.next_id.sequence += 1;
-        self.storage.insert_message(&message)?;
-        self.storage.show_message(&message, Delivery::InOrder)?;
-        self.events.push_back(Event::Shown(message, Delivery::InOrder));
-        Ok(id)
+        validate_draft(&draft).map_err(SendError::InvalidDraft)?;
+        let minute = self.get_minute(now);
+        self.apply_input(|engine, store| {
+            if !engine.logs.get_own_rooms().contains(draft.room) {
+                return Err(SendError::NotInRoom(draft.room));
+            }
+            engine.send_message(now, store, draft, minute)
+        })?
     }
 
-    pub fn send_hint(&mut self, now: Instant, user: Arc<str>, kind: HintKind) {}
+    pub fn send_hint(&mut self, _now: Instant, _user: Arc<str>, _kind: HintKind) {
+        self.events.push_back(Event::HintsDropped(1));
+    }
 
     /// Starts to receive and show the messages of `room`. The membership is durable once committed.
-    pub fn join_room(&mut self, now: Instant, room: RoomId) {}
+    pub fn join_room(&mut self, _now: Instant, room: RoomId) {
+        self.apply_input(|engine, store| engine.set_membership(store, room, true)).ok();
+    }
 
     /// Undoes [`Self::join_room`]. A server stays in its configured rooms.
-    pub fn leave_room(&mut self, now: Instant, room: RoomId) {}
+    pub fn leave_room(&mut self, _now: Instant, room: RoomId) {
+        self.apply_input(|engine, store| engine.set_membership(store, room, false)).ok();
+    }
 
     /// Fetches, at catch-up priority, the messages of this server's rooms that are among the last `depth` messages of
-    /// `origin` and were skipped because the server was not in their room. They are shown as [`Delivery::History`].
-    pub fn fetch_history(&mut self, now: Instant, origin: ServerId, depth: u32) {}
+    /// each log of `origin` and were skipped because the server was not in their room. They are shown as
+    /// [`Delivery::History`](crate::Delivery::History).
+    pub fn fetch_history(&mut self, _now: Instant, origin: ServerId, depth: u32) {
+        self.apply_input(|engine, store| engine.logs.start_backfill(store, origin, depth)).ok();
+    }
 
-    /// Makes all inputs so far durable.
+    /// Makes all inputs so far durable. If it fails, none of them has happened.
     pub fn commit(&mut self, now: Instant) -> Result<(), StorageError> {
-        self.storage.commit().inspect_err(|_| {
-            self.storage.roll_back();
-            self.events.clear();
-        })
+        (self.committed_at, self.has_uncommitted_input) = (now, false);
+        let store: &mut Store = &mut self.store;
+        let engine = match &mut self.engine {
+            Ok(engine) => engine,
+            Err(failure) => {
+                let error = failure.error.clone();
+                store.storage.roll_back();
+                if now >= failure.restart_at {
+                    self.engine = start_engine(now, &self.config, store, &mut self.rng);
+                }
+                return Err(error);
+            }
+        };
+        engine.apply_changes(now, store);
+        store.run_operation(|storage| storage.commit());
+        if store.error.is_none() {
+            self.events.extend(engine.logs.events.drain(..));
+        }
+        self.check_store(now)
+    }
+
+    /// Stops the engine if a storage operation has failed, because its memory may then be ahead of the disk.
+    fn check_store(&mut self, now: Instant) -> Result<(), StorageError> {
+        let Some(error) = self.store.error.take() else { return Ok(()) };
+        if self.get_status(now).is_shedding {
+            self.events.push_back(Event::Shedding(false));
+        }
+        self.engine = Err(roll_back(now, &mut self.store, error.clone()));
+        Err(error)
     }
 
     /// Builds the next datagram that a link can take at `now`.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
-        None
+        if self.has_uncommitted_input {
+            self.commit(now).ok()?;
+        }
+        let minute = self.get_minute(now);
+        let transmit = self.engine.as_mut().ok()?.poll_transmit(now, &mut self.store, minute);
+        self.check_store(now).ok().and(transmit)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -112,31 +185,70 @@ impl<S: Storage> Node<S> {
 
     /// Returns when to call [`Self::handle_timeout`] next.
     pub fn poll_timeout(&self) -> Instant {
-        Instant::NEVER
+        self.engine.as_ref().map_or_else(|failure| failure.restart_at, |engine| engine.get_timeout(self.committed_at))
     }
 
     /// Returns up to `limit` messages of this server's rooms that wait for earlier messages of their origin.
     pub fn list_held_messages(&mut self, limit: usize) -> Vec<Arc<Message>> {
-        Vec::new()
+        self.apply_input(|engine, store| engine.logs.list_held_messages(store, limit)).unwrap_or_default()
     }
 
     pub fn get_status(&self, now: Instant) -> Status {
-        Status::default()
+        match &self.engine {
+            Ok(engine) => engine.get_status(now),
+            Err(failure) => Status { storage_error: Some(failure.error.to_string()), ..Status::default() },
+        }
     }
 
     pub fn get_storage(&self) -> &S {
-        &self.storage
+        &self.store.storage
     }
 
     /// Lets the application add its own writes, such as an idempotency key, to the open transaction. The application
     /// must leave commit and rollback to the node.
     pub fn get_storage_mut(&mut self) -> &mut S {
-        &mut self.storage
+        &mut self.store.storage
     }
 
     /// Stops the node and discards its uncommitted writes, as a crash does.
     pub fn into_storage(mut self) -> S {
-        self.storage.roll_back();
-        self.storage
+        self.store.storage.roll_back();
+        self.store.storage
+    }
+}
+
+/// Succeeds only if the store accepts a write.
+fn start_engine(
+    now: Instant,
+    config: &Arc<Config>,
+    store: &mut Store,
+    rng: &mut ChaCha12Rng,
+) -> Result<Box<Engine>, Failure> {
+    let engine = Engine::start(now, config.clone(), store, ChaCha12Rng::from_rng(rng)).and_then(|mut engine| {
+        engine.logs.save(store);
+        store.run_operation(|storage| storage.commit());
+        store.error.take().map_or(Ok(Box::new(engine)), Err)
+    });
+    engine.map_err(|error| roll_back(now, store, error))
+}
+
+fn roll_back(now: Instant, store: &mut Store, error: StorageError) -> Failure {
+    store.storage.roll_back();
+    store.error = None;
+    Failure { error, restart_at: now.add_seconds(RESTART_INTERVAL_S) }
+}
+
+fn validate_draft(Draft { kind, user, payload, .. }: &Draft) -> Result<(), String> {
+    let byte_count = payload.bytes.len();
+    if *kind == MessageKind::Lineage {
+        Err("kind Lineage is reserved for the transport".to_owned())
+    } else if user.len() > MAX_USER_NAME_BYTES {
+        Err(format!("user has {} bytes, but the limit is {MAX_USER_NAME_BYTES}", user.len()))
+    } else if byte_count > MAX_PAYLOAD_BYTES {
+        Err(format!("payload has {byte_count} bytes, but the limit is {MAX_PAYLOAD_BYTES}"))
+    } else if payload.bit_count.div_ceil(8) != byte_count {
+        Err(format!("payload has {byte_count} bytes, but bit_count is {}", payload.bit_count))
+    } else {
+        Ok(())
     }
 }

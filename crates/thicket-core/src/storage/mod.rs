@@ -1,10 +1,12 @@
 //! The interface to durable storage.
 
+mod latched;
 mod memory;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
 
 use crate::message::{Delivery, Gap, LogId, Message};

@@ -1,0 +1,368 @@
+//! Connects the parts of the protocol for one run of a node, from a start to a crash or a storage failure.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand_chacha::ChaCha12Rng;
+
+use crate::config::Config;
+use crate::event::{BusyReason, Event, SendError};
+use crate::link::Links;
+use crate::log::Logs;
+use crate::message::{Draft, LinkId, Message, MessageId, MessageKind, Payload, RoomId};
+use crate::node::Transmit;
+use crate::replication::{Context, Replicator};
+use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
+use crate::storage::{StorageError, Store};
+use crate::time::Instant;
+use crate::tree::Forest;
+use crate::wire::WIRE_VERSION;
+use crate::wire::bits::{BitReader, DecodeResult};
+use crate::wire::control::{BatchCoder, Record};
+
+const TICK_INTERVAL_S: f64 = 10.0;
+const EXPIRY_INTERVAL_S: f64 = 3600.0;
+/// For this long after a start or a message, a dead link is dialled often.
+const TRAFFIC_TIMEOUT_S: f64 = 300.0;
+const MAX_UNSENT_COUNT: u64 = 10_000;
+
+pub(crate) struct Engine {
+    config: Arc<Config>,
+    rng: ChaCha12Rng,
+    links: Links,
+    pub logs: Logs,
+    forest: Forest,
+    replicator: Replicator,
+    started_at: Instant,
+    /// When the first neighbour said what it knows of this node's earlier logs.
+    first_ready_at: Instant,
+    next_tick_at: Instant,
+    next_expiry_at: Instant,
+    is_shedding: bool,
+}
+
+impl Engine {
+    pub fn start(
+        now: Instant,
+        config: Arc<Config>,
+        store: &mut Store,
+        mut rng: ChaCha12Rng,
+    ) -> Result<Self, StorageError> {
+        let logs = Logs::load(now, &config, store, || rng.random())?;
+        let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
+        links.select_peers(now, false, &mut rng);
+        forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
+        Ok(Self {
+            replicator: Replicator::new(config.links.len()),
+            config,
+            rng,
+            links,
+            logs,
+            forest,
+            started_at: now,
+            first_ready_at: Instant::NEVER,
+            next_tick_at: now,
+            next_expiry_at: now,
+            is_shedding: false,
+        })
+    }
+
+    fn split_context<'a>(&'a mut self, now: Instant, store: &'a mut Store) -> (&'a mut Replicator, Context<'a>) {
+        let Self { config, links, logs, forest, replicator, .. } = self;
+        (replicator, Context { now, config, links, logs, forest, store })
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        link: LinkId,
+        datagram: &[u8],
+    ) -> Option<Vec<MessageId>> {
+        let reception = self.links[link].handle_datagram(now, datagram, &mut self.rng)?;
+        self.links.activate_link(link);
+        if reception.is_new_session {
+            self.forget_peer(now, link);
+            self.links.enqueue_record(
+                link,
+                Record::Hello { wire_version: WIRE_VERSION, federation_digest: self.config.federation.digest },
+            );
+        }
+        let mut arrivals = Vec::new();
+        if let Some((number, plaintext)) = reception.frame
+            && self.handle_frame(now, store, link, number, &plaintext, &mut arrivals).is_err()
+        {
+            self.links[link].counters.malformed_frames += 1;
+            self.end_session(now, link);
+        }
+        Some(arrivals)
+    }
+
+    fn handle_frame(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        link: LinkId,
+        number: u64,
+        plaintext: &Payload,
+        arrivals: &mut Vec<MessageId>,
+    ) -> DecodeResult<()> {
+        let mut reader = BitReader::new(plaintext);
+        let summary = self.links[link].read_frame(now, number, &mut reader)?;
+        if !summary.outcomes.is_empty() {
+            self.forest.set_responsive(now, link, true);
+            self.forest.record_acknowledgement(&self.links, link, number);
+            let (replicator, mut context) = self.split_context(now, store);
+            replicator.handle_outcomes(&mut context, link, &summary.outcomes);
+        }
+        for batch in &summary.batches {
+            let (mut reader, mut coder) = (BitReader::new(batch), BatchCoder::new(self.config.federation.tree_count));
+            while reader.get_remaining_bits() > 0 && self.links[link].incompatibility.is_none() {
+                self.handle_record(now, store, link, coder.decode(&mut reader)?)?;
+            }
+        }
+        if self.forest.has_neighbor(link) {
+            let first_unresolved =
+                self.links[link].session.as_ref().map_or(0, |session| session.get_first_unresolved_received());
+            let (replicator, mut context) = self.split_context(now, store);
+            replicator.read_data(&mut context, link, number, &mut reader, arrivals)?;
+            replicator.settle_frames(link, first_unresolved);
+        }
+        Ok(())
+    }
+
+    fn handle_record(&mut self, now: Instant, store: &mut Store, link: LinkId, record: Record) -> DecodeResult<()> {
+        match (record, self.forest.has_neighbor(link)) {
+            (Record::Hello { wire_version, federation_digest }, false) => {
+                self.handle_hello(now, store, link, wire_version, federation_digest)
+            }
+            (Record::Hello { .. }, true) | (_, false) => {}
+            (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
+            (Record::Load(load), _) => self.forest.handle_load(link, load),
+            (Record::Tree(tree, record), _) => self.forest.handle_record(now, &mut self.links, link, tree, record)?,
+            (Record::Log(record), _) => {
+                let (replicator, mut context) = self.split_context(now, store);
+                replicator.handle_record(&mut context, link, record)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_hello(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        link: LinkId,
+        wire_version: u32,
+        federation_digest: u32,
+    ) {
+        let own_digest = self.config.federation.digest;
+        if wire_version != WIRE_VERSION {
+            self.links[link].incompatibility =
+                Some(format!("the peer has wire version {wire_version}, but this node has version {WIRE_VERSION}"));
+        } else if federation_digest != own_digest {
+            self.links[link].incompatibility = Some(format!(
+                "the peer has other configured rooms, tree_count or redundancy: digest {federation_digest:08x}, not {own_digest:08x}"
+            ));
+        } else {
+            self.forest.add_neighbor(now, link, self.config.links[link.0].peer);
+            let (replicator, mut context) = self.split_context(now, store);
+            replicator.start_session(&mut context, link);
+        }
+    }
+
+    fn forget_peer(&mut self, now: Instant, link: LinkId) {
+        self.forest.remove_neighbor(now, link);
+        self.replicator.end_session(&mut self.logs, link);
+    }
+
+    fn end_session(&mut self, now: Instant, link: LinkId) {
+        self.links[link].end_session(now);
+        self.forget_peer(now, link);
+    }
+
+    fn count_unsent(&self) -> u64 {
+        self.logs[self.logs.get_current()].state.known_end.saturating_sub(self.replicator.forwarded_end.max(1)).into()
+    }
+
+    pub fn send_message(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        draft: Draft,
+        minute: u32,
+    ) -> Result<MessageId, SendError> {
+        let is_overloaded = self.count_unsent() >= MAX_UNSENT_COUNT && !self.config.links.is_empty();
+        if std::mem::replace(&mut self.is_shedding, is_overloaded) != is_overloaded {
+            self.logs.events.push(Event::Shedding(is_overloaded));
+        }
+        if is_overloaded {
+            return Err(SendError::Busy {
+                reason: BusyReason::OriginBacklog,
+                retry_after: std::time::Duration::from_secs(60),
+            });
+        }
+        let message = self.logs.append_message(store, draft, minute);
+        self.publish_message(now, store, &message);
+        Ok(message.id)
+    }
+
+    fn publish_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>) {
+        self.forest.record_message(now, message);
+        let log = self.logs.get_current();
+        let (replicator, mut context) = self.split_context(now, store);
+        replicator.forward_message(&mut context, log, message, true);
+    }
+
+    pub fn set_membership(&mut self, store: &mut Store, room: RoomId, is_member: bool) {
+        if self.logs.set_membership(store, room, is_member) {
+            self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
+        }
+    }
+
+    /// Derives from the inputs since the last call what to request, send and save.
+    pub fn apply_changes(&mut self, now: Instant, store: &mut Store) {
+        if now >= self.next_tick_at {
+            self.run_tick(now, store);
+        }
+        if !self.logs.is_sealed() && self.is_ready_to_seal(now) {
+            let message = self.logs.seal_log(store, self.logs.get_current());
+            self.publish_message(now, store, &message);
+        }
+        self.forest.apply_changes(now, &mut self.links);
+        let (replicator, mut context) = self.split_context(now, store);
+        replicator.apply_changes(&mut context);
+        self.logs.save(store);
+    }
+
+    /// Returns whether every neighbour has said what it knows of this node's earlier logs, or has had time to.
+    fn is_ready_to_seal(&mut self, now: Instant) -> bool {
+        let (ready, silent): (Vec<_>, Vec<_>) =
+            self.links.get_active().iter().partition(|&&link| self.replicator.is_peer_ready(link));
+        if !ready.is_empty() {
+            self.first_ready_at = self.first_ready_at.min(now);
+        }
+        let get_timeout_s = |&link: &LinkId| (2.5 * self.links[link].path.get_dial_interval_s(0, true)).max(30.0);
+        let Some(timeout_s) = silent.iter().map(get_timeout_s).reduce(f64::max) else { return true };
+        // An isolated node seals only in order to show its own users' messages.
+        let waiting_since = if ready.is_empty() && self.count_unsent() > 0 {
+            self.started_at.add_seconds(30.0)
+        } else {
+            self.first_ready_at
+        };
+        now.get_seconds_since(waiting_since) >= timeout_s
+    }
+
+    fn has_traffic(&self, now: Instant) -> bool {
+        now.get_seconds_since(self.forest.get_traffic_time().unwrap_or(self.started_at)) < TRAFFIC_TIMEOUT_S
+            || self.count_unsent() > 0
+            || self.forest.is_in_minority() && self.forest.get_traffic_time().is_some()
+    }
+
+    fn run_tick(&mut self, now: Instant, store: &mut Store) {
+        self.next_tick_at = now.add_seconds(TICK_INTERVAL_S * self.rng.random_range(0.5..1.5));
+        self.links.select_peers(now, self.forest.is_in_minority(), &mut self.rng);
+        let (has_traffic, mut is_connected) = (self.has_traffic(now), false);
+        for link in self.links.get_active().to_vec() {
+            self.links[link].set_traffic_time(self.forest.get_traffic_time().filter(|_| self.forest.is_parent(link)));
+            if has_traffic {
+                self.links[link].expedite_dial(now);
+            }
+            is_connected |= self.links.is_responsive(link) && self.forest.has_neighbor(link);
+        }
+        self.forest.rebalance(now, &mut self.links);
+        self.forest.apply_changes(now, &mut self.links);
+        if self.logs.is_sealed()
+            && let Some(message) = self.logs.maintain_lineage(now, store, is_connected)
+        {
+            self.publish_message(now, store, &message);
+        }
+        let (replicator, mut context) = self.split_context(now, store);
+        replicator.advance_searches(&mut context);
+        if now >= self.next_expiry_at {
+            self.next_expiry_at = now.add_seconds(EXPIRY_INTERVAL_S);
+            self.replicator.expire_records();
+            self.logs.compact_coverage();
+        }
+    }
+
+    pub fn poll_transmit(&mut self, now: Instant, store: &mut Store, minute: u32) -> Option<Transmit> {
+        loop {
+            let (_, link) = self.find_next_sender(now).filter(|(send_at, _)| *send_at <= now)?;
+            if self.links[link].session.as_ref().is_some_and(|session| session.has_failed()) {
+                self.end_session(now, link);
+                self.next_tick_at = now;
+            } else if let Some(transmit) = self.build_datagram(now, store, link, minute) {
+                self.links.record_offer(now, link, transmit.datagram.len());
+                if !self.links.is_responsive(link) {
+                    self.forest.set_responsive(now, link, false);
+                }
+                return Some(transmit);
+            }
+        }
+    }
+
+    fn build_datagram(&mut self, now: Instant, store: &mut Store, link: LinkId, minute: u32) -> Option<Transmit> {
+        let has_traffic = self.links[link].session.is_none() && self.has_traffic(now);
+        if let Some(datagram) = self.links[link].build_handshake(now, has_traffic, &mut self.rng) {
+            return Some(Transmit { link, datagram, messages: Vec::new() });
+        }
+        let mut frame = self.links.begin_frame(now, link, self.config.federation.tree_count)?;
+        let (replicator, mut context) = self.split_context(now, store);
+        let messages = replicator.fill_frame(&mut context, link, &mut frame, minute);
+        let messages =
+            messages.iter().filter(|message| message.kind == MessageKind::Text).map(|message| message.id).collect();
+        Some(Transmit { link, datagram: self.links[link].finish_frame(now, frame)?, messages })
+    }
+
+    fn find_next_sender(&self, now: Instant) -> Option<(Instant, LinkId)> {
+        self.links.find_next_sender(now, |link| self.replicator.get_waiting_time(link))
+    }
+
+    /// The result is not before `now`.
+    pub fn get_timeout(&self, now: Instant) -> Instant {
+        let send_at = self.find_next_sender(now).map_or(Instant::NEVER, |(send_at, _)| send_at);
+        send_at.min(self.next_tick_at).min(self.forest.get_timeout()).max(now)
+    }
+
+    pub fn get_status(&self, now: Instant) -> Status {
+        let missing_count = self.logs.count_missing();
+        Status {
+            links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
+            trees: self.forest.get_status(),
+            is_catching_up: !self.logs.is_sealed() || missing_count > 100,
+            missing_count,
+            catch_up_remaining_s: None,
+            unsent_count: self.count_unsent(),
+            is_shedding: self.is_shedding,
+            storage_error: None,
+            counters: NodeCounters {
+                repairs: self.forest.repair_count,
+                moves: self.forest.move_count,
+                duplicate_messages: self.replicator.duplicate_count,
+                ..NodeCounters::default()
+            },
+        }
+    }
+
+    fn get_link_status(&self, now: Instant, id: LinkId) -> LinkStatus {
+        let (link, is_neighbor) = (&self.links[id], self.forest.has_neighbor(id));
+        let state = match &link.incompatibility {
+            Some(reason) => LinkState::Incompatible(reason.clone()),
+            None if is_neighbor && self.links.is_responsive(id) => LinkState::Up,
+            None if is_neighbor => LinkState::Unresponsive,
+            None if self.links.get_active().contains(&id) => LinkState::Connecting,
+            None => LinkState::Standby,
+        };
+        LinkStatus {
+            peer: self.config.links[id.0].peer,
+            state,
+            measured_bps: link.path.bps,
+            round_trip_s: link.path.round_trip_s,
+            loss: link.path.loss,
+            queue_delay_s: self.replicator.get_queue_delay_s(now, id),
+            backlog: if is_neighbor { self.replicator.count_backlog(&self.logs, id) } else { 0 },
+            counters: link.counters,
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Delivers control records reliably and in order.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use smallvec::SmallVec;
+
+use crate::message::Payload;
+use crate::wire::bits::{BitReader, BitWriter, DecodeResult, check_below};
+use crate::wire::control::{BatchCoder, Record};
+use crate::wire::frame::{MAX_SEGMENT_BITS, SEGMENT_HEADER_BITS, SEGMENT_INDEX_BITS, Segment, expand_number};
+
+/// A batch takes no further record once it has this length, because none of it is usable until all has arrived.
+const TARGET_BATCH_BITS: usize = 4 * MAX_SEGMENT_BITS;
+const MAX_BATCH_BITS: usize = 1 << 19;
+
+pub type SegmentIndexes = SmallVec<[u64; 2]>;
+
+struct SentSegment {
+    segment: Segment,
+    /// The number of records that the peer has processed once it has this segment and all before it.
+    record_count: u64,
+    is_acknowledged: bool,
+}
+
+#[derive(Default)]
+pub struct ControlSender {
+    records: VecDeque<Record>,
+    batched_count: u64,
+    acknowledged_count: u64,
+    /// The segments from the first unacknowledged one onward.
+    segments: VecDeque<SentSegment>,
+    first_index: u64,
+    /// The indexes of the segments to send, in ascending order.
+    unsent_indexes: VecDeque<u64>,
+}
+
+impl ControlSender {
+    /// Returns the value that [`Self::get_acknowledged_count`] reaches when the peer has processed `record`.
+    pub fn enqueue_record(&mut self, record: Record) -> u64 {
+        self.records.push_back(record);
+        self.batched_count + self.records.len() as u64
+    }
+
+    pub fn get_acknowledged_count(&self) -> u64 {
+        self.acknowledged_count
+    }
+
+    pub fn get_queued_count(&self) -> usize {
+        self.records.len() + self.unsent_indexes.len()
+    }
+
+    pub fn can_send(&self) -> bool {
+        let next_new = (!self.records.is_empty()).then_some(self.first_index + self.segments.len() as u64);
+        let next_index = self.unsent_indexes.front().copied().or(next_new);
+        next_index.is_some_and(|index| index - self.first_index < 1 << SEGMENT_INDEX_BITS)
+    }
+
+    /// Writes segments while `writer` stays within `limit_bits`, and returns their indexes.
+    pub fn write_segments(&mut self, writer: &mut BitWriter, limit_bits: usize, tree_count: usize) -> SegmentIndexes {
+        let mut indexes = SegmentIndexes::new();
+        while self.can_send() {
+            if self.unsent_indexes.is_empty() {
+                self.build_batch(tree_count);
+            }
+            let segment = &self.segments[(self.unsent_indexes[0] - self.first_index) as usize].segment;
+            if writer.get_bit_count() + SEGMENT_HEADER_BITS + segment.content.bit_count > limit_bits {
+                break;
+            }
+            segment.encode(writer);
+            indexes.extend(self.unsent_indexes.pop_front());
+        }
+        indexes
+    }
+
+    fn build_batch(&mut self, tree_count: usize) {
+        let (mut batch, mut coder, previous_count) =
+            (BitWriter::default(), BatchCoder::new(tree_count), self.batched_count);
+        while let Some(record) = self.records.pop_front_if(|_| batch.get_bit_count() < TARGET_BATCH_BITS) {
+            coder.encode(&record, &mut batch);
+            self.batched_count += 1;
+        }
+        let mut reader = BitReader::new(batch.as_payload());
+        while let bit_count @ 1.. = reader.get_remaining_bits().min(MAX_SEGMENT_BITS) {
+            let content = reader.read_payload(bit_count).expect("bit_count bits remain");
+            let (index, ends_batch) = (self.first_index + self.segments.len() as u64, reader.get_remaining_bits() == 0);
+            self.segments.push_back(SentSegment {
+                segment: Segment { index, ends_batch, content },
+                record_count: if ends_batch { self.batched_count } else { previous_count },
+                is_acknowledged: false,
+            });
+            self.unsent_indexes.push_back(index);
+        }
+    }
+
+    pub fn handle_outcome(&mut self, index: u64, is_lost: bool) {
+        if is_lost {
+            self.unsent_indexes.insert(self.unsent_indexes.partition_point(|&other| other < index), index);
+            return;
+        }
+        self.segments[(index - self.first_index) as usize].is_acknowledged = true;
+        while let Some(sent) = self.segments.pop_front_if(|sent| sent.is_acknowledged) {
+            self.acknowledged_count = sent.record_count;
+            self.first_index += 1;
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct ControlReceiver {
+    next_index: u64,
+    early_segments: BTreeMap<u64, Segment>,
+    batch: BitWriter,
+}
+
+impl ControlReceiver {
+    /// Appends the batches that `segment` completes to `batches`. No segment arrives twice; see `receive_window`.
+    pub fn handle_segment(&mut self, segment: Segment, batches: &mut Vec<Payload>) -> DecodeResult<()> {
+        self.early_segments.insert(expand_number(segment.index, SEGMENT_INDEX_BITS, self.next_index), segment);
+        while let Some(segment) = self.early_segments.remove(&self.next_index) {
+            self.next_index += 1;
+            self.batch.write_payload(&segment.content);
+            check_below("batch length", self.batch.get_bit_count() as u64, MAX_BATCH_BITS)?;
+            if segment.ends_batch {
+                batches.push(std::mem::take(&mut self.batch).into_payload());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! The Noise KK handshake that gives each session fresh keys.
+//!
+//! Both of its messages are 48 bytes, the smallest MTU, so they carry no type field and are recognised by trial.
+
+use std::collections::VecDeque;
+
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, DefaultResolver};
+use snow::types::{Cipher, Dh, Hash, Random};
+use snow::{Builder, HandshakeState};
+
+use super::cipher::FrameCipher;
+use crate::config::{Key, MIN_MTU_BYTES};
+use crate::time::Instant;
+
+/// How many unanswered initiations, and how many unconfirmed responses, stay valid.
+const MAX_OPEN_HANDSHAKES: usize = 3;
+/// How many of the peer's initiations are remembered in order to drop their replays.
+const MAX_REMEMBERED_INITIATIONS: usize = 256;
+
+/// Returns the X25519 public key of `private_key`, which is any 32 random bytes.
+pub fn derive_public_key(private_key: &Key) -> Key {
+    let mut key_pair = DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("snow is built with Curve25519");
+    key_pair.set(private_key);
+    key_pair.pubkey().try_into().expect("an X25519 public key has 32 bytes")
+}
+
+/// Makes snow draw its ephemeral key from the node's seed.
+struct SeededResolver([u8; 32]);
+struct SeededRandom(ChaCha12Rng);
+
+impl Random for SeededRandom {
+    fn try_fill_bytes(&mut self, destination: &mut [u8]) -> Result<(), snow::Error> {
+        self.0.fill_bytes(destination);
+        Ok(())
+    }
+}
+
+impl CryptoResolver for SeededResolver {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(SeededRandom(ChaCha12Rng::from_seed(self.0))))
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
+        DefaultResolver.resolve_dh(choice)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}
+
+pub enum HandshakeOutcome {
+    /// The peer answered one of this node's initiations.
+    Established(Box<FrameCipher>),
+    /// The datagram was a new initiation from the peer.
+    Initiated,
+    Replayed,
+    Unauthenticated,
+}
+
+pub struct Handshaker {
+    private_key: Key,
+    peer_public_key: Key,
+    initiations: VecDeque<HandshakeState>,
+    /// When both ends initiate at once, the one with the lower public key ignores the other until this time.
+    precedence_deadline: Instant,
+    unsent_response: Option<Vec<u8>>,
+    /// The keys of answered initiations. An initiation may be a replay, so only a frame under them starts a session.
+    unconfirmed_ciphers: VecDeque<FrameCipher>,
+    seen_initiations: VecDeque<[u8; 8]>,
+}
+
+impl Handshaker {
+    pub fn new(private_key: Key, peer_public_key: Key) -> Self {
+        Self {
+            private_key,
+            peer_public_key,
+            initiations: VecDeque::new(),
+            precedence_deadline: Instant::default(),
+            unsent_response: None,
+            unconfirmed_ciphers: VecDeque::new(),
+            seen_initiations: VecDeque::new(),
+        }
+    }
+
+    fn build_state(&self, rng: &mut ChaCha12Rng, is_initiator: bool) -> Result<HandshakeState, snow::Error> {
+        let builder =
+            Builder::with_resolver("Noise_KK_25519_ChaChaPoly_SHA256".parse()?, Box::new(SeededResolver(rng.random())))
+                .prologue(b"thicket")?
+                .local_private_key(&self.private_key)?
+                .remote_public_key(&self.peer_public_key)?;
+        if is_initiator { builder.build_initiator() } else { builder.build_responder() }
+    }
+
+    /// Returns `None` if the peer's public key is not a usable point.
+    pub fn build_initiation(&mut self, rng: &mut ChaCha12Rng, response_deadline: Instant) -> Option<Vec<u8>> {
+        let mut state = self.build_state(rng, true).ok()?;
+        let datagram = write_message(&mut state)?;
+        push_bounded(&mut self.initiations, state, MAX_OPEN_HANDSHAKES);
+        if derive_public_key(&self.private_key) < self.peer_public_key {
+            self.precedence_deadline = response_deadline;
+        }
+        Some(datagram)
+    }
+
+    pub fn has_response(&self) -> bool {
+        self.unsent_response.is_some()
+    }
+
+    pub fn take_response(&mut self) -> Option<Vec<u8>> {
+        self.unsent_response.take()
+    }
+
+    pub fn handle_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) -> HandshakeOutcome {
+        let Some(&tag) = datagram.last_chunk().filter(|_| datagram.len() == MIN_MTU_BYTES) else {
+            return HandshakeOutcome::Unauthenticated;
+        };
+        if self.seen_initiations.contains(&tag) {
+            return HandshakeOutcome::Replayed;
+        }
+        for state in &mut self.initiations {
+            if state.read_message(datagram, &mut []).is_ok() {
+                let (initiator_key, responder_key) = state.dangerously_get_raw_split();
+                self.close_handshakes();
+                return HandshakeOutcome::Established(Box::new(FrameCipher::new(initiator_key, responder_key)));
+            }
+        }
+        let Ok(mut state) = self.build_state(rng, false) else { return HandshakeOutcome::Unauthenticated };
+        if state.read_message(datagram, &mut []).is_err() {
+            return HandshakeOutcome::Unauthenticated;
+        }
+        push_bounded(&mut self.seen_initiations, tag, MAX_REMEMBERED_INITIATIONS);
+        if now >= self.precedence_deadline {
+            self.initiations.clear();
+            self.unsent_response = write_message(&mut state);
+            let (initiator_key, responder_key) = state.dangerously_get_raw_split();
+            push_bounded(
+                &mut self.unconfirmed_ciphers,
+                FrameCipher::new(responder_key, initiator_key),
+                MAX_OPEN_HANDSHAKES,
+            );
+        }
+        HandshakeOutcome::Initiated
+    }
+
+    /// Returns the keys of the answered initiation under which `datagram` is an authentic frame.
+    pub fn confirm_response(&mut self, datagram: &[u8]) -> Option<FrameCipher> {
+        let index = self.unconfirmed_ciphers.iter().position(|cipher| cipher.decrypt_frame(0, datagram).is_some())?;
+        let cipher = self.unconfirmed_ciphers.remove(index);
+        self.close_handshakes();
+        cipher
+    }
+
+    fn close_handshakes(&mut self) {
+        self.initiations = VecDeque::new();
+        self.unconfirmed_ciphers = VecDeque::new();
+        self.unsent_response = None;
+        self.precedence_deadline = Instant::default();
+    }
+}
+
+fn write_message(state: &mut HandshakeState) -> Option<Vec<u8>> {
+    let mut datagram = vec![0; MIN_MTU_BYTES];
+    state.write_message(&[], &mut datagram).ok().map(|_| datagram)
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, limit: usize) {
+    if queue.len() == limit {
+        queue.pop_front();
+    }
+    queue.push_back(value);
+}

@@ -1,0 +1,118 @@
+//! Authenticated, encrypted and paced sessions with the neighbours.
+
+mod cipher;
+mod connection;
+mod control_stream;
+mod handshake;
+mod liveness;
+mod pacer;
+mod path;
+mod peer_selection;
+mod receive_window;
+mod session;
+
+use std::ops::{Index, IndexMut};
+
+pub use connection::Link;
+use connection::Modem;
+pub use handshake::derive_public_key;
+use pacer::Pacer;
+pub use session::FrameBuilder;
+
+use crate::config::{Config, MIN_MTU_BYTES};
+use crate::message::LinkId;
+use crate::time::Instant;
+use crate::wire::control::Record;
+
+/// All links and shared modems of a node.
+pub struct Links {
+    links: Vec<Link>,
+    modems: Vec<Modem>,
+    /// The links that have a session or try to get one; see `peer_selection`.
+    active: Vec<LinkId>,
+    next_exploration_at: Instant,
+}
+
+impl Links {
+    pub fn new(now: Instant, config: &Config) -> Self {
+        let mut modems = Vec::new();
+        for (index, modem) in config.modems.iter().enumerate() {
+            let links = config.links.iter().filter(|link| link.modem == Some(index));
+            let min_frame_bytes = links.clone().map(|link| link.get_wire_bytes(MIN_MTU_BYTES)).max().unwrap_or(0);
+            let max_frame_bytes = links.map(|link| link.get_wire_bytes(link.mtu_bytes)).max().unwrap_or(0);
+            modems.push(Modem {
+                bps: modem.bps,
+                pacer: Pacer::new(now, modem.bps, modem.budget, min_frame_bytes, max_frame_bytes),
+            });
+        }
+        let links = config
+            .links
+            .iter()
+            .map(|link| Link::new(now, link, config.private_key, link.modem.map(|index| &modems[index])));
+        Self { links: links.collect(), modems, active: Vec::new(), next_exploration_at: now }
+    }
+
+    pub fn get_active(&self) -> &[LinkId] {
+        &self.active
+    }
+
+    /// Appends `record` to the control stream of `link`, and returns its ticket for [`Self::is_processed`].
+    pub fn enqueue_record(&mut self, link: LinkId, record: Record) -> u64 {
+        self[link].session.as_mut().map_or(0, |session| session.control.enqueue_record(record))
+    }
+
+    /// Returns whether the peer has acknowledged the record with `ticket` and all before it.
+    pub fn is_processed(&self, link: LinkId, ticket: u64) -> bool {
+        self[link].session.as_ref().is_some_and(|session| session.control.get_acknowledged_count() >= ticket)
+    }
+
+    pub fn is_responsive(&self, link: LinkId) -> bool {
+        self[link].session.as_ref().is_some_and(|session| session.is_responsive())
+    }
+
+    fn get_modem(&self, link: LinkId) -> Option<&Modem> {
+        self[link].path.get_config().modem.map(|index| &self.modems[index])
+    }
+
+    /// Returns the rate that the budget of the shared modem of `link` allows.
+    pub fn get_modem_bps(&self, link: LinkId) -> Option<f64> {
+        self.get_modem(link).map(|modem| modem.pacer.get_sustained_bps())
+    }
+
+    /// Returns the link that sends next, and when. Of the links that can send at `now`, the longest waiting is first.
+    pub fn find_next_sender(
+        &self,
+        now: Instant,
+        get_data_time: impl Fn(LinkId) -> Instant,
+    ) -> Option<(Instant, LinkId)> {
+        let candidates = self.active.iter().map(|&link| {
+            let due_at = self[link].get_due_time(get_data_time(link));
+            (self[link].get_ready_time(self.get_modem(link)).max(due_at).max(now), due_at, link)
+        });
+        candidates.min().map(|(send_at, _, link)| (send_at, link))
+    }
+
+    pub fn begin_frame(&mut self, now: Instant, link: LinkId, tree_count: usize) -> Option<FrameBuilder> {
+        let link = &mut self.links[link.0];
+        link.begin_frame(now, link.path.get_config().modem.map(|index| &self.modems[index]), tree_count)
+    }
+
+    pub fn record_offer(&mut self, now: Instant, link: LinkId, datagram_bytes: usize) {
+        let link = &mut self.links[link.0];
+        link.record_offer(now, datagram_bytes, link.path.get_config().modem.map(|index| &mut self.modems[index]));
+    }
+}
+
+impl Index<LinkId> for Links {
+    type Output = Link;
+
+    fn index(&self, link: LinkId) -> &Link {
+        &self.links[link.0]
+    }
+}
+
+impl IndexMut<LinkId> for Links {
+    fn index_mut(&mut self, link: LinkId) -> &mut Link {
+        &mut self.links[link.0]
+    }
+}

@@ -1,0 +1,111 @@
+//! Keeps the offers to a link or a shared modem within its line rate and its budget.
+
+use smallvec::SmallVec;
+
+use crate::config::Budget;
+use crate::time::Instant;
+
+/// The share of a limit that is used. The rest absorbs clock error and scheduling delay in a real process.
+const RATE_MARGIN: f64 = 0.995;
+
+/// Starts empty, because what the node offered before its start is unknown.
+struct TokenBucket {
+    bytes_per_s: f64,
+    capacity_bytes: f64,
+    /// No frame is built from fewer tokens than this, so that frames stay efficient when the bucket is the bottleneck.
+    threshold_bytes: f64,
+    /// The time at which the bucket was, or would have been, empty.
+    empty_at: Instant,
+}
+
+impl TokenBucket {
+    fn get_tokens(&self, now: Instant) -> f64 {
+        (now.get_seconds_since(self.empty_at) * self.bytes_per_s).min(self.capacity_bytes)
+    }
+
+    fn spend_tokens(&mut self, now: Instant, bytes: f64) {
+        let overflow_s = now.get_seconds_since(self.empty_at) - self.capacity_bytes / self.bytes_per_s;
+        self.empty_at = self.empty_at.add_seconds(overflow_s.max(0.0) + bytes / self.bytes_per_s);
+    }
+
+    fn get_ready_time(&self) -> Instant {
+        // The added microsecond keeps rounding from leaving the bucket just under its threshold.
+        self.empty_at.add_seconds(self.threshold_bytes / self.bytes_per_s + 1e-6)
+    }
+}
+
+pub struct Pacer {
+    buckets: SmallVec<[TokenBucket; 1]>,
+    ready_at: Instant,
+}
+
+impl Pacer {
+    /// `min_frame_bytes` and `max_frame_bytes` are the wire sizes of a handshake and of a full frame.
+    pub fn new(now: Instant, bps: f64, budget: Option<Budget>, min_frame_bytes: usize, max_frame_bytes: usize) -> Self {
+        let (minimum, maximum) = (min_frame_bytes as f64, max_frame_bytes as f64);
+        let make_bucket = |bytes_per_s: f64, capacity_bytes, threshold_bytes| TokenBucket {
+            bytes_per_s: bytes_per_s * RATE_MARGIN,
+            capacity_bytes,
+            threshold_bytes,
+            empty_at: now,
+        };
+        let mut buckets = SmallVec::from_buf([make_bucket(bps / 8.0, maximum, minimum)]);
+        if let Some(Budget { bytes, window }) = budget {
+            let burst = (bytes as f64 / 16.0).max(minimum);
+            let threshold = (burst.min(maximum) / 2.0).max(minimum);
+            buckets.push(make_bucket((bytes as f64 - burst) / window.as_secs_f64(), burst, threshold));
+        }
+        let mut pacer = Self { buckets, ready_at: now };
+        pacer.record_offer(now, 0, 0.0);
+        pacer
+    }
+
+    /// Returns when the previous frame has left and the budget allows at least a frame of the smallest MTU.
+    pub fn get_ready_time(&self) -> Instant {
+        self.ready_at
+    }
+
+    pub fn get_available_bytes(&self, now: Instant) -> usize {
+        self.buckets.iter().map(|bucket| bucket.get_tokens(now) as usize).min().unwrap_or(0)
+    }
+
+    /// Returns the rate that the line rate and the budget allow in the long run.
+    pub fn get_sustained_bps(&self) -> f64 {
+        self.buckets.iter().map(|bucket| bucket.bytes_per_s * 8.0).fold(f64::INFINITY, f64::min)
+    }
+
+    pub fn record_offer(&mut self, now: Instant, wire_bytes: usize, airtime_s: f64) {
+        self.ready_at = now.add_seconds(airtime_s);
+        for bucket in &mut self.buckets {
+            bucket.spend_tokens(now, wire_bytes as f64);
+            self.ready_at = self.ready_at.max(bucket.get_ready_time());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn stays_within_budget_across_restarts() {
+        let budget = Budget { bytes: 2000, window: Duration::from_secs(60) };
+        let (mut now, mut offers) = (Instant::default(), Vec::new());
+        for frames_before_restart in [1, 1, 40, 2, 1, 90] {
+            let mut pacer = Pacer::new(now, 2000.0, Some(budget), 76, 540);
+            for _ in 0..frames_before_restart {
+                now = pacer.get_ready_time();
+                let bytes = pacer.get_available_bytes(now);
+                assert!(bytes >= 76);
+                pacer.record_offer(now, bytes, bytes as f64 / 250.0);
+                offers.push((now, bytes));
+            }
+        }
+        for &(start, _) in &offers {
+            let in_window = offers.iter().filter(|(time, _)| (start..=start + budget.window).contains(time));
+            assert!(in_window.map(|(_, bytes)| bytes).sum::<usize>() <= 2000);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Which of the peer's frames have arrived, and which are declared lost.
+//!
+//! A declaration is final: a frame that arrives after it is dropped. A resend therefore never duplicates anything.
+
+use std::collections::VecDeque;
+
+use crate::wire::bits::get_golomb_length;
+use crate::wire::frame::FrameHeader;
+
+/// A header lists losses up to this many bits, and acknowledges only up to the first loss that it omits.
+const MAX_LOSS_LIST_BITS: usize = 80;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    Replayed,
+    DeclaredLost,
+}
+
+#[derive(Default)]
+pub struct ReceiveWindow {
+    /// The first frame number that is neither received nor declared lost.
+    first_unresolved: u64,
+    /// Bit `i` is set if frame `first_unresolved + i` has arrived.
+    received: u128,
+    /// The declared losses that the peer may not know of yet, in ascending order.
+    losses: VecDeque<u64>,
+    /// The highest frame that arrived after it was declared lost.
+    highest_late: Option<u64>,
+}
+
+impl ReceiveWindow {
+    pub fn get_first_unresolved(&self) -> u64 {
+        self.first_unresolved
+    }
+
+    /// Returns the first of the 256 frame numbers that a datagram can have.
+    pub fn get_minimum_number(&self) -> u64 {
+        self.first_unresolved.saturating_sub(128)
+    }
+
+    pub fn check_frame(&self, number: u64) -> Result<(), Rejection> {
+        match number.checked_sub(self.first_unresolved) {
+            Some(offset) if offset < 128 && self.received >> offset & 1 == 0 => Ok(()),
+            _ if self.losses.contains(&number) => Err(Rejection::DeclaredLost),
+            _ => Err(Rejection::Replayed),
+        }
+    }
+
+    /// Records a frame that passed [`Self::check_frame`]. Returns whether it proved that another frame is lost.
+    pub fn record_frame(&mut self, number: u64, reorder_count: u32) -> bool {
+        let loss_count = self.losses.len();
+        self.received |= 1 << (number - self.first_unresolved);
+        while self.received & 1 == 1 || self.first_unresolved + u64::from(reorder_count) < number {
+            if self.received & 1 == 0 {
+                self.losses.push_back(self.first_unresolved);
+            }
+            self.received >>= 1;
+            self.first_unresolved += 1;
+        }
+        self.losses.len() > loss_count
+    }
+
+    /// Returns `false` if this or a later frame was marked before, so that a replay is never reported as late.
+    pub fn mark_late(&mut self, number: u64) -> bool {
+        let is_new = Some(number) > self.highest_late;
+        self.highest_late = self.highest_late.max(Some(number));
+        is_new
+    }
+
+    pub fn get_loss_count(&self) -> usize {
+        self.losses.len()
+    }
+
+    /// Fills in the acknowledgement and the losses of `header`, and returns the full acknowledgement number.
+    pub fn write_acknowledgement(&self, header: &mut FrameHeader) -> u64 {
+        let (mut listed_count, mut bit_count) = (self.losses.len().min(1), 0);
+        while listed_count < self.losses.len() && bit_count < MAX_LOSS_LIST_BITS - 16 {
+            bit_count +=
+                1 + get_golomb_length((self.losses[listed_count] - self.losses[listed_count - 1] - 1) as u32, 0);
+            listed_count += 1;
+        }
+        let acknowledgement = self.losses.get(listed_count).copied().unwrap_or(self.first_unresolved);
+        let mut previous = acknowledgement;
+        header.acknowledgement = acknowledgement as u32;
+        for &number in self.losses.range(..listed_count).rev() {
+            header.loss_distances.push((previous - number - 1) as u32);
+            previous = number;
+        }
+        acknowledgement
+    }
+
+    /// Stops listing the losses below `acknowledgement`, which the peer has received.
+    pub fn forget_losses(&mut self, acknowledgement: u64) {
+        while self.losses.pop_front_if(|number| *number < acknowledgement).is_some() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_frame_that_arrives_within_reorder_count() {
+        let mut window = ReceiveWindow::default();
+        assert!(!window.record_frame(1, 1));
+        assert_eq!(window.check_frame(1), Err(Rejection::Replayed));
+        assert_eq!(window.check_frame(0), Ok(()));
+        assert!(!window.record_frame(0, 0));
+        assert_eq!(window.get_first_unresolved(), 2);
+    }
+
+    #[test]
+    fn rejects_frame_after_declaring_it_lost() {
+        let mut window = ReceiveWindow::default();
+        assert!(window.record_frame(2, 1));
+        assert_eq!(window.check_frame(0), Err(Rejection::DeclaredLost));
+        assert_eq!(window.check_frame(1), Ok(()));
+    }
+
+    #[test]
+    fn acknowledges_only_up_to_first_omitted_loss() {
+        let (mut window, mut header) = (ReceiveWindow::default(), FrameHeader::default());
+        window.record_frame(100, 0);
+        let acknowledgement = window.write_acknowledgement(&mut header);
+        assert!(acknowledgement < 100);
+        assert_eq!(header.loss_distances.len() as u64, acknowledgement);
+    }
+}

@@ -1,0 +1,134 @@
+//! For which rooms a node holds every message in each part of a log.
+//!
+//! Coverage is what lets a node skip sequence numbers, and vouch for them to others. Forgetting it is always safe:
+//! the node then asks its supplier again.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::range_set::RangeSet;
+use crate::room_set::RoomSet;
+
+/// [`Coverage::compact`] merges old segments until this many remain.
+const MAX_SETTLED_SEGMENTS: usize = 16;
+
+#[derive(Clone, Debug)]
+struct Segment {
+    sequences: Range<u32>,
+    rooms: Arc<RoomSet>,
+}
+
+/// Disjoint segments in ascending order.
+#[derive(Clone, Debug, Default)]
+pub struct Coverage(SmallVec<[Segment; 2]>);
+
+impl Coverage {
+    /// Records that the node holds every message of `rooms` within `sequences`.
+    pub fn insert(&mut self, mut sequences: Range<u32>, rooms: &Arc<RoomSet>) {
+        let first_affected = self.find_first_segment(sequences.start);
+        let affected: SmallVec<[Segment; 4]> = self.0.drain(first_affected..).collect();
+        for Segment { sequences: old, rooms: old_rooms } in affected {
+            self.append(sequences.start..sequences.end.min(old.start), rooms);
+            let overlap = sequences.start.max(old.start)..sequences.end.min(old.end);
+            if overlap.is_empty() || old_rooms.is_superset(rooms) {
+                self.append(old.clone(), &old_rooms);
+            } else {
+                let mut union = rooms.clone();
+                if !rooms.is_superset(&old_rooms) {
+                    Arc::make_mut(&mut union).union_with(&old_rooms);
+                }
+                self.append(old.start..overlap.start, &old_rooms);
+                self.append(overlap.clone(), &union);
+                self.append(overlap.end..old.end, &old_rooms);
+            }
+            sequences.start = old.end;
+        }
+        self.append(sequences, rooms);
+    }
+
+    fn append(&mut self, sequences: Range<u32>, rooms: &Arc<RoomSet>) {
+        match self.0.last_mut() {
+            _ if sequences.is_empty() => {}
+            Some(last) if last.sequences.end == sequences.start && last.rooms == *rooms => {
+                last.sequences.end = sequences.end
+            }
+            _ => self.0.push(Segment { sequences, rooms: rooms.clone() }),
+        }
+    }
+
+    /// Returns the index of the first segment that ends after `sequence`.
+    fn find_first_segment(&self, sequence: u32) -> usize {
+        self.0.iter().rposition(|segment| segment.sequences.end <= sequence).map_or(0, |index| index + 1)
+    }
+
+    /// Removes from `sequences` those that are covered for all of `rooms`.
+    pub fn remove_covered(&self, sequences: &mut RangeSet, rooms: &RoomSet) {
+        let span = sequences.get_span();
+        if span.is_empty() {
+            return;
+        }
+        let segments = self.0[self.find_first_segment(span.start)..].iter();
+        for segment in segments.take_while(|segment| segment.sequences.start < span.end) {
+            if segment.rooms.is_superset(rooms) {
+                sequences.remove(segment.sequences.clone());
+            }
+        }
+    }
+
+    /// Returns the first sequence number from `start` on that is not covered for all of `rooms`.
+    pub fn find_first_uncovered(&self, mut start: u32, rooms: &RoomSet) -> u32 {
+        for segment in &self.0[self.find_first_segment(start)..] {
+            if segment.sequences.start > start || !segment.rooms.is_superset(rooms) {
+                break;
+            }
+            start = segment.sequences.end;
+        }
+        start
+    }
+
+    /// Bounds the memory used for the sequence numbers below `settled_end`, by forgetting rooms.
+    pub fn compact(&mut self, settled_end: u32) {
+        while self.0.len() > MAX_SETTLED_SEGMENTS && self.0[1].sequences.end <= settled_end {
+            let oldest = self.0.remove(0);
+            let next = &mut self.0[0];
+            if oldest.sequences.end == next.sequences.start {
+                next.sequences.start = oldest.sequences.start;
+                Arc::make_mut(&mut next.rooms).intersect_with(&oldest.rooms);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::message::RoomId;
+
+    fn make_rooms(mask: u8) -> Arc<RoomSet> {
+        let mut rooms = RoomSet::default();
+        (0..3)
+            .filter(|index| mask >> index & 1 == 1)
+            .for_each(|index| rooms.insert(RoomId::from_configured_index(index)));
+        Arc::new(rooms)
+    }
+
+    proptest! {
+        #[test]
+        fn matches_per_sequence_model(insertions in prop::collection::vec((0..30u32, 1..10u32, 0..8u8), 0..12), query in 0..8u8) {
+            let (mut coverage, mut model) = (Coverage::default(), [None::<u8>; 41]);
+            for (start, length, mask) in insertions {
+                coverage.insert(start..start + length, &make_rooms(mask));
+                (start..start + length).for_each(|sequence| *model[sequence as usize].get_or_insert(0) |= mask);
+            }
+            let expected: RangeSet = (0..41).filter(|&sequence| model[sequence as usize].is_none_or(|mask| mask & query != query)).collect();
+            let mut uncovered = RangeSet::from(0..41);
+            coverage.remove_covered(&mut uncovered, &make_rooms(query));
+            prop_assert_eq!(coverage.find_first_uncovered(0, &make_rooms(query)), expected.get_span().start);
+            prop_assert_eq!(uncovered, expected);
+        }
+    }
+}

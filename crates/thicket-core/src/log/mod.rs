@@ -1,0 +1,223 @@
+//! What this node knows of each origin's logs, and the order in which it shows their messages.
+
+mod coverage;
+mod ordering;
+mod origin;
+mod persistence;
+
+use std::collections::BTreeSet;
+use std::ops::{Index, Range};
+use std::sync::Arc;
+
+use coverage::Coverage;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::event::Event;
+use crate::message::{LogId, Message, MessageKind, RoomId, ServerId};
+use crate::range_set::{OPEN_END, RangeSet};
+use crate::room_set::RoomSet;
+use crate::storage::Store;
+use crate::time::Instant;
+use crate::wire::lineage::{LineageEntry, decode_lineage};
+
+/// An index in this process's [`Logs`].
+pub type LogIndex = usize;
+
+/// The durable part of a [`Log`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogState {
+    pub text_model: u32,
+    /// All sequence numbers below this are known to exist.
+    pub known_end: u32,
+    /// All below this are shown, for other rooms, or in a gap.
+    pub shown_end: u32,
+    /// The length that a later log of the origin has declared. `None` while the log may still grow.
+    pub declared_end: Option<u32>,
+    gaps: Vec<Range<u32>>,
+    /// Sequence numbers below `shown_end` to examine again, for rooms that were joined since.
+    backfill: Range<u32>,
+    has_shown_messages: bool,
+    /// The timeline has passed the record that declares this log as a predecessor.
+    is_superseded: bool,
+    /// This node wrote the log, and has not yet written its sequence 0.
+    is_unsealed: bool,
+}
+
+pub struct Log {
+    pub id: LogId,
+    pub state: LogState,
+    pub coverage: Coverage,
+}
+
+impl Log {
+    /// Returns the end of the sequence numbers that are worth requesting.
+    pub fn get_request_end(&self) -> u32 {
+        if self.state.declared_end.is_some() { self.state.known_end } else { OPEN_END }
+    }
+
+    /// Returns whether a later log declares all that is known of this one, so that it needs no announcement.
+    pub fn is_settled(&self) -> bool {
+        self.state.declared_end == Some(self.state.known_end)
+    }
+}
+
+pub struct Logs {
+    server: ServerId,
+    logs: Vec<Log>,
+    by_origin: FxHashMap<ServerId, Vec<LogIndex>>,
+    /// The log that this process writes.
+    current: LogIndex,
+    configured_rooms: Arc<RoomSet>,
+    joined_rooms: BTreeSet<RoomId>,
+    /// The configured and the joined rooms.
+    own_rooms: Arc<RoomSet>,
+    /// The number of this server's own messages that were missing, and since when it has not changed.
+    recovery_progress: (u32, Instant),
+    /// The logs that `replication` has to examine.
+    changed: Vec<LogIndex>,
+    unsaved: Vec<LogIndex>,
+    pub events: Vec<Event>,
+}
+
+impl Logs {
+    pub fn count_logs(&self) -> usize {
+        self.logs.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Log> {
+        self.logs.iter()
+    }
+
+    pub fn get_current(&self) -> LogIndex {
+        self.current
+    }
+
+    pub fn get_own_rooms(&self) -> &RoomSet {
+        &self.own_rooms
+    }
+
+    pub fn get_joined_rooms(&self) -> &BTreeSet<RoomId> {
+        &self.joined_rooms
+    }
+
+    pub fn list_origin_logs(&self, origin: ServerId) -> &[LogIndex] {
+        self.by_origin.get(&origin).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn find_or_add_log(&mut self, id: LogId, text_model: u32) -> LogIndex {
+        let indexes = self.by_origin.entry(id.origin).or_default();
+        indexes.iter().copied().rfind(|&index| self.logs[index].id == id).unwrap_or_else(|| {
+            let index = self.logs.len();
+            indexes.push(index);
+            self.logs.push(Log {
+                id,
+                state: LogState { text_model, ..LogState::default() },
+                coverage: Coverage::default(),
+            });
+            self.changed.push(index);
+            index
+        })
+    }
+
+    pub fn mark_changed(&mut self, index: LogIndex) {
+        if self.changed.last() != Some(&index) {
+            self.changed.push(index);
+        }
+    }
+
+    /// Returns the changed logs in ascending order.
+    pub fn take_changed(&mut self) -> Vec<LogIndex> {
+        self.changed.sort_unstable();
+        self.changed.dedup();
+        std::mem::take(&mut self.changed)
+    }
+
+    fn edit_state(&mut self, index: LogIndex) -> &mut LogState {
+        self.mark_changed(index);
+        if !self.unsaved.contains(&index) {
+            self.unsaved.push(index);
+        }
+        &mut self.logs[index].state
+    }
+
+    pub fn raise_known_end(&mut self, index: LogIndex, end: u32) {
+        if end > self[index].state.known_end {
+            self.edit_state(index).known_end = end;
+        }
+    }
+
+    /// Records a supplier's statement that this node now holds every message of `rooms` within `sequences`. The caller
+    /// stores the statement's own message first, and calls [`Self::show_messages`] afterwards.
+    pub fn add_coverage(&mut self, index: LogIndex, sequences: Range<u32>, rooms: &Arc<RoomSet>) {
+        self.raise_known_end(index, sequences.end);
+        self.logs[index].coverage.insert(sequences, rooms);
+        self.mark_changed(index);
+    }
+
+    /// Returns `false` if the message was stored already.
+    pub fn store_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> bool {
+        if !store.run_operation(|storage| storage.insert_message(message)) {
+            return false;
+        }
+        let state = self.edit_state(index);
+        state.known_end = state.known_end.max(message.id.sequence + 1);
+        for (other, entry) in self.read_lineage(message) {
+            let state = self.edit_state(other);
+            match entry {
+                LineageEntry::Predecessor { end, .. } => {
+                    state.declared_end = state.declared_end.max(Some(end));
+                    state.known_end = state.known_end.max(end);
+                }
+                LineageEntry::Gap { sequences, .. } => {
+                    state.known_end = state.known_end.max(sequences.end);
+                    state.gaps.push(sequences);
+                }
+            }
+        }
+        true
+    }
+
+    /// Returns the entries of a lineage record, each with the log that it is about. Other messages have none.
+    fn read_lineage(&mut self, message: &Message) -> Vec<(LogIndex, LineageEntry)> {
+        if message.kind != MessageKind::Lineage {
+            return Vec::new();
+        }
+        let entries = decode_lineage(&message.payload).unwrap_or_default().into_iter();
+        let resolve_entry = |entry| {
+            let (LineageEntry::Predecessor { incarnation, text_model, .. }
+            | LineageEntry::Gap { incarnation, text_model, .. }) = entry;
+            (self.find_or_add_log(LogId { incarnation, ..message.id.log }, text_model), entry)
+        };
+        entries.map(resolve_entry).collect()
+    }
+
+    /// Returns the uncovered sequence numbers that this node needs for itself. Some of them may be stored.
+    pub fn find_own_needs(&self, index: LogIndex) -> RangeSet {
+        if index == self.current {
+            return RangeSet::default();
+        }
+        let log = &self[index];
+        let mut needs = RangeSet::from(log.state.shown_end..log.get_request_end());
+        needs.insert(log.state.backfill.clone());
+        log.state.gaps.iter().for_each(|gap| needs.insert(gap.clone()));
+        log.coverage.remove_covered(&mut needs, &self.own_rooms);
+        needs
+    }
+
+    pub fn count_missing(&self) -> u64 {
+        self.logs.iter().map(|log| u64::from(log.state.known_end - log.state.shown_end)).sum()
+    }
+
+    pub fn compact_coverage(&mut self) {
+        self.logs.iter_mut().for_each(|log| log.coverage.compact(log.state.shown_end));
+    }
+}
+
+impl Index<LogIndex> for Logs {
+    type Output = Log;
+
+    fn index(&self, index: LogIndex) -> &Log {
+        &self.logs[index]
+    }
+}

@@ -1,0 +1,157 @@
+//! Shows each origin's messages in send order, across its rooms and its logs.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{LogIndex, Logs};
+use crate::event::Event;
+use crate::message::{Delivery, Gap, Message, MessageKind, ServerId};
+use crate::storage::Store;
+use crate::wire::lineage::LineageEntry;
+
+const READ_BATCH: usize = 128;
+
+impl Logs {
+    /// Shows what a change to log `index` has made ready. `new_message` is the message that the change stored, if any.
+    pub fn show_messages(&mut self, store: &mut Store, index: LogIndex, new_message: Option<&Arc<Message>>) {
+        let is_lineage = new_message.is_some_and(|message| message.kind == MessageKind::Lineage);
+        let new_message = new_message.filter(|message| self.is_visible(message));
+        let state = &self[index].state;
+        if let Some(message) = new_message.filter(|message| message.id.sequence < state.shown_end)
+            && state.gaps.iter().any(|gap| gap.contains(&message.id.sequence))
+        {
+            self.append_to_timeline(store, message, Delivery::Recovered);
+        }
+        self.advance_backfill(store, index);
+        let may_release_others = self.advance_log(store, index) && self[index].state.declared_end.is_some();
+        if is_lineage || may_release_others {
+            let origin_logs = self.list_origin_logs(self[index].id.origin).to_vec();
+            while origin_logs.iter().any(|&other| self.advance_log(store, other)) {}
+        }
+        if let Some(message) = new_message.filter(|message| message.id.sequence >= self[index].state.shown_end) {
+            self.events.push(Event::Held(message.clone()));
+        }
+    }
+
+    fn is_visible(&self, message: &Message) -> bool {
+        message.kind != MessageKind::Lineage && self.own_rooms.contains(message.room)
+    }
+
+    /// Returns the first stored messages of `sequences` before which nothing is missing, and the end of that run.
+    fn read_complete_run(&self, store: &mut Store, index: LogIndex, sequences: Range<u32>) -> (Vec<Arc<Message>>, u32) {
+        let log = &self[index];
+        let covered_end = log.coverage.find_first_uncovered(sequences.start, &self.own_rooms).min(sequences.end);
+        let messages = store.read_messages(log.id, sequences.start..sequences.end.min(covered_end + 1), READ_BATCH);
+        let stored_end = messages.last().map_or(0, |message| message.id.sequence + 1);
+        let end = if messages.len() == READ_BATCH { stored_end } else { stored_end.max(covered_end) };
+        (messages, end)
+    }
+
+    /// Returns whether `shown_end` moved.
+    fn advance_log(&mut self, store: &mut Store, index: LogIndex) -> bool {
+        let initial_end = self[index].state.shown_end;
+        'runs: while self[index].state.shown_end < self[index].state.known_end {
+            let start = self[index].state.shown_end;
+            let (messages, end) = self.read_complete_run(store, index, start..self[index].state.known_end);
+            for message in &messages {
+                self.edit_state(index).shown_end = message.id.sequence;
+                if !self.pass_message(store, index, message) {
+                    break 'runs;
+                }
+            }
+            let Some(end) = Some(end).filter(|&end| end > start).or_else(|| self.pass_gap(store, index)) else { break };
+            self.edit_state(index).shown_end = end;
+        }
+        self[index].state.shown_end > initial_end
+    }
+
+    /// Shows the next message of a log if it is visible. Returns `false` if it waits for a predecessor log.
+    fn pass_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> bool {
+        let mut predecessors = Vec::new();
+        for (other, entry) in self.read_lineage(message) {
+            match entry {
+                LineageEntry::Predecessor { end, .. } if self[other].state.shown_end < end => return false,
+                LineageEntry::Predecessor { .. } => predecessors.push(other),
+                LineageEntry::Gap { .. } => {}
+            }
+        }
+        predecessors.into_iter().for_each(|other| self.edit_state(other).is_superseded = true);
+        if self.is_visible(message) {
+            self.edit_state(index).has_shown_messages = true;
+            let delivery = if self.follows_all_shown(index) { Delivery::InOrder } else { Delivery::Recovered };
+            self.append_to_timeline(store, message, delivery);
+        }
+        true
+    }
+
+    /// Returns whether the next message of a log is known to be newer than all shown messages of its origin.
+    fn follows_all_shown(&self, index: LogIndex) -> bool {
+        let is_concurrent = |&other: &LogIndex| {
+            other != index && self[other].state.has_shown_messages && !self[other].state.is_superseded
+        };
+        index == self.current
+            || !self[index].state.is_superseded
+                && !self.list_origin_logs(self[index].id.origin).iter().any(is_concurrent)
+    }
+
+    /// If the origin has declared the next sequence number lost, shows the gap and returns its end.
+    fn pass_gap(&mut self, store: &mut Store, index: LogIndex) -> Option<u32> {
+        let (log, start) = (&self[index], self[index].state.shown_end);
+        let declared_end = log.state.gaps.iter().find(|gap| gap.contains(&start))?.end;
+        let end = store
+            .read_messages(log.id, start + 1..declared_end, 1)
+            .first()
+            .map_or(declared_end, |message| message.id.sequence);
+        // Sequence 0 is a lineage record, whose loss does not concern users.
+        let gap = Gap { log: log.id, start: start.max(1), end };
+        if gap.start < gap.end {
+            store.run_operation(|storage| storage.show_gap(gap));
+            self.events.push(Event::Gap(gap));
+        }
+        Some(end)
+    }
+
+    fn append_to_timeline(&mut self, store: &mut Store, message: &Arc<Message>, delivery: Delivery) {
+        if store.run_operation(|storage| storage.show_message(message, delivery)) {
+            self.events.push(Event::Shown(message.clone(), delivery));
+        }
+    }
+
+    /// Examines the last `depth` passed sequence numbers of `origin` again, for rooms that were joined since.
+    pub fn start_backfill(&mut self, store: &mut Store, origin: ServerId, depth: u32) {
+        for index in self.list_origin_logs(origin).to_vec() {
+            let state = self.edit_state(index);
+            let start = state.shown_end.saturating_sub(depth);
+            state.backfill =
+                if state.backfill.is_empty() { start } else { start.min(state.backfill.start) }..state.shown_end;
+            self.advance_backfill(store, index);
+        }
+    }
+
+    fn advance_backfill(&mut self, store: &mut Store, index: LogIndex) {
+        while !self[index].state.backfill.is_empty() {
+            let (mut messages, end) = self.read_complete_run(store, index, self[index].state.backfill.clone());
+            if end == self[index].state.backfill.start {
+                break;
+            }
+            messages.retain(|message| self.is_visible(message));
+            messages.iter().for_each(|message| self.append_to_timeline(store, message, Delivery::History));
+            self.edit_state(index).backfill.start = end;
+        }
+    }
+
+    pub fn list_held_messages(&self, store: &mut Store, limit: usize) -> Vec<Arc<Message>> {
+        let mut held = Vec::new();
+        for log in &self.logs {
+            let mut sequences = log.state.shown_end..log.state.known_end;
+            while held.len() < limit
+                && let messages @ [.., last] = &store.read_messages(log.id, sequences.clone(), READ_BATCH)[..]
+            {
+                sequences.start = last.id.sequence + 1;
+                held.extend(messages.iter().filter(|message| self.is_visible(message)).cloned());
+            }
+        }
+        held.truncate(limit);
+        held
+    }
+}

@@ -1,0 +1,106 @@
+//! This node as an origin: it appends to its current log, and links that log to its earlier ones.
+//!
+//! A node cannot tell a restored disk from a current one, so each start begins a new log. Its sequence 0 names the
+//! earlier logs and their lengths, and is written ("sealed") only after the neighbours have said what they know.
+
+use std::sync::Arc;
+
+use super::{Log, LogIndex, Logs};
+use crate::message::{Draft, LogId, Message, MessageId};
+use crate::range_set::RangeSet;
+use crate::storage::Store;
+use crate::time::Instant;
+use crate::wire::lineage::{LineageEntry, encode_lineage};
+
+/// The origin declares its missing messages lost when none of them has turned up for this long.
+const GAP_TIMEOUT_S: f64 = 1200.0;
+/// This many entries fit in the largest payload. The rest go into a later record.
+const MAX_LINEAGE_ENTRIES: usize = 300;
+
+impl Logs {
+    pub(super) fn start_own_log(&mut self, store: &mut Store, text_model: u32, draw_incarnation: impl FnMut() -> u32) {
+        let own_logs = self.list_origin_logs(self.server).to_vec();
+        let is_unused = |incarnation: &u32| own_logs.iter().all(|&index| self[index].id.incarnation != *incarnation);
+        let incarnation = std::iter::repeat_with(draw_incarnation).find(is_unused).expect("the iterator is endless");
+        self.current = self.find_or_add_log(LogId { origin: self.server, incarnation }, text_model);
+        self.logs[self.current].state.is_unsealed = true;
+        if let Some(&interrupted) = own_logs.iter().find(|&&index| self[index].state.is_unsealed) {
+            self.seal_log(store, interrupted);
+        }
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        !self[self.current].state.is_unsealed
+    }
+
+    pub fn seal_log(&mut self, store: &mut Store, index: LogIndex) -> Arc<Message> {
+        self.edit_state(index).is_unsealed = false;
+        let draft = Draft::from_lineage(encode_lineage(&self.list_undeclared_logs(index)));
+        self.write_message(store, index, 0, draft, 0)
+    }
+
+    pub fn append_message(&mut self, store: &mut Store, draft: Draft, sent_minute: u32) -> Arc<Message> {
+        self.write_message(store, self.current, self[self.current].state.known_end.max(1), draft, sent_minute)
+    }
+
+    fn write_message(
+        &mut self,
+        store: &mut Store,
+        index: LogIndex,
+        sequence: u32,
+        draft: Draft,
+        sent_minute: u32,
+    ) -> Arc<Message> {
+        let id = MessageId { log: self[index].id, sequence };
+        let message = Arc::new(draft.into_message(id, sent_minute, self[index].state.text_model));
+        self.store_message(store, index, &message);
+        self.show_messages(store, index, Some(&message));
+        message
+    }
+
+    fn list_earlier_logs(&self, successor: LogIndex) -> impl Iterator<Item = &Log> {
+        let indexes = self.list_origin_logs(self.server).iter();
+        indexes.filter(move |&&index| index != successor && index != self.current).map(|&index| &self[index])
+    }
+
+    fn list_undeclared_logs(&self, successor: LogIndex) -> Vec<LineageEntry> {
+        let undeclared = self.list_earlier_logs(successor).filter(|log| !log.is_settled()).take(MAX_LINEAGE_ENTRIES);
+        let make_entry = |log: &Log| LineageEntry::Predecessor {
+            incarnation: log.id.incarnation,
+            text_model: log.state.text_model,
+            end: log.state.known_end,
+        };
+        undeclared.map(make_entry).collect()
+    }
+
+    /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
+    /// The search counts as running only while `is_connected`.
+    pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_connected: bool) -> Option<Arc<Message>> {
+        let mut entries = self.list_undeclared_logs(self.current);
+        if entries.is_empty() {
+            let (gaps, missing_count) = self.find_own_gaps(store);
+            if missing_count != self.recovery_progress.0 || !is_connected {
+                self.recovery_progress = (missing_count, now);
+            }
+            if gaps.is_empty() || now.get_seconds_since(self.recovery_progress.1) < GAP_TIMEOUT_S {
+                return None;
+            }
+            entries = gaps;
+        }
+        Some(self.append_message(store, Draft::from_lineage(encode_lineage(&entries)), 0))
+    }
+
+    /// Returns entries for this server's missing messages that are not yet declared lost, and the number of messages.
+    fn find_own_gaps(&self, store: &mut Store) -> (Vec<LineageEntry>, u32) {
+        let (mut entries, mut missing_count) = (Vec::new(), 0u32);
+        for Log { id, state, .. } in self.list_earlier_logs(self.current) {
+            let mut missing = store.find_unstored(*id, &RangeSet::from(state.shown_end..state.known_end));
+            state.gaps.iter().for_each(|gap| missing.remove(gap.clone()));
+            missing_count = missing_count.saturating_add(missing.count_below(state.known_end));
+            let (incarnation, text_model) = (id.incarnation, state.text_model);
+            entries.extend(missing.iter().map(|sequences| LineageEntry::Gap { incarnation, text_model, sequences }));
+        }
+        entries.truncate(MAX_LINEAGE_ENTRIES);
+        (entries, missing_count)
+    }
+}

@@ -1,0 +1,116 @@
+//! Saves and loads the state of the logs and the server's run-time rooms.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{LogState, Logs};
+use crate::config::Config;
+use crate::message::{LogId, RoomId};
+use crate::range_set::RangeSet;
+use crate::storage::{StorageError, Store};
+use crate::time::Instant;
+
+/// The version of the keys and values in this file.
+const STATE_VERSION: u32 = 1;
+
+/// Keys and values are encoded with postcard, so new variants go at the end.
+#[derive(Serialize, Deserialize)]
+enum StateKey {
+    Version,
+    JoinedRooms,
+    Log(LogId),
+}
+
+fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
+    store.run_operation(|storage| {
+        let bytes = postcard::to_extend(key, Vec::with_capacity(64)).map_err(describe_error)?;
+        let key_length = bytes.len();
+        let bytes = postcard::to_extend(value, bytes).map_err(describe_error)?;
+        storage.put_state(&bytes[..key_length], &bytes[key_length..])
+    });
+}
+
+fn describe_error(error: postcard::Error) -> StorageError {
+    StorageError(format!("the stored protocol state is damaged: {error}"))
+}
+
+impl Logs {
+    /// Loads the stored state, and starts a log with the first value of `draw_incarnation` that is not in use.
+    pub fn load(
+        now: Instant,
+        config: &Config,
+        store: &mut Store,
+        draw_incarnation: impl FnMut() -> u32,
+    ) -> Result<Self, StorageError> {
+        let configured_rooms =
+            Arc::new(config.federation.get_configured_rooms(config.server).cloned().unwrap_or_default());
+        let mut logs = Self {
+            server: config.server,
+            logs: Vec::new(),
+            by_origin: Default::default(),
+            current: 0,
+            own_rooms: configured_rooms.clone(),
+            configured_rooms,
+            joined_rooms: Default::default(),
+            recovery_progress: (0, now),
+            changed: Vec::new(),
+            unsaved: Vec::new(),
+            events: Vec::new(),
+        };
+        for (key, value) in store.storage.load_state()? {
+            match postcard::from_bytes(&key).map_err(describe_error)? {
+                StateKey::Version => {
+                    let version: u32 = postcard::from_bytes(&value).map_err(describe_error)?;
+                    if version > STATE_VERSION {
+                        return Err(StorageError(format!(
+                            "the protocol state has version {version}, but this build reads up to {STATE_VERSION}"
+                        )));
+                    }
+                }
+                StateKey::JoinedRooms => logs.joined_rooms = postcard::from_bytes(&value).map_err(describe_error)?,
+                StateKey::Log(id) => logs.restore_log(id, postcard::from_bytes(&value).map_err(describe_error)?),
+            }
+        }
+        put_value(store, &StateKey::Version, &STATE_VERSION);
+        logs.rebuild_own_rooms();
+        logs.start_own_log(store, config.text_model, draw_incarnation);
+        Ok(logs)
+    }
+
+    fn restore_log(&mut self, id: LogId, state: LogState) {
+        let index = self.find_or_add_log(id, state.text_model);
+        let mut covered = RangeSet::from(0..state.shown_end);
+        state.gaps.iter().for_each(|gap| covered.remove(gap.clone()));
+        // The server has always been in its configured rooms, but may have joined the others at any point of the log.
+        covered.iter().for_each(|range| self.logs[index].coverage.insert(range, &self.configured_rooms));
+        self.logs[index].state = state;
+    }
+
+    /// Writes the changed state into the open transaction.
+    pub fn save(&mut self, store: &mut Store) {
+        for index in self.unsaved.drain(..) {
+            put_value(store, &StateKey::Log(self.logs[index].id), &self.logs[index].state);
+        }
+    }
+
+    /// Joins or leaves a room that was created at run time. Returns whether that changed anything.
+    pub fn set_membership(&mut self, store: &mut Store, room: RoomId, is_member: bool) -> bool {
+        let is_changed = room.is_created()
+            && if is_member { self.joined_rooms.insert(room) } else { self.joined_rooms.remove(&room) };
+        if is_changed {
+            put_value(store, &StateKey::JoinedRooms, &self.joined_rooms);
+            self.rebuild_own_rooms();
+            for index in 0..self.logs.len() {
+                self.mark_changed(index);
+                self.show_messages(store, index, None);
+            }
+        }
+        is_changed
+    }
+
+    fn rebuild_own_rooms(&mut self) {
+        self.own_rooms = self.configured_rooms.clone();
+        self.joined_rooms.iter().for_each(|&room| Arc::make_mut(&mut self.own_rooms).insert(room));
+    }
+}

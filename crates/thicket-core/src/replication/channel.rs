@@ -1,0 +1,119 @@
+//! The state of one log on one link, for one session.
+
+use smallvec::SmallVec;
+
+use crate::link::Links;
+use crate::message::LinkId;
+use crate::range_set::RangeSet;
+use crate::wire::control::LogName;
+
+/// A flow is a requester's name for a log, a replica and a kind of filter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flow {
+    pub index: u32,
+    /// Toward the root, a flow carries all rooms. Away from it, a flow carries the rooms of the requester's subtree.
+    pub is_unfiltered: bool,
+}
+
+/// The requests in both directions for one replica of the log.
+#[derive(Clone, Default)]
+pub struct Lane {
+    /// The flows that this node has opened, indexed by `is_unfiltered`.
+    pub opened_flows: [Option<u32>; 2],
+    /// The flow on which this node requests the log from the peer.
+    pub incoming: Option<Flow>,
+    /// The sequence numbers that this node has requested and that the peer has not answered.
+    pub requested: RangeSet,
+    /// The ticket of this node's last `Cancel`.
+    pub cancel_ticket: u64,
+    /// The flow on which the peer requests the log from this node.
+    pub outgoing: Option<Flow>,
+    /// The sequence numbers that the peer has requested and that this node has not answered.
+    pub pending: RangeSet,
+    /// Whether the lane is in one of the peer's scan queues.
+    pub is_scheduled: bool,
+}
+
+/// The state of a search for messages that no supplier has; see `recovery`.
+#[derive(Default)]
+pub struct Search {
+    /// The peer's last `Seek`, and the part of it for which the stored messages have been announced.
+    pub peer_seeks: RangeSet,
+    pub announced: RangeSet,
+    /// This node's last `Seek`.
+    pub sought: RangeSet,
+    /// What the peer has announced, and the part of it that this node has sent a `Fetch` for.
+    pub offered: RangeSet,
+    pub fetching: RangeSet,
+    /// What the peer has sent a `Fetch` for, and on which flow.
+    pub peer_fetches: RangeSet,
+    pub fetch_flow: u32,
+}
+
+pub struct Channel {
+    pub link: LinkId,
+    /// How this node refers to the log in its records. `None` until either end has named it.
+    pub name: Option<LogName>,
+    /// The highest `Extent` that either end has sent.
+    pub shared_extent: u32,
+    /// Messages that the peer is known to hold. A request that was made before they arrived may still list them.
+    pub peer_holds: RangeSet,
+    /// `peer_holds` at the last call of [`Self::expire_records`].
+    peer_held: RangeSet,
+    /// Messages that are in unresolved frames or in unfinished transfers.
+    pub in_flight: RangeSet,
+    pub lanes: SmallVec<[Lane; 1]>,
+    pub search: Option<Box<Search>>,
+}
+
+impl Channel {
+    pub fn new(link: LinkId, redundancy: usize) -> Self {
+        Self {
+            link,
+            name: None,
+            shared_extent: 0,
+            peer_holds: RangeSet::default(),
+            peer_held: RangeSet::default(),
+            in_flight: RangeSet::default(),
+            lanes: SmallVec::from_elem(Lane::default(), redundancy),
+            search: None,
+        }
+    }
+
+    /// Returns the flow on which this node may answer the requests of `replica`.
+    ///
+    /// A node never sends while the peer may still act on a request of its own. Otherwise both ends could receive a
+    /// message from elsewhere and send it to each other.
+    pub fn get_open_outgoing(&self, links: &Links, replica: usize) -> Option<Flow> {
+        let lane = &self.lanes[replica];
+        lane.outgoing.filter(|_| lane.incoming.is_none() && links.is_processed(self.link, lane.cancel_ticket))
+    }
+
+    /// Returns the flow on which this node may send message `sequence`, if the peer has asked for it.
+    pub fn find_requesting_flow(&self, links: &Links, sequence: u32) -> Option<u32> {
+        let mut replicas = (0..self.lanes.len()).filter(|&replica| self.lanes[replica].pending.contains(sequence));
+        let search = self.search.as_ref().filter(|search| search.peer_fetches.contains(sequence));
+        let flow = replicas.find_map(|replica| self.get_open_outgoing(links, replica));
+        flow.map(|flow| flow.index).or(search.map(|search| search.fetch_flow))
+    }
+
+    pub fn is_unsent(&self, sequence: u32) -> bool {
+        !self.peer_holds.contains(sequence) && !self.in_flight.contains(sequence)
+    }
+
+    pub fn record_delivery(&mut self, sequence: u32) {
+        self.in_flight.remove(sequence..sequence + 1);
+        self.peer_holds.insert(sequence..sequence + 1);
+        if let Some(search) = &mut self.search {
+            search.peer_fetches.remove(sequence..sequence + 1);
+        }
+    }
+
+    /// Forgets the messages that the peer held at the previous call, unless a request still lists them. A session ends
+    /// long before one of its records could be delayed for the interval between two calls.
+    pub fn expire_records(&mut self) {
+        self.lanes.iter().for_each(|lane| self.peer_held.subtract(&lane.pending));
+        self.peer_holds = self.peer_holds.get_difference(&self.peer_held);
+        self.peer_held = self.peer_holds.clone();
+    }
+}

@@ -1,0 +1,206 @@
+//! The session state that lets items omit what the receiver already knows.
+//!
+//! Frames are lost and reordered, so a code refers only to frames with lower numbers, and is used only when it
+//! decodes to the same value whichever of the unacknowledged frames have arrived.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+
+use crate::log::LogIndex;
+use crate::range_set::OPEN_END;
+use crate::wire::bits::{DecodeError, DecodeResult, check_below};
+use crate::wire::frame::expand_number;
+use crate::wire::item::{ContextCode, NEAR_MINUTE_BITS, NEAR_START_BITS, StartCode, UserCode};
+
+/// Further user names are sent in full each time.
+const MAX_USER_COUNT: usize = 1 << 14;
+
+/// What an `Open` record defines.
+#[derive(Clone, Copy)]
+pub struct FlowTarget {
+    pub log: LogIndex,
+    pub replica: usize,
+    pub is_unfiltered: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FrameContext {
+    pub flow_count: u32,
+    pub minute: u32,
+    /// Counts, at the sender, the changes that [`ContextCode::NearMinute`] cannot express.
+    generation: u32,
+}
+
+struct SentFlow {
+    target: FlowTarget,
+    /// The highest end of any acknowledged item, of any item, and of any item in frame `last_frame`.
+    acknowledged_end: u32,
+    sent_end: u32,
+    last_frame_end: u32,
+    last_frame: u64,
+}
+
+#[derive(Default)]
+pub struct Compressor {
+    flows: Vec<SentFlow>,
+    context: FrameContext,
+    acknowledged_context: Option<FrameContext>,
+    /// Whether the definition of each user name is acknowledged.
+    users: IndexMap<Arc<str>, bool, FxBuildHasher>,
+}
+
+impl Compressor {
+    pub fn add_flow(&mut self, target: FlowTarget) {
+        self.flows.push(SentFlow { target, acknowledged_end: 0, sent_end: 0, last_frame_end: 0, last_frame: 0 });
+    }
+
+    pub fn get_flow_count(&self) -> usize {
+        self.flows.len()
+    }
+
+    pub fn get_target(&self, flow: u32) -> DecodeResult<FlowTarget> {
+        Ok(self.flows[check_below("flow", flow, self.flows.len())? as usize].target)
+    }
+
+    pub fn encode_context(&mut self, minute: u32) -> (FrameContext, ContextCode) {
+        let flow_count = self.flows.len() as u32;
+        let is_discontinuous = flow_count != self.context.flow_count || minute < self.context.minute;
+        self.context =
+            FrameContext { flow_count, minute, generation: self.context.generation + u32::from(is_discontinuous) };
+        let base = self.acknowledged_context.filter(|context| context.generation == self.context.generation);
+        let code = match base.map(|base| minute - base.minute) {
+            Some(0) => ContextCode::Unchanged,
+            Some(difference) if difference < 1 << NEAR_MINUTE_BITS => ContextCode::NearMinute(minute),
+            _ => ContextCode::Absolute { flow_count, minute },
+        };
+        (self.context, code)
+    }
+
+    pub fn encode_start(&self, frame: u64, flow: u32, start: u32) -> StartCode {
+        let flow = &self.flows[flow as usize];
+        let certain_end = flow.acknowledged_end.max(if flow.last_frame == frame { flow.last_frame_end } else { 0 });
+        match start.checked_sub(certain_end).filter(|_| start >= flow.sent_end) {
+            Some(0) => StartCode::Adjacent,
+            Some(difference) if difference < 1 << NEAR_START_BITS => StartCode::Near(start),
+            _ => StartCode::Absolute(start),
+        }
+    }
+
+    pub fn record_item(&mut self, frame: u64, flow: u32, end: u32) {
+        let flow = &mut self.flows[flow as usize];
+        (flow.sent_end, flow.last_frame_end, flow.last_frame) = (flow.sent_end.max(end), end, frame);
+    }
+
+    pub fn encode_user(&mut self, name: &Arc<str>) -> UserCode {
+        let new_index = match self.users.get_full(name) {
+            Some((index, _, true)) => return UserCode::Index(index as u32),
+            Some((index, _, false)) => Some(index),
+            None => (self.users.len() < MAX_USER_COUNT).then(|| self.users.insert_full(name.clone(), false).0),
+        };
+        UserCode::Literal { name: name.clone(), new_index: new_index.map(|index| index as u32) }
+    }
+
+    pub fn acknowledge_context(&mut self, context: FrameContext) {
+        self.acknowledged_context = Some(context);
+    }
+
+    /// `defined_user` is the `new_index` of the item's user code.
+    pub fn acknowledge_item(&mut self, flow: u32, end: u32, defined_user: Option<u32>) {
+        let flow = &mut self.flows[flow as usize];
+        flow.acknowledged_end = flow.acknowledged_end.max(end);
+        if let Some(index) = defined_user {
+            self.users[index as usize] = true;
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Decompressor {
+    /// Each flow, with the highest end of its items in the frames before every frame that can still arrive.
+    flows: Vec<(FlowTarget, u32)>,
+    /// The frame number, the flow and the end of each later item.
+    recent_items: Vec<(u64, u32, u32)>,
+    /// Frame numbers and contexts in ascending order, from the last frame before every frame that can still arrive.
+    contexts: VecDeque<(u64, FrameContext)>,
+    users: Vec<Option<Arc<str>>>,
+}
+
+impl Decompressor {
+    pub fn add_flow(&mut self, target: FlowTarget) -> u32 {
+        self.flows.push((target, 0));
+        self.flows.len() as u32 - 1
+    }
+
+    /// `flow` is less than the `flow_count` of a decoded context.
+    pub fn get_target(&self, flow: u32) -> FlowTarget {
+        self.flows[flow as usize].0
+    }
+
+    pub fn decode_context(&mut self, frame: u64, code: ContextCode) -> DecodeResult<FrameContext> {
+        let index = self.contexts.partition_point(|&(number, _)| number < frame);
+        let mut context = index.checked_sub(1).map(|previous| self.contexts[previous].1).unwrap_or_default();
+        match code {
+            ContextCode::Unchanged => {}
+            ContextCode::NearMinute(low_bits) => {
+                context.minute = expand_number(low_bits.into(), NEAR_MINUTE_BITS, context.minute.into()) as u32;
+            }
+            ContextCode::Absolute { flow_count, minute } => {
+                (context.flow_count, context.minute) =
+                    (check_below("flow_count", flow_count, self.flows.len() + 1)?, minute);
+            }
+        }
+        self.contexts.insert(index, (frame, context));
+        Ok(context)
+    }
+
+    /// Returns the first and the last sequence number of an item.
+    pub fn decode_range(
+        &mut self,
+        frame: u64,
+        flow: u32,
+        code: StartCode,
+        skipped_count: u32,
+    ) -> DecodeResult<(u32, u32)> {
+        let earlier_items = self.recent_items.iter().filter(|item| item.0 <= frame && item.1 == flow);
+        let base = earlier_items.fold(self.flows[flow as usize].1, |base, item| base.max(item.2)).into();
+        let start = match code {
+            StartCode::Adjacent => base,
+            StartCode::Near(low_bits) => expand_number(low_bits.into(), NEAR_START_BITS, base),
+            StartCode::Absolute(start) => start.into(),
+        };
+        let last = check_below("sequence", start + u64::from(skipped_count), OPEN_END as usize - 2)?;
+        self.recent_items.push((frame, flow, last + 1));
+        Ok((start as u32, last))
+    }
+
+    pub fn decode_user(&mut self, code: UserCode) -> DecodeResult<Arc<str>> {
+        match code {
+            UserCode::Index(index) => {
+                let name = self.users.get(index as usize).cloned().flatten();
+                name.ok_or(DecodeError::InvalidValue { field: "user index", value: index.into() })
+            }
+            UserCode::Literal { name, new_index } => {
+                if let Some(index) = new_index {
+                    let index = check_below("new user index", index, MAX_USER_COUNT)? as usize;
+                    self.users.resize(self.users.len().max(index + 1), None);
+                    self.users[index] = Some(name.clone());
+                }
+                Ok(name)
+            }
+        }
+    }
+
+    /// Drops the history that no frame numbered `first_unresolved` or higher can refer to.
+    pub fn settle_frames(&mut self, first_unresolved: u64) {
+        for (_, flow, end) in self.recent_items.extract_if(.., |item| item.0 < first_unresolved) {
+            let settled_end = &mut self.flows[flow as usize].1;
+            *settled_end = end.max(*settled_end);
+        }
+        while self.contexts.get(1).is_some_and(|&(number, _)| number < first_unresolved) {
+            self.contexts.pop_front();
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Moves the logs along the trees.
+//!
+//! Everything is pulled. A node requests ranges of each log from its supplier, with the last range open-ended, and the
+//! supplier answers each sequence number once: with the message, or with the statement that the requester does not
+//! need it. What the supplier cannot answer becomes a request of its own. Live forwarding, repair after a graft and
+//! catch-up after a cut are all this one mechanism, and it is safe whatever shape the trees have.
+
+mod channel;
+mod compression;
+mod receiving;
+mod recovery;
+mod requests;
+mod scheduler;
+mod sending;
+mod supply;
+mod transfers;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use channel::{Channel, Flow};
+use compression::{Compressor, Decompressor};
+use rustc_hash::FxHashMap;
+use scheduler::{LaneKey, SendQueues};
+use sending::SentData;
+use transfers::{Reassembler, Transfers};
+
+use crate::config::Config;
+use crate::link::Links;
+use crate::log::{LogIndex, Logs};
+use crate::message::LinkId;
+use crate::room_set::RoomSet;
+use crate::storage::Store;
+use crate::time::Instant;
+use crate::tree::Forest;
+use crate::wire::control::{LogRecord, Record};
+
+/// The other parts of the node, as replication uses them.
+pub struct Context<'a> {
+    pub now: Instant,
+    pub config: &'a Config,
+    pub links: &'a mut Links,
+    pub logs: &'a mut Logs,
+    pub forest: &'a mut Forest,
+    pub store: &'a mut Store,
+}
+
+impl Context<'_> {
+    fn send_record(&mut self, link: LinkId, record: LogRecord) -> u64 {
+        self.links.enqueue_record(link, Record::Log(record))
+    }
+
+    fn get_tree(&self, log: LogIndex, replica: usize) -> usize {
+        self.config.federation.get_tree(self.logs[log].id.origin, replica)
+    }
+}
+
+/// The state of one session that is not specific to a log.
+#[derive(Default)]
+struct Peer {
+    /// The logs in the order of this node's `Name` records, and of the peer's.
+    own_names: Vec<LogIndex>,
+    peer_names: Vec<LogIndex>,
+    is_ready: bool,
+    compressor: Compressor,
+    decompressor: Decompressor,
+    queues: SendQueues,
+    transfers: Transfers,
+    /// The data sections of the unresolved frames, in ascending order of frame number.
+    sent_data: VecDeque<SentData>,
+    /// The lanes that wait for the acknowledgement of a `Cancel`, with its ticket, in ascending order.
+    cancelled_lanes: VecDeque<(u64, LaneKey)>,
+}
+
+/// The channels of each log.
+#[derive(Default)]
+struct Channels(Vec<Vec<Channel>>);
+
+impl Channels {
+    fn list_mut(&mut self, log: LogIndex) -> &mut Vec<Channel> {
+        if log >= self.0.len() {
+            self.0.resize_with(log + 1, Vec::new);
+        }
+        &mut self.0[log]
+    }
+
+    fn find_or_add(&mut self, context: &Context, link: LinkId, log: LogIndex) -> &mut Channel {
+        let channels = self.list_mut(log);
+        let index = channels.iter().position(|channel| channel.link == link).unwrap_or_else(|| {
+            channels.reserve_exact(1);
+            channels.push(Channel::new(link, context.config.federation.redundancy));
+            channels.len() - 1
+        });
+        &mut channels[index]
+    }
+}
+
+/// The state of each link's session, by link index.
+struct Peers(Vec<Option<Box<Peer>>>);
+
+impl Peers {
+    fn get_mut(&mut self, link: LinkId) -> &mut Peer {
+        self.0[link.0].get_or_insert_default()
+    }
+}
+
+pub struct Replicator {
+    peers: Peers,
+    channels: Channels,
+    /// Outlives sessions, so that a long message resumes after a cut.
+    reassemblers: FxHashMap<LinkId, Reassembler>,
+    searches: BTreeMap<LogIndex, recovery::LogSearch>,
+    all_rooms: Arc<RoomSet>,
+    /// The number of this node's own messages, from the start of its current log, that a neighbour has acknowledged.
+    pub forwarded_end: u32,
+    pub duplicate_count: u64,
+}
+
+impl Replicator {
+    pub fn new(link_count: usize) -> Self {
+        Self {
+            peers: Peers(std::iter::repeat_with(|| None).take(link_count).collect()),
+            channels: Channels::default(),
+            reassemblers: FxHashMap::default(),
+            searches: BTreeMap::new(),
+            all_rooms: Arc::new(RoomSet::new_universal()),
+            forwarded_end: 0,
+            duplicate_count: 0,
+        }
+    }
+
+    /// Forgets everything about the session on `link`, because the peer may come back with another disk.
+    pub fn end_session(&mut self, logs: &mut Logs, link: LinkId) {
+        if self.peers.0[link.0].take().is_none() {
+            return;
+        }
+        for (log, channels) in self.channels.0.iter_mut().enumerate() {
+            if channels.extract_if(.., |channel| channel.link == link).count() > 0 {
+                logs.mark_changed(log);
+            }
+        }
+        if let Some(reassembler) = self.reassemblers.get_mut(&link) {
+            reassembler.end_session();
+        }
+    }
+
+    /// Returns whether the peer has said what it knows of this node's own logs.
+    pub fn is_peer_ready(&self, link: LinkId) -> bool {
+        self.peers.0[link.0].as_ref().is_some_and(|peer| peer.is_ready)
+    }
+
+    /// Brings the requests and the answers up to date with the logs and the trees.
+    pub fn apply_changes(&mut self, context: &mut Context) {
+        let changed_trees = context.forest.take_changed_trees();
+        if changed_trees != 0 {
+            for log in 0..context.logs.count_logs() {
+                let mut replicas = 0..context.config.federation.redundancy;
+                if replicas.any(|replica| changed_trees >> context.get_tree(log, replica) & 1 == 1) {
+                    context.logs.mark_changed(log);
+                    self.schedule_all_lanes(context, log);
+                }
+            }
+        }
+        for log in context.logs.take_changed() {
+            self.announce_log(context, log);
+            self.update_requests(context, log);
+            self.schedule_due_silence(context, log);
+        }
+    }
+
+    pub fn expire_records(&mut self) {
+        self.channels.0.iter_mut().flatten().for_each(Channel::expire_records);
+    }
+
+    /// Returns how many existing sequence numbers the peer on `link` has requested and not been sent.
+    pub fn count_backlog(&self, logs: &Logs, link: LinkId) -> u64 {
+        let channels = self.channels.0.iter().zip(logs.iter()).filter_map(|(channels, log)| {
+            Some((channels.iter().find(|channel| channel.link == link)?, log.state.known_end))
+        });
+        let lanes = channels.flat_map(|(channel, end)| channel.lanes.iter().map(move |lane| (lane, end)));
+        lanes.filter(|(lane, _)| lane.is_scheduled).map(|(lane, end)| u64::from(lane.pending.count_below(end))).sum()
+    }
+}
+
+/// Returns the rooms that `flow` carries to the peer on `link`, or `None` if the peer is not a child that can use it.
+fn get_supply_filter<'a>(
+    forest: &'a Forest,
+    all_rooms: &'a RoomSet,
+    link: LinkId,
+    tree: usize,
+    flow: Flow,
+) -> Option<&'a RoomSet> {
+    if flow.is_unfiltered { Some(all_rooms) } else { forest.get_child_rooms(tree, link) }
+}

@@ -1,0 +1,212 @@
+//! Finds messages that no supplier has, because their origin is unreachable or has lost its disk.
+//!
+//! Requests end at the top of a log's supply chain: the origin, or the root if the origin is not in its tree. That
+//! node floods a `Seek` against the direction of the requests. Holders answer with the lazy announcement `Have`, and
+//! each message then moves toward the top by `Fetch`, from one holder at a time. From there it spreads as usual.
+
+use super::channel::Search;
+use super::compression::FlowTarget;
+use super::scheduler::LaneKey;
+use super::supply::Answer;
+use super::{Context, Replicator};
+use crate::log::LogIndex;
+use crate::message::LinkId;
+use crate::range_set::{OPEN_END, RangeSet};
+use crate::time::Instant;
+use crate::wire::control::LogRecord;
+
+/// A root searches for the messages of an origin that has been absent from its tree for this long.
+const ABSENCE_TIMEOUT_S: f64 = 300.0;
+/// A `Seek` with more ranges than this is widened to fewer.
+const MAX_SOUGHT_RANGES: usize = 64;
+const MAX_ANNOUNCED_MESSAGES: usize = 128;
+
+/// The search for one log, over all links.
+#[derive(Default)]
+pub struct LogSearch {
+    /// Since when the log has had no supplier.
+    unsupplied_since: Option<Instant>,
+    /// Whether this node searches for its own needs, besides passing on the search of its supplier.
+    is_top: bool,
+    /// What is searched for, and the part of it that is not stored.
+    scope: RangeSet,
+    missing: RangeSet,
+}
+
+impl Replicator {
+    pub(super) fn record_supply(&mut self, context: &Context, log: LogIndex, has_supplier: bool) {
+        if !has_supplier && log != context.logs.get_current() {
+            self.searches.entry(log).or_default().unsupplied_since.get_or_insert(context.now);
+        } else if let Some(search) = self.searches.get_mut(&log) {
+            (search.unsupplied_since, search.is_top) = (None, false);
+        }
+    }
+
+    fn get_search(&mut self, context: &Context, link: LinkId, log: LogIndex) -> &mut Search {
+        self.searches.entry(log).or_default();
+        self.channels.find_or_add(context, link, log).search.get_or_insert_default()
+    }
+
+    pub(super) fn handle_seek(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: RangeSet) {
+        let search = self.get_search(context, link, log);
+        search.announced = search.announced.get_intersection(&sequences);
+        search.peer_seeks = sequences;
+    }
+
+    pub(super) fn handle_have(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
+        self.channels.find_or_add(context, link, log).peer_holds.union_with(sequences);
+        self.get_search(context, link, log).offered.union_with(sequences);
+    }
+
+    pub(super) fn handle_fetch(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        log: LogIndex,
+        flow: u32,
+        sequences: &RangeSet,
+    ) {
+        let search = self.get_search(context, link, log);
+        search.peer_fetches.union_with(sequences);
+        search.fetch_flow = flow;
+        let channel = self.channels.find_or_add(context, link, log);
+        self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica: 0 }, false);
+    }
+
+    pub(super) fn find_fetched_message(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        lane: LaneKey,
+    ) -> Option<Answer> {
+        let channel = self.channels.find_or_add(context, link, lane.log);
+        let search = channel.search.as_mut().filter(|_| lane.replica == 0)?;
+        search.peer_fetches.subtract(&channel.peer_holds);
+        let (unsent, id) = (search.peer_fetches.get_difference(&channel.in_flight), context.logs[lane.log].id);
+        let message = unsent.iter().find_map(|range| context.store.read_messages(id, range, 1).pop())?;
+        Some(Answer {
+            lane,
+            flow: search.fetch_flow,
+            sequences: message.id.sequence..message.id.sequence + 1,
+            message: Some(message),
+        })
+    }
+
+    /// Makes a newly stored message known to the searches of its log.
+    pub(super) fn record_found_message(&mut self, log: LogIndex, sequence: u32) {
+        let Some(search) = self.searches.get_mut(&log) else { return };
+        search.missing.remove(sequence..sequence + 1);
+        for search in self.channels.list_mut(log).iter_mut().filter_map(|channel| channel.search.as_mut()) {
+            search.announced.remove(sequence..sequence + 1);
+        }
+    }
+
+    /// Takes the next step of every search. It is called periodically, which batches and paces their records.
+    pub fn advance_searches(&mut self, context: &mut Context) {
+        // After a partition hundreds of origins are absent at once, so their searches start one at a time.
+        let mut may_start = true;
+        for log in self.searches.keys().copied().collect::<Vec<_>>() {
+            let mut search = self.searches.remove(&log).unwrap_or_default();
+            let origin = context.logs[log].id.origin;
+            let needs = search
+                .unsupplied_since
+                .map(|_| self.find_needs(context, log, 0, &RangeSet::default()))
+                .unwrap_or_default();
+            if !search.is_top && !needs.is_empty() {
+                let is_absent = search
+                    .unsupplied_since
+                    .is_some_and(|since| context.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S);
+                search.is_top = origin == context.config.server || is_absent && std::mem::take(&mut may_start);
+            }
+            let (suppliers, _) = context.forest.find_suppliers(context.get_tree(log, 0), origin);
+            let mut scope = if search.is_top { needs.clone() } else { RangeSet::default() };
+            for channel in self.channels.list_mut(log).iter().filter(|channel| suppliers.contains(&channel.link)) {
+                channel.search.iter().for_each(|supplier| scope.union_with(&supplier.peer_seeks));
+            }
+            let added = context.store.find_unstored(context.logs[log].id, &scope.get_difference(&search.scope));
+            search.missing = search.missing.get_intersection(&scope);
+            search.missing.union_with(&added);
+            search.scope = scope;
+
+            self.spread_search(context, log, &suppliers, &search.missing);
+            self.fetch_offered(context, log, &search.missing);
+            self.announce_stored(context, log);
+            if needs.is_empty() && self.channels.list_mut(log).iter().all(|channel| channel.search.is_none()) {
+                self.searches.remove(&log);
+            } else {
+                self.searches.insert(log, search);
+            }
+        }
+    }
+
+    fn spread_search(&mut self, context: &mut Context, log: LogIndex, suppliers: &[LinkId], missing: &RangeSet) {
+        let mut targets = context.forest.list_tree_links(context.get_tree(log, 0));
+        targets.retain(|link| !missing.is_empty() && !suppliers.contains(link));
+        let mut sought = missing.clone();
+        if let Some(range) = missing.iter().nth(MAX_SOUGHT_RANGES) {
+            sought.insert(range.start..missing.get_span().end);
+        }
+        for &link in &targets {
+            let name = self.name_log(context, link, log);
+            let search = self.get_search(context, link, log);
+            if !search.sought.is_superset(missing) {
+                search.sought = sought.clone();
+                context.send_record(link, LogRecord::Seek { log: name, sequences: sought.clone() });
+            }
+        }
+        for channel in self.channels.list_mut(log).iter_mut().filter(|channel| !targets.contains(&channel.link)) {
+            if let (Some(search), Some(name)) = (&mut channel.search, channel.name)
+                && !std::mem::take(&mut search.sought).is_empty()
+            {
+                context.send_record(channel.link, LogRecord::Seek { log: name, sequences: RangeSet::default() });
+            }
+            channel.search.take_if(|search| search.peer_seeks.is_empty() && search.peer_fetches.is_empty());
+        }
+    }
+
+    fn fetch_offered(&mut self, context: &mut Context, log: LogIndex, missing: &RangeSet) {
+        let channels =
+            self.channels.list_mut(log).iter_mut().filter(|channel| context.links.is_responsive(channel.link));
+        let mut searches: Vec<_> =
+            channels.filter_map(|channel| Some((channel.link, channel.search.as_mut()?))).collect();
+        let (mut unassigned, mut assignments) = (missing.clone(), Vec::new());
+        searches.iter().for_each(|(_, search)| unassigned.subtract(&search.fetching));
+        for (link, search) in &mut searches {
+            let sequences = search.offered.get_intersection(&unassigned);
+            let end = sequences.iter().nth(MAX_ANNOUNCED_MESSAGES).map_or(OPEN_END, |range| range.start);
+            let sequences = sequences.get_intersection(&(0..end).into());
+            unassigned.subtract(&sequences);
+            search.fetching.union_with(&sequences);
+            assignments.extend((!sequences.is_empty()).then_some((*link, sequences)));
+        }
+        for (link, sequences) in assignments {
+            let flow = self.open_flow(context, link, FlowTarget { log, replica: 0, is_unfiltered: true }).index;
+            self.report_partial_messages(context, link, log, flow, &sequences);
+            context.send_record(link, LogRecord::Fetch { flow, sequences });
+        }
+    }
+
+    fn announce_stored(&mut self, context: &mut Context, log: LogIndex) {
+        for channel in self.channels.list_mut(log) {
+            let (Some(search), Some(name)) = (&mut channel.search, channel.name) else { continue };
+            let mut stored = Vec::new();
+            for range in search.peer_seeks.get_difference(&search.announced).iter() {
+                let messages = context.store.read_messages(
+                    context.logs[log].id,
+                    range.clone(),
+                    MAX_ANNOUNCED_MESSAGES - stored.len(),
+                );
+                stored.extend(messages.iter().map(|message| message.id.sequence));
+                let last = stored.get(MAX_ANNOUNCED_MESSAGES - 1);
+                search.announced.insert(range.start..last.map_or(range.end, |last| last + 1));
+                if last.is_some() {
+                    break;
+                }
+            }
+            if !stored.is_empty() {
+                context
+                    .send_record(channel.link, LogRecord::Have { log: name, sequences: stored.into_iter().collect() });
+            }
+        }
+    }
+}

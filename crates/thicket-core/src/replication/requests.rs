@@ -1,0 +1,245 @@
+//! Announces logs, requests what this node and its requesters lack, and records the requests of peers.
+
+use std::ops::Range;
+
+use super::channel::Flow;
+use super::compression::FlowTarget;
+use super::scheduler::{LaneKey, MAX_REPAIR_BACKLOG};
+use super::{Context, Replicator, get_supply_filter};
+use crate::log::LogIndex;
+use crate::message::LinkId;
+use crate::range_set::{OPEN_END, RangeSet};
+use crate::wire::bits::{DecodeResult, check_below};
+use crate::wire::control::{LogName, LogRecord};
+
+/// Needed ranges this close together go into one `Want`.
+const MAX_SPAN_DISTANCE: u32 = 4;
+/// A `Want` lists at most this many held messages, and no long one is added while this many numbers are unanswered.
+const MAX_LISTED_MESSAGES: usize = 512;
+/// The limit on a session's names and flows, which bounds what a peer can make this node allocate.
+const MAX_TABLE_LENGTH: usize = 1 << 18;
+
+impl Replicator {
+    /// Tells a new peer what this node knows of the peer's own logs, in case it has lost its disk.
+    pub fn start_session(&mut self, context: &mut Context, link: LinkId) {
+        for log in context.logs.list_origin_logs(context.config.links[link.0].peer).to_vec() {
+            if !context.logs[log].is_settled() {
+                self.share_extent(context, link, log);
+            }
+        }
+        context.send_record(link, LogRecord::Ready);
+    }
+
+    /// Returns the name of `log` in this session, after sending a `Name` if it has none.
+    pub(super) fn name_log(&mut self, context: &mut Context, link: LinkId, log: LogIndex) -> LogName {
+        *self.channels.find_or_add(context, link, log).name.get_or_insert_with(|| {
+            let names = &mut self.peers.get_mut(link).own_names;
+            names.push(log);
+            let record = LogRecord::Name { log: context.logs[log].id, text_model: context.logs[log].state.text_model };
+            context.send_record(link, record);
+            LogName { is_own: true, index: names.len() as u32 - 1 }
+        })
+    }
+
+    fn share_extent(&mut self, context: &mut Context, link: LinkId, log: LogIndex) {
+        let (name, end) = (self.name_log(context, link, log), context.logs[log].state.known_end);
+        let channel = self.channels.find_or_add(context, link, log);
+        if channel.shared_extent < end {
+            channel.shared_extent = end;
+            context.send_record(link, LogRecord::Extent { log: name, end });
+        }
+    }
+
+    /// Spreads along the tree the existence of a log, or of messages, that no later log of the origin declares.
+    pub(super) fn announce_log(&mut self, context: &mut Context, log: LogIndex) {
+        if context.logs[log].is_settled() {
+            return;
+        }
+        for replica in 0..context.config.federation.redundancy {
+            for link in context.forest.list_tree_links(context.get_tree(log, replica)) {
+                self.name_log(context, link, log);
+                if context.logs[log].state.declared_end.is_some() {
+                    self.share_extent(context, link, log);
+                }
+            }
+        }
+    }
+
+    pub(super) fn open_flow(&mut self, context: &mut Context, link: LinkId, target: FlowTarget) -> Flow {
+        let FlowTarget { log, replica, is_unfiltered } = target;
+        let name = self.name_log(context, link, log);
+        let lane = &mut self.channels.find_or_add(context, link, log).lanes[replica];
+        let index = *lane.opened_flows[usize::from(is_unfiltered)].get_or_insert_with(|| {
+            context.send_record(link, LogRecord::Open { log: name, replica, is_unfiltered });
+            self.peers.get_mut(link).decompressor.add_flow(target)
+        });
+        Flow { index, is_unfiltered }
+    }
+
+    pub(super) fn update_requests(&mut self, context: &mut Context, log: LogIndex) {
+        for replica in 0..context.config.federation.redundancy {
+            let (suppliers, is_unfiltered) =
+                context.forest.find_suppliers(context.get_tree(log, replica), context.logs[log].id.origin);
+            for channel in self.channels.list_mut(log) {
+                let (link, lane) = (channel.link, &mut channel.lanes[replica]);
+                if let Some(flow) =
+                    lane.incoming.take_if(|flow| flow.is_unfiltered != is_unfiltered || !suppliers.contains(&link))
+                {
+                    lane.requested = RangeSet::default();
+                    lane.cancel_ticket = context.send_record(link, LogRecord::Cancel { flow: flow.index });
+                    self.peers.get_mut(link).cancelled_lanes.push_back((lane.cancel_ticket, LaneKey { log, replica }));
+                }
+            }
+            for &link in &suppliers {
+                self.request_needs(context, link, FlowTarget { log, replica, is_unfiltered });
+            }
+            if replica == 0 {
+                self.record_supply(context, log, !suppliers.is_empty());
+            }
+        }
+    }
+
+    /// Returns the uncovered sequence numbers outside `excluded` that this node or its requesters on `replica` need.
+    pub(super) fn find_needs(
+        &mut self,
+        context: &Context,
+        log: LogIndex,
+        replica: usize,
+        excluded: &RangeSet,
+    ) -> RangeSet {
+        let (mut needs, tree) = (context.logs.find_own_needs(log), context.get_tree(log, replica));
+        needs.subtract(excluded);
+        for channel in self.channels.list_mut(log) {
+            let lane = &channel.lanes[replica];
+            if let Some(rooms) = lane
+                .outgoing
+                .and_then(|flow| get_supply_filter(context.forest, &self.all_rooms, channel.link, tree, flow))
+            {
+                let mut pending = lane.pending.get_difference(excluded);
+                context.logs[log].coverage.remove_covered(&mut pending, rooms);
+                needs.union_with(&pending);
+            }
+        }
+        needs.remove(context.logs[log].get_request_end()..OPEN_END);
+        needs
+    }
+
+    fn request_needs(&mut self, context: &mut Context, link: LinkId, target: FlowTarget) {
+        let channel = self.channels.list_mut(target.log).iter().find(|channel| channel.link == link);
+        let requested = channel.map(|channel| channel.lanes[target.replica].requested.clone()).unwrap_or_default();
+        let mut spans: Vec<Range<u32>> = Vec::new();
+        for range in self.find_needs(context, target.log, target.replica, &requested).iter() {
+            match spans.last_mut() {
+                Some(span) if range.start - span.end <= MAX_SPAN_DISTANCE => span.end = range.end,
+                _ => spans.push(range),
+            }
+        }
+        let (id, known_end) = (context.logs[target.log].id, context.logs[target.log].state.known_end);
+        let mut is_saturated = !spans.is_empty() && requested.count_below(known_end) as usize >= MAX_LISTED_MESSAGES;
+        for mut span in spans {
+            while !span.is_empty() {
+                let limit = if is_saturated { MAX_LISTED_MESSAGES / 16 } else { MAX_LISTED_MESSAGES };
+                let stored = context.store.read_messages(id, span.start..span.end.min(known_end), limit);
+                let end = stored.get(limit - 1).map_or(span.end, |last| last.id.sequence + 1);
+                if end < span.end && is_saturated {
+                    span.start = known_end;
+                    continue;
+                }
+                let missing = RangeSet::from(span.start..end)
+                    .get_difference(&stored.iter().map(|message| message.id.sequence).collect());
+                // Stored messages at the edges are not requested, so no answer will cover them.
+                let edges = RangeSet::from(span.start..end).get_difference(&missing.get_span().into());
+                edges.iter().for_each(|edge| context.logs.add_coverage(target.log, edge, &self.all_rooms));
+                if !missing.is_empty() {
+                    is_saturated |= end < span.end;
+                    self.send_want(context, link, target, missing);
+                }
+                span.start = end;
+            }
+        }
+    }
+
+    fn send_want(&mut self, context: &mut Context, link: LinkId, target: FlowTarget, missing: RangeSet) {
+        let flow = self.open_flow(context, link, target);
+        let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
+        lane.incoming = Some(flow);
+        lane.requested.insert(missing.get_span());
+        self.report_partial_messages(context, link, target.log, flow.index, &missing);
+        context.send_record(link, LogRecord::Want { flow: flow.index, missing });
+    }
+
+    fn resolve_name(&mut self, link: LinkId, name: LogName) -> DecodeResult<LogIndex> {
+        let peer = self.peers.get_mut(link);
+        let names = if name.is_own { &peer.peer_names } else { &peer.own_names };
+        Ok(names[check_below("log name", name.index, names.len())? as usize])
+    }
+
+    pub fn handle_record(&mut self, context: &mut Context, link: LinkId, record: LogRecord) -> DecodeResult<()> {
+        let peer = self.peers.get_mut(link);
+        match record {
+            LogRecord::Name { log, text_model } => {
+                let index = check_below("name count", peer.peer_names.len() as u64, MAX_TABLE_LENGTH)?;
+                let log = context.logs.find_or_add_log(log, text_model);
+                peer.peer_names.push(log);
+                self.channels.find_or_add(context, link, log).name.get_or_insert(LogName { is_own: false, index });
+            }
+            LogRecord::Extent { log, end } => {
+                let log = self.resolve_name(link, log)?;
+                let channel = self.channels.find_or_add(context, link, log);
+                channel.shared_extent = channel.shared_extent.max(end);
+                context.logs.raise_known_end(log, end);
+            }
+            LogRecord::Ready => peer.is_ready = true,
+            LogRecord::Open { log, replica, is_unfiltered } => {
+                check_below("flow count", peer.compressor.get_flow_count() as u64, MAX_TABLE_LENGTH)?;
+                check_below("replica", replica as u64, context.config.federation.redundancy)?;
+                let log = self.resolve_name(link, log)?;
+                self.peers.get_mut(link).compressor.add_flow(FlowTarget { log, replica, is_unfiltered });
+            }
+            LogRecord::Want { flow, missing } => {
+                let target = peer.compressor.get_target(flow)?;
+                self.handle_want(context, link, flow, target, &missing);
+            }
+            LogRecord::Cancel { flow } => {
+                let target = peer.compressor.get_target(flow)?;
+                let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
+                (lane.outgoing, lane.pending) = (None, RangeSet::default());
+                context.logs.mark_changed(target.log);
+            }
+            LogRecord::Partial { flow, sequence, bytes } => {
+                let log = peer.compressor.get_target(flow)?.log;
+                peer.transfers.record_partial(log, sequence, bytes);
+            }
+            LogRecord::Seek { log, sequences } => {
+                let log = self.resolve_name(link, log)?;
+                self.handle_seek(context, link, log, sequences);
+            }
+            LogRecord::Have { log, sequences } => {
+                let log = self.resolve_name(link, log)?;
+                self.handle_have(context, link, log, &sequences);
+            }
+            LogRecord::Fetch { flow, sequences } => {
+                let log = peer.compressor.get_target(flow)?.log;
+                self.handle_fetch(context, link, log, flow, &sequences);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_want(&mut self, context: &mut Context, link: LinkId, index: u32, target: FlowTarget, missing: &RangeSet) {
+        let FlowTarget { log, replica, is_unfiltered } = target;
+        let Some(last) = missing.iter().next_back() else { return };
+        context.logs.raise_known_end(log, if last.end == OPEN_END { last.start } else { last.end });
+        context.logs.mark_changed(log);
+
+        let (channel, span) = (self.channels.find_or_add(context, link, log), RangeSet::from(missing.get_span()));
+        channel.peer_holds.union_with(&span.get_difference(missing));
+        channel.lanes[replica].pending.union_with(&span);
+        channel.lanes[replica].outgoing = Some(Flow { index, is_unfiltered });
+        self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica }, true);
+        // The extent lets the requester report its progress.
+        if last.end == OPEN_END && context.logs[log].state.known_end - last.start > MAX_REPAIR_BACKLOG {
+            self.share_extent(context, link, log);
+        }
+    }
+}

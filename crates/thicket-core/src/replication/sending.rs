@@ -1,0 +1,259 @@
+//! Writes answers into frames, and acts on the outcome of those frames.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::compression::FrameContext;
+use super::supply::Answer;
+use super::{Context, Replicator};
+use crate::event::Event;
+use crate::federation::Federation;
+use crate::link::FrameBuilder;
+use crate::log::LogIndex;
+use crate::message::{LinkId, Message, MessageKind, RoomId};
+use crate::status::BitClass;
+use crate::wire::item::{Body, ContextCode, Envelope, Item, RoomCode, UserCode};
+
+pub enum SentItem {
+    Answer { answer: Answer, is_live: bool, defined_user: Option<u32> },
+    Fragment { message: Arc<Message>, bytes: Range<u32> },
+}
+
+/// The data section of a sent frame.
+pub struct SentData {
+    frame_number: u64,
+    frame_context: FrameContext,
+    items: SmallVec<[SentItem; 2]>,
+}
+
+pub struct DataWriter<'a> {
+    pub link: LinkId,
+    frame: &'a mut FrameBuilder,
+    /// The length of the frame's body before the data section.
+    start_bits: usize,
+    context_code: ContextCode,
+    data: SentData,
+}
+
+impl DataWriter<'_> {
+    pub fn get_bit_count(&self) -> usize {
+        self.frame.body.get_bit_count() - self.start_bits
+    }
+
+    pub fn has_content(&self) -> bool {
+        self.frame.has_content()
+    }
+
+    /// Returns the bits that remain until the frame has its target length.
+    pub fn get_free_bits(&self) -> usize {
+        self.frame.target_bits.saturating_sub(self.frame.body.get_bit_count())
+    }
+
+    /// Writes `item`, or returns by how many bits the frame's limit is too small for it.
+    pub fn write_item(&mut self, item: &Item, sent: SentItem, is_resend: bool) -> Result<(), usize> {
+        let FrameBuilder { body, bit_counts, limit_bits, .. } = &mut *self.frame;
+        let context_start = body.get_bit_count();
+        if self.data.items.is_empty() {
+            self.context_code.encode(body);
+        }
+        let item_start = body.get_bit_count();
+        let text_bits = item.encode(self.data.frame_context.flow_count, self.data.frame_context.minute, body);
+        let end = body.get_bit_count();
+        if end > *limit_bits {
+            body.truncate(context_start);
+            return Err(end - *limit_bits);
+        }
+        let (text_class, header_class) = match item {
+            _ if is_resend => (BitClass::Resend, BitClass::Resend),
+            Item::Message { body, .. } if body.kind == MessageKind::Lineage => {
+                (BitClass::TreeControl, BitClass::TreeControl)
+            }
+            _ => (BitClass::Text, BitClass::MessageHeader),
+        };
+        bit_counts.add_bits(text_class, text_bits);
+        bit_counts.add_bits(header_class, end - item_start - text_bits);
+        self.data.items.push(sent);
+        Ok(())
+    }
+}
+
+/// `get_created_index` returns the session's index of a room that was created at run time.
+pub fn build_body(
+    federation: &Federation,
+    message: &Message,
+    get_created_index: impl FnOnce(RoomId) -> Option<usize>,
+    encode_user: impl FnOnce(&Arc<str>) -> UserCode,
+) -> Body {
+    let envelope = (message.kind != MessageKind::Lineage).then(|| {
+        let index = match message.room.get_configured_index() {
+            Some(index) => federation.ranks_by_room.get(index).copied(),
+            None => get_created_index(message.room).map(|index| federation.ranks_by_room.len() + index),
+        };
+        let room = index.map_or(RoomCode::Literal(message.room), |index| RoomCode::Index(index as u32));
+        Envelope {
+            room,
+            priority: message.priority,
+            user: encode_user(&message.user),
+            sent_minute: message.sent_minute,
+        }
+    });
+    Body { kind: message.kind, envelope, payload: message.payload.clone() }
+}
+
+impl Replicator {
+    pub(super) fn begin_data<'a>(&mut self, link: LinkId, frame: &'a mut FrameBuilder, minute: u32) -> DataWriter<'a> {
+        let (frame_context, context_code) = self.peers.get_mut(link).compressor.encode_context(minute);
+        let data = SentData { frame_number: frame.number, frame_context, items: SmallVec::new() };
+        DataWriter { link, start_bits: frame.body.get_bit_count(), frame, context_code, data }
+    }
+
+    pub(super) fn finish_data(&mut self, writer: DataWriter) -> Vec<Arc<Message>> {
+        let messages = writer.data.items.iter().filter_map(|item| match item {
+            SentItem::Answer { answer, .. } => answer.message.clone(),
+            SentItem::Fragment { message, .. } => Some(message.clone()),
+        });
+        let messages = messages.collect();
+        if !writer.data.items.is_empty() {
+            self.peers.get_mut(writer.link).sent_data.push_back(writer.data);
+        }
+        messages
+    }
+
+    /// Writes `answer`, or starts a transfer if no frame can hold its message. Returns `false` if it has to wait.
+    pub(super) fn write_answer(
+        &mut self,
+        context: &mut Context,
+        writer: &mut DataWriter,
+        answer: Answer,
+        is_live: bool,
+        is_resend: bool,
+    ) -> bool {
+        if writer.get_free_bits() == 0 {
+            return false;
+        }
+        let (link, Answer { lane, flow, ref sequences, ref message }) = (writer.link, answer);
+        let compressor = &mut self.peers.get_mut(link).compressor;
+        let (start, skipped_count) =
+            (compressor.encode_start(writer.frame.number, flow, sequences.start), sequences.len() as u32 - 1);
+        let mut defined_user = None;
+        let item = message.as_ref().map_or(Item::Silence { flow, start, skipped_count }, |message| {
+            let encode_user = |name: &Arc<str>| {
+                let code = compressor.encode_user(name);
+                if let UserCode::Literal { new_index, .. } = code {
+                    defined_user = new_index;
+                }
+                code
+            };
+            let body = build_body(
+                &context.config.federation,
+                message,
+                |room| context.forest.find_peer_room_index(link, room),
+                encode_user,
+            );
+            Item::Message { flow, start, skipped_count, is_live, body }
+        });
+        let answer = Answer { lane, flow, sequences: sequences.clone(), message: message.clone() };
+        if writer.write_item(&item, SentItem::Answer { answer, is_live, defined_user }, is_resend).is_err() {
+            let needs_fragments =
+                |message: &&Arc<Message>| !writer.has_content() || message.payload.bit_count > writer.frame.limit_bits;
+            return message
+                .as_ref()
+                .filter(needs_fragments)
+                .is_some_and(|message| self.start_transfer(context, link, lane.log, message, is_live));
+        }
+        compressor.record_item(writer.frame.number, flow, sequences.end);
+
+        let channel = self.channels.find_or_add(context, link, lane.log);
+        if let Some(message) = message {
+            channel.in_flight.insert(sequences.end - 1..sequences.end);
+            let counters = &mut context.links[link].counters;
+            *(if is_resend { &mut counters.resent_messages } else { &mut counters.sent_messages }) +=
+                u64::from(message.kind != MessageKind::Lineage);
+        }
+        let pending = &mut channel.lanes[lane.replica].pending;
+        pending.remove(sequences.clone());
+        if pending.get_first().is_some_and(|first| first.start < sequences.start) {
+            self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, true);
+        }
+        true
+    }
+
+    /// Acts on the peer's verdicts on this node's frames, each a frame number and whether it was lost.
+    pub fn handle_outcomes(&mut self, context: &mut Context, link: LinkId, outcomes: &[(u64, bool)]) {
+        let mut lost_answers = Vec::new();
+        for &(number, is_lost) in outcomes {
+            let peer = self.peers.get_mut(link);
+            let Some(data) = peer.sent_data.pop_front_if(|data| data.frame_number == number) else { continue };
+            if !is_lost {
+                peer.compressor.acknowledge_context(data.frame_context);
+            }
+            for item in data.items {
+                match item {
+                    SentItem::Answer { answer, is_live, .. } if is_lost => lost_answers.push((answer, is_live)),
+                    SentItem::Answer { answer, defined_user, .. } => {
+                        self.peers.get_mut(link).compressor.acknowledge_item(
+                            answer.flow,
+                            answer.sequences.end,
+                            defined_user,
+                        );
+                        if let Some(message) = &answer.message {
+                            self.record_delivery(context, link, answer.lane.log, message);
+                        }
+                    }
+                    SentItem::Fragment { message, bytes } => {
+                        self.handle_fragment_outcome(context, link, &message, bytes, is_lost)
+                    }
+                }
+            }
+        }
+        // Each goes to the head of its queue, so the oldest goes last.
+        for (answer, is_live) in lost_answers.into_iter().rev() {
+            self.restore_answer(context, link, answer, is_live);
+        }
+        let peer = self.peers.get_mut(link);
+        while let Some((_, lane)) =
+            peer.cancelled_lanes.pop_front_if(|(ticket, _)| context.links.is_processed(link, *ticket))
+        {
+            let channel = self.channels.find_or_add(context, link, lane.log);
+            if channel.lanes[lane.replica].outgoing.is_some() {
+                peer.queues.schedule_lane(context, channel, lane, true);
+            }
+        }
+    }
+
+    pub(super) fn record_delivery(&mut self, context: &mut Context, link: LinkId, log: LogIndex, message: &Message) {
+        let channel = self.channels.find_or_add(context, link, log);
+        channel.record_delivery(message.id.sequence);
+        if channel.lanes.iter().any(|lane| lane.pending.contains(message.id.sequence)) {
+            context.logs.mark_changed(log);
+        }
+        if log == context.logs.get_current() {
+            self.forwarded_end = self.forwarded_end.max(message.id.sequence + 1);
+        }
+        if message.id.log.origin == context.config.server && message.kind != MessageKind::Lineage {
+            context.logs.events.push(Event::Forwarded(message.id));
+        }
+    }
+
+    /// Makes the sequence numbers of a lost answer pending again.
+    fn restore_answer(&mut self, context: &mut Context, link: LinkId, answer: Answer, is_live: bool) {
+        let (channel, queues) =
+            (self.channels.find_or_add(context, link, answer.lane.log), &mut self.peers.get_mut(link).queues);
+        let lane = &mut channel.lanes[answer.lane.replica];
+        if lane.outgoing.is_some() {
+            lane.pending.insert(answer.sequences.clone());
+        }
+        if let Some(message) = answer.message {
+            channel.in_flight.remove(answer.sequences.end - 1..answer.sequences.end);
+            if is_live {
+                queues.enqueue_resend(context.now, answer.lane, message);
+            }
+        }
+        // The other lanes may have been waiting for this copy.
+        for replica in 0..channel.lanes.len() {
+            queues.schedule_lane(context, channel, super::LaneKey { replica, ..answer.lane }, is_live);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Decides what can be answered to a peer's requests.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::channel::Channel;
+use super::scheduler::LaneKey;
+use super::{Context, Replicator, get_supply_filter};
+use crate::log::{Log, LogIndex};
+use crate::message::{LinkId, Message};
+use crate::range_set::{OPEN_END, RangeSet};
+use crate::room_set::RoomSet;
+
+/// The most stored messages that are read to find one answer.
+const SCAN_BATCH: usize = 48;
+
+/// The statement that the requester holds all that it needs within `sequences`, once it has `message`.
+#[derive(Clone)]
+pub struct Answer {
+    pub lane: LaneKey,
+    pub flow: u32,
+    pub sequences: Range<u32>,
+    /// The message at the last of `sequences`, or `None` for silence.
+    pub message: Option<Arc<Message>>,
+}
+
+/// Returns the numbers in `window` that cannot be skipped for a requester of `rooms`: the messages that it needs, and
+/// the numbers of which this node knows nothing. `stored` lists all stored messages in `window`.
+fn find_unskippable(
+    log: &Log,
+    channel: &Channel,
+    rooms: &RoomSet,
+    window: Range<u32>,
+    stored: &[Arc<Message>],
+) -> RangeSet {
+    let mut unskippable = RangeSet::from(window);
+    log.coverage.remove_covered(&mut unskippable, rooms);
+    for message in stored {
+        let sequences = message.id.sequence..message.id.sequence + 1;
+        if rooms.contains(message.room) {
+            unskippable.insert(sequences);
+        } else if !unskippable.is_empty() {
+            unskippable.remove(sequences);
+        }
+    }
+    unskippable.subtract(&channel.peer_holds);
+    unskippable
+}
+
+/// Returns whether silence over `sequences` is worth an item of its own, instead of waiting for the next message.
+fn is_silence_due(context: &Context, channel: &Channel, lane: LaneKey, sequences: Range<u32>) -> bool {
+    // A stale position makes the next graft expensive, so a long run is reported, later on a slower link.
+    let max_length = (20_000.0 / context.config.links[channel.link.0].bps).clamp(24.0, 128.0) as usize;
+    let is_open =
+        channel.lanes[lane.replica].pending.find_range(sequences.start).is_some_and(|range| range.end == OPEN_END);
+    !is_open
+        || sequences.len() >= max_length
+        || context.logs[lane.log].state.declared_end.is_some()
+        || sequences.start < channel.peer_holds.get_span().end.max(channel.in_flight.get_span().end)
+}
+
+impl Replicator {
+    /// Queues a newly stored message for the peers that have requested it.
+    pub fn forward_message(&mut self, context: &mut Context, log: LogIndex, message: &Arc<Message>, is_live: bool) {
+        for channel in self.channels.list_mut(log) {
+            for replica in 0..channel.lanes.len() {
+                let (lane, key) = (&channel.lanes[replica], LaneKey { log, replica });
+                let Some(flow) = lane.outgoing.filter(|_| lane.pending.contains(message.id.sequence)) else { continue };
+                let rooms = get_supply_filter(
+                    context.forest,
+                    &self.all_rooms,
+                    channel.link,
+                    context.get_tree(log, replica),
+                    flow,
+                );
+                if rooms.is_some_and(|rooms| rooms.contains(message.room)) {
+                    let queues = &mut self.peers.get_mut(channel.link).queues;
+                    if !(is_live && queues.enqueue_message(context.now, key, message)) {
+                        queues.schedule_lane(context, channel, key, false);
+                    }
+                }
+            }
+        }
+        self.record_found_message(log, message.id.sequence);
+    }
+
+    /// Schedules a scan of every lane of `log` that has unanswered sequence numbers.
+    pub(super) fn schedule_all_lanes(&mut self, context: &Context, log: LogIndex) {
+        self.schedule_lanes(context, log, |_, _, _| true);
+    }
+
+    pub(super) fn schedule_due_silence(&mut self, context: &Context, log: LogIndex) {
+        self.schedule_lanes(context, log, |channel, lane, sequences| is_silence_due(context, channel, lane, sequences));
+    }
+
+    fn schedule_lanes(
+        &mut self,
+        context: &Context,
+        log: LogIndex,
+        predicate: impl Fn(&Channel, LaneKey, Range<u32>) -> bool,
+    ) {
+        let known_end = context.logs[log].state.known_end;
+        for channel in self.channels.list_mut(log) {
+            for replica in 0..channel.lanes.len() {
+                let (lane, key) = (&channel.lanes[replica], LaneKey { log, replica });
+                if let Some(first) =
+                    lane.pending.get_first().filter(|first| !lane.is_scheduled && first.start < known_end)
+                    && predicate(channel, key, first.start..known_end)
+                {
+                    self.peers.get_mut(channel.link).queues.schedule_lane(context, channel, key, true);
+                }
+            }
+        }
+    }
+
+    /// Returns the answer that carries `message`, unless the peer no longer needs it from this node.
+    pub(super) fn build_answer(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        lane: LaneKey,
+        message: &Arc<Message>,
+    ) -> Option<Answer> {
+        let (channel, sequence) = (self.channels.find_or_add(context, link, lane.log), message.id.sequence);
+        let flow = channel.get_open_outgoing(context.links, lane.replica).filter(|_| channel.is_unsent(sequence))?;
+        let rooms =
+            get_supply_filter(context.forest, &self.all_rooms, link, context.get_tree(lane.log, lane.replica), flow)?;
+        let mut start =
+            channel.lanes[lane.replica].pending.find_range(sequence)?.start.max(sequence.saturating_sub(256));
+        if start < sequence {
+            let stored = context.store.read_messages(message.id.log, start..sequence, 256);
+            start = start.max(
+                find_unskippable(&context.logs[lane.log], channel, rooms, start..sequence, &stored).get_span().end,
+            );
+        }
+        Some(Answer { lane, flow: flow.index, sequences: start..sequence + 1, message: Some(message.clone()) })
+    }
+
+    /// Returns the answer with the lowest sequence numbers that is due on `lane`.
+    pub(super) fn scan_lane(&mut self, context: &mut Context, link: LinkId, lane: LaneKey) -> Option<Answer> {
+        if let Some(answer) = self.find_fetched_message(context, link, lane) {
+            return Some(answer);
+        }
+        let (channel, log) = (&*self.channels.find_or_add(context, link, lane.log), &context.logs[lane.log]);
+        let flow = channel.get_open_outgoing(context.links, lane.replica)?;
+        let rooms =
+            get_supply_filter(context.forest, &self.all_rooms, link, context.get_tree(lane.log, lane.replica), flow)?;
+        for pending in channel.lanes[lane.replica].pending.iter() {
+            let mut remaining = pending.start..pending.end.min(log.state.known_end);
+            while !remaining.is_empty() {
+                let stored = context.store.read_messages(log.id, remaining.clone(), SCAN_BATCH);
+                let message_index = stored
+                    .iter()
+                    .position(|message| rooms.contains(message.room) && channel.is_unsent(message.id.sequence));
+                let message = message_index.map(|index| &stored[index]);
+                let batch_end = stored.get(SCAN_BATCH - 1).map_or(remaining.end, |last| last.id.sequence + 1);
+                let window = remaining.start..message.map_or(batch_end, |message| message.id.sequence);
+                let unskippable = find_unskippable(
+                    log,
+                    channel,
+                    rooms,
+                    window.clone(),
+                    &stored[..message_index.unwrap_or(stored.len())],
+                );
+                if let Some(message) = message {
+                    let sequences = window.start.max(unskippable.get_span().end)..window.end + 1;
+                    return Some(Answer { lane, flow: flow.index, sequences, message: Some(message.clone()) });
+                }
+                let silence = RangeSet::from(window).get_difference(&unskippable).get_first();
+                if let Some(sequences) =
+                    silence.filter(|silence| is_silence_due(context, channel, lane, silence.start..remaining.end))
+                {
+                    return Some(Answer { lane, flow: flow.index, sequences, message: None });
+                }
+                remaining.start = batch_end;
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,280 @@
+//! Keeps a node attached to the best root: repair after a lost parent, election, and the merging of trees.
+//!
+//! A node never grafts onto a server of its own subtree, and it leaves its parent if it finds itself in a child's
+//! subtree, so a loop is rare and short. A route to a root that the node has lost may be stale. It is used only if it
+//! is shorter than the lost one, or after the root has answered a `Verify` along it.
+
+use std::cmp::Ordering;
+
+use smallvec::SmallVec;
+
+use super::{Forest, LinkList};
+use crate::config::Config;
+use crate::link::Links;
+use crate::message::{LinkId, ServerId};
+use crate::time::Instant;
+use crate::wire::control::{Record, Root, TreeRecord};
+
+/// An orphan waits this long for its best candidate to be confirmed, before it takes a worse one or tells its subtree.
+const VERIFY_TIMEOUT_S: f64 = 16.0;
+const VERIFY_INTERVAL_S: f64 = 60.0;
+const CONFIRMATION_LIFETIME_S: f64 = 20.0;
+/// Moves in the subtree can make a node appear in a child's interest for a while without a loop.
+const LOOP_TIMEOUT_S: f64 = 45.0;
+/// A root keeps its majority for this long after its tree has shrunk, while orphaned subtrees return.
+const MAJORITY_TIMEOUT_S: f64 = 120.0;
+const CHECK_INTERVAL_S: f64 = 2.0;
+/// The class of 8,192 bps. More capacity does not make a better root.
+const MAX_CAPACITY_CLASS: u8 = 26;
+
+/// Returns twice the binary logarithm of the node's total link rate.
+pub fn compute_capacity_class(config: &Config) -> u8 {
+    let sum_rates = |modem| config.links.iter().filter(|link| link.modem == modem).map(|link| link.bps).sum::<f64>();
+    let shared_bps: f64 =
+        config.modems.iter().enumerate().map(|(index, modem)| modem.bps.min(sum_rates(Some(index)))).sum();
+    ((2.0 * (shared_bps + sum_rates(None)).log2()) as u8).min(MAX_CAPACITY_CLASS)
+}
+
+/// Ranks the candidates for a root so that each wins with a probability that grows with the fourth power of its
+/// capacity, and independently in each tree.
+fn compute_rank(root: Root, tree: usize) -> (u32, u32) {
+    let mut hash = u32::from(root.server.0) << 8 | tree as u32 | 1 << 31;
+    for multiplier in [0x7feb_352d, 0x846c_a68b] {
+        hash = (hash ^ hash >> 15).wrapping_mul(multiplier);
+    }
+    (2 * u32::from(root.capacity_class) + hash.leading_zeros(), hash)
+}
+
+fn compare_roots(left: Option<Root>, right: Option<Root>, tree: usize) -> Ordering {
+    if left.map(|root| root.server) == right.map(|root| root.server) {
+        return Ordering::Equal;
+    }
+    let get_key = |root: Root| (root.has_majority, compute_rank(root, tree));
+    left.map(get_key).cmp(&right.map(get_key))
+}
+
+#[derive(Default)]
+pub struct Attachment {
+    pub check_at: Instant,
+    /// When the node last lost its parent or its root.
+    detached_at: Instant,
+    lost_roots: SmallVec<[ServerId; 4]>,
+    in_own_subtree_since: Option<Instant>,
+    had_majority_at: Instant,
+    /// The links whose `Verify` is unanswered, and the parent to which it was passed on.
+    verifying_peers: LinkList,
+    forwarded_to: Option<LinkId>,
+    /// When this node sent its own `Verify` on a link, and when a link answered with a `Confirm`.
+    verifications: SmallVec<[(LinkId, Instant); 2]>,
+    confirmations: SmallVec<[(LinkId, Instant); 2]>,
+}
+
+impl Attachment {
+    pub fn new(now: Instant) -> Self {
+        Self { detached_at: now, ..Self::default() }
+    }
+
+    pub fn record_verify(&mut self, link: LinkId) {
+        if !self.verifying_peers.contains(&link) {
+            self.verifying_peers.push(link);
+        }
+    }
+
+    pub fn record_confirm(&mut self, now: Instant, link: LinkId) {
+        self.verifications.retain(|(other, _)| *other != link);
+        self.confirmations.retain(|(other, _)| *other != link);
+        self.confirmations.push((link, now));
+    }
+
+    fn record_loss(&mut self, now: Instant, root: Option<Root>) {
+        let Some(root) = root else { return };
+        self.lost_roots.retain(|server| *server != root.server);
+        self.lost_roots.truncate(7);
+        self.lost_roots.insert(0, root.server);
+        self.detached_at = now;
+        self.confirmations.clear();
+    }
+}
+
+/// A neighbour that could be the parent.
+pub(super) struct Candidate {
+    pub link: LinkId,
+    pub root: Root,
+    pub depth: u32,
+}
+
+impl Forest {
+    /// Stops using `link` as a parent in one tree.
+    pub(super) fn abandon_link(&mut self, now: Instant, index: usize, link: LinkId) {
+        let tree = &mut self.trees[index];
+        tree.previous_parent.take_if(|(previous, _)| *previous == link);
+        tree.attachment.forwarded_to.take_if(|parent| *parent == link);
+        if tree.parent == Some(link) {
+            self.repair_count += 1;
+            tree.parent = tree.previous_parent.take().map(|(previous, _)| previous);
+            tree.attachment.record_loss(now, tree.root);
+        }
+    }
+
+    pub(super) fn list_candidates(&self, index: usize) -> impl Iterator<Item = Candidate> {
+        let tree = &self.trees[index];
+        self.neighbors.iter().filter_map(move |(&link, neighbor)| {
+            let (root, summary) = (neighbor.routes[index].root?, neighbor.routes[index].summary?);
+            let is_outside = root.server != self.server && !tree.interest.contains_server(neighbor.server);
+            (neighbor.is_responsive && is_outside && tree.parent != Some(link)).then_some(Candidate {
+                link,
+                root,
+                depth: summary.depth,
+            })
+        })
+    }
+
+    pub(super) fn is_root(&self, index: usize) -> bool {
+        self.trees[index].root.is_some_and(|root| root.server == self.server)
+    }
+
+    pub(super) fn update_attachment(&mut self, now: Instant, links: &mut Links, index: usize) {
+        let tree = &mut self.trees[index];
+        tree.previous_parent.take_if(|(_, deadline)| *deadline <= now);
+        tree.attachment.verifications.retain(|(_, time)| now.get_seconds_since(*time) < VERIFY_INTERVAL_S);
+        tree.attachment.confirmations.retain(|(_, time)| now.get_seconds_since(*time) < CONFIRMATION_LIFETIME_S);
+
+        self.break_loop(now, index);
+        self.inherit_root(now, index);
+        let has_candidates = self.seek_better_root(now, links, index);
+        let is_root = self.is_root(index);
+        let tree = &mut self.trees[index];
+        let detached_s = now.get_seconds_since(tree.attachment.detached_at);
+        if tree.parent.is_none() && !is_root && (!has_candidates || detached_s >= VERIFY_TIMEOUT_S) {
+            tree.root = None;
+        }
+        self.hold_election(now, index);
+
+        let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
+        let is_stable =
+            tree.root.is_some() && (is_root || tree.parent.is_some()) && tree.attachment.in_own_subtree_since.is_none();
+        let interval_s = if is_stable { VERIFY_INTERVAL_S } else { CHECK_INTERVAL_S };
+        tree.attachment.check_at =
+            now.add_seconds(interval_s).min(tree.previous_parent.map_or(Instant::NEVER, |(_, deadline)| deadline));
+    }
+
+    fn break_loop(&mut self, now: Instant, index: usize) {
+        let is_in_own_subtree = self.list_children(index).any(|(_, child)| child.interest.contains_server(self.server));
+        let tree = &mut self.trees[index];
+        let since = &mut tree.attachment.in_own_subtree_since;
+        *since = (is_in_own_subtree && tree.parent.is_some()).then(|| since.unwrap_or(now));
+        if since.take_if(|since| now.get_seconds_since(*since) >= LOOP_TIMEOUT_S).is_some() {
+            tree.list_parents().into_iter().for_each(|link| self.abandon_link(now, index, link));
+        }
+    }
+
+    fn inherit_root(&mut self, now: Instant, index: usize) {
+        let tree = &mut self.trees[index];
+        let Some(parent) = tree.parent else { return };
+        let route = self.neighbors[&parent].routes[index];
+        // A parent that is a child, or that leads to this node, is the start of a loop.
+        if tree.children.contains_key(&parent) || route.root.is_some_and(|root| root.server == self.server) {
+            tree.previous_parent = None;
+            return self.abandon_link(now, index, parent);
+        }
+        if compare_roots(route.root, tree.root, index) == Ordering::Less {
+            tree.attachment.record_loss(now, tree.root);
+        }
+        tree.root = route.root;
+        tree.depth = route.summary.map_or(tree.depth, |summary| summary.depth.saturating_add(1));
+    }
+
+    /// Grafts onto a neighbour with a better root, or asks it to verify its route. Returns whether there is one.
+    fn seek_better_root(&mut self, now: Instant, links: &mut Links, index: usize) -> bool {
+        let tree = &self.trees[index];
+        let is_orphan = tree.parent.is_none() && !self.is_root(index);
+        let own_root = tree.root.filter(|_| !is_orphan);
+        let mut candidates: Vec<_> = self
+            .list_candidates(index)
+            .filter(|candidate| compare_roots(Some(candidate.root), own_root, index).is_gt())
+            .collect();
+        if candidates.is_empty() {
+            return false;
+        }
+        let loads = self.compute_loads(links);
+        candidates.sort_by_cached_key(|candidate| {
+            let cost = self.compute_parent_cost(links, &loads, index, candidate.link);
+            (std::cmp::Reverse((candidate.root.has_majority, compute_rank(candidate.root, index))), cost.to_bits())
+        });
+        let is_trusted = |candidate: &Candidate| {
+            let is_shorter = is_orphan
+                && tree.root.is_some_and(|root| root.server == candidate.root.server)
+                && candidate.depth < tree.depth;
+            is_shorter
+                || !tree.attachment.lost_roots.contains(&candidate.root.server)
+                || tree.attachment.confirmations.iter().any(|(link, _)| *link == candidate.link)
+        };
+        let trusted_index = candidates.iter().position(is_trusted);
+
+        let tree = &mut self.trees[index];
+        let mut is_waiting = false;
+        for candidate in candidates.iter().take(trusted_index.unwrap_or(candidates.len())) {
+            let verifications = &mut tree.attachment.verifications;
+            let sent_at = verifications.iter().find(|(link, _)| *link == candidate.link).map(|(_, time)| *time);
+            if sent_at.is_none() {
+                verifications.push((candidate.link, now));
+                links.enqueue_record(candidate.link, Record::Tree(index, TreeRecord::Verify));
+            }
+            is_waiting |= now.get_seconds_since(sent_at.unwrap_or(now)) < VERIFY_TIMEOUT_S / 2.0;
+        }
+        if let Some(trusted_index) = trusted_index.filter(|_| !is_waiting || !is_orphan) {
+            (tree.parent, tree.previous_parent) = (Some(candidates[trusted_index].link), None);
+            self.inherit_root(now, index);
+        }
+        true
+    }
+
+    /// Makes this node the root if it has been without one for long enough, or if it has twice the root's capacity.
+    fn hold_election(&mut self, now: Instant, index: usize) {
+        let mut claim = Root { server: self.server, capacity_class: self.capacity_class, has_majority: false };
+        let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
+        let attachment = &mut tree.attachment;
+        match tree.root {
+            Some(root) if is_root => {
+                let has_majority = tree.interest.count_servers() * 2 > self.federation.get_founder_count().max(2);
+                if has_majority {
+                    attachment.had_majority_at = now;
+                }
+                claim.has_majority = has_majority
+                    || root.has_majority && now.get_seconds_since(attachment.had_majority_at) < MAJORITY_TIMEOUT_S;
+            }
+            Some(root)
+                if claim.capacity_class >= root.capacity_class + 2
+                    && compute_rank(claim, index) > compute_rank(root, index) =>
+            {
+                (claim.has_majority, attachment.had_majority_at) = (root.has_majority, now);
+            }
+            Some(_) => return,
+            None => {
+                // The better candidates claim first, so that most nodes never do. A lost root may yet be confirmed.
+                let rank_deficit = (2 * u32::from(MAX_CAPACITY_CLASS) + 6).saturating_sub(compute_rank(claim, index).0);
+                let delay_s = if attachment.lost_roots.is_empty() { 0.0 } else { VERIFY_TIMEOUT_S }
+                    + 6.0 * f64::from(rank_deficit).sqrt();
+                if now.get_seconds_since(attachment.detached_at) < delay_s {
+                    return;
+                }
+            }
+        }
+        (tree.root, tree.parent, tree.previous_parent, tree.depth) = (Some(claim), None, None, 0);
+    }
+
+    pub(super) fn answer_verifications(&mut self, now: Instant, links: &mut Links, index: usize) {
+        let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
+        let attachment = &mut tree.attachment;
+        if is_root || attachment.confirmations.iter().any(|&(link, time)| Some(link) == tree.parent && time == now) {
+            attachment.forwarded_to = None;
+            for link in attachment.verifying_peers.drain(..).filter(|link| self.neighbors.contains_key(link)) {
+                links.enqueue_record(link, Record::Tree(index, TreeRecord::Confirm));
+            }
+        } else if let Some(parent) = tree.parent.filter(|_| !attachment.verifying_peers.is_empty())
+            && attachment.forwarded_to.replace(parent) != Some(parent)
+        {
+            links.enqueue_record(parent, Record::Tree(index, TreeRecord::Verify));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What a subtree subscribes to, and what each end of a tree edge knows of it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
+
+use crate::federation::Federation;
+use crate::message::{RoomId, ServerId};
+use crate::room_set::RoomSet;
+use crate::wire::control::TreeRecord;
+
+/// One `Graft` toggles at most this many rooms, so that it fits in a batch.
+const MAX_ROOMS_PER_GRAFT: usize = 1024;
+
+/// The servers of a subtree, each of which stands for its configured rooms, and the rooms they joined at run time.
+#[derive(Clone, Debug, Default)]
+pub struct Interest {
+    pub servers: FixedBitSet,
+    pub joined_rooms: BTreeSet<RoomId>,
+}
+
+impl Interest {
+    pub fn contains_server(&self, server: ServerId) -> bool {
+        self.servers.contains(server.0.into())
+    }
+
+    pub fn count_servers(&self) -> usize {
+        self.servers.count_ones(..)
+    }
+
+    pub fn union_with(&mut self, other: &Self) {
+        self.servers.union_with(&other.servers);
+        self.joined_rooms.extend(&other.joined_rooms);
+    }
+
+    /// Returns a `Graft` that brings `self` closer to `target`, or `None` if they are equal.
+    pub fn build_graft(&self, target: &Self) -> Option<TreeRecord> {
+        let mut servers: Vec<_> =
+            self.servers.symmetric_difference(&target.servers).map(|index| ServerId(index as u16)).collect();
+        servers.sort_unstable();
+        let rooms: Vec<_> =
+            self.joined_rooms.symmetric_difference(&target.joined_rooms).take(MAX_ROOMS_PER_GRAFT).copied().collect();
+        (!servers.is_empty() || !rooms.is_empty()).then_some(TreeRecord::Graft { servers, rooms })
+    }
+
+    pub fn apply_graft(&mut self, servers: &[ServerId], rooms: &[RoomId]) {
+        for server in servers {
+            self.servers.grow(usize::from(server.0) + 1);
+            self.servers.toggle(server.0.into());
+        }
+        for room in rooms {
+            if !self.joined_rooms.remove(room) {
+                self.joined_rooms.insert(*room);
+            }
+        }
+    }
+
+    pub fn build_room_set(&self, federation: &Federation) -> RoomSet {
+        let mut rooms = RoomSet::default();
+        let configured =
+            self.servers.ones().filter_map(|index| federation.get_configured_rooms(ServerId(index as u16)));
+        configured.for_each(|server_rooms| rooms.union_with(server_rooms));
+        self.joined_rooms.iter().for_each(|&room| rooms.insert(room));
+        rooms
+    }
+}
+
+struct GraftVersion {
+    rooms: Arc<RoomSet>,
+    ticket: u64,
+    /// The first of the parent's frames that is known to have been built after it processed the `Graft`.
+    first_frame: u64,
+}
+
+/// The rooms that a parent may have been filtering for when it built a frame.
+///
+/// A parent's statement that a range holds nothing for this node is true only for the interest that the parent knew.
+#[derive(Default)]
+pub struct GraftHistory(VecDeque<GraftVersion>);
+
+impl GraftHistory {
+    pub fn record_graft(&mut self, ticket: u64, rooms: Arc<RoomSet>) {
+        self.0.push_back(GraftVersion { rooms, ticket, first_frame: u64::MAX });
+    }
+
+    /// Records which grafts are acknowledged as of the parent's frame `frame_number`.
+    pub fn record_acknowledgement(&mut self, frame_number: u64, is_processed: impl Fn(u64) -> bool) {
+        for version in
+            self.0.iter_mut().filter(|version| version.first_frame == u64::MAX && is_processed(version.ticket))
+        {
+            version.first_frame = frame_number;
+        }
+        // Frames more than 128 numbers back are no longer accepted.
+        while self.0.get(1).is_some_and(|next| next.first_frame.saturating_add(128) < frame_number) {
+            self.0.pop_front();
+        }
+    }
+
+    /// Returns the rooms that are in every interest that the parent can have used for frame `frame_number`.
+    pub fn get_certain_rooms(&self, frame_number: u64) -> Arc<RoomSet> {
+        let oldest = self.0.iter().rposition(|version| version.first_frame <= frame_number).unwrap_or(0);
+        let versions = self.0.iter().skip(oldest).map(|version| version.rooms.clone());
+        let intersect = |mut rooms: Arc<RoomSet>, other: Arc<RoomSet>| {
+            if !other.is_superset(&rooms) {
+                Arc::make_mut(&mut rooms).intersect_with(&other);
+            }
+            rooms
+        };
+        versions.reduce(intersect).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trusts_added_room_only_from_acknowledging_frame() {
+        let (room, mut rooms) = (RoomId::from_configured_index(3), RoomSet::default());
+        rooms.insert(room);
+        let mut history = GraftHistory::default();
+        history.record_graft(1, Arc::default());
+        history.record_acknowledgement(5, |_| true);
+        history.record_graft(2, Arc::new(rooms));
+        assert!(!history.get_certain_rooms(9).contains(room));
+
+        history.record_acknowledgement(9, |_| true);
+        assert!(!history.get_certain_rooms(8).contains(room));
+        assert!(history.get_certain_rooms(9).contains(room));
+
+        history.record_graft(3, Arc::default());
+        assert!(!history.get_certain_rooms(10).contains(room));
+    }
+}

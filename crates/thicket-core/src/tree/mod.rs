@@ -1,0 +1,364 @@
+//! The spanning trees: who this node's parent and children are in each, and what their subtrees subscribe to.
+//!
+//! The trees only tell `replication` whom to ask. A transient loop or a second root costs time, never a message.
+
+mod advertising;
+mod attachment;
+mod balance;
+mod interest;
+mod metric;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use indexmap::IndexSet;
+use interest::{GraftHistory, Interest};
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
+use traffic::TrafficEstimate;
+
+use crate::config::Config;
+use crate::federation::Federation;
+use crate::link::Links;
+use crate::message::{LinkId, Message, MessageKind, RoomId, ServerId};
+use crate::room_set::RoomSet;
+use crate::status::TreeStatus;
+use crate::time::Instant;
+use crate::wire::bits::{DecodeResult, check_below};
+use crate::wire::control::{Load, Record, Root, Summary, TreeRecord};
+
+/// The limit on the run-time rooms that a peer mentions in one session, which bounds what it can make this node allocate.
+const MAX_GRAFTED_ROOMS: usize = 1 << 18;
+
+pub type LinkList = SmallVec<[LinkId; 8]>;
+
+/// What one end of a link has told the other about one tree.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Route {
+    root: Option<Root>,
+    summary: Option<Summary>,
+}
+
+/// A peer with a compatible session.
+struct Neighbor {
+    server: ServerId,
+    is_responsive: bool,
+    /// By tree: the peer's routes, this node's routes as the peer knows them, and this node's grafts on the peer.
+    routes: Vec<Route>,
+    advertised_routes: Vec<Route>,
+    grafts: Vec<GraftHistory>,
+    load: Load,
+    advertised_load: Load,
+    next_summary_at: Instant,
+    /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
+    own_rooms: IndexSet<RoomId, FxBuildHasher>,
+    peer_rooms: IndexSet<RoomId, FxBuildHasher>,
+}
+
+#[derive(Default)]
+struct Child {
+    interest: Interest,
+    rooms: RoomSet,
+}
+
+#[derive(Default)]
+struct Tree {
+    root: Option<Root>,
+    depth: u32,
+    parent: Option<LinkId>,
+    /// The parent before a voluntary move, which keeps supplying until this time while the new path fills.
+    previous_parent: Option<(LinkId, Instant)>,
+    children: BTreeMap<LinkId, Child>,
+    /// The interest of this node and its responsive children, and its rooms.
+    interest: Interest,
+    rooms: Arc<RoomSet>,
+    /// The interest that each parent has been sent.
+    subscriptions: BTreeMap<LinkId, Interest>,
+    attachment: attachment::Attachment,
+    /// No voluntary move happens before this time.
+    hold_until: Instant,
+}
+
+impl Tree {
+    fn list_parents(&self) -> LinkList {
+        self.parent.into_iter().chain(self.previous_parent.map(|(link, _)| link)).collect()
+    }
+}
+
+pub struct Forest {
+    server: ServerId,
+    federation: Arc<Federation>,
+    capacity_class: u8,
+    own_interest: Interest,
+    trees: Vec<Tree>,
+    neighbors: BTreeMap<LinkId, Neighbor>,
+    traffic: TrafficEstimate,
+    /// Bit sets of the trees whose inputs have changed, and of those that `replication` has to examine.
+    stale_trees: u32,
+    changed_trees: u32,
+    pub repair_count: u64,
+    pub move_count: u64,
+}
+
+impl Forest {
+    pub fn new(now: Instant, config: &Config) -> Self {
+        let mut own_interest = Interest::default();
+        own_interest.apply_graft(&[config.server], &[]);
+        let make_tree = || Tree { attachment: attachment::Attachment::new(now), ..Tree::default() };
+        Self {
+            server: config.server,
+            federation: config.federation.clone(),
+            capacity_class: attachment::compute_capacity_class(config),
+            own_interest,
+            trees: std::iter::repeat_with(make_tree).take(config.federation.tree_count).collect(),
+            neighbors: BTreeMap::new(),
+            traffic: TrafficEstimate::new(now, &config.federation),
+            stale_trees: u32::MAX,
+            changed_trees: 0,
+            repair_count: 0,
+            move_count: 0,
+        }
+    }
+
+    pub fn set_joined_rooms(&mut self, rooms: impl IntoIterator<Item = RoomId>) {
+        self.own_interest.joined_rooms = rooms.into_iter().collect();
+        self.stale_trees = u32::MAX;
+    }
+
+    pub fn has_neighbor(&self, link: LinkId) -> bool {
+        self.neighbors.contains_key(&link)
+    }
+
+    pub fn add_neighbor(&mut self, now: Instant, link: LinkId, server: ServerId) {
+        let neighbor = Neighbor {
+            server,
+            is_responsive: true,
+            routes: vec![Route::default(); self.trees.len()],
+            advertised_routes: vec![Route::default(); self.trees.len()],
+            grafts: self.trees.iter().map(|_| GraftHistory::default()).collect(),
+            load: Load::default(),
+            advertised_load: Load::default(),
+            next_summary_at: now,
+            own_rooms: IndexSet::default(),
+            peer_rooms: IndexSet::default(),
+        };
+        self.neighbors.insert(link, neighbor);
+        self.stale_trees = u32::MAX;
+    }
+
+    pub fn remove_neighbor(&mut self, now: Instant, link: LinkId) {
+        self.set_responsive(now, link, false);
+        self.neighbors.remove(&link);
+        for tree in &mut self.trees {
+            tree.children.remove(&link);
+            tree.subscriptions.remove(&link);
+        }
+    }
+
+    pub fn set_responsive(&mut self, now: Instant, link: LinkId, is_responsive: bool) {
+        let Some(neighbor) = self.neighbors.get_mut(&link).filter(|neighbor| neighbor.is_responsive != is_responsive)
+        else {
+            return;
+        };
+        neighbor.is_responsive = is_responsive;
+        (self.stale_trees, self.changed_trees) = (u32::MAX, u32::MAX);
+        if !is_responsive {
+            (0..self.trees.len()).for_each(|tree| self.abandon_link(now, tree, link));
+        }
+    }
+
+    pub fn handle_load(&mut self, link: LinkId, load: Load) {
+        self.neighbors.entry(link).and_modify(|neighbor| neighbor.load = load);
+    }
+
+    pub fn handle_record(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        link: LinkId,
+        index: usize,
+        record: TreeRecord,
+    ) -> DecodeResult<()> {
+        let (Some(neighbor), tree) = (self.neighbors.get_mut(&link), &mut self.trees[index]) else { return Ok(()) };
+        self.stale_trees |= 1 << index;
+        match record {
+            TreeRecord::Root(root) => neighbor.routes[index] = Route { root, summary: None },
+            TreeRecord::Summary(summary) => neighbor.routes[index].summary = Some(summary),
+            TreeRecord::Graft { servers, rooms } => {
+                neighbor.peer_rooms.extend(&rooms);
+                check_below("grafted room count", neighbor.peer_rooms.len() as u64, MAX_GRAFTED_ROOMS)?;
+                let is_new_child = !tree.children.contains_key(&link);
+                let child = tree.children.entry(link).or_default();
+                child.interest.apply_graft(&servers, &rooms);
+                child.rooms = child.interest.build_room_set(&self.federation);
+                self.changed_trees |= 1 << index;
+                if is_new_child {
+                    // A child has no route of its own to offer, and advertises none until it prunes.
+                    neighbor.routes[index] = Route::default();
+                    self.refuse_if_overloaded(links, link, index);
+                }
+            }
+            TreeRecord::Prune => {
+                tree.children.remove(&link);
+                self.changed_trees |= 1 << index;
+            }
+            TreeRecord::Refuse => self.undo_move(now, link, index),
+            TreeRecord::Verify => tree.attachment.record_verify(link),
+            TreeRecord::Confirm => tree.attachment.record_confirm(now, link),
+        }
+        Ok(())
+    }
+
+    /// Records which grafts the peer's frame `frame_number` acknowledges.
+    pub fn record_acknowledgement(&mut self, links: &Links, link: LinkId, frame_number: u64) {
+        for history in self.neighbors.get_mut(&link).into_iter().flat_map(|neighbor| &mut neighbor.grafts) {
+            history.record_acknowledgement(frame_number, |ticket| links.is_processed(link, ticket));
+        }
+    }
+
+    /// Counts a live message toward the estimate of its room's traffic.
+    pub fn record_message(&mut self, now: Instant, message: &Message) {
+        let rooms = &self.trees[self.federation.get_tree(message.id.log.origin, 0)].rooms;
+        if message.kind != MessageKind::Lineage && rooms.contains(message.room) {
+            self.traffic.record_message(now, message);
+        }
+    }
+
+    /// Returns when the node last saw a live message.
+    pub fn get_traffic_time(&self) -> Option<Instant> {
+        self.traffic.last_message_at
+    }
+
+    /// Acts on the inputs since the last call, and on the timers of `attachment`.
+    pub fn apply_changes(&mut self, now: Instant, links: &mut Links) {
+        let stale_trees = std::mem::take(&mut self.stale_trees);
+        for index in 0..self.trees.len() {
+            if stale_trees >> index & 1 == 1 || self.trees[index].attachment.check_at <= now {
+                self.update_interest(index);
+                self.update_attachment(now, links, index);
+                self.update_subscriptions(links, index);
+                self.advertise_root(links, index);
+                self.answer_verifications(now, links, index);
+            }
+        }
+    }
+
+    pub fn get_timeout(&self) -> Instant {
+        if self.stale_trees != 0 {
+            return Instant::default();
+        }
+        self.trees.iter().map(|tree| tree.attachment.check_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn list_children(&self, index: usize) -> impl Iterator<Item = (LinkId, &Child)> {
+        self.trees[index]
+            .children
+            .iter()
+            .map(|(&link, child)| (link, child))
+            .filter(|(link, _)| self.neighbors[link].is_responsive)
+    }
+
+    fn update_interest(&mut self, index: usize) {
+        let mut interest = self.own_interest.clone();
+        self.list_children(index).for_each(|(_, child)| interest.union_with(&child.interest));
+        let tree = &mut self.trees[index];
+        if tree.interest.build_graft(&interest).is_some() {
+            let rooms = interest.build_room_set(&self.federation);
+            tree.interest = interest;
+            if *tree.rooms != rooms {
+                tree.rooms = Arc::new(rooms);
+            }
+        }
+    }
+
+    fn update_subscriptions(&mut self, links: &mut Links, index: usize) {
+        let tree = &mut self.trees[index];
+        let parents = tree.list_parents();
+        for (link, _) in tree.subscriptions.extract_if(.., |link, _| !parents.contains(link)) {
+            links.enqueue_record(link, Record::Tree(index, TreeRecord::Prune));
+            self.changed_trees |= 1 << index;
+        }
+        for (&link, neighbor) in self.neighbors.iter_mut().filter(|(link, _)| parents.contains(link)) {
+            let subscription = tree.subscriptions.entry(link).or_insert_with(|| {
+                neighbor.advertised_routes[index] = Route::default();
+                self.changed_trees |= 1 << index;
+                Interest::default()
+            });
+            while let Some(TreeRecord::Graft { servers, rooms }) = subscription.build_graft(&tree.interest) {
+                subscription.apply_graft(&servers, &rooms);
+                neighbor.own_rooms.extend(&rooms);
+                let ticket = links.enqueue_record(link, Record::Tree(index, TreeRecord::Graft { servers, rooms }));
+                let is_complete = subscription.joined_rooms == tree.interest.joined_rooms;
+                let rooms = if is_complete {
+                    tree.rooms.clone()
+                } else {
+                    Arc::new(subscription.build_room_set(&self.federation))
+                };
+                neighbor.grafts[index].record_graft(ticket, rooms);
+            }
+        }
+    }
+
+    pub fn take_changed_trees(&mut self) -> u32 {
+        std::mem::take(&mut self.changed_trees)
+    }
+
+    /// Returns the links from which the messages of `origin` come, and whether they come unfiltered from children.
+    pub fn find_suppliers(&self, index: usize, origin: ServerId) -> (LinkList, bool) {
+        if origin == self.server {
+            (LinkList::new(), true)
+        } else if self.trees[index].interest.contains_server(origin) {
+            let holders = self.list_children(index).filter(|(_, child)| child.interest.contains_server(origin));
+            (holders.map(|(link, _)| link).collect(), true)
+        } else {
+            (self.trees[index].list_parents(), false)
+        }
+    }
+
+    /// Returns the links to the parents and the responsive children.
+    pub fn list_tree_links(&self, index: usize) -> LinkList {
+        let mut links = self.trees[index].list_parents();
+        links.extend(self.list_children(index).map(|(link, _)| link));
+        links
+    }
+
+    pub fn is_parent(&self, link: LinkId) -> bool {
+        self.trees.iter().any(|tree| tree.parent == Some(link))
+    }
+
+    /// Returns whether no tree of this node spans more than half of the founding servers.
+    pub fn is_in_minority(&self) -> bool {
+        !self.trees.iter().any(|tree| tree.root.is_some_and(|root| root.has_majority))
+    }
+
+    pub fn get_child_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {
+        self.trees[index].children.get(&link).map(|child| &child.rooms)
+    }
+
+    /// Returns the rooms for which the statements in the parent's frame `frame_number` are certain to hold.
+    pub fn get_subscribed_rooms(&self, index: usize, link: LinkId, frame_number: u64) -> Arc<RoomSet> {
+        self.neighbors
+            .get(&link)
+            .map(|neighbor| neighbor.grafts[index].get_certain_rooms(frame_number))
+            .unwrap_or_default()
+    }
+
+    pub fn find_peer_room_index(&self, link: LinkId, room: RoomId) -> Option<usize> {
+        self.neighbors.get(&link)?.peer_rooms.get_index_of(&room)
+    }
+
+    pub fn find_grafted_room(&self, link: LinkId, room_index: usize) -> Option<RoomId> {
+        self.neighbors.get(&link)?.own_rooms.get_index(room_index).copied()
+    }
+
+    pub fn get_status(&self) -> Vec<TreeStatus> {
+        let describe_tree = |(index, tree): (usize, &Tree)| TreeStatus {
+            root: tree.root.map(|root| root.server),
+            parent: tree.parent,
+            children: self.list_children(index).map(|(link, _)| link).collect(),
+            depth: tree.depth,
+        };
+        self.trees.iter().enumerate().map(describe_tree).collect()
+    }
+}

@@ -1,0 +1,221 @@
+//! Bit strings, most significant bit first, and the integer codes of the wire format.
+
+use crate::message::Payload;
+
+/// An authentic frame, record or payload that does not follow the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("the input ends inside a field that starts at bit {0}")]
+    Truncated(usize),
+    #[error("{field} has the invalid value {value}")]
+    InvalidValue { field: &'static str, value: u64 },
+}
+
+pub type DecodeResult<T> = Result<T, DecodeError>;
+
+/// Returns `value` if it is less than `end`.
+pub fn check_below(field: &'static str, value: impl Into<u64>, end: usize) -> DecodeResult<u32> {
+    let value = value.into();
+    u32::try_from(value).ok().filter(|_| value < end as u64).ok_or(DecodeError::InvalidValue { field, value })
+}
+
+/// Returns the length of the Exp-Golomb code of `value`.
+pub fn get_golomb_length(value: u32, order: u32) -> usize {
+    (2 * (u64::from(value) + (1 << order)).ilog2() + 1 - order) as usize
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BitWriter(Payload);
+
+impl BitWriter {
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self(Payload { bytes: Vec::with_capacity(byte_count), bit_count: 0 })
+    }
+
+    pub fn get_bit_count(&self) -> usize {
+        self.0.bit_count
+    }
+
+    pub fn as_payload(&self) -> &Payload {
+        &self.0
+    }
+
+    pub fn into_payload(self) -> Payload {
+        self.0
+    }
+
+    /// Discards all but the first `bit_count` bits.
+    pub fn truncate(&mut self, bit_count: usize) {
+        self.0.bit_count = bit_count;
+        self.0.bytes.truncate(bit_count.div_ceil(8));
+        if let Some(last) = self.0.bytes.last_mut() {
+            *last &= 0xff << (bit_count.wrapping_neg() % 8);
+        }
+    }
+
+    /// Writes the low `width` bits of `value`.
+    pub fn write_bits(&mut self, value: impl Into<u64>, mut width: u32) {
+        let value = value.into();
+        while width > 0 {
+            let used = (self.0.bit_count % 8) as u32;
+            if used == 0 {
+                self.0.bytes.push(0);
+            }
+            let count = width.min(8 - used);
+            width -= count;
+            self.0.bytes[self.0.bit_count / 8] |= ((value >> width) as u8) << (8 - count) >> used;
+            self.0.bit_count += count as usize;
+        }
+    }
+
+    /// Writes `flag` and returns it, so that the caller can write what the flag announces.
+    pub fn write_flag(&mut self, flag: bool) -> bool {
+        self.write_bits(flag, 1);
+        flag
+    }
+
+    /// Writes `value` zeros and a one.
+    pub fn write_unary(&mut self, value: u32) {
+        self.write_bits(1u8, value + 1);
+    }
+
+    pub fn write_golomb(&mut self, value: u32, order: u32) {
+        let shifted = u64::from(value) + (1 << order);
+        self.write_unary(shifted.ilog2() - order);
+        self.write_bits(shifted, shifted.ilog2());
+    }
+
+    /// Writes `value - base`, wrapping, in the order 0, -1, 1, -2, 2 and so on.
+    pub fn write_difference(&mut self, value: u32, base: u32) {
+        let difference = value.wrapping_sub(base).cast_signed();
+        self.write_golomb((difference << 1 ^ difference >> 31).cast_unsigned(), 0);
+    }
+
+    /// Writes `value`, which is less than `end`, in the truncated binary code.
+    pub fn write_bounded(&mut self, value: u32, end: u32) {
+        let (width, short_count) = get_truncated_binary_shape(end);
+        if u64::from(value) < short_count {
+            self.write_bits(value, width);
+        } else {
+            self.write_bits(u64::from(value) + short_count, width + 1);
+        }
+    }
+
+    pub fn write_payload(&mut self, payload: &Payload) {
+        let (shift, bit_count) = (self.0.bit_count % 8, self.0.bit_count + payload.bit_count);
+        let mut carry = if shift == 0 { 0 } else { self.0.bytes.pop().unwrap_or(0) };
+        self.0.bytes.reserve(payload.bytes.len() + 1);
+        for &byte in &payload.bytes {
+            let [high, low] = (u16::from(byte) << (8 - shift)).to_be_bytes();
+            self.0.bytes.push(carry | high);
+            carry = low;
+        }
+        self.0.bytes.push(carry);
+        self.truncate(bit_count);
+    }
+}
+
+pub struct BitReader<'a> {
+    payload: &'a Payload,
+    position: usize,
+}
+
+impl<'a> BitReader<'a> {
+    pub fn new(payload: &'a Payload) -> Self {
+        Self { payload, position: 0 }
+    }
+
+    pub fn get_remaining_bits(&self) -> usize {
+        self.payload.bit_count - self.position
+    }
+
+    /// Reads at most 32 bits.
+    pub fn read_bits(&mut self, width: u32) -> DecodeResult<u32> {
+        let end = self.position + width as usize;
+        if end > self.payload.bit_count {
+            return Err(DecodeError::Truncated(self.position));
+        }
+        let bytes = &self.payload.bytes[self.position / 8..end.div_ceil(8)];
+        let word = bytes.iter().fold(0u64, |word, &byte| word << 8 | u64::from(byte));
+        self.position = end;
+        Ok((word >> (end.wrapping_neg() % 8) & ((1 << width) - 1)) as u32)
+    }
+
+    pub fn read_flag(&mut self) -> DecodeResult<bool> {
+        Ok(self.read_bits(1)? == 1)
+    }
+
+    /// Fails if the value is `end` or more.
+    pub fn read_unary(&mut self, end: usize) -> DecodeResult<u32> {
+        let mut value = 0;
+        while !self.read_flag()? {
+            value = check_below("unary code", value + 1, end)?;
+        }
+        Ok(value)
+    }
+
+    pub fn read_golomb(&mut self, order: u32) -> DecodeResult<u32> {
+        let width = self.read_unary(33 - order as usize)? + order;
+        let value = (1 << width | u64::from(self.read_bits(width)?)) - (1 << order);
+        u32::try_from(value).map_err(|_| DecodeError::InvalidValue { field: "Exp-Golomb code", value })
+    }
+
+    pub fn read_difference(&mut self, base: u32) -> DecodeResult<u32> {
+        let code = self.read_golomb(0)?;
+        Ok(base.wrapping_add(code >> 1 ^ (code & 1).wrapping_neg()))
+    }
+
+    pub fn read_bounded(&mut self, end: u32) -> DecodeResult<u32> {
+        check_below("index in an empty table", 0u32, end as usize)?;
+        let (width, short_count) = get_truncated_binary_shape(end);
+        let prefix = u64::from(self.read_bits(width)?);
+        let value =
+            if prefix < short_count { prefix } else { (prefix << 1 | u64::from(self.read_flag()?)) - short_count };
+        Ok(value as u32)
+    }
+
+    pub fn read_payload(&mut self, bit_count: usize) -> DecodeResult<Payload> {
+        if bit_count > self.get_remaining_bits() {
+            return Err(DecodeError::Truncated(self.position));
+        }
+        let mut bytes = Vec::with_capacity(bit_count.div_ceil(8));
+        for start in (0..bit_count).step_by(8) {
+            let width = (bit_count - start).min(8) as u32;
+            bytes.push((self.read_bits(width)? << (8 - width)) as u8);
+        }
+        Ok(Payload { bytes, bit_count })
+    }
+}
+
+/// Returns the width of the short codes for values below `end`, and their number.
+fn get_truncated_binary_shape(end: u32) -> (u32, u64) {
+    (end.ilog2(), (2 << end.ilog2()) - u64::from(end))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn reads_each_code_as_written(value: u32, shift in 0..32u32, order in 0..8u32, base: u32, bytes: Vec<u8>) {
+            let value = value >> shift;
+            let (end, payload) = (value.max(1), Payload::from(bytes));
+            let mut writer = BitWriter::default();
+            writer.write_golomb(value, order);
+            prop_assert_eq!(writer.get_bit_count(), get_golomb_length(value, order));
+            writer.write_payload(&payload);
+            writer.write_difference(value, base);
+            writer.write_bounded(base % end, end);
+
+            let mut reader = BitReader::new(writer.as_payload());
+            prop_assert_eq!(reader.read_golomb(order), Ok(value));
+            prop_assert_eq!(reader.read_payload(payload.bit_count), Ok(payload));
+            prop_assert_eq!(reader.read_difference(base), Ok(value));
+            prop_assert_eq!(reader.read_bounded(end), Ok(base % end));
+            prop_assert!(reader.read_flag().is_err());
+        }
+    }
+}

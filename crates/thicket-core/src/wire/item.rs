@@ -1,0 +1,299 @@
+//! The data section of a frame: a context, then items. The indexes in it are resolved by `replication`.
+
+use std::sync::Arc;
+
+use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
+use super::control::{read_created_room, read_sequence, write_created_room};
+use crate::message::{MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, MessageKind, Payload, Priority, RoomId};
+
+pub const NEAR_START_BITS: u32 = 4;
+pub const NEAR_MINUTE_BITS: u32 = 2;
+/// The longest encoding of a [`Body`] that is split into fragments.
+pub const MAX_BODY_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_USER_NAME_BYTES + 32;
+const PAYLOAD_LENGTH_ORDER: u32 = 6;
+const KINDS: [MessageKind; 4] = [MessageKind::Lineage, MessageKind::Text, MessageKind::Directory, MessageKind::Roster];
+/// The characters of a Matrix user name, which have short codes.
+const USER_ALPHABET: &[u8] = b"aeinorstlmdhukcbfgjy0123456789pqvwxz._-=/+";
+
+/// The sender's count of the receiver's flows and its wall clock, relative to the previous frame that had data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ContextCode {
+    Unchanged,
+    /// The low [`NEAR_MINUTE_BITS`] of a minute that is not before the previous one.
+    NearMinute(u32),
+    Absolute {
+        flow_count: u32,
+        minute: u32,
+    },
+}
+
+impl ContextCode {
+    pub fn encode(self, writer: &mut BitWriter) {
+        match self {
+            Self::Unchanged => writer.write_unary(0),
+            Self::NearMinute(minute) => {
+                writer.write_unary(1);
+                writer.write_bits(minute, NEAR_MINUTE_BITS);
+            }
+            Self::Absolute { flow_count, minute } => {
+                writer.write_unary(2);
+                writer.write_golomb(flow_count, 6);
+                writer.write_golomb(minute, 25);
+            }
+        }
+    }
+
+    /// Returns `None` if the frame has no data section.
+    pub fn decode(reader: &mut BitReader) -> DecodeResult<Option<Self>> {
+        Ok(match read_type_code(reader, 3)? {
+            None => None,
+            Some(0) => Some(Self::Unchanged),
+            Some(1) => Some(Self::NearMinute(reader.read_bits(NEAR_MINUTE_BITS)?)),
+            Some(_) => Some(Self::Absolute { flow_count: reader.read_golomb(6)?, minute: reader.read_golomb(25)? }),
+        })
+    }
+}
+
+/// Reads a unary code below `end`, or returns `None` if only the frame's zero padding remains.
+fn read_type_code(reader: &mut BitReader, end: usize) -> DecodeResult<Option<u32>> {
+    match reader.read_unary(8) {
+        Err(DecodeError::Truncated(_)) => Ok(None),
+        code => check_below("item type", code?, end).map(Some),
+    }
+}
+
+/// The first sequence number that an item answers, relative to the highest end of the flow's earlier items.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StartCode {
+    Adjacent,
+    /// The low [`NEAR_START_BITS`] of a number that is not less than that end.
+    Near(u32),
+    Absolute(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RoomCode {
+    /// The rank of a configured room; or their number, plus an index in the rooms that the receiver has grafted.
+    Index(u32),
+    /// [`RoomId::FEDERATION`], or a room created at run time.
+    Literal(RoomId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UserCode {
+    /// An index that an acknowledged frame has defined.
+    Index(u32),
+    Literal {
+        name: Arc<str>,
+        new_index: Option<u32>,
+    },
+}
+
+/// A message without its ID.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Body {
+    pub kind: MessageKind,
+    /// `None` exactly for [`MessageKind::Lineage`].
+    pub envelope: Option<Envelope>,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    pub room: RoomCode,
+    pub priority: Priority,
+    pub user: UserCode,
+    pub sent_minute: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Item {
+    /// The message at `start + skipped_count`. The receiver needs none of the skipped ones.
+    Message { flow: u32, start: StartCode, skipped_count: u32, is_live: bool, body: Body },
+    /// The receiver needs no message from `start` to `start + skipped_count`, inclusive.
+    Silence { flow: u32, start: StartCode, skipped_count: u32 },
+    /// A part of a [`Body`] that is coded with `base_minute` 0 and without the session's indexes.
+    Fragment { flow: u32, sequence: u32, is_live: bool, total_length: u32, offset: u32, bytes: Vec<u8> },
+}
+
+impl Item {
+    pub fn get_flow(&self) -> u32 {
+        let (Self::Message { flow, .. } | Self::Silence { flow, .. } | Self::Fragment { flow, .. }) = self;
+        *flow
+    }
+
+    /// Returns the number of bits that the text and its length took.
+    pub fn encode(&self, flow_count: u32, base_minute: u32, writer: &mut BitWriter) -> usize {
+        writer.write_unary(match self {
+            Self::Message { is_live: true, .. } => 0,
+            Self::Message { is_live: false, .. } => 1,
+            Self::Silence { .. } => 2,
+            Self::Fragment { .. } => 3,
+        });
+        writer.write_bounded(self.get_flow(), flow_count);
+        match self {
+            Self::Message { start, skipped_count, body, .. } => {
+                write_range(*start, *skipped_count, writer);
+                body.encode(base_minute, writer)
+            }
+            Self::Silence { start, skipped_count, .. } => {
+                write_range(*start, *skipped_count, writer);
+                0
+            }
+            Self::Fragment { sequence, is_live, total_length, offset, bytes, .. } => {
+                writer.write_golomb(*sequence, 6);
+                writer.write_flag(*is_live);
+                writer.write_golomb(*total_length, 6);
+                writer.write_bounded(*offset, *total_length);
+                writer.write_bounded(bytes.len() as u32 - 1, total_length - offset);
+                bytes.iter().for_each(|&byte| writer.write_bits(byte, 8));
+                bytes.len() * 8
+            }
+        }
+    }
+
+    /// Returns `None` at the end of the frame.
+    pub fn decode(reader: &mut BitReader, flow_count: u32, base_minute: u32) -> DecodeResult<Option<Self>> {
+        let Some(type_code) = read_type_code(reader, 4)? else { return Ok(None) };
+        let flow = reader.read_bounded(flow_count)?;
+        if type_code == 3 {
+            let (sequence, is_live) = (read_sequence(reader, 6, 0)?, reader.read_flag()?);
+            let total_length = check_below("total_length", reader.read_golomb(6)?, MAX_BODY_BYTES + 1)?;
+            let offset = reader.read_bounded(total_length)?;
+            let length = reader.read_bounded(total_length - offset)? as usize + 1;
+            let bytes = reader.read_payload(length * 8)?.bytes;
+            return Ok(Some(Self::Fragment { flow, sequence, is_live, total_length, offset, bytes }));
+        }
+        let start = if reader.read_flag()? {
+            StartCode::Adjacent
+        } else if reader.read_flag()? {
+            StartCode::Near(reader.read_bits(NEAR_START_BITS)?)
+        } else {
+            StartCode::Absolute(reader.read_golomb(5)?)
+        };
+        let skipped_count = reader.read_golomb(0)?;
+        if type_code == 2 {
+            return Ok(Some(Self::Silence { flow, start, skipped_count }));
+        }
+        let body = Body::decode(reader, base_minute)?;
+        Ok(Some(Self::Message { flow, start, skipped_count, is_live: type_code == 0, body }))
+    }
+}
+
+fn write_range(start: StartCode, skipped_count: u32, writer: &mut BitWriter) {
+    match start {
+        StartCode::Adjacent => writer.write_bits(1u8, 1),
+        StartCode::Near(start) => {
+            writer.write_bits(1u8, 2);
+            writer.write_bits(start, NEAR_START_BITS);
+        }
+        StartCode::Absolute(start) => {
+            writer.write_bits(0u8, 2);
+            writer.write_golomb(start, 5);
+        }
+    }
+    writer.write_golomb(skipped_count, 0);
+}
+
+impl Body {
+    /// Returns the number of bits that the payload and its length took.
+    pub fn encode(&self, base_minute: u32, writer: &mut BitWriter) -> usize {
+        match (self.kind, self.envelope.as_ref().map(|envelope| envelope.room)) {
+            (MessageKind::Text, Some(RoomCode::Index(index))) => writer.write_golomb(index + 1, 2),
+            (kind, room) => {
+                writer.write_golomb(0, 2);
+                writer.write_unary(KINDS.iter().take_while(|&&other| other != kind).count() as u32);
+                if let Some(room) = room {
+                    write_escaped_room(room, writer);
+                }
+            }
+        }
+        if let Some(envelope) = &self.envelope {
+            writer.write_flag(envelope.priority == Priority::Urgent);
+            envelope.user.encode(writer);
+            writer.write_difference(envelope.sent_minute, base_minute);
+        }
+        let start = writer.get_bit_count();
+        writer.write_golomb(self.payload.bit_count as u32, PAYLOAD_LENGTH_ORDER);
+        writer.write_payload(&self.payload);
+        writer.get_bit_count() - start
+    }
+
+    pub fn decode(reader: &mut BitReader, base_minute: u32) -> DecodeResult<Self> {
+        let room_index = reader.read_golomb(2)?.checked_sub(1);
+        let kind =
+            if room_index.is_some() { MessageKind::Text } else { KINDS[reader.read_unary(KINDS.len())? as usize] };
+        let mut envelope = None;
+        if kind != MessageKind::Lineage {
+            envelope = Some(Envelope {
+                room: room_index.map_or_else(|| read_escaped_room(reader), |index| Ok(RoomCode::Index(index)))?,
+                priority: if reader.read_flag()? { Priority::Urgent } else { Priority::Normal },
+                user: UserCode::decode(reader)?,
+                sent_minute: reader.read_difference(base_minute)?,
+            });
+        }
+        let bit_count =
+            check_below("payload length", reader.read_golomb(PAYLOAD_LENGTH_ORDER)?, MAX_PAYLOAD_BYTES * 8 + 1)?;
+        Ok(Self { kind, envelope, payload: reader.read_payload(bit_count as usize)? })
+    }
+}
+
+fn write_escaped_room(room: RoomCode, writer: &mut BitWriter) {
+    match room {
+        RoomCode::Literal(RoomId::FEDERATION) => writer.write_unary(0),
+        RoomCode::Literal(room) => {
+            writer.write_unary(1);
+            write_created_room(room, writer);
+        }
+        RoomCode::Index(index) => {
+            writer.write_unary(2);
+            writer.write_golomb(index, 2);
+        }
+    }
+}
+
+fn read_escaped_room(reader: &mut BitReader) -> DecodeResult<RoomCode> {
+    Ok(match reader.read_unary(3)? {
+        0 => RoomCode::Literal(RoomId::FEDERATION),
+        1 => RoomCode::Literal(read_created_room(reader)?),
+        _ => RoomCode::Index(reader.read_golomb(2)?),
+    })
+}
+
+impl UserCode {
+    pub fn encode(&self, writer: &mut BitWriter) {
+        let (name, new_index) = match self {
+            Self::Index(index) => return writer.write_golomb(index + 1, 3),
+            Self::Literal { name, new_index } => (name, new_index),
+        };
+        writer.write_golomb(0, 3);
+        writer.write_golomb(new_index.map_or(0, |index| index + 1), 4);
+        writer.write_golomb(name.len() as u32, 3);
+        let codes: Option<Vec<_>> =
+            name.bytes().map(|byte| USER_ALPHABET.iter().position(|&known| known == byte)).collect();
+        writer.write_flag(codes.is_some());
+        match codes {
+            Some(codes) => codes.iter().for_each(|&code| writer.write_bounded(code as u32, USER_ALPHABET.len() as u32)),
+            None => name.bytes().for_each(|byte| writer.write_bits(byte, 8)),
+        }
+    }
+
+    pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+        if let Some(index) = reader.read_golomb(3)?.checked_sub(1) {
+            return Ok(Self::Index(index));
+        }
+        let new_index = reader.read_golomb(4)?.checked_sub(1);
+        let length = check_below("user name length", reader.read_golomb(3)?, MAX_USER_NAME_BYTES + 1)?;
+        let bytes = if reader.read_flag()? {
+            let read_character = |_| Ok(USER_ALPHABET[reader.read_bounded(USER_ALPHABET.len() as u32)? as usize]);
+            (0..length).map(read_character).collect::<DecodeResult<_>>()?
+        } else {
+            reader.read_payload(length as usize * 8)?.bytes
+        };
+        let name = str::from_utf8(&bytes).map_err(|error| DecodeError::InvalidValue {
+            field: "user name byte",
+            value: bytes[error.valid_up_to()].into(),
+        })?;
+        Ok(Self::Literal { name: name.into(), new_index })
+    }
+}

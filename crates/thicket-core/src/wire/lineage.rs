@@ -1,0 +1,49 @@
+//! The payload of a [`MessageKind::Lineage`](crate::MessageKind::Lineage) message.
+
+use std::ops::Range;
+
+use super::bits::{BitReader, BitWriter, DecodeResult};
+use super::control::{read_sequence, read_text_model, write_text_model};
+use crate::message::Payload;
+
+/// A statement by an origin about one of its earlier logs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LineageEntry {
+    /// The first `end` messages of that log are shown before the messages that follow this record.
+    Predecessor { incarnation: u32, text_model: u32, end: u32 },
+    /// The origin found no copy of `sequences`, so nothing waits for them.
+    Gap { incarnation: u32, text_model: u32, sequences: Range<u32> },
+}
+
+pub fn encode_lineage(entries: &[LineageEntry]) -> Payload {
+    let mut writer = BitWriter::default();
+    for entry in entries {
+        let (LineageEntry::Predecessor { incarnation, text_model, .. }
+        | LineageEntry::Gap { incarnation, text_model, .. }) = entry;
+        writer.write_bits(*incarnation, 32);
+        write_text_model(*text_model, &mut writer);
+        writer.write_flag(matches!(entry, LineageEntry::Gap { .. }));
+        match entry {
+            LineageEntry::Predecessor { end, .. } => writer.write_golomb(*end, 4),
+            LineageEntry::Gap { sequences, .. } => {
+                writer.write_golomb(sequences.start, 4);
+                writer.write_golomb(sequences.end - sequences.start, 0);
+            }
+        }
+    }
+    writer.into_payload()
+}
+
+pub fn decode_lineage(payload: &Payload) -> DecodeResult<Vec<LineageEntry>> {
+    let (mut reader, mut entries) = (BitReader::new(payload), Vec::new());
+    while reader.get_remaining_bits() > 0 {
+        let (incarnation, text_model) = (reader.read_bits(32)?, read_text_model(&mut reader)?);
+        let (is_gap, sequence) = (reader.read_flag()?, read_sequence(&mut reader, 4, 0)?);
+        entries.push(if is_gap {
+            LineageEntry::Gap { incarnation, text_model, sequences: sequence..read_sequence(&mut reader, 0, sequence)? }
+        } else {
+            LineageEntry::Predecessor { incarnation, text_model, end: sequence }
+        });
+    }
+    Ok(entries)
+}

@@ -1,0 +1,11 @@
+//! The syntax of everything that crosses a link. `docs/protocol.md` is its specification.
+
+pub mod bits;
+pub mod control;
+pub mod frame;
+pub mod item;
+pub mod lineage;
+
+/// Sent in the first control record of each session. The handshake, the frame header and the start of that record
+/// are the same in all versions, so that a mismatch can be reported.
+pub const WIRE_VERSION: u32 = 1;
