@@ -5,9 +5,11 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::keys::is_private_key;
 
 /// Returns the UTF-8 content of `path` without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
@@ -17,11 +19,21 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// Parses the TOML file at `path`. An error quotes the line that holds the invalid field.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| format!("{} is invalid", path.display()))
+    let text = read_text(path)?;
+    // A parse error would quote the key.
+    ensure!(!is_private_key(&text), "{} is a private key file, not a TOML file", path.display());
+    toml::from_str(&text).with_context(|| format!("{} is invalid", path.display()))
 }
 
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
-    fs::write(path, toml::to_string(value)?).with_context(|| format!("cannot write {}", path.display()))
+    write_text(path, &toml::to_string(value)?)
+}
+
+/// Replaces `path` by a rename, so that an interruption or a full disk leaves the previous content.
+pub fn write_text(path: &Path, text: &str) -> Result<()> {
+    let temporary_path = path.with_added_extension("new");
+    let result = fs::write(&temporary_path, text).and_then(|()| fs::rename(&temporary_path, path));
+    result.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Creates a file that only its owner can read. Fails if `path` exists.

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use ed25519_dalek::SigningKey;
 use hex::FromHex;
 use serde::{Deserialize, Serialize};
 use thicket_core::Key;
@@ -67,6 +68,34 @@ impl ServerKey {
     pub fn get_public_key(&self) -> PublicKey {
         PublicKey(thicket_core::derive_public_key(&self.0))
     }
+}
+
+/// The Ed25519 private key that signs roster updates. No server needs it.
+pub struct CoalitionKey(pub(crate) SigningKey);
+
+impl CoalitionKey {
+    const LABEL: &str = "thicket-coalition-private-key";
+
+    pub fn generate() -> Self {
+        Self(SigningKey::from_bytes(&generate_secret()))
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        Ok(Self(SigningKey::from_bytes(&read_key_file(path, Self::LABEL)?)))
+    }
+
+    /// Creates the key file, private to its owner. Fails if `path` exists.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_key_file(path, Self::LABEL, self.0.as_bytes())
+    }
+
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+}
+
+pub(crate) fn is_private_key(text: &str) -> bool {
+    [ServerKey::LABEL, CoalitionKey::LABEL].iter().any(|label| text.trim_start().starts_with(label))
 }
 
 /// Returns 32 bytes from the operating system's random number generator.

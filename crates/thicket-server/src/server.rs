@@ -11,12 +11,11 @@ use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_util::sync::CancellationToken;
 
-use crate::config::{ResolvedConfig, ServerConfig};
+use crate::config::{LoadedFiles, ResolvedConfig, ServerConfig};
 use crate::driver::{Driver, NodeHandle};
 use crate::http::start_client_apis;
-use crate::keys::ServerKey;
 use crate::links::Adapters;
-use crate::roster::Roster;
+use crate::operator::{log_status_changes, start_operator_listener};
 use crate::text::TextCodec;
 
 /// How long requests in progress may continue after a shutdown begins.
@@ -48,21 +47,19 @@ pub struct Server {
 impl Server {
     /// Opens the data directory, binds every socket and starts the node.
     pub async fn start(config: ServerConfig) -> Result<Self> {
-        let config = Arc::new(config);
-        let roster = Roster::load(&config.roster_file)?;
-        let key = ServerKey::load(&config.key_file)?;
-        let codec = Arc::new(TextCodec::load(&config.text)?);
-        let resolved = ResolvedConfig::new(&config, &roster, &key, codec.get_sending_model())?;
-        let server_id = resolved.core.server;
-
+        let files = LoadedFiles::load(config)?;
+        let (config, codec) = (files.config.clone(), files.codec.clone());
         let storage = SqliteStorage::open(&config.data_directory)?;
+        let roster = files.read_effective_roster()?;
+        let resolved = ResolvedConfig::new(&files, &roster)?;
+        let server_id = resolved.core.server;
         let readers = storage.create_reader_pool();
         let listener =
             TcpListener::bind(config.listen).await.with_context(|| format!("cannot bind listen {}", config.listen))?;
         let client_address = listener.local_addr()?;
         let (adapters, senders) = Adapters::open(&config.links)?;
 
-        let (node, run_driver) = Driver::new(config.clone(), resolved, roster, storage, senders)?.into_runner();
+        let (node, run_driver) = Driver::new(files, resolved, roster, storage, senders)?.into_runner();
         let shutdown = CancellationToken::new();
         let shutdown_guard = shutdown.clone().drop_guard();
         let driver = tokio::task::spawn_blocking(move || {
@@ -72,6 +69,8 @@ impl Server {
         let context = ServerContext { config, server_id, node, readers, codec, shutdown };
         let (listener_tasks, background_tasks) = Default::default();
         let mut server = Self { context, client_address, driver, listener_tasks, background_tasks };
+        server.listener_tasks.spawn(start_operator_listener(server.context.clone()).await?);
+        server.background_tasks.spawn(log_status_changes(server.context.node.clone()));
         server.listener_tasks.spawn(start_client_apis(server.context.clone(), listener).await?);
         adapters.spawn_tasks(&server.context.node, &mut server.background_tasks);
         tracing::info!(name = server.context.config.name, listen = %client_address, "server started");

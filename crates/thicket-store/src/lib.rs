@@ -3,16 +3,21 @@
 //! One [`SqliteStorage`] writes, on the node's thread. Any number of threads read committed data through a
 //! [`ReaderPool`].
 
+mod backup;
+mod directory;
 mod error;
 mod reader;
+pub mod retention;
 mod rows;
 mod schema;
 mod storage;
 pub mod timeline;
 
+pub use backup::{RestoreSummary, create_backup, restore_backup};
+pub use directory::DATABASE_FILE_NAME;
 pub use error::OpenError;
 pub use reader::ReaderPool;
-pub use rows::{MESSAGE_COLUMNS, decode_message, encode_log};
+pub use rows::{MESSAGE_COLUMNS, decode_message, encode_log, list_roster_payloads};
 pub use rusqlite;
 pub use schema::SCHEMA_VERSION;
-pub use storage::{DATABASE_FILE_NAME, SqliteStorage};
+pub use storage::SqliteStorage;

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use rusqlite::{Connection, OpenFlags};
 use thicket_core::StorageError;
 
+use crate::DATABASE_FILE_NAME;
 use crate::error::convert_error;
 
 /// Opens one connection for each concurrent reader and reuses it. Readers never wait for the writer.
@@ -16,8 +17,9 @@ pub struct ReaderPool {
 }
 
 impl ReaderPool {
-    pub(crate) fn new(path: PathBuf) -> Self {
-        Self { path, idle_connections: Arc::default() }
+    /// Reads the database in `data_directory`, which another process may be writing.
+    pub fn new(data_directory: &Path) -> Self {
+        Self { path: data_directory.join(DATABASE_FILE_NAME), idle_connections: Arc::default() }
     }
 
     /// Runs `query` on one snapshot of the committed data. Blocks the calling thread.

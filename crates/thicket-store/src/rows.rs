@@ -1,12 +1,13 @@
 //! Converts between the core's types and column values.
 
-use rusqlite::Row;
+use rusqlite::{Connection, Row, ffi};
 use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
 
 /// The columns that [`decode_message`] expects at the start of a row.
 pub const MESSAGE_COLUMNS: &str = "messages.log, messages.sequence, messages.room, messages.kind, messages.is_urgent, \
-    messages.user, messages.sent_minute, messages.text_model, messages.bit_count, messages.payload";
-pub(crate) const MESSAGE_COLUMN_COUNT: usize = 10;
+    messages.user, messages.sent_minute, messages.text_model, messages.bit_count, messages.payload, \
+    messages.checksum";
+pub(crate) const MESSAGE_COLUMN_COUNT: usize = 11;
 
 /// Returns the value of the `log` column.
 pub fn encode_log(log: LogId) -> i64 {
@@ -53,9 +54,9 @@ pub(crate) fn decode_delivery(row: &Row<'_>, column: usize) -> rusqlite::Result<
     }
 }
 
-/// Reads a message from a row that starts with [`MESSAGE_COLUMNS`].
+/// Reads a message from a row that starts with [`MESSAGE_COLUMNS`], and verifies its checksum.
 pub fn decode_message(row: &Row<'_>) -> rusqlite::Result<Message> {
-    Ok(Message {
+    let message = Message {
         id: MessageId { log: decode_log(row.get(0)?), sequence: row.get(1)? },
         room: RoomId(row.get::<_, i64>(2)? as u64),
         kind: decode_kind(row, 3)?,
@@ -64,5 +65,31 @@ pub fn decode_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         sent_minute: row.get(6)?,
         text_model: row.get(7)?,
         payload: Payload { bit_count: row.get::<_, u32>(8)? as usize, bytes: row.get(9)? },
-    })
+    };
+    if compute_checksum(&message) != row.get::<_, u32>(10)? {
+        let description = format!("stored message {} does not match its checksum", message.id);
+        return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(description)));
+    }
+    Ok(message)
+}
+
+/// SQLite does not detect a flipped bit within a value, and a damaged payload would decode to plausible, wrong text.
+pub(crate) fn compute_checksum(message: &Message) -> u32 {
+    let Message { id, room, kind, priority, user, sent_minute, text_model, payload } = message;
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&encode_log(id.log).to_le_bytes());
+    hasher.update(&room.0.to_le_bytes());
+    for value in [id.sequence, *sent_minute, *text_model, payload.bit_count as u32, user.len() as u32] {
+        hasher.update(&value.to_le_bytes());
+    }
+    hasher.update(&[encode_kind(*kind), u8::from(*priority == Priority::Urgent)]);
+    hasher.update(user.as_bytes());
+    hasher.update(&payload.bytes);
+    hasher.finalize()
+}
+
+/// Returns the distinct payloads of all stored [`MessageKind::Roster`] messages, whether shown or held.
+pub fn list_roster_payloads(connection: &Connection) -> rusqlite::Result<Vec<Vec<u8>>> {
+    let mut statement = connection.prepare("SELECT DISTINCT payload FROM messages WHERE kind = 2")?;
+    statement.query_map([], |row| row.get(0))?.collect()
 }

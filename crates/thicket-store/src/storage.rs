@@ -1,25 +1,23 @@
 //! The writing connection.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rusqlite::{Connection, OpenFlags, params};
+use rusqlite::{Connection, params};
 use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage, StorageError};
 
+use crate::directory::{lock_directory, open_database};
 use crate::error::convert_error;
-use crate::rows::{MESSAGE_COLUMNS, decode_message, encode_delivery, encode_kind, encode_log};
+use crate::rows::{MESSAGE_COLUMNS, compute_checksum, decode_message, encode_delivery, encode_kind, encode_log};
 use crate::timeline::GAP_ROOM;
-use crate::{OpenError, ReaderPool, schema};
-
-pub const DATABASE_FILE_NAME: &str = "thicket.db";
+use crate::{OpenError, ReaderPool};
 
 /// The node's store: SQLite in WAL mode with an fsync at every commit.
 pub struct SqliteStorage {
     connection: Connection,
-    path: PathBuf,
+    data_directory: PathBuf,
     /// The first failed write of the open transaction, which can then only be rolled back.
     write_error: Option<StorageError>,
     rollback_count: u64,
@@ -33,24 +31,11 @@ impl SqliteStorage {
     /// Opens the database in `data_directory`, creating both if they are absent, and locks the directory.
     pub fn open(data_directory: &Path) -> Result<Self, OpenError> {
         let directory_lock = lock_directory(data_directory)?;
-        let path = data_directory.join(DATABASE_FILE_NAME);
-        if !path.try_exists().map_err(|cause| OpenError::from_io(&path, cause))? {
-            create_database(&path)?;
-            directory_lock.sync_all().map_err(|cause| OpenError::from_io(data_directory, cause))?;
-        }
-        let convert_error = |cause| OpenError::from_sqlite(&path, cause);
-        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(&path, flags).map_err(convert_error)?;
-        let version = schema::check_version(&connection, &path)?;
-        connection
-            .execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8388608")
-            .and_then(|()| schema::upgrade_schema(&connection, version))
-            .map_err(convert_error)?;
-        connection.set_prepared_statement_cache_capacity(64);
+        let connection = open_database(data_directory)?;
         let epoch_tag = getrandom::u64().expect("the operating system has a random number generator") as i64;
         Ok(Self {
             connection,
-            path,
+            data_directory: data_directory.to_owned(),
             write_error: None,
             rollback_count: 0,
             unix_time_ms: 0,
@@ -60,7 +45,7 @@ impl SqliteStorage {
     }
 
     pub fn create_reader_pool(&self) -> ReaderPool {
-        ReaderPool::new(self.path.clone())
+        ReaderPool::new(&self.data_directory)
     }
 
     /// Runs `statements` in the open transaction, opening one if necessary.
@@ -108,34 +93,6 @@ impl SqliteStorage {
     }
 }
 
-/// Creates `data_directory`, private to its owner, and locks it until the result is dropped or the process ends.
-pub(crate) fn lock_directory(data_directory: &Path) -> Result<File, OpenError> {
-    let convert_error = |cause| OpenError::from_io(data_directory, cause);
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(data_directory).map_err(convert_error)?;
-    let directory = File::open(data_directory).map_err(convert_error)?;
-    match directory.try_lock() {
-        Ok(()) => Ok(directory),
-        Err(TryLockError::WouldBlock) => Err(OpenError::Locked { path: data_directory.to_owned() }),
-        Err(TryLockError::Error(cause)) => Err(convert_error(cause)),
-    }
-}
-
-/// Builds the database under another name, so that a file at `path` without a schema always means damage.
-fn create_database(path: &Path) -> Result<(), OpenError> {
-    let temporary_path = path.with_extension("new");
-    let convert_io_error = |cause| OpenError::from_io(&temporary_path, cause);
-    let mut options = File::options();
-    let file = options.write(true).create(true).truncate(true).mode(0o600).open(&temporary_path);
-    let file = file.map_err(convert_io_error)?;
-    Connection::open(&temporary_path)
-        .and_then(|connection| {
-            connection.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF")?;
-            schema::upgrade_schema(&connection, 0)
-        })
-        .map_err(|cause| OpenError::from_sqlite(&temporary_path, cause))?;
-    file.sync_all().and_then(|()| fs::rename(&temporary_path, path)).map_err(convert_io_error)
-}
-
 /// Starts an epoch at `position` unless the last epoch already has `tag`.
 fn record_epoch(connection: &Connection, position: i64, tag: i64) -> rusqlite::Result<()> {
     let sql = "INSERT INTO timeline_epochs SELECT ?1, ?2
@@ -160,8 +117,8 @@ impl Storage for SqliteStorage {
         self.write(|connection| {
             let mut statement = connection.prepare_cached(
                 "INSERT INTO messages
-                 (log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload)
-                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+                 (log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload, checksum)
+                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
             )?;
             let row_count = statement.execute(params![
                 encode_log(message.id.log),
@@ -174,6 +131,7 @@ impl Storage for SqliteStorage {
                 message.text_model,
                 message.payload.bit_count as i64,
                 message.payload.bytes,
+                compute_checksum(message),
             ])?;
             Ok(row_count == 1)
         })

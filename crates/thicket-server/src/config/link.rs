@@ -1,6 +1,7 @@
 //! The `[[links]]` and `[[modems]]` sections. Names, units and defaults are those of scenario files.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,23 @@ pub struct UdpConfig {
     pub remote: SocketAddr,
 }
 
+/// A KISS TNC at `tcp` or `serial`. Links with the same value share one connection.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct KissConfig {
+    pub tcp: Option<SocketAddr>,
+    pub serial: Option<PathBuf>,
+    pub baud: Option<u32>,
+    /// The radio port of a multi-port TNC, 0 to 15.
+    pub port: u8,
+    /// With `peer_station`, selects a 2-byte address header, for a channel with more than two stations.
+    pub station: Option<u8>,
+    pub peer_station: Option<u8>,
+    /// With `peer_callsign`, selects a 16-byte AX.25 header, for a TNC that accepts only AX.25.
+    pub callsign: Option<String>,
+    pub peer_callsign: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkConfig {
@@ -63,6 +81,7 @@ pub struct LinkConfig {
     pub budget: Option<BudgetConfig>,
     pub half_duplex: Option<HalfDuplexConfig>,
     pub udp: Option<UdpConfig>,
+    pub kiss: Option<KissConfig>,
 }
 
 impl LinkConfig {
@@ -82,6 +101,7 @@ impl LinkConfig {
             budget: None,
             half_duplex: None,
             udp: None,
+            kiss: None,
         }
     }
 }

@@ -2,14 +2,17 @@
 
 mod client;
 mod link;
+mod loaded;
 mod resolve;
+mod validation;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 pub use client::*;
-pub use link::{BudgetConfig, HalfDuplexConfig, LinkConfig, ModemConfig, UdpConfig};
+pub use link::{BudgetConfig, HalfDuplexConfig, KissConfig, LinkConfig, ModemConfig, UdpConfig};
+pub use loaded::LoadedFiles;
 pub(crate) use resolve::ResolvedConfig;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +38,8 @@ pub struct ServerConfig {
     #[serde(default, skip_serializing_if = "is_default")]
     pub client: ClientConfig,
     #[serde(default, skip_serializing_if = "is_default")]
+    pub operator: OperatorConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub text: TextConfig,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub modems: Vec<ModemConfig>,
@@ -53,6 +58,21 @@ pub struct TextConfig {
     pub additional_models: Vec<PathBuf>,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OperatorConfig {
+    /// The address of the status page, the metrics and the health check. Port 0 selects a free port.
+    pub listen: SocketAddr,
+    /// Permits an address other than loopback, although the listener has no authentication.
+    pub allow_remote: bool,
+}
+
+impl Default for OperatorConfig {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 0).into(), allow_remote: false }
+    }
+}
+
 impl ServerConfig {
     /// Returns a configuration without links and with every default.
     pub fn new(name: impl Into<String>) -> Self {
@@ -63,6 +83,7 @@ impl ServerConfig {
             data_directory: get_default_data_directory(),
             listen: get_default_listen(),
             client: ClientConfig::default(),
+            operator: OperatorConfig::default(),
             text: TextConfig::default(),
             modems: Vec::new(),
             links: Vec::new(),
@@ -87,6 +108,7 @@ impl ServerConfig {
             .into_iter()
             .chain(&mut self.text.model)
             .chain(&mut self.text.additional_models)
+            .chain(self.links.iter_mut().filter_map(|link| link.kiss.as_mut()?.serial.as_mut()))
             .chain(&mut self.testing.trace_file)
             .chain(&mut self.testing.fault_file)
             .for_each(|path| *path = base_directory.join(&path));
@@ -110,6 +132,6 @@ fn get_default_listen() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, DEFAULT_HTTP_PORT).into()
 }
 
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }

@@ -4,21 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use thicket_core::{Budget, Config, ServerId};
+use thicket_core::{Budget, Config, ConfigError, Federation, ServerId};
 
-use super::{BudgetConfig, LinkConfig, ModemConfig, ServerConfig};
-use crate::keys::{PublicKey, ServerKey};
+use super::{BudgetConfig, LinkConfig, LoadedFiles, ModemConfig};
+use crate::keys::PublicKey;
 use crate::roster::Roster;
 
 pub(crate) struct ResolvedConfig {
     pub core: Config,
-    /// For each of the core's links, its index in [`ServerConfig::links`], ascending. A link whose peer is retired or
+    /// For each of the core's links, its index in `ServerConfig::links`, ascending. A link whose peer is retired or
     /// not yet in the roster is omitted.
     pub link_indexes: Vec<usize>,
 }
 
 impl ResolvedConfig {
-    pub fn new(config: &ServerConfig, roster: &Roster, key: &ServerKey, text_model: u32) -> Result<Self> {
+    pub fn new(files: &LoadedFiles, roster: &Roster) -> Result<Self> {
+        let (config, text_model) = (&files.config, files.codec.get_sending_model());
         let server = roster.find_server(&config.name);
         let server = server.with_context(|| format!("name {:?} is not in the roster", config.name))?;
         let (mut links, mut link_indexes) = (Vec::new(), Vec::new());
@@ -32,10 +33,24 @@ impl ResolvedConfig {
         }
         let federation = Arc::new(roster.build_federation()?);
         let modems = config.modems.iter().map(convert_modem).collect();
-        let core = Config { server, private_key: key.0, federation, links, modems, text_model };
+        let core = Config { server, private_key: files.key.0, federation, links, modems, text_model };
         core.validate()?;
         Ok(Self { core, link_indexes })
     }
+}
+
+/// Applies the core's range checks to `link` alone, so that they also cover a link whose peer is not in the roster yet.
+pub(super) fn validate_link(link: &LinkConfig, modem: Option<&ModemConfig>) -> Result<(), ConfigError> {
+    let modems = modem.map_or(&[][..], std::slice::from_ref);
+    let config = Config {
+        server: ServerId(0),
+        private_key: [0; 32],
+        federation: Arc::new(Federation::new(Vec::new(), 1, 1)?),
+        links: vec![convert_link(link, ServerId(1), PublicKey([0; 32]), modems)],
+        modems: modems.iter().map(convert_modem).collect(),
+        text_model: 0,
+    };
+    config.validate().map_err(|error| ConfigError { field: error.field.replace("links[0].", ""), ..error })
 }
 
 fn convert_budget(budget: BudgetConfig) -> Budget {

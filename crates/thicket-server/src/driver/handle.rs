@@ -6,6 +6,7 @@ use thicket_core::{Event, Instant, StorageError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
 
 use super::{Clock, Driver, SqliteNode};
+use crate::links::DatagramSink;
 use crate::roster::Roster;
 
 /// The most inputs that may wait for the node's thread. Further callers wait in order of arrival.
@@ -99,11 +100,6 @@ impl NodeHandle {
         receiver.await.map_err(|_| CallError::Stopped)
     }
 
-    /// `link_index` is an index in `ServerConfig::links`.
-    pub(crate) async fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) {
-        self.send_input(Input::Datagram { link_index, datagram }).await;
-    }
-
     /// Makes the node's thread commit the inputs queued so far and exit.
     pub(crate) async fn request_stop(&self) {
         self.send_input(Input::Stop).await;
@@ -113,5 +109,11 @@ impl NodeHandle {
     async fn send_input(&self, input: Input) {
         let permit = self.queue_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         drop(self.inputs.send((input, permit)));
+    }
+}
+
+impl DatagramSink for NodeHandle {
+    async fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) {
+        self.send_input(Input::Datagram { link_index, datagram }).await;
     }
 }

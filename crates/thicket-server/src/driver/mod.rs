@@ -4,6 +4,8 @@
 
 mod clock;
 mod handle;
+mod roster;
+mod status;
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -13,11 +15,11 @@ use anyhow::{Context, Result};
 pub use clock::Clock;
 pub use handle::{CallError, NodeHandle};
 use handle::{Input, QueuedInput};
-use thicket_core::{Event, Instant, LinkId, Node, StorageError};
+use thicket_core::{Event, Instant, LinkId, MessageKind, Node, StorageError};
 use thicket_store::SqliteStorage;
 use tokio::sync::{broadcast, watch};
 
-use crate::config::{ResolvedConfig, ServerConfig};
+use crate::config::{LoadedFiles, ResolvedConfig};
 use crate::keys::generate_secret;
 use crate::links::LinkSender;
 use crate::roster::Roster;
@@ -32,36 +34,42 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Driver {
     node: SqliteNode,
-    config: Arc<ServerConfig>,
+    /// When `node` was created, which a roster update may repeat.
+    node_start: Instant,
+    files: LoadedFiles,
     resolved: ResolvedConfig,
-    /// In the order of `config.links`.
+    /// In the order of `files.config.links`.
     senders: Vec<LinkSender>,
     clock: Arc<Clock>,
     events: broadcast::Sender<Event>,
     roster: watch::Sender<Arc<Roster>>,
+    /// Set when a roster message has been stored since `roster` was computed.
+    is_roster_stale: bool,
     trace: Option<TraceWriter>,
     faults: InjectedFaults,
 }
 
 impl Driver {
     pub fn new(
-        config: Arc<ServerConfig>,
+        files: LoadedFiles,
         resolved: ResolvedConfig,
         roster: Roster,
         storage: SqliteStorage,
         senders: Vec<LinkSender>,
     ) -> Result<Self> {
-        let clock = Arc::new(Clock::new(config.testing.time_scale));
-        let trace = config.testing.trace_file.as_deref().map(TraceWriter::open).transpose();
+        let clock = Arc::new(Clock::new(files.config.testing.time_scale));
+        let trace = files.config.testing.trace_file.as_deref().map(TraceWriter::open).transpose();
         let unix_time_s = clock.get_unix_time_ms() / 1000;
         Ok(Self {
             node: Node::new(resolved.core.clone(), storage, generate_secret(), clock.get_now(), unix_time_s)?,
-            config,
+            node_start: clock.get_now(),
+            files,
             resolved,
             senders,
             clock,
             events: broadcast::Sender::new(EVENT_CAPACITY),
             roster: watch::Sender::new(Arc::new(roster)),
+            is_roster_stale: false,
             trace: trace.context("cannot open testing.trace_file")?,
             faults: InjectedFaults::default(),
         })
@@ -83,6 +91,9 @@ impl Driver {
             let batch = first_input.into_iter().chain(inputs.try_iter()).take(MAX_BATCH_INPUTS);
             if self.process_batch(batch.map(|(input, _permit)| input)) {
                 return Ok(());
+            }
+            if self.is_roster_stale {
+                self = self.refresh_roster()?;
             }
             let idle_interval = (self.node.poll_timeout() - self.clock.get_now()).min(MAX_IDLE_INTERVAL);
             timeout = self.clock.convert_to_real(idle_interval);
@@ -131,7 +142,7 @@ impl Driver {
             && let Some(trace) = &mut self.trace
         {
             let messages = messages.iter().map(ToString::to_string).collect();
-            trace.write_event(TraceEvent::Arrive { link: self.config.links[link_index].name.clone(), messages });
+            trace.write_event(TraceEvent::Arrive { link: self.files.config.links[link_index].name.clone(), messages });
         }
     }
 
@@ -149,6 +160,9 @@ impl Driver {
             {
                 trace.write_event(trace_event);
             }
+            if let Event::Shown(message, _) | Event::Held(message) = &event {
+                self.is_roster_stale |= message.kind == MessageKind::Roster;
+            }
             // Sending fails only if there is no subscriber.
             drop(self.events.send(event));
         }
@@ -161,7 +175,7 @@ impl Driver {
     }
 
     fn apply_injected_faults(&mut self) {
-        let Some(path) = &self.config.testing.fault_file else { return };
+        let Some(path) = &self.files.config.testing.fault_file else { return };
         let result = InjectedFaults::load(path).map_err(anyhow::Error::from).and_then(|faults| {
             if faults != self.faults {
                 self.clock.set_injected_offset(faults.clock_offset_s);

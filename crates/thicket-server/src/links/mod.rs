@@ -1,22 +1,69 @@
 //! Adapters that carry the node's datagrams to modems.
 
+pub(crate) mod kiss;
 mod udp;
 
-use anyhow::{Context, Result};
+use std::io;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use crate::config::LinkConfig;
-use crate::driver::NodeHandle;
+
+/// Receives the datagrams of all adapters.
+pub(crate) trait DatagramSink: Clone + Send + Sync + 'static {
+    /// `link_index` is an index in `ServerConfig::links`.
+    fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) -> impl Future<Output = ()> + Send;
+}
+
+/// The condition of one UDP socket or TNC.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AdapterStatus {
+    pub name: String,
+    /// Why the TNC is disconnected, or why the socket's last send failed.
+    pub error: Option<String>,
+    /// Outgoing datagrams that the socket or TNC did not take.
+    pub unsent_datagrams: u64,
+    /// Incoming datagrams whose addresses belong to no link.
+    pub unmatched_datagrams: u64,
+}
+
+struct AdapterState(Mutex<AdapterStatus>);
+
+impl AdapterState {
+    fn new(name: String) -> Self {
+        Self(Mutex::new(AdapterStatus { name, ..AdapterStatus::default() }))
+    }
+
+    fn lock_status(&self) -> MutexGuard<'_, AdapterStatus> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn set_error(&self, error: Option<io::Error>) {
+        self.lock_status().error = error.map(|error| error.to_string());
+    }
+}
 
 /// The transmitting half of one link. It never blocks: a datagram that the adapter cannot take is lost.
 pub(crate) enum LinkSender {
     Udp(udp::UdpSender),
+    Kiss(kiss::KissSender),
 }
 
 impl LinkSender {
     pub fn send_datagram(&self, datagram: &[u8]) {
         match self {
             Self::Udp(sender) => sender.send_datagram(datagram),
+            Self::Kiss(sender) => sender.send_datagram(datagram),
+        }
+    }
+
+    pub fn get_adapter_status(&self) -> AdapterStatus {
+        match self {
+            Self::Udp(sender) => sender.state.lock_status().clone(),
+            Self::Kiss(sender) => sender.state.lock_status().clone(),
         }
     }
 }
@@ -25,21 +72,24 @@ impl LinkSender {
 #[derive(Default)]
 pub(crate) struct Adapters {
     udp_sockets: udp::UdpSockets,
+    tncs: kiss::Tncs,
 }
 
 impl Adapters {
-    /// Binds the sockets. Returns a sender for each of `links`.
+    /// Binds the UDP sockets; TNCs connect later. Returns a sender for each of `links`.
     pub fn open(links: &[LinkConfig]) -> Result<(Self, Vec<LinkSender>)> {
         let mut adapters = Self::default();
-        let open_link = |(index, link): (usize, &LinkConfig)| {
-            let udp = link.udp.with_context(|| format!("links[{index}] has no udp section"))?;
-            Ok(LinkSender::Udp(adapters.udp_sockets.add_link(index, udp)?))
+        let open_link = |(index, link): (usize, &LinkConfig)| match (link.udp, &link.kiss) {
+            (Some(udp), None) => adapters.udp_sockets.add_link(index, udp).map(LinkSender::Udp),
+            (None, Some(kiss)) => adapters.tncs.add_link(index, kiss).map(LinkSender::Kiss),
+            _ => bail!("links[{index}] must have exactly one of udp and kiss"),
         };
         let senders = links.iter().enumerate().map(open_link).collect::<Result<_>>()?;
         Ok((adapters, senders))
     }
 
-    pub fn spawn_tasks(self, node: &NodeHandle, tasks: &mut JoinSet<Result<()>>) {
-        self.udp_sockets.spawn_tasks(node, tasks);
+    pub fn spawn_tasks(self, sink: &impl DatagramSink, tasks: &mut JoinSet<Result<()>>) {
+        self.udp_sockets.spawn_tasks(sink, tasks);
+        self.tncs.spawn_tasks(sink, tasks);
     }
 }

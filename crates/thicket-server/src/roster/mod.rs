@@ -1,21 +1,24 @@
 //! The roster: the servers, configured rooms and settings that the whole federation shares.
 
-use std::collections::HashMap;
+mod update;
+
+use std::collections::{HashMap, HashSet};
+use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use thicket_core::{DEFAULT_TREE_COUNT, Federation, RoomId, ServerId};
+pub use update::{RosterUpdate, format_update_file, parse_update_file};
 
 use crate::files::{read_toml, write_toml};
 use crate::keys::PublicKey;
+use crate::problems::Problems;
 
 /// The content of `roster.toml`. Signed updates change `servers` at run time; the other settings are fixed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Roster {
-    /// The number of signed updates that this roster includes.
-    pub version: u32,
     /// The Ed25519 key that verifies updates. Without it every update is rejected.
     pub coalition_key: Option<PublicKey>,
     pub tree_count: usize,
@@ -31,13 +34,22 @@ pub struct Roster {
 pub struct RosterServer {
     pub name: String,
     pub public_key: PublicKey,
+    /// 0 at the founding. Each signed update of this entry increases it.
+    #[serde(default, skip_serializing_if = "crate::config::is_default")]
+    pub version: u16,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retired: bool,
 }
 
 impl RosterServer {
     pub fn new(name: impl Into<String>, public_key: PublicKey) -> Self {
-        Self { name: name.into(), public_key, retired: false }
+        Self { name: name.into(), public_key, version: 0, retired: false }
+    }
+}
+
+impl fmt::Display for RosterServer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} version {}{}", self.name, self.version, if self.retired { " (retired)" } else { "" })
     }
 }
 
@@ -55,13 +67,32 @@ pub struct RosterRoom {
 impl Default for Roster {
     fn default() -> Self {
         let (servers, rooms) = Default::default();
-        Self { version: 0, coalition_key: None, tree_count: DEFAULT_TREE_COUNT, redundancy: 1, servers, rooms }
+        Self { coalition_key: None, tree_count: DEFAULT_TREE_COUNT, redundancy: 1, servers, rooms }
     }
 }
 
 impl Roster {
     pub fn load(path: &Path) -> Result<Self> {
-        read_toml(path)
+        let roster: Self = read_toml(path)?;
+        roster.find_problems().into_result().with_context(|| format!("{} is invalid", path.display()))?;
+        Ok(roster)
+    }
+
+    pub(crate) fn find_problems(&self) -> Problems {
+        let mut problems = Problems::default();
+        let server_count = self.servers.len();
+        problems.check_value(server_count <= u16::MAX.into(), "the number of servers", server_count, "at most 65535");
+        problems.check_server_names("servers", self.servers.iter().map(|server| &server.name));
+        problems.check_names("rooms", self.rooms.iter().map(|room| &room.name));
+        let mut seen_keys = HashSet::new();
+        for RosterServer { name, public_key, .. } in &self.servers {
+            let field = format_args!("public_key of {name:?}");
+            problems.check_value(seen_keys.insert(public_key), field, format_args!("{public_key}"), "unique");
+        }
+        if let Err(error) = self.build_federation() {
+            problems.add_problem(error.to_string());
+        }
+        problems
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
@@ -70,6 +101,10 @@ impl Roster {
 
     pub fn find_server(&self, name: &str) -> Option<ServerId> {
         self.servers.iter().position(|server| server.name == name).map(|index| ServerId(index as u16))
+    }
+
+    pub fn find_entry(&self, name: &str) -> Option<&RosterServer> {
+        self.get_server(self.find_server(name)?)
     }
 
     pub fn get_server(&self, server: ServerId) -> Option<&RosterServer> {

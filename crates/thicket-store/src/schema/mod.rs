@@ -21,7 +21,7 @@ pub(crate) fn check_version(connection: &Connection, path: &Path) -> Result<u32,
         .query_row("SELECT * FROM pragma_application_id, pragma_user_version", [], |row| row.try_into())
         .map_err(|cause| OpenError::from_sqlite(path, cause))?;
     if application_id != APPLICATION_ID {
-        return Err(OpenError::from_damage(path, "the file is empty or is not a Thicket database"));
+        return Err(OpenError::from_damage(path, "the file is not a Thicket database"));
     }
     if version > SCHEMA_VERSION {
         return Err(OpenError::NewerSchema { path: path.to_owned(), version });

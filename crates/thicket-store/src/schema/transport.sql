@@ -19,9 +19,11 @@ CREATE TABLE messages (
     text_model INTEGER NOT NULL,
     bit_count INTEGER NOT NULL,
     payload BLOB NOT NULL,
+    checksum INTEGER NOT NULL, -- CRC-32 of the columns above, except id
     timeline_position INTEGER -- NULL until the message is shown
 ) STRICT;
 CREATE UNIQUE INDEX messages_by_log ON messages (log, sequence);
+CREATE INDEX roster_messages ON messages (payload) WHERE kind = 2;
 
 -- What clients read, in the order shown. A row is a message or a gap.
 CREATE TABLE timeline (

@@ -2,11 +2,19 @@
 
 mod emulate;
 mod link;
+mod backup;
+mod config;
+mod key;
+mod operator_client;
+mod plan;
+mod provision;
+mod roster;
 mod run_arguments;
 mod scenario;
 mod serve;
 mod sim;
 mod sim_fuzz;
+mod status;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,6 +30,25 @@ pub enum Command {
     Link(link::Command),
     /// Run one server
     Serve(serve::Command),
+    /// Show a running server's links, trees, backlog and catch-up progress
+    Status(status::Command),
+    /// Simulate a federation file, and list its overloaded camps and single points of failure
+    Plan(plan::Command),
+    /// Write the roster, each camp's configuration and signed roster updates from a federation file
+    Provision(provision::Command),
+    /// Check a server's configuration
+    #[command(subcommand)]
+    Config(config::Command),
+    /// Create a server's key or print its public half
+    #[command(subcommand)]
+    Key(key::Command),
+    /// Show the roster or send signed updates
+    #[command(subcommand)]
+    Roster(roster::Command),
+    /// Copy a running or stopped server's database to a new file
+    Backup(backup::Arguments),
+    /// Replace a stopped server's database with a backup
+    Restore(backup::Arguments),
 }
 
 impl Command {
@@ -32,6 +59,14 @@ impl Command {
             Self::Emulate(command) => command.run(),
             Self::Link(command) => command.run(),
             Self::Serve(command) => command.run(),
+            Self::Status(command) => command.run(),
+            Self::Plan(command) => command.run(),
+            Self::Provision(command) => command.run(),
+            Self::Config(command) => command.run(),
+            Self::Key(command) => command.run(),
+            Self::Roster(command) => command.run(),
+            Self::Backup(arguments) => arguments.create_backup(),
+            Self::Restore(arguments) => arguments.restore_backup(),
         }
     }
 }

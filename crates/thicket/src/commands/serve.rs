@@ -1,12 +1,13 @@
 //! `thicket serve`: runs one server.
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
 
 use anyhow::Result;
 use thicket_server::Server;
 use thicket_server::config::ServerConfig;
 use tokio::signal::unix::{SignalKind, signal};
+
+use super::operator_client::ConfigArgument;
 
 const WORKER_THREAD_COUNT: usize = 2;
 /// The node's thread, plus database reads, text decoding and password hashing. Idle threads exit.
@@ -14,9 +15,8 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Command {
-    /// The server's configuration file
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigArgument,
     /// The format of the log, which is written to standard error
     #[arg(long, value_enum, default_value = "text")]
     log_format: LogFormat,
@@ -40,7 +40,7 @@ impl Command {
             LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
             LogFormat::Json => logger.json().flatten_event(true).init(),
         }
-        let config = ServerConfig::load(&self.config)?;
+        let config = self.config.load_config()?;
         tokio::runtime::Builder::new_multi_thread()
             .worker_threads(WORKER_THREAD_COUNT)
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)

@@ -19,10 +19,10 @@ pub enum Command {
 #[derive(Args)]
 pub struct SimRunArguments {
     #[command(flatten)]
-    run: RunArguments,
+    pub(super) run: RunArguments,
     /// Send text as UTF-8, without the text model
     #[arg(long)]
-    raw_text: bool,
+    pub(super) raw_text: bool,
 }
 
 impl Command {
@@ -34,7 +34,7 @@ impl Command {
     }
 }
 
-fn run_scenario(SimRunArguments { run, raw_text }: SimRunArguments) -> anyhow::Result<()> {
+pub(super) fn run_scenario(SimRunArguments { run, raw_text }: SimRunArguments) -> anyhow::Result<()> {
     let scenario = run.load_scenario()?;
     let progress = create_progress_bar(scenario.get_duration_us() / MICROSECONDS_PER_SECOND, "s");
     let options = SimulatorOptions { seed: run.seed, tree_count: run.tree_count, redundancy: run.redundancy, raw_text };

@@ -1,0 +1,78 @@
+//! A configuration together with the content of the files that it names.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use thicket_store::{DATABASE_FILE_NAME, ReaderPool, list_roster_payloads};
+
+use super::ServerConfig;
+use crate::keys::ServerKey;
+use crate::problems::Problems;
+use crate::roster::Roster;
+use crate::text::TextCodec;
+
+pub struct LoadedFiles {
+    pub(crate) config: Arc<ServerConfig>,
+    /// The roster file, without the updates in the database.
+    base_roster: Roster,
+    pub(crate) key: ServerKey,
+    pub(crate) codec: Arc<TextCodec>,
+}
+
+impl LoadedFiles {
+    /// Validates `config` and reads its roster, key and models. An error lists every problem found.
+    pub fn load(config: ServerConfig) -> Result<Self> {
+        let mut problems = config.find_problems();
+        let roster = problems.record_error("roster_file", Roster::load(&config.roster_file));
+        let key = problems.record_error("key_file", ServerKey::load(&config.key_file));
+        let codec = problems.record_error("text", TextCodec::load(&config.text));
+        if let Some(roster) = &roster {
+            let is_listed = roster.find_server(&config.name).is_some();
+            problems.check_value(is_listed, "name", &config.name, "the name of a server in roster_file");
+        }
+        match (roster, key, codec) {
+            (Some(base_roster), Some(key), Some(codec)) if problems.is_empty() => {
+                Ok(Self { config: Arc::new(config), base_roster, key, codec: Arc::new(codec) })
+            }
+            _ => bail!(problems),
+        }
+    }
+
+    /// Returns the roster file with the updates in `payloads` applied.
+    pub(crate) fn build_roster(&self, payloads: &[Vec<u8>]) -> Roster {
+        let mut roster = self.base_roster.clone();
+        roster.apply_updates(payloads);
+        roster
+    }
+
+    /// Returns the roster file with the updates in the database applied, if there is a database.
+    pub fn read_effective_roster(&self) -> Result<Roster> {
+        let directory = &self.config.data_directory;
+        let has_database = directory.join(DATABASE_FILE_NAME).exists();
+        let payloads = if has_database { ReaderPool::new(directory).read(list_roster_payloads)? } else { Vec::new() };
+        Ok(self.build_roster(&payloads))
+    }
+
+    /// Returns the disagreements with `roster`. They do not prevent a start, since an update may resolve them.
+    pub fn find_roster_conflicts(&self, roster: &Roster) -> Problems {
+        let mut problems = Problems::default();
+        if let Some(entry) = roster.find_entry(&self.config.name) {
+            let public_key = self.key.get_public_key();
+            if entry.retired {
+                problems.add_problem(format!("server {:?} is retired, so no other server accepts it", entry.name));
+            } else if entry.public_key != public_key {
+                let expected = entry.public_key;
+                problems.add_problem(format!("key_file has public key {public_key}, but the roster has {expected}"));
+            }
+        }
+        for (index, link) in self.config.links.iter().enumerate() {
+            let cause = match roster.find_entry(&link.peer) {
+                None => "not in the roster",
+                Some(entry) if entry.retired => "retired",
+                Some(_) => continue,
+            };
+            problems.add_problem(format!("links[{index}].peer {:?} is {cause}, so the link is disabled", link.peer));
+        }
+        problems
+    }
+}

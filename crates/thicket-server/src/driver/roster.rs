@@ -1,0 +1,55 @@
+//! Applies roster updates to the running node.
+//!
+//! The effective roster is always the roster file plus the stored update messages, so there is no other state to keep
+//! consistent across a crash or a restored disk.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use thicket_core::{Draft, MessageKind, Node, Priority, RoomId, SendError};
+use thicket_store::list_roster_payloads;
+
+use super::{Driver, NodeHandle};
+use crate::config::ResolvedConfig;
+use crate::keys::generate_secret;
+
+impl Driver {
+    /// Recomputes the roster, and restarts the protocol if a neighbour changed. No transaction may be open.
+    pub(super) fn refresh_roster(mut self) -> Result<Self> {
+        // After a read error the roster stays marked as stale, so the next iteration retries.
+        let Ok(payloads) = self.node.get_storage_mut().read(list_roster_payloads) else { return Ok(self) };
+        self.is_roster_stale = false;
+        let roster = self.files.build_roster(&payloads);
+        let previous_roster = self.roster.borrow().clone();
+        for (index, entry) in roster.servers.iter().enumerate() {
+            if previous_roster.servers.get(index) != Some(entry) {
+                tracing::info!(server = entry.name, entry.version, entry.retired, "roster updated");
+            }
+        }
+        let resolved = ResolvedConfig::new(&self.files, &roster)?;
+        if resolved.core.links != self.resolved.core.links {
+            let (now, unix_time_s) = (self.clock.get_now(), self.clock.get_unix_time_ms() / 1000);
+            self.node =
+                Node::new(resolved.core.clone(), self.node.into_storage(), generate_secret(), now, unix_time_s)?;
+            self.node_start = now;
+            self.resolved = resolved;
+        }
+        self.roster.send_replace(Arc::new(roster));
+        Ok(self)
+    }
+}
+
+impl NodeHandle {
+    /// Sends a verified update to every server. Returns `false` if the federation already carries it.
+    pub(crate) async fn publish_roster_update(&self, payload: Vec<u8>) -> Result<bool> {
+        let result = self.call(|node, now| -> Result<bool, SendError> {
+            if node.get_storage_mut().read(list_roster_payloads)?.contains(&payload) {
+                return Ok(false);
+            }
+            let (room, kind, priority) = (RoomId::FEDERATION, MessageKind::Roster, Priority::Urgent);
+            node.send_message(now, Draft { room, kind, priority, user: "".into(), payload: payload.into() })?;
+            Ok(true)
+        });
+        Ok(result.await??)
+    }
+}

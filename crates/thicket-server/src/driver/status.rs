@@ -1,0 +1,39 @@
+//! Builds the status report on the node's thread.
+
+use std::collections::BTreeMap;
+
+use thicket_core::Instant;
+use thicket_store::retention::get_used_bytes;
+
+use super::{CallError, Driver, NodeHandle};
+use crate::links::LinkSender;
+use crate::operator::StatusReport;
+
+impl NodeHandle {
+    /// Also succeeds while storage fails.
+    pub async fn get_status_report(&self) -> Result<StatusReport, CallError> {
+        Ok(self.call_driver(Driver::build_status_report).await?.0)
+    }
+}
+
+impl Driver {
+    fn build_status_report(&mut self, now: Instant) -> StatusReport {
+        let (config, roster) = (&self.files.config, self.roster.borrow().clone());
+        let adapters = self.senders.iter().map(LinkSender::get_adapter_status);
+        let adapters_by_name: BTreeMap<_, _> = adapters.map(|status| (status.name.clone(), status)).collect();
+        let retired_servers = roster.servers.iter().filter(|server| server.retired);
+        StatusReport {
+            name: config.name.clone(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            uptime_s: (now - self.node_start).as_secs_f64(),
+            warnings: self.files.find_roster_conflicts(&roster).into_messages(),
+            server_names: roster.servers.iter().map(|server| server.name.clone()).collect(),
+            retired_servers: retired_servers.map(|server| server.name.clone()).collect(),
+            links: self.resolved.link_indexes.iter().map(|&index| config.links[index].clone()).collect(),
+            modems: config.modems.clone(),
+            adapters: adapters_by_name.into_values().collect(),
+            database_bytes: self.node.get_storage_mut().read(get_used_bytes).ok(),
+            node: self.node.get_status(now),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The KISS adapter against a mock TNC, and against `kissutil` from Dire Wolf.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use tokio::io::AsyncBufReadExt;
+use tokio::net::TcpListener;
+use tokio_serial::SerialPort;
+
+use super::framing::DataFrame;
+use super::*;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl DatagramSink for mpsc::Sender<(usize, Vec<u8>)> {
+    async fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) {
+        self.send((link_index, datagram)).await.unwrap();
+    }
+}
+
+struct TestAdapter {
+    senders: Vec<KissSender>,
+    received: mpsc::Receiver<(usize, Vec<u8>)>,
+    _tasks: JoinSet<Result<()>>,
+}
+
+impl TestAdapter {
+    fn start(configs: &[KissConfig]) -> Self {
+        let mut tncs = Tncs::default();
+        let senders = configs.iter().enumerate().map(|(index, config)| tncs.add_link(index, config).unwrap()).collect();
+        let (sink, received) = mpsc::channel(16);
+        let mut tasks = JoinSet::new();
+        tncs.spawn_tasks(&sink, &mut tasks);
+        Self { senders, received, _tasks: tasks }
+    }
+
+    async fn wait_for_connection_state(&self, is_connected: bool) {
+        let poll_state = async {
+            while self.senders[0].state.lock_status().error.is_none() != is_connected {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        timeout(TEST_TIMEOUT, poll_state).await.unwrap();
+    }
+
+    async fn receive_datagram(&mut self) -> (usize, Vec<u8>) {
+        timeout(TEST_TIMEOUT, self.received.recv()).await.unwrap().unwrap()
+    }
+
+    /// Sends every byte value in both directions over link 0, which has no address header.
+    async fn assert_exchange(&mut self, tnc: &mut (impl AsyncRead + AsyncWrite + Unpin)) {
+        self.wait_for_connection_state(true).await;
+        let datagram: Vec<u8> = (0..=255).collect();
+        let expected = encode_frame(&DataFrame { port: 0, data: datagram.clone() });
+        self.senders[0].send_datagram(&datagram);
+        let mut actual = vec![0; expected.len()];
+        timeout(TEST_TIMEOUT, tnc.read_exact(&mut actual)).await.unwrap().unwrap();
+        assert_eq!(actual, expected);
+        tnc.write_all(&expected).await.unwrap();
+        assert_eq!(self.receive_datagram().await, (0, datagram));
+    }
+}
+
+async fn bind_listener() -> (TcpListener, KissConfig) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = KissConfig { tcp: Some(listener.local_addr().unwrap()), ..KissConfig::default() };
+    (listener, config)
+}
+
+async fn accept_connection(listener: &TcpListener) -> TcpStream {
+    timeout(TEST_TIMEOUT, listener.accept()).await.unwrap().unwrap().0
+}
+
+/// Returns the master of a new pseudo-terminal, and links `device_path` to its slave.
+fn create_serial_device(device_path: &Path) -> SerialStream {
+    let (master, slave) = SerialStream::pair().unwrap();
+    std::os::unix::fs::symlink(slave.name().unwrap(), device_path).unwrap();
+    master
+}
+
+#[tokio::test]
+async fn tcp_reconnects_and_discards_frames_from_the_outage() {
+    let (listener, config) = bind_listener().await;
+    let mut adapter = TestAdapter::start(&[config]);
+    for _ in 0..2 {
+        adapter.assert_exchange(&mut accept_connection(&listener).await).await;
+        adapter.wait_for_connection_state(false).await;
+        adapter.senders[0].send_datagram(b"sent while disconnected");
+    }
+    assert_eq!(adapter.senders[0].state.lock_status().unsent_datagrams, 1);
+}
+
+#[tokio::test]
+async fn serial_reconnects_after_device_is_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let device_path = directory.path().join("tty");
+    let mut adapter = TestAdapter::start(&[KissConfig { serial: Some(device_path.clone()), ..KissConfig::default() }]);
+    for _ in 0..2 {
+        let mut master = create_serial_device(&device_path);
+        adapter.assert_exchange(&mut master).await;
+        std::fs::remove_file(&device_path).unwrap();
+        drop(master);
+        adapter.wait_for_connection_state(false).await;
+    }
+}
+
+#[tokio::test]
+async fn station_header_selects_link_on_shared_channel() {
+    let (listener, config) = bind_listener().await;
+    let configs = [2, 3].map(|peer| KissConfig { station: Some(1), peer_station: Some(peer), ..config.clone() });
+    let mut adapter = TestAdapter::start(&configs);
+    let mut tnc = accept_connection(&listener).await;
+    for (port, data) in [(0, vec![2, 3, 7]), (1, vec![1, 2, 7]), (0, vec![1]), (0, vec![1, 3, 8]), (0, vec![1, 2, 9])] {
+        tnc.write_all(&encode_frame(&DataFrame { port, data })).await.unwrap();
+    }
+    assert_eq!(adapter.receive_datagram().await, (1, vec![8]));
+    assert_eq!(adapter.receive_datagram().await, (0, vec![9]));
+    assert_eq!(adapter.senders[0].state.lock_status().unmatched_datagrams, 3);
+}
+
+#[tokio::test]
+#[ignore = "requires kissutil, from the direwolf package"]
+async fn exchanges_ax25_frames_with_kissutil() {
+    let (adapter_listener, config) = bind_listener().await;
+    let (callsign, peer_callsign) = (Some("HQ-1".to_owned()), Some("NORTH-15".to_owned()));
+    let mut adapter = TestAdapter::start(&[KissConfig { port: 3, callsign, peer_callsign, ..config }]);
+    let (kissutil_listener, _) = bind_listener().await;
+    let mut kissutil = tokio::process::Command::new("kissutil")
+        .args(["-h", "127.0.0.1", "-p", &kissutil_listener.local_addr().unwrap().port().to_string()])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .expect("kissutil is installed");
+    let mut streams = (accept_connection(&adapter_listener).await, accept_connection(&kissutil_listener).await);
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut streams.0, &mut streams.1).await });
+    adapter.wait_for_connection_state(true).await;
+
+    let datagram = b"a\xc0b\xdbc\xdc\xddd";
+    adapter.senders[0].send_datagram(datagram);
+    let mut lines = BufReader::new(kissutil.stdout.take().unwrap()).split(b'\n');
+    let line = timeout(TEST_TIMEOUT, lines.next_segment()).await.unwrap().unwrap().unwrap();
+    assert_eq!(line.escape_ascii().to_string(), format!("[3] HQ-1>NORTH-15:{}", datagram.escape_ascii()));
+
+    let input = b"[3] NORTH-15>HQ-2:for another station\n[3] NORTH-15>HQ-1:a<0xc0>b<0xdb>c<0xdc><0xdd>d\n";
+    kissutil.stdin.as_mut().unwrap().write_all(input).await.unwrap();
+    assert_eq!(adapter.receive_datagram().await, (0, datagram.to_vec()));
+}

@@ -1,0 +1,150 @@
+//! Prometheus metrics, derived from one status report.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use thicket_core::{LinkState, LinkStatus};
+
+use super::report::{StatusReport, compute_allowed_bps};
+use crate::config::LinkConfig;
+
+pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Labels = Vec<(&'static str, String)>;
+
+struct Metrics<'a> {
+    registry: Registry,
+    report: &'a StatusReport,
+}
+
+pub(super) fn encode_metrics(report: &StatusReport) -> String {
+    let mut metrics = Metrics { registry: Registry::with_prefix("thicket"), report };
+    metrics.add_node_metrics();
+    metrics.add_link_metrics();
+    metrics.add_adapter_metrics();
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &metrics.registry).expect("writing to a string succeeds");
+    text
+}
+
+fn build_labels<const N: usize>(labels: [(&'static str, &str); N]) -> Labels {
+    labels.map(|(name, value)| (name, value.to_owned())).into()
+}
+
+impl Metrics<'_> {
+    fn add_node_metrics(&mut self) {
+        let StatusReport { node, uptime_s, database_bytes, warnings, .. } = self.report;
+        for (name, help, value) in [
+            ("uptime_seconds", "Time since the protocol started", *uptime_s),
+            ("storage_failing", "1 while writes fail", node.storage_error.is_some().into()),
+            ("database_bytes", "Size without free pages", database_bytes.map_or(f64::NAN, |bytes| bytes as f64)),
+            ("warnings", "Number of warnings in the status report", warnings.len() as f64),
+            ("catching_up", "1 while history is being fetched", node.is_catching_up.into()),
+            ("catch_up_remaining_seconds", "Estimate, or NaN", node.catch_up_remaining_s.unwrap_or(f64::NAN)),
+            ("missing_messages", "Upper bound of the messages not yet received", node.missing_count as f64),
+            ("unsent_messages", "Own messages that no neighbour has stored", node.unsent_count as f64),
+            ("shedding", "1 while overload drops all hints", node.is_shedding.into()),
+        ] {
+            self.add_gauges(name, help, [(Labels::new(), value)]);
+        }
+        for (name, help, value) in [
+            ("refused_sends", "Sends answered with busy", node.counters.refused_sends),
+            ("dropped_hints", "Typing and presence hints dropped", node.counters.dropped_hints),
+            ("duplicate_messages", "Messages received again", node.counters.duplicate_messages),
+            ("tree_repairs", "Parents lost to a failure", node.counters.repairs),
+            ("tree_moves", "Parents changed for balance", node.counters.moves),
+        ] {
+            self.add_counters(name, help, [(Labels::new(), value)]);
+        }
+        let trees = node.trees.iter().enumerate();
+        let depths = trees.map(|(index, tree)| (build_labels([("tree", &index.to_string())]), tree.depth.into()));
+        self.add_gauges("tree_depth", "Hops from the root", depths);
+    }
+
+    fn add_link_metrics(&mut self) {
+        self.add_link_gauges("link_up", "1 while the peer answers", |_, link| (link.state == LinkState::Up).into());
+        self.add_link_gauges("link_allowed_bits_per_second", "The lower of line rate and budget", |config, _| {
+            compute_allowed_bps(config.bps, config.budget)
+        });
+        self.add_link_gauges("link_measured_bits_per_second", "Estimated sending rate", |_, link| link.measured_bps);
+        self.add_link_gauges("link_round_trip_seconds", "Estimate, or NaN", |_, link| {
+            link.round_trip_s.unwrap_or(f64::NAN)
+        });
+        self.add_link_gauges("link_loss_ratio", "Recent fraction of frames lost", |_, link| link.loss);
+        self.add_link_gauges("link_queue_delay_seconds", "Age of the oldest live message", |_, link| {
+            link.queue_delay_s
+        });
+        self.add_link_gauges("link_backlog_messages", "Upper bound of what the peer lacks", |_, link| {
+            link.backlog as f64
+        });
+        self.add_link_counters("link_sent_bits", "Wire bits offered", "class", |link| link.counters.sent_bits.iter());
+        self.add_link_counters("link_frames", "Frames by outcome", "outcome", |LinkStatus { counters, .. }| {
+            [
+                ("sent", counters.sent_frames),
+                ("lost", counters.lost_frames),
+                ("received", counters.received_frames),
+                ("unauthenticated", counters.unauthenticated_datagrams),
+                ("replayed", counters.replayed_datagrams),
+                ("malformed", counters.malformed_frames),
+            ]
+        });
+        self.add_link_counters("link_sent_messages", "Messages sent", "attempt", |LinkStatus { counters, .. }| {
+            [("first", counters.sent_messages), ("resend", counters.resent_messages)]
+        });
+    }
+
+    fn add_adapter_metrics(&mut self) {
+        let adapters = self.report.adapters.iter();
+        let states = adapters
+            .clone()
+            .map(|adapter| (build_labels([("adapter", &adapter.name)]), adapter.error.is_none().into()));
+        self.add_gauges("adapter_up", "1 while the socket or TNC works", states);
+        let drop_counts = adapters.flat_map(|adapter| {
+            [("unsent", adapter.unsent_datagrams), ("unmatched", adapter.unmatched_datagrams)]
+                .map(|(reason, count)| (build_labels([("adapter", &adapter.name), ("reason", reason)]), count))
+        });
+        self.add_counters("adapter_dropped_datagrams", "Datagrams dropped by the adapter", drop_counts);
+    }
+
+    fn add_link_gauges(&mut self, name: &str, help: &str, get_value: impl Fn(&LinkConfig, &LinkStatus) -> f64) {
+        let samples = self.report.list_links().map(|(config, status)| {
+            (build_labels([("link", &config.name), ("peer", &config.peer)]), get_value(config, status))
+        });
+        self.add_gauges(name, help, samples);
+    }
+
+    /// `list_counts` returns a count for each value of the label `label_name`.
+    fn add_link_counters<Counts: IntoIterator<Item = (&'static str, u64)>>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label_name: &'static str,
+        list_counts: impl Fn(&LinkStatus) -> Counts,
+    ) {
+        let samples = self.report.list_links().flat_map(|(config, status)| {
+            list_counts(status).into_iter().map(|(label, count)| {
+                (build_labels([("link", &config.name), ("peer", &config.peer), (label_name, label)]), count)
+            })
+        });
+        self.add_counters(name, help, samples);
+    }
+
+    fn add_gauges(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (Labels, f64)>) {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        for (labels, value) in samples {
+            family.get_or_create(&labels).set(value);
+        }
+        self.registry.register(name, help, family);
+    }
+
+    fn add_counters(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (Labels, u64)>) {
+        let family = Family::<Labels, Counter>::default();
+        for (labels, value) in samples {
+            family.get_or_create(&labels).inc_by(value);
+        }
+        self.registry.register(name, help, family);
+    }
+}

@@ -1,0 +1,120 @@
+//! The operator's listener: status page, metrics, health and roster updates.
+//!
+//! It has no authentication. It reveals no message or key, and a roster update is authenticated by its signature.
+
+mod metrics;
+mod monitor;
+mod report;
+mod tables;
+
+use std::fmt::Write;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{StatusCode, header};
+use axum::response::{Html, IntoResponse};
+use axum::routing::{get, post};
+use axum::{Json, Router, middleware};
+pub(crate) use monitor::log_status_changes;
+pub use report::{AdapterStatus, StatusReport};
+use tokio::net::TcpListener;
+
+use crate::ServerContext;
+use crate::config::ServerConfig;
+use crate::driver::NodeHandle;
+use crate::files::read_text;
+use crate::roster::parse_update_file;
+
+/// In the data directory. It holds the bound address, so that the command line finds a port that the system chose.
+const ADDRESS_FILE_NAME: &str = "operator.address";
+/// A node's thread that does not answer within this time is reported as unhealthy.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+
+type HttpResult<T> = Result<T, (StatusCode, String)>;
+
+/// Returns the address at which a process on the same host reaches the operator's listener.
+pub fn find_operator_address(config: &ServerConfig) -> Result<SocketAddr> {
+    let mut address = config.operator.listen;
+    if address.port() == 0 {
+        address = read_text(&config.data_directory.join(ADDRESS_FILE_NAME))?.trim().parse()?;
+    }
+    if address.ip().is_unspecified() {
+        address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+    }
+    Ok(address)
+}
+
+/// Binds the listener, and returns the future that serves it until `context.shutdown` is cancelled.
+pub(crate) async fn start_operator_listener(context: ServerContext) -> Result<impl Future<Output = Result<()>>> {
+    let listen = context.config.operator.listen;
+    let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot bind operator.listen {listen}"))?;
+    let address = listener.local_addr()?;
+    if let Err(error) = std::fs::write(context.config.data_directory.join(ADDRESS_FILE_NAME), address.to_string()) {
+        tracing::warn!(%error, "cannot write {ADDRESS_FILE_NAME}");
+    }
+    tracing::info!(url = format!("http://{address}/"), "operator's page started");
+    let router = Router::new()
+        .route("/", get(get_page))
+        .route("/status", get(async |State(node)| fetch_report(&node).await.map(Json)))
+        .route("/metrics", get(get_metrics))
+        .route("/health", get(get_health))
+        .route("/roster", post(post_roster_updates))
+        .layer(middleware::map_request_with_state(context.config.operator.allow_remote, check_host))
+        .with_state(context.node);
+    let server = axum::serve(listener, router).with_graceful_shutdown(context.shutdown.cancelled_owned());
+    Ok(async move { Ok(server.await?) })
+}
+
+/// Keeps a web page on another domain from reading a loopback listener through DNS rebinding.
+async fn check_host(State(allow_remote): State<bool>, request: Request) -> HttpResult<Request> {
+    let authority = request.headers().get(header::HOST).and_then(|value| Authority::try_from(value.as_bytes()).ok());
+    let host = authority.as_ref().map_or("", Authority::host).trim_matches(['[', ']']);
+    if allow_remote || host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback()) {
+        return Ok(request);
+    }
+    Err((StatusCode::FORBIDDEN, format!("Host {host:?} is not loopback, and operator.allow_remote is false\n")))
+}
+
+async fn fetch_report(node: &NodeHandle) -> HttpResult<StatusReport> {
+    let cause = match tokio::time::timeout(STATUS_TIMEOUT, node.get_status_report()).await {
+        Ok(Ok(report)) => return Ok(report),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => format!("the node's thread did not answer within {} s", STATUS_TIMEOUT.as_secs()),
+    };
+    Err((StatusCode::SERVICE_UNAVAILABLE, cause + "\n"))
+}
+
+async fn get_page(State(node): State<NodeHandle>) -> HttpResult<impl IntoResponse> {
+    let policy = [(header::CONTENT_SECURITY_POLICY, "default-src 'none'; style-src 'unsafe-inline'")];
+    Ok((policy, Html(fetch_report(&node).await?.render_page())))
+}
+
+async fn get_metrics(State(node): State<NodeHandle>) -> HttpResult<impl IntoResponse> {
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode_metrics(&fetch_report(&node).await?)))
+}
+
+/// A server without a working link is healthy, since it still serves its own camp.
+async fn get_health(State(node): State<NodeHandle>) -> HttpResult<&'static str> {
+    match fetch_report(&node).await?.node.storage_error {
+        Some(cause) => Err((StatusCode::SERVICE_UNAVAILABLE, cause + "\n")),
+        None => Ok("ok\n"),
+    }
+}
+
+/// Verifies every update in the body before it sends any.
+async fn post_roster_updates(State(node): State<NodeHandle>, body: String) -> HttpResult<String> {
+    let updates = parse_update_file(&body, &node.get_roster());
+    let mut response = String::new();
+    for (update, payload) in updates.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}\n")))? {
+        let outcome = match node.publish_roster_update(payload).await {
+            Ok(true) => "sent",
+            Ok(false) => "already sent",
+            Err(error) => return Err((StatusCode::SERVICE_UNAVAILABLE, format!("{}: {error:#}\n", update.entry))),
+        };
+        writeln!(response, "{}: {outcome}", update.entry).expect("writing to a string succeeds");
+    }
+    Ok(response)
+}

@@ -1,0 +1,54 @@
+//! The status report, with the core's indexes resolved to names.
+
+use serde::{Deserialize, Serialize};
+use thicket_core::{LinkId, LinkState, LinkStatus, Status};
+
+use crate::config::{BudgetConfig, LinkConfig, ModemConfig};
+pub use crate::links::AdapterStatus;
+
+/// The body of `GET /status`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StatusReport {
+    pub name: String,
+    /// The release of Thicket.
+    pub version: String,
+    /// The time since the protocol started, which is the period of the counters in `node`.
+    pub uptime_s: f64,
+    /// Disagreements between the configuration and the roster.
+    pub warnings: Vec<String>,
+    /// The name of each server in the roster, by server ID.
+    pub server_names: Vec<String>,
+    pub retired_servers: Vec<String>,
+    /// The configuration of each of `node.links`.
+    pub links: Vec<LinkConfig>,
+    pub modems: Vec<ModemConfig>,
+    pub adapters: Vec<AdapterStatus>,
+    /// The size of the database without its free pages; `None` if it cannot be read.
+    pub database_bytes: Option<u64>,
+    pub node: Status,
+}
+
+impl StatusReport {
+    pub fn list_links(&self) -> impl Iterator<Item = (&LinkConfig, &LinkStatus)> {
+        self.links.iter().zip(&self.node.links)
+    }
+
+    pub(super) fn get_link_name(&self, link: LinkId) -> &str {
+        self.links.get(link.0).map_or("unknown", |link| &link.name)
+    }
+}
+
+pub(super) fn describe_link_state(state: &LinkState) -> String {
+    match state {
+        LinkState::Standby => "standby".to_owned(),
+        LinkState::Connecting => "connecting".to_owned(),
+        LinkState::Up => "up".to_owned(),
+        LinkState::Unresponsive => "unresponsive".to_owned(),
+        LinkState::Incompatible(cause) => format!("incompatible: {cause}"),
+    }
+}
+
+/// Returns the lower of the line rate `bps` and the mean rate that `budget` allows.
+pub(super) fn compute_allowed_bps(bps: u32, budget: Option<BudgetConfig>) -> f64 {
+    budget.map_or(f64::INFINITY, |budget| budget.bytes as f64 * 8.0 / budget.window_s).min(bps.into())
+}

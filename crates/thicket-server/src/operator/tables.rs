@@ -1,0 +1,227 @@
+//! Arranges the status report in tables, for the terminal and for the operator's page.
+
+use std::fmt;
+
+use maud::{DOCTYPE, PreEscaped, html};
+use thicket_core::{BitClass, BitCounts, Status};
+
+use super::report::{StatusReport, compute_allowed_bps, describe_link_state};
+
+struct Table {
+    title: &'static str,
+    header: Vec<String>,
+    rows: Vec<Vec<String>>,
+}
+
+impl Table {
+    fn new<const N: usize>(title: &'static str, header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> Self {
+        Self { title, header: header.map(str::to_owned).into(), rows: rows.map(Vec::from).collect() }
+    }
+}
+
+impl StatusReport {
+    /// Returns the conditions that need an operator.
+    pub(super) fn list_alerts(&self) -> Vec<String> {
+        let storage = self.node.storage_error.iter().map(|cause| format!("sends fail until storage recovers: {cause}"));
+        let adapters =
+            self.adapters.iter().filter_map(|adapter| Some(format!("{}: {}", adapter.name, adapter.error.as_ref()?)));
+        storage.chain(adapters).chain(self.warnings.iter().cloned()).collect()
+    }
+
+    fn list_summary_fields(&self) -> [(&'static str, String); 7] {
+        let counters = &self.node.counters;
+        let load = if self.node.is_shedding { "overloaded, so sends may be refused" } else { "normal" };
+        let (server_count, retired_count) = (self.server_names.len(), self.retired_servers.len());
+        [
+            ("Server", format!("{}, Thicket {}, up {}", self.name, self.version, format_seconds(self.uptime_s))),
+            ("Roster", format!("{} active, {retired_count} retired", server_count.saturating_sub(retired_count))),
+            ("Catch-up", describe_catch_up(&self.node)),
+            ("Unsent", format!("{} messages exist only on this server", self.node.unsent_count)),
+            (
+                "Load",
+                format!("{load}; {} sends refused, {} hints dropped", counters.refused_sends, counters.dropped_hints),
+            ),
+            (
+                "Parents",
+                format!("{} replaced after a failure, {} changed for balance", counters.repairs, counters.moves),
+            ),
+            ("Database", format_optional(self.database_bytes.map(|bytes| format!("{:.1} MB", bytes as f64 / 1e6)))),
+        ]
+    }
+
+    fn list_tables(&self) -> impl Iterator<Item = Table> {
+        let tables = [
+            self.build_link_table(),
+            self.build_budget_table(),
+            self.build_frame_table(),
+            self.build_adapter_table(),
+            self.build_tree_table(),
+        ];
+        tables.into_iter().filter(|table| !table.rows.is_empty())
+    }
+
+    fn build_link_table(&self) -> Table {
+        let header = ["link", "peer", "state", "measured rate", "round trip", "loss", "queue delay", "backlog"];
+        let rows = self.list_links().map(|(config, status)| {
+            [
+                config.name.clone(),
+                config.peer.clone(),
+                describe_link_state(&status.state),
+                format!("{:.0} of {} bps", status.measured_bps, config.bps),
+                format_optional(status.round_trip_s.map(format_seconds)),
+                format_percent(status.loss),
+                format_seconds(status.queue_delay_s),
+                status.backlog.to_string(),
+            ]
+        });
+        Table::new("Links", header, rows)
+    }
+
+    fn build_budget_table(&self) -> Table {
+        let build_row = |name: String, allowed_bps: f64, bits: BitCounts| {
+            let allowed_bits = (allowed_bps * self.uptime_s).max(1.0);
+            let counts = [bits.get_total()].into_iter().chain(bits.iter().map(|(_, count)| count));
+            [name].into_iter().chain(counts.map(|count| format_percent(count as f64 / allowed_bits))).collect()
+        };
+        let link_rows = self.list_links().map(|(config, status)| {
+            build_row(config.name.clone(), compute_allowed_bps(config.bps, config.budget), status.counters.sent_bits)
+        });
+        let modem_rows = self.modems.iter().map(|modem| {
+            let mut bits = BitCounts::default();
+            let links = self.list_links().filter(|(config, _)| config.modem.as_ref() == Some(&modem.name));
+            links.for_each(|(_, status)| bits.add_counts(&status.counters.sent_bits));
+            build_row(format!("modem {}", modem.name), compute_allowed_bps(modem.bps, modem.budget), bits)
+        });
+        Table {
+            title: "Budget use since the start",
+            header: ["link", "total"].iter().chain(&BitClass::NAMES).map(|name| name.replace('_', " ")).collect(),
+            rows: link_rows.chain(modem_rows).collect(),
+        }
+    }
+
+    fn build_frame_table(&self) -> Table {
+        let header = ["link", "sent", "lost", "received", "unauthenticated", "replayed", "malformed", "sessions"];
+        let rows = self.list_links().map(|(config, status)| {
+            let counters = &status.counters;
+            [
+                config.name.clone(),
+                counters.sent_frames.to_string(),
+                counters.lost_frames.to_string(),
+                counters.received_frames.to_string(),
+                counters.unauthenticated_datagrams.to_string(),
+                counters.replayed_datagrams.to_string(),
+                counters.malformed_frames.to_string(),
+                counters.established_sessions.to_string(),
+            ]
+        });
+        Table::new("Frames", header, rows)
+    }
+
+    fn build_adapter_table(&self) -> Table {
+        let rows = self.adapters.iter().map(|adapter| {
+            [
+                adapter.name.clone(),
+                if adapter.error.is_some() { "failing" } else { "ok" }.to_owned(),
+                adapter.unsent_datagrams.to_string(),
+                adapter.unmatched_datagrams.to_string(),
+            ]
+        });
+        Table::new("Adapters", ["adapter", "state", "dropped on send", "from unknown address"], rows)
+    }
+
+    fn build_tree_table(&self) -> Table {
+        let rows = self.node.trees.iter().enumerate().map(|(index, tree)| {
+            let children: Vec<_> = tree.children.iter().map(|&link| self.get_link_name(link)).collect();
+            [
+                index.to_string(),
+                format_optional(tree.root.and_then(|root| self.server_names.get(usize::from(root.0)))),
+                tree.depth.to_string(),
+                format_optional(tree.parent.map(|link| self.get_link_name(link))),
+                format_optional((!children.is_empty()).then(|| children.join(", "))),
+            ]
+        });
+        Table::new("Trees", ["tree", "root", "depth", "parent link", "child links"], rows)
+    }
+
+    /// Returns the operator's page, which reloads itself and has no script.
+    pub(super) fn render_page(&self) -> String {
+        let page = html! {
+            (DOCTYPE)
+            html lang="en" {
+                head {
+                    meta charset="utf-8";
+                    meta name="viewport" content="width=device-width, initial-scale=1";
+                    meta http-equiv="refresh" content="10";
+                    title { (self.name) " status" }
+                    style { (PreEscaped(include_str!("page.css"))) }
+                }
+                body {
+                    h1 { (self.name) }
+                    @for alert in self.list_alerts() { p role="alert" { (alert) } }
+                    dl { @for (label, value) in self.list_summary_fields() { dt { (label) } dd { (value) } } }
+                    @for table in self.list_tables() {
+                        h2 { (table.title) }
+                        div {
+                            table {
+                                tr { @for cell in &table.header { th scope="col" { (cell) } } }
+                                @for row in &table.rows { tr { @for cell in row { td { (cell) } } } }
+                            }
+                        }
+                    }
+                }
+            }
+        };
+        page.into_string()
+    }
+}
+
+impl fmt::Display for StatusReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.list_alerts().iter().try_for_each(|alert| writeln!(formatter, "warning: {alert}"))?;
+        self.list_summary_fields().iter().try_for_each(|(label, value)| writeln!(formatter, "{label:10}{value}"))?;
+        self.list_tables().try_for_each(|table| write!(formatter, "\n{table}"))
+    }
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = [&self.header].into_iter().chain(&self.rows);
+        let get_width = |column: usize| rows.clone().map(|row| row[column].chars().count()).max().unwrap_or(0);
+        let widths: Vec<_> = (0..self.header.len()).map(get_width).collect();
+        writeln!(formatter, "{}", self.title)?;
+        for row in rows {
+            let cells: Vec<_> = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}")).collect();
+            writeln!(formatter, "  {}", cells.join("  ").trim_end())?;
+        }
+        Ok(())
+    }
+}
+
+fn describe_catch_up(status: &Status) -> String {
+    match (status.is_catching_up, status.missing_count, status.catch_up_remaining_s) {
+        (false, 0, _) => "no message is known to be missing".to_owned(),
+        (false, count, _) => format!("up to {count} messages in transit"),
+        (true, 0, _) => "waiting for the neighbours to answer".to_owned(),
+        (true, count, None) => format!("up to {count} messages missing, no estimate yet"),
+        (true, count, Some(seconds)) => {
+            format!("up to {count} messages missing, about {} left", format_seconds(seconds))
+        }
+    }
+}
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+fn format_percent(fraction: f64) -> String {
+    format!("{:.1}%", fraction * 100.0)
+}
+
+fn format_seconds(seconds: f64) -> String {
+    match seconds {
+        ..120.0 => format!("{seconds:.1} s"),
+        ..7200.0 => format!("{:.0} min", seconds / 60.0),
+        ..172_800.0 => format!("{:.1} h", seconds / 3600.0),
+        _ => format!("{:.1} days", seconds / 86_400.0),
+    }
+}

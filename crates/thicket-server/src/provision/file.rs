@@ -1,0 +1,193 @@
+//! `federation.toml`: the one file that lists a federation's camps, links and rooms.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use toml::Table;
+
+use crate::config::{KissConfig, LinkConfig, ServerConfig, UdpConfig};
+use crate::files::read_toml;
+use crate::keys::PublicKey;
+use crate::problems::Problems;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FederationFile {
+    pub tree_count: Option<usize>,
+    pub redundancy: Option<usize>,
+    pub camps: Vec<Camp>,
+    #[serde(default)]
+    pub links: Vec<Link>,
+    #[serde(default)]
+    pub rooms: Vec<Room>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Camp {
+    pub name: String,
+    /// The public half of a key that the camp made. Without it, provisioning generates the key.
+    pub public_key: Option<PublicKey>,
+    /// The UDP address at which other camps reach this one.
+    pub address: Option<SocketAddr>,
+    #[serde(default)]
+    pub retired: bool,
+    /// Fields of [`ServerConfig`], copied to the camp's configuration.
+    #[serde(flatten)]
+    settings: Table,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Link {
+    name: Option<String>,
+    pub a: String,
+    pub b: String,
+    /// The expected fraction of lost frames. Only planning uses it.
+    #[serde(default)]
+    pub loss: f64,
+    a_udp: Option<UdpConfig>,
+    b_udp: Option<UdpConfig>,
+    a_kiss: Option<KissConfig>,
+    b_kiss: Option<KissConfig>,
+    /// Fields of [`LinkConfig`], copied to both ends.
+    #[serde(flatten)]
+    pub settings: Table,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Room {
+    pub name: String,
+    /// `None` means every camp that founds the federation.
+    pub camps: Option<Vec<String>>,
+    #[serde(default)]
+    pub urgent: bool,
+}
+
+impl Link {
+    pub fn get_name(&self) -> String {
+        self.name.clone().unwrap_or_else(|| format!("{}-{}", self.a, self.b))
+    }
+}
+
+impl FederationFile {
+    /// Parses the file, and checks its names, its references and the types of its fields.
+    pub fn load(path: &Path) -> Result<Self> {
+        let file: Self = read_toml(path)?;
+        file.find_problems().into_result().with_context(|| format!("{} is invalid", path.display()))?;
+        Ok(file)
+    }
+
+    pub fn find_camp(&self, name: &str) -> Option<&Camp> {
+        self.camps.iter().find(|camp| camp.name == name)
+    }
+
+    pub fn list_active_camps(&self) -> impl Iterator<Item = &Camp> {
+        self.camps.iter().filter(|camp| !camp.retired)
+    }
+
+    /// Returns each link between two camps that are not retired, with its ends `a` and `b`.
+    pub fn list_active_links(&self) -> impl Iterator<Item = (&Link, [&Camp; 2])> {
+        let find_active_camp = |name| self.find_camp(name).filter(|camp| !camp.retired);
+        self.links.iter().filter_map(move |link| Some((link, [find_active_camp(&link.a)?, find_active_camp(&link.b)?])))
+    }
+
+    fn find_problems(&self) -> Problems {
+        let mut problems = Problems::default();
+        problems.check_value(!self.camps.is_empty(), "camps", &self.camps, "non-empty");
+        problems.check_server_names("camps", self.camps.iter().map(|camp| &camp.name));
+        problems.check_names("links", self.links.iter().map(Link::get_name).collect::<Vec<_>>().iter());
+        problems.check_names("rooms", self.rooms.iter().map(|room| &room.name));
+        for (index, camp) in self.camps.iter().enumerate() {
+            problems.record_error(format_args!("camps[{index}] ({})", camp.name), camp.build_config());
+        }
+        for (index, link) in self.links.iter().enumerate() {
+            for (field, name) in [("a", &link.a), ("b", &link.b)] {
+                let field = format_args!("links[{index}].{field}");
+                problems.check_value(self.find_camp(name).is_some(), field, name, "the name of a camp");
+            }
+            let field = format_args!("links[{index}].loss");
+            problems.check_value((0.0..=1.0).contains(&link.loss), field, link.loss, "between 0 and 1");
+            problems.record_error(format_args!("links[{index}] ({})", link.get_name()), build_link(link, &link.b));
+        }
+        for (index, room) in self.rooms.iter().enumerate() {
+            for name in room.camps.iter().flatten() {
+                let field = format_args!("an entry of rooms[{index}].camps");
+                problems.check_value(self.find_camp(name).is_some(), field, name, "the name of a camp");
+            }
+        }
+        problems
+    }
+
+    /// Returns the validated configuration of each camp that is not retired.
+    pub(super) fn build_configs(&self) -> Result<Vec<ServerConfig>> {
+        let mut configs = self.list_active_camps().map(Camp::build_config).collect::<Result<Vec<_>>>()?;
+        let mut problems = Problems::default();
+        for (link, ends) in self.list_active_links() {
+            problems.record_error(format_args!("link {}", link.get_name()), add_link(&mut configs, link, ends));
+        }
+        for config in &configs {
+            problems.add_problems(format_args!("camp {}", config.name), config.find_problems());
+        }
+        problems.into_result()?;
+        Ok(configs)
+    }
+}
+
+impl Camp {
+    /// Returns the camp's configuration without its links.
+    pub fn build_config(&self) -> Result<ServerConfig> {
+        ensure!(!self.settings.contains_key("links"), "links must be listed in [[links]], outside the camp");
+        parse_settings(&self.settings, &[("name", &self.name)])
+    }
+
+    fn get_address(&self) -> Result<SocketAddr> {
+        self.address.with_context(|| {
+            format!("camp {:?} has no address; set it, or set a_udp or a_kiss, and b_udp or b_kiss", self.name)
+        })
+    }
+}
+
+/// Deserializes `settings` together with `extra_fields`.
+fn parse_settings<T: DeserializeOwned>(settings: &Table, extra_fields: &[(&str, &str)]) -> Result<T> {
+    let mut table = settings.clone();
+    table.extend(extra_fields.iter().map(|&(name, value)| (name.to_owned(), value.into())));
+    table.try_into().map_err(|error: toml::de::Error| anyhow::Error::msg(error.to_string().trim().replace('\n', " ")))
+}
+
+fn build_link(link: &Link, peer: &str) -> Result<LinkConfig> {
+    if let Some(field) = ["peer", "udp", "kiss"].into_iter().find(|&field| link.settings.contains_key(field)) {
+        bail!("{field} differs between the two ends; use a, b, a_udp, b_udp, a_kiss or b_kiss");
+    }
+    parse_settings(&link.settings, &[("name", &link.get_name()), ("peer", peer)])
+}
+
+/// Appends `link` to the configurations of both of its ends.
+fn add_link(configs: &mut [ServerConfig], link: &Link, [a, b]: [&Camp; 2]) -> Result<()> {
+    let mut has_modem = false;
+    for (camp, peer, udp, kiss) in [(a, b, link.a_udp, &link.a_kiss), (b, a, link.b_udp, &link.b_kiss)] {
+        let config = configs.iter_mut().find(|config| config.name == camp.name).expect("both ends are active camps");
+        let mut end = LinkConfig { udp, kiss: kiss.clone(), ..build_link(link, &peer.name)? };
+        if udp.is_none() && kiss.is_none() {
+            end.udp = Some(UdpConfig { bind: get_bind_address(camp.get_address()?), remote: peer.get_address()? });
+        }
+        end.modem = end.modem.filter(|name| config.modems.iter().any(|modem| modem.name == *name));
+        has_modem |= end.modem.is_some();
+        config.links.push(end);
+    }
+    match link.settings.get("modem") {
+        Some(modem) if !has_modem => bail!("modem is {modem}, which neither {:?} nor {:?} lists", a.name, b.name),
+        _ => Ok(()),
+    }
+}
+
+/// A modem's interface may be absent when the server starts, so only a loopback `address` is bound directly.
+fn get_bind_address(address: SocketAddr) -> SocketAddr {
+    match address {
+        _ if address.ip().is_loopback() => address,
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, address.port()).into(),
+    }
+}

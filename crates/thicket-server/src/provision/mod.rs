@@ -1,0 +1,184 @@
+//! Writes the roster, each camp's directory and the signed updates from a federation file.
+//!
+//! The roster in the output directory records the federation's state, so a second run changes only what the file does.
+
+mod file;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+pub use file::{Camp, FederationFile, Link, Room};
+
+use crate::config::ServerConfig;
+use crate::files::write_text;
+use crate::keys::{CoalitionKey, PublicKey, ServerKey};
+use crate::problems::Problems;
+use crate::roster::{Roster, RosterRoom, RosterServer, format_update_file};
+
+pub const COALITION_KEY_FILE_NAME: &str = "coalition.key";
+pub const UPDATE_FILE_NAME: &str = "roster-updates.txt";
+pub const CAMPS_DIRECTORY_NAME: &str = "camps";
+const ROSTER_FILE_NAME: &str = "roster.toml";
+const CONFIG_FILE_NAME: &str = "thicket.toml";
+const KEY_FILE_NAME: &str = "server.key";
+
+#[derive(Debug, Default)]
+pub struct ProvisionSummary {
+    /// Whether this run created the roster.
+    pub is_new_federation: bool,
+    /// The entries that this run added to an existing roster or changed in it.
+    pub changed_entries: Vec<RosterServer>,
+    /// The camps whose configuration file is new or changed.
+    pub changed_camps: Vec<String>,
+}
+
+/// Validates everything before it writes anything. Never replaces a key file.
+pub fn provision_federation(
+    file: &FederationFile,
+    output_directory: &Path,
+    coalition_key_path: &Path,
+) -> Result<ProvisionSummary> {
+    let configs = file.build_configs()?;
+    let roster_path = output_directory.join(ROSTER_FILE_NAME);
+    let camps_directory = output_directory.join(CAMPS_DIRECTORY_NAME);
+    let previous = roster_path.try_exists()?.then(|| Roster::load(&roster_path)).transpose()?;
+    let mut summary = ProvisionSummary { is_new_federation: previous.is_none(), ..ProvisionSummary::default() };
+
+    let is_new_key = summary.is_new_federation && !coalition_key_path.try_exists()?;
+    let coalition_key = if is_new_key { CoalitionKey::generate() } else { CoalitionKey::load(coalition_key_path)? };
+    let mut roster = previous.unwrap_or_else(|| build_empty_roster(file, coalition_key.get_public_key()));
+    ensure!(
+        roster.coalition_key == Some(coalition_key.get_public_key()),
+        "{} is not the coalition_key of {}",
+        coalition_key_path.display(),
+        roster_path.display()
+    );
+    let conflicts = find_forbidden_changes(file, &roster).into_result();
+    conflicts.with_context(|| format!("the file conflicts with {}", roster_path.display()))?;
+    let mut new_keys = Vec::new();
+    for camp in &file.camps {
+        let public_key = match camp.public_key.or(roster.find_entry(&camp.name).map(|entry| entry.public_key)) {
+            Some(public_key) => public_key,
+            None => prepare_key(camps_directory.join(&camp.name).join(KEY_FILE_NAME), &mut new_keys)?,
+        };
+        let entry = RosterServer { retired: camp.retired, ..RosterServer::new(&camp.name, public_key) };
+        if summary.is_new_federation {
+            roster.servers.push(entry);
+        } else {
+            summary.changed_entries.extend(update_entry(&mut roster, entry));
+        }
+    }
+    roster.find_problems().into_result()?;
+
+    for camp in &file.camps {
+        let directory = camps_directory.join(&camp.name);
+        fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    if is_new_key {
+        coalition_key.save(coalition_key_path)?;
+    }
+    new_keys.iter().try_for_each(|(path, key)| key.save(path))?;
+    roster.save(&roster_path)?;
+    let updates = format_update_file(&roster, &coalition_key);
+    if !updates.is_empty() {
+        write_text(&output_directory.join(UPDATE_FILE_NAME), &updates)?;
+    }
+    summary.changed_camps = write_camp_files(&camps_directory, &configs, &roster)?;
+    Ok(summary)
+}
+
+/// Returns a roster with the settings and rooms of `file`, and no servers.
+fn build_empty_roster(file: &FederationFile, coalition_key: PublicKey) -> Roster {
+    let list_all_camps = || file.list_active_camps().map(|camp| camp.name.clone()).collect();
+    let convert_room = |room: &Room| RosterRoom {
+        name: room.name.clone(),
+        servers: room.camps.clone().unwrap_or_else(list_all_camps),
+        urgent: room.urgent,
+    };
+    let defaults = Roster::default();
+    Roster {
+        coalition_key: Some(coalition_key),
+        tree_count: file.tree_count.unwrap_or(defaults.tree_count),
+        redundancy: file.redundancy.unwrap_or(defaults.redundancy),
+        rooms: file.rooms.iter().map(convert_room).collect(),
+        ..defaults
+    }
+}
+
+/// Finds the changes that would make new configurations incompatible with running servers.
+fn find_forbidden_changes(file: &FederationFile, roster: &Roster) -> Problems {
+    let mut problems = Problems::default();
+    for (field, value, fixed_value) in
+        [("tree_count", file.tree_count, roster.tree_count), ("redundancy", file.redundancy, roster.redundancy)]
+    {
+        let value = value.unwrap_or(fixed_value);
+        problems.check_value(value == fixed_value, field, value, format_args!("{fixed_value}, as at the founding"));
+    }
+    for server in roster.servers.iter().filter(|server| !server.retired && file.find_camp(&server.name).is_none()) {
+        problems.add_problem(format!("camp {:?} is missing; to remove it, set retired = true", server.name));
+    }
+    for camp in file.list_active_camps() {
+        if roster.find_entry(&camp.name).is_some_and(|entry| entry.retired) {
+            problems.add_problem(format!("camp {:?} is retired permanently; add it under a new name", camp.name));
+        }
+    }
+    let is_same_room = |room: &Room, fixed: &RosterRoom| {
+        let collect_set = |names: &[String]| names.iter().cloned().collect::<std::collections::BTreeSet<_>>();
+        let has_same_camps = room.camps.as_ref().is_none_or(|camps| collect_set(camps) == collect_set(&fixed.servers));
+        room.name == fixed.name && room.urgent == fixed.urgent && has_same_camps
+    };
+    let changed_rooms = file.rooms.iter().filter(|room| !roster.rooms.iter().any(|fixed| is_same_room(room, fixed)));
+    let removed_rooms = roster.rooms.iter().filter(|fixed| file.rooms.iter().all(|room| room.name != fixed.name));
+    for name in changed_rooms.map(|room| &room.name).chain(removed_rooms.map(|room| &room.name)) {
+        problems.add_problem(format!(
+            "room {name:?} was added, changed or removed, but rooms are fixed at the founding; \
+             users create and join rooms at run time"
+        ));
+    }
+    problems
+}
+
+/// Returns the public half of the key at `path`, which an interrupted run may have left, or adds a key to `new_keys`.
+fn prepare_key(path: PathBuf, new_keys: &mut Vec<(PathBuf, ServerKey)>) -> Result<PublicKey> {
+    if path.try_exists()? {
+        return Ok(ServerKey::load(&path)?.get_public_key());
+    }
+    let key = ServerKey::generate();
+    let public_key = key.get_public_key();
+    new_keys.push((path, key));
+    Ok(public_key)
+}
+
+/// Stores `entry` with the next version and returns it, unless `roster` already has its key and retirement.
+fn update_entry(roster: &mut Roster, mut entry: RosterServer) -> Option<RosterServer> {
+    match roster.servers.iter_mut().find(|current| current.name == entry.name) {
+        Some(current) if (current.public_key, current.retired) == (entry.public_key, entry.retired) => return None,
+        Some(current) => {
+            entry.version = current.version.saturating_add(1);
+            *current = entry.clone();
+        }
+        None => {
+            entry.version = 1;
+            roster.servers.push(entry.clone());
+        }
+    }
+    Some(entry)
+}
+
+/// Returns the names of the camps whose configuration changed.
+fn write_camp_files(camps_directory: &Path, configs: &[ServerConfig], roster: &Roster) -> Result<Vec<String>> {
+    let roster_text = toml::to_string(roster)?;
+    let mut changed_camps = Vec::new();
+    for config in configs {
+        let directory = camps_directory.join(&config.name);
+        write_text(&directory.join(ROSTER_FILE_NAME), &roster_text)?;
+        let path = directory.join(CONFIG_FILE_NAME);
+        let text = format!("# Written by `thicket provision`, which overwrites edits.\n{}", toml::to_string(config)?);
+        if fs::read_to_string(&path).ok().as_ref() != Some(&text) {
+            write_text(&path, &text)?;
+            changed_camps.push(config.name.clone());
+        }
+    }
+    Ok(changed_camps)
+}

@@ -1,0 +1,165 @@
+//! Roster updates signed by the coalition's key.
+//!
+//! An update carries the whole entry of one server, and the entry with the highest version wins. So updates apply in
+//! any order, and a lost one never blocks the retirement of another server.
+
+use anyhow::{Context, Result, ensure};
+use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, VerifyingKey};
+use thicket_core::ServerId;
+
+use super::{Roster, RosterServer};
+use crate::keys::{CoalitionKey, PublicKey};
+
+/// Signed before the body, so that a signature is valid for no other purpose or format.
+const SIGNATURE_CONTEXT: &[u8] = b"thicket roster update 1";
+
+/// Encoded as: server index (2 bytes), version (2), retired (1), public key (32), name, signature (64).
+#[derive(Clone, Debug, PartialEq)]
+pub struct RosterUpdate {
+    pub server: ServerId,
+    pub entry: RosterServer,
+}
+
+impl RosterUpdate {
+    /// Returns the payload of the message that carries this update.
+    pub fn sign_payload(&self, key: &CoalitionKey) -> Vec<u8> {
+        let RosterServer { name, public_key, version, retired } = &self.entry;
+        let (server, version) = (self.server.0.to_be_bytes(), version.to_be_bytes());
+        let mut payload = [&server[..], &version, &[u8::from(*retired)], &public_key.0, name.as_bytes()].concat();
+        payload.extend(key.0.sign(&[SIGNATURE_CONTEXT, &payload].concat()).to_bytes());
+        payload
+    }
+
+    fn parse_body(body: &[u8]) -> Option<Self> {
+        let (server, rest) = body.split_first_chunk()?;
+        let (version, rest) = rest.split_first_chunk()?;
+        let (retired, rest) = rest.split_first()?;
+        let (public_key, name) = rest.split_first_chunk()?;
+        let entry = RosterServer {
+            name: str::from_utf8(name).ok()?.to_owned(),
+            public_key: PublicKey(*public_key),
+            version: u16::from_be_bytes(*version),
+            retired: *retired != 0,
+        };
+        Some(Self { server: ServerId(u16::from_be_bytes(*server)), entry })
+    }
+}
+
+impl RosterServer {
+    /// A total order of the entries for one server. Retirement outranks every version, so it is permanent.
+    fn get_precedence(&self) -> impl Ord {
+        (self.retired, self.version, self.public_key.0, self.name.as_str())
+    }
+}
+
+impl Roster {
+    /// Decodes `payload` if this roster's `coalition_key` signed it.
+    pub fn verify_update(&self, payload: &[u8]) -> Result<RosterUpdate> {
+        let key = self.coalition_key.context("the roster has no coalition_key, so it accepts no update")?;
+        let (body, signature) = payload.split_last_chunk::<SIGNATURE_LENGTH>().context("the update is truncated")?;
+        let verification = VerifyingKey::from_bytes(&key.0)
+            .and_then(|key| key.verify_strict(&[SIGNATURE_CONTEXT, body].concat(), &Signature::from_bytes(signature)));
+        ensure!(verification.is_ok(), "the update is altered, or is not signed by coalition_key {key}");
+        RosterUpdate::parse_body(body).context("the update is signed but malformed")
+    }
+
+    /// Applies the valid updates among `payloads`. One that adds a server has no effect while a lower index is missing.
+    pub fn apply_updates(&mut self, payloads: &[Vec<u8>]) {
+        let mut updates: Vec<_> = payloads.iter().filter_map(|payload| self.verify_update(payload).ok()).collect();
+        updates.sort_by_key(|update| update.server);
+        for RosterUpdate { server, entry } in updates {
+            let index = usize::from(server.0);
+            if index == self.servers.len() {
+                self.servers.push(entry);
+            } else if self.get_server(server).is_some_and(|current| current.get_precedence() < entry.get_precedence()) {
+                self.servers[index] = entry;
+            }
+        }
+    }
+}
+
+/// Returns the text of an update file: every entry of `roster` that changed after the federation was founded.
+pub fn format_update_file(roster: &Roster, key: &CoalitionKey) -> String {
+    let changed_entries = roster.servers.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.version > 0);
+    let format_update = |(entry, index): (&RosterServer, u16)| {
+        let payload = RosterUpdate { server: ServerId(index), entry: entry.clone() }.sign_payload(key);
+        format!("# {entry}\n{}\n", hex::encode(payload))
+    };
+    changed_entries.map(format_update).collect()
+}
+
+/// Returns each update in `text` with its payload. A line is blank, a `#` comment, or a payload in hexadecimal.
+pub fn parse_update_file(text: &str, roster: &Roster) -> Result<Vec<(RosterUpdate, Vec<u8>)>> {
+    let mut updates = Vec::new();
+    for (index, line) in text.lines().map(str::trim).enumerate() {
+        if line.is_empty() || line.starts_with('#') {
+            continue;
+        }
+        let payload = hex::decode(line.replace(char::is_whitespace, "")).context("the update is not hexadecimal");
+        let update = payload.and_then(|payload| Ok((roster.verify_update(&payload)?, payload)));
+        updates.push(update.with_context(|| format!("line {}", index + 1))?);
+    }
+    ensure!(!updates.is_empty(), "the file contains no update");
+    Ok(updates)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_roster(key: &CoalitionKey) -> Roster {
+        let servers = vec![RosterServer::new("camp-0", PublicKey([0; 32]))];
+        Roster { coalition_key: Some(key.get_public_key()), servers, ..Roster::default() }
+    }
+
+    fn sign_entry(key: &CoalitionKey, index: u16, version: u16, retired: bool) -> Vec<u8> {
+        let entry = RosterServer {
+            name: format!("camp-{index}"),
+            public_key: PublicKey([version as u8; 32]),
+            version,
+            retired,
+        };
+        RosterUpdate { server: ServerId(index), entry }.sign_payload(key)
+    }
+
+    #[test]
+    fn result_does_not_depend_on_update_order() {
+        let key = CoalitionKey::generate();
+        let mut payloads = [(0, 1, false), (0, 2, false), (1, 1, false), (1, 2, true), (1, 3, false), (2, 1, false)]
+            .map(|(index, version, retired)| sign_entry(&key, index, version, retired));
+        for iteration in 0..2 * payloads.len() {
+            payloads.rotate_left(1);
+            if iteration == payloads.len() {
+                payloads.reverse();
+            }
+            let mut roster = create_roster(&key);
+            roster.apply_updates(&payloads);
+            let entries: Vec<_> = roster.servers.iter().map(|entry| (entry.version, entry.retired)).collect();
+            assert_eq!(entries, [(2, false), (2, true), (1, false)]);
+        }
+    }
+
+    #[test]
+    fn missing_addition_blocks_only_later_additions() {
+        let key = CoalitionKey::generate();
+        let mut roster = create_roster(&key);
+        roster.apply_updates(&[sign_entry(&key, 2, 1, false), sign_entry(&key, 0, 1, true)]);
+        assert_eq!(roster.servers.len(), 1);
+        assert!(roster.servers[0].retired);
+    }
+
+    #[test]
+    fn rejects_altered_truncated_and_foreign_updates() {
+        let key = CoalitionKey::generate();
+        let (roster, payload) = (create_roster(&key), sign_entry(&key, 0, 1, true));
+        assert!(roster.verify_update(&payload).is_ok());
+        for index in 0..payload.len() {
+            let mut altered = payload.clone();
+            altered[index] ^= 1;
+            assert!(roster.verify_update(&altered).is_err(), "byte {index}");
+            assert!(roster.verify_update(&payload[..index]).is_err(), "length {index}");
+        }
+        assert!(roster.verify_update(&sign_entry(&CoalitionKey::generate(), 0, 1, true)).is_err());
+        assert!(Roster::default().verify_update(&payload).is_err());
+    }
+}

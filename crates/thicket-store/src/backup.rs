@@ -1,0 +1,76 @@
+//! Online backup, and restore into a stopped server's data directory.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rusqlite::Connection;
+use tempfile::NamedTempFile;
+
+use crate::directory::{DATABASE_FILE_NAME, create_temporary_file, list_database_files, lock_directory, persist_file};
+use crate::reader::open_read_only;
+use crate::rows::{MESSAGE_COLUMNS, decode_message};
+use crate::{OpenError, schema};
+
+/// Writes a verified snapshot of the database in `data_directory` to the new file `backup_path`. The server may be
+/// running. Returns the number of messages in the snapshot.
+pub fn create_backup(data_directory: &Path, backup_path: &Path) -> Result<u64, OpenError> {
+    if backup_path.exists() {
+        return Err(OpenError::from_io(backup_path, io::ErrorKind::AlreadyExists.into()));
+    }
+    let (copy, message_count) = copy_database(&data_directory.join(DATABASE_FILE_NAME), backup_path)?;
+    persist_file(copy, backup_path)?;
+    Ok(message_count)
+}
+
+#[derive(Debug)]
+pub struct RestoreSummary {
+    pub message_count: u64,
+    /// Where the previous database was moved, if there was one.
+    pub replaced_directory: Option<PathBuf>,
+}
+
+/// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept.
+pub fn restore_backup(backup_path: &Path, data_directory: &Path) -> Result<RestoreSummary, OpenError> {
+    let _lock = lock_directory(data_directory)?;
+    let path = data_directory.join(DATABASE_FILE_NAME);
+    let (copy, message_count) = copy_database(backup_path, &path)?;
+    let replaced_directory = move_database(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?;
+    persist_file(copy, &path)?;
+    Ok(RestoreSummary { message_count, replaced_directory })
+}
+
+/// Copies one snapshot of `source_path` to a temporary file beside `target_path`, and verifies the copy.
+fn copy_database(source_path: &Path, target_path: &Path) -> Result<(NamedTempFile, u64), OpenError> {
+    let convert_error = |cause| OpenError::from_sqlite(source_path, cause);
+    fs::metadata(source_path).map_err(|cause| OpenError::from_io(source_path, cause))?;
+    let source = open_read_only(source_path).map_err(convert_error)?;
+    schema::check_version(&source, source_path)?;
+    let copy = create_temporary_file(target_path)?;
+    source.execute("VACUUM INTO ?", [copy.path().to_string_lossy()]).map_err(convert_error)?;
+
+    let connection = Connection::open(copy.path()).map_err(convert_error)?;
+    let report: String = connection.query_row("PRAGMA quick_check(1)", [], |row| row.get(0)).map_err(convert_error)?;
+    if report != "ok" {
+        return Err(OpenError::from_damage(source_path, report));
+    }
+    Ok((copy, verify_messages(&connection).map_err(convert_error)?))
+}
+
+/// Checks the checksum of every message, and returns their number.
+fn verify_messages(connection: &Connection) -> rusqlite::Result<u64> {
+    let mut statement = connection.prepare(&format!("SELECT {MESSAGE_COLUMNS} FROM messages"))?;
+    statement.query_map([], decode_message)?.try_fold(0, |count, message| message.map(|_| count + 1))
+}
+
+/// Moves the database and its write-ahead log to a new subdirectory, which it returns.
+fn move_database(data_directory: &Path) -> io::Result<Option<PathBuf>> {
+    let file_names = list_database_files(data_directory)?;
+    if file_names.is_empty() {
+        return Ok(None);
+    }
+    let directory = tempfile::Builder::new().prefix("replaced-").tempdir_in(data_directory)?.keep();
+    file_names.iter().try_for_each(|name| fs::rename(data_directory.join(name), directory.join(name)))?;
+    File::open(&directory)?.sync_all()?;
+    Ok(Some(directory))
+}

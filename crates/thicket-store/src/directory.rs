@@ -1,0 +1,95 @@
+//! The files of a data directory: locking it, and creating and opening its database.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
+use rusqlite::{Connection, OpenFlags};
+use tempfile::NamedTempFile;
+
+use crate::{OpenError, schema};
+
+pub const DATABASE_FILE_NAME: &str = "thicket.db";
+
+/// Creates `data_directory`, private to its owner, and locks it until the result is dropped or the process ends.
+pub(crate) fn lock_directory(data_directory: &Path) -> Result<File, OpenError> {
+    let convert_error = |cause| OpenError::from_io(data_directory, cause);
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(data_directory).map_err(convert_error)?;
+    let directory = File::open(data_directory).map_err(convert_error)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(OpenError::Locked { path: data_directory.to_owned() }),
+        Err(TryLockError::Error(cause)) => Err(convert_error(cause)),
+    }
+}
+
+/// Returns the names of those that exist of the database, its write-ahead log and the log's index.
+pub(crate) fn list_database_files(data_directory: &Path) -> io::Result<Vec<String>> {
+    let mut file_names = Vec::new();
+    for name in ["", "-wal", "-shm"].map(|suffix| format!("{DATABASE_FILE_NAME}{suffix}")) {
+        if data_directory.join(&name).try_exists()? {
+            file_names.push(name);
+        }
+    }
+    Ok(file_names)
+}
+
+/// Opens the database for writing. Creates it only if `data_directory` holds no part of an earlier one.
+pub(crate) fn open_database(data_directory: &Path) -> Result<Connection, OpenError> {
+    let path = data_directory.join(DATABASE_FILE_NAME);
+    match list_database_files(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?.first() {
+        None => create_database(&path)?,
+        Some(name) if name == DATABASE_FILE_NAME => {}
+        Some(name) => return Err(OpenError::from_damage(&path, format!("the file is missing, but {name} exists"))),
+    }
+    // SQLite would treat an empty file as a new database and delete its write-ahead log.
+    if fs::metadata(&path).is_ok_and(|metadata| metadata.len() == 0) {
+        return Err(OpenError::from_damage(&path, "the file is empty"));
+    }
+    let convert_error = |cause| OpenError::from_sqlite(&path, cause);
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(&path, flags).map_err(convert_error)?;
+    // Closing a rejected database must not copy its write-ahead log into it.
+    connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(convert_error)?;
+    let version = schema::check_version(&connection, &path)?;
+    connection
+        .execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8388608")
+        .and_then(|()| schema::upgrade_schema(&connection, version))
+        .and_then(|()| connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false))
+        .map_err(convert_error)?;
+    connection.set_prepared_statement_cache_capacity(64);
+    Ok(connection)
+}
+
+/// Builds the database under another name, so that a file at `path` without a schema always means damage.
+fn create_database(path: &Path) -> Result<(), OpenError> {
+    let file = create_temporary_file(path)?;
+    Connection::open(file.path())
+        .and_then(|connection| {
+            connection.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF")?;
+            schema::upgrade_schema(&connection, 0)
+        })
+        .map_err(|cause| OpenError::from_sqlite(path, cause))?;
+    persist_file(file, path)
+}
+
+fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Creates an empty file beside `path`, private to its owner.
+pub(crate) fn create_temporary_file(path: &Path) -> Result<NamedTempFile, OpenError> {
+    NamedTempFile::new_in(get_parent_directory(path)).map_err(|cause| OpenError::from_io(path, cause))
+}
+
+/// Durably renames `file` to `path`, which must not exist.
+pub(crate) fn persist_file(file: NamedTempFile, path: &Path) -> Result<(), OpenError> {
+    let persist = || {
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        File::open(get_parent_directory(path))?.sync_all()
+    };
+    persist().map_err(|cause| OpenError::from_io(path, cause))
+}

@@ -1,0 +1,161 @@
+//! The contract of `Storage`, checked on the daemon's store and on the simulator's.
+
+use proptest::prelude::*;
+use proptest::sample::select;
+use thicket_core::{Gap, MemoryStorage, TimelineEntry};
+use thicket_store::timeline::TimelineItem;
+
+use super::*;
+
+fn check_both_stores(check: impl Fn(&mut dyn Storage)) {
+    check(&mut MemoryStorage::default());
+    check(&mut create_storage().1);
+}
+
+fn list_sequences(storage: &mut dyn Storage, sequences: std::ops::Range<u32>, limit: usize) -> Vec<u32> {
+    storage.read_messages(LOG, sequences, limit).unwrap().iter().map(|message| message.id.sequence).collect()
+}
+
+#[test]
+fn state_has_latest_values_in_key_order() {
+    check_both_stores(|storage| {
+        storage.put_state(&[2], b"old").unwrap();
+        storage.commit().unwrap();
+        storage.put_state(&[2], b"new").unwrap();
+        storage.put_state(&[1, 255], b"").unwrap();
+        assert_eq!(storage.load_state().unwrap(), [(vec![1, 255], vec![]), (vec![2], b"new".to_vec())]);
+    });
+}
+
+#[test]
+fn read_is_ordered_and_respects_range_and_limit() {
+    check_both_stores(|storage| {
+        for sequence in [9, 1, 5, 3] {
+            storage.insert_message(&create_message(sequence)).unwrap();
+        }
+        assert_eq!(list_sequences(storage, 3..9, 10), [3, 5]);
+        assert_eq!(list_sequences(storage, 0..u32::MAX, 3), [1, 3, 5]);
+    });
+}
+
+#[test]
+fn repeated_insert_and_show_change_nothing() {
+    check_both_stores(|storage| {
+        let message = create_message(1);
+        assert!(storage.insert_message(&message).unwrap());
+        assert!(!storage.insert_message(&Arc::new(Message { user: "jean".into(), ..(*message).clone() })).unwrap());
+        assert!(storage.show_message(&message, Delivery::InOrder).unwrap());
+        assert!(!storage.show_message(&message, Delivery::Recovered).unwrap());
+        assert_eq!(storage.read_messages(LOG, 0..9, 9).unwrap(), [message]);
+        assert!(storage.show_message(&create_message(2), Delivery::InOrder).is_err());
+    });
+}
+
+#[test]
+fn rollback_discards_only_uncommitted_writes() {
+    check_both_stores(|storage| {
+        storage.insert_message(&create_message(1)).unwrap();
+        storage.commit().unwrap();
+        storage.show_message(&create_message(1), Delivery::InOrder).unwrap();
+        storage.insert_message(&create_message(2)).unwrap();
+        storage.put_state(b"key", b"value").unwrap();
+        storage.roll_back();
+        assert_eq!(list_sequences(storage, 0..9, 9), [1]);
+        assert_eq!(storage.load_state().unwrap(), []);
+        assert!(storage.show_message(&create_message(1), Delivery::InOrder).unwrap());
+    });
+}
+
+#[derive(Clone, Debug)]
+enum Operation {
+    PutState(Vec<u8>, Vec<u8>),
+    Insert(Arc<Message>),
+    /// Shows the first stored message at or after this ID.
+    Show(MessageId, Delivery),
+    ShowGap(Gap),
+    Commit,
+    RollBack,
+    /// A rollback, after which the SQLite store is opened again.
+    Restart,
+}
+
+/// Returns the results of `operation` and of a read after it.
+fn apply_operation(storage: &mut dyn Storage, operation: &Operation) -> String {
+    match operation {
+        Operation::PutState(key, value) => format!("{:?} {:?}", storage.put_state(key, value), storage.load_state()),
+        Operation::Insert(message) => {
+            format!("{:?} {:?}", storage.insert_message(message), storage.read_messages(message.id.log, 0..u32::MAX, 9))
+        }
+        Operation::Show(id, delivery) => {
+            let messages = storage.read_messages(id.log, id.sequence..u32::MAX, 1).unwrap();
+            format!("{:?}", messages.first().map(|message| storage.show_message(message, *delivery)))
+        }
+        Operation::ShowGap(gap) => format!("{:?}", storage.show_gap(*gap)),
+        Operation::Commit => format!("{:?}", storage.commit()),
+        Operation::RollBack | Operation::Restart => {
+            storage.roll_back();
+            format!("{:?}", storage.load_state())
+        }
+    }
+}
+
+prop_compose! {
+    fn generate_id()(
+        origin in select(&[0, u16::MAX][..]),
+        incarnation in select(&[0, u32::MAX][..]),
+        sequence in select(&[0, 1, 2, 300, u32::MAX - 1][..]),
+    ) -> MessageId {
+        MessageId { log: LogId { origin: ServerId(origin), incarnation }, sequence }
+    }
+}
+
+prop_compose! {
+    fn generate_message()(
+        id in generate_id(),
+        (room, sent_minute, text_model, bytes) in any::<(u64, u32, u32, Vec<u8>)>(),
+        kind in select(&[MessageKind::Text, MessageKind::Directory, MessageKind::Roster, MessageKind::Lineage][..]),
+        priority in select(&[Priority::Normal, Priority::Urgent][..]),
+        user in "(?s).{0,8}|007",
+        padding_bits in 0..8usize,
+    ) -> Arc<Message> {
+        let payload = Payload { bit_count: (bytes.len() * 8).saturating_sub(padding_bits), bytes };
+        let (room, user) = (RoomId(room), user.into());
+        Arc::new(Message { id, room, kind, priority, user, sent_minute, text_model, payload })
+    }
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let delivery = select(&[Delivery::InOrder, Delivery::Recovered, Delivery::History][..]);
+    let key = prop::collection::vec(select(&[0, 255][..]), 0..3);
+    prop_oneof![
+        2 => (key, any::<Vec<u8>>()).prop_map(|(key, value)| Operation::PutState(key, value)),
+        6 => generate_message().prop_map(Operation::Insert),
+        5 => (generate_id(), delivery).prop_map(|(id, delivery)| Operation::Show(id, delivery)),
+        1 => generate_id().prop_map(|id| Operation::ShowGap(Gap { log: id.log, start: id.sequence, end: u32::MAX })),
+        3 => Just(Operation::Commit),
+        1 => Just(Operation::RollBack),
+        1 => Just(Operation::Restart),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn stores_agree_on_random_operations(operations in prop::collection::vec(generate_operation(), 0..80)) {
+        let mut memory = MemoryStorage::default();
+        let (directory, mut sqlite) = create_storage();
+        for operation in &operations {
+            if matches!(operation, Operation::Restart) {
+                drop(sqlite);
+                sqlite = SqliteStorage::open(directory.path()).unwrap();
+            }
+            prop_assert_eq!(apply_operation(&mut sqlite, operation), apply_operation(&mut memory, operation));
+        }
+        let timeline = read_committed_timeline(&sqlite).into_iter().map(|row| match row.item {
+            TimelineItem::Message(message, delivery) => TimelineEntry::Message(message.id, delivery),
+            TimelineItem::Gap(gap) => TimelineEntry::Gap(gap),
+        });
+        prop_assert_eq!(timeline.collect::<Vec<_>>(), memory.get_timeline());
+    }
+}

@@ -1,0 +1,47 @@
+//! Tests of the SQLite store.
+
+mod backup;
+mod conformance;
+mod failures;
+mod timeline;
+
+use std::sync::Arc;
+
+use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId, Storage};
+use thicket_store::SqliteStorage;
+use thicket_store::timeline::{TimelineQuery, TimelineRow, read_rows};
+
+const LOG: LogId = LogId { origin: ServerId(3), incarnation: 0x9f3a_01c2 };
+
+/// Messages alternate between rooms 1 and 2.
+fn create_message(sequence: u32) -> Arc<Message> {
+    Arc::new(Message {
+        id: MessageId { log: LOG, sequence },
+        room: RoomId(1 + u64::from(sequence % 2)),
+        kind: MessageKind::Text,
+        priority: Priority::Normal,
+        user: "amina".into(),
+        sent_minute: 30_000_000,
+        text_model: 0,
+        payload: Payload::from(format!("payload {sequence}").into_bytes()),
+    })
+}
+
+fn commit_messages(storage: &mut SqliteStorage, sequences: std::ops::Range<u32>) {
+    for message in sequences.map(create_message) {
+        assert!(storage.insert_message(&message).unwrap());
+        assert!(storage.show_message(&message, Delivery::InOrder).unwrap());
+    }
+    storage.commit().unwrap();
+}
+
+fn read_committed_timeline(storage: &SqliteStorage) -> Vec<TimelineRow> {
+    let query = TimelineQuery { rooms: None, positions: 0..u64::MAX, is_newest_first: false, limit: usize::MAX };
+    storage.create_reader_pool().read(|connection| read_rows(connection, &query)).unwrap()
+}
+
+fn create_storage() -> (tempfile::TempDir, SqliteStorage) {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = SqliteStorage::open(directory.path()).unwrap();
+    (directory, storage)
+}

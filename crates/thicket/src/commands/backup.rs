@@ -1,0 +1,32 @@
+//! `thicket backup` and `thicket restore`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use super::operator_client::ConfigArgument;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    backup_file: PathBuf,
+}
+
+impl Arguments {
+    pub fn create_backup(self) -> Result<()> {
+        let message_count =
+            thicket_store::create_backup(&self.config.load_config()?.data_directory, &self.backup_file)?;
+        println!("wrote and verified {} with {message_count} messages", self.backup_file.display());
+        Ok(())
+    }
+
+    pub fn restore_backup(self) -> Result<()> {
+        let summary = thicket_store::restore_backup(&self.backup_file, &self.config.load_config()?.data_directory)?;
+        println!("restored {} messages; the server fetches newer ones when it starts", summary.message_count);
+        if let Some(directory) = summary.replaced_directory {
+            println!("the previous database is in {}", directory.display());
+        }
+        Ok(())
+    }
+}

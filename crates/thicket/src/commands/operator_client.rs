@@ -1,0 +1,58 @@
+//! The client of a local server's operator listener.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use thicket_server::config::ServerConfig;
+use thicket_server::operator::{StatusReport, find_operator_address};
+use ureq::http::Response;
+use ureq::{Agent, Body};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct ConfigArgument {
+    /// The server's configuration file
+    #[arg(long = "config", value_name = "FILE", default_value = "/etc/thicket/thicket.toml")]
+    pub config_path: PathBuf,
+}
+
+impl ConfigArgument {
+    pub fn load_config(&self) -> Result<ServerConfig> {
+        ServerConfig::load(&self.config_path)
+    }
+}
+
+pub struct OperatorClient {
+    agent: Agent,
+    pub url: String,
+}
+
+impl OperatorClient {
+    /// Also returns the server's status, which proves that the address belongs to the server of `config`.
+    pub fn connect(config: &ServerConfig) -> Result<(Self, StatusReport)> {
+        let describe_failure = || format!("server {:?} is not running or does not answer", config.name);
+        let address = find_operator_address(config).with_context(describe_failure)?;
+        let settings = Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
+        let agent = settings.timeout_global(Some(REQUEST_TIMEOUT)).build().into();
+        let client = Self { agent, url: format!("http://{address}/") };
+        let body =
+            read_body(client.agent.get(format!("{}status", client.url)).call()).with_context(describe_failure)?;
+        let report: StatusReport = serde_json::from_str(&body).with_context(describe_failure)?;
+        ensure!(report.name == config.name, "{address} belongs to server {:?}, not {:?}", report.name, config.name);
+        Ok((client, report))
+    }
+
+    /// Returns a line for each update in `update_text`.
+    pub fn post_roster_updates(&self, update_text: &str) -> Result<String> {
+        read_body(self.agent.post(format!("{}roster", self.url)).send(update_text))
+    }
+}
+
+fn read_body(response: Result<Response<Body>, ureq::Error>) -> Result<String> {
+    let mut response = response?;
+    let body = response.body_mut().read_to_string()?;
+    ensure!(response.status().is_success(), "{} (HTTP {})", body.trim(), response.status().as_u16());
+    Ok(body)
+}
