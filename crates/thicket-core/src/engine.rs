@@ -15,6 +15,7 @@ use crate::replication::{Context, Replicator};
 use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
 use crate::storage::{StorageError, Store};
 use crate::time::Instant;
+use crate::trace::trace_link_event;
 use crate::tree::Forest;
 use crate::wire::WIRE_VERSION;
 use crate::wire::bits::{BitReader, DecodeResult};
@@ -90,8 +91,9 @@ impl Engine {
         }
         let mut arrivals = Vec::new();
         if let Some((number, plaintext)) = reception.frame
-            && self.handle_frame(now, store, link, number, &plaintext, &mut arrivals).is_err()
+            && let Err(error) = self.handle_frame(now, store, link, number, &plaintext, &mut arrivals)
         {
+            trace_link_event(now, &self.config, link, format_args!("malformed frame {number}: {error}"));
             self.links[link].counters.malformed_frames += 1;
             self.end_session(now, link);
         }
@@ -132,6 +134,7 @@ impl Engine {
     }
 
     fn handle_record(&mut self, now: Instant, store: &mut Store, link: LinkId, record: Record) -> DecodeResult<()> {
+        trace_link_event(now, &self.config, link, format_args!("{record:?}"));
         match (record, self.forest.has_neighbor(link)) {
             (Record::Hello { wire_version, federation_digest }, false) => {
                 self.handle_hello(now, store, link, wire_version, federation_digest)
@@ -172,6 +175,7 @@ impl Engine {
     }
 
     fn forget_peer(&mut self, now: Instant, link: LinkId) {
+        trace_link_event(now, &self.config, link, format_args!("session reset"));
         self.forest.remove_neighbor(now, link);
         self.replicator.end_session(&mut self.logs, link);
     }

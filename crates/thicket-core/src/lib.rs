@@ -14,6 +14,7 @@ mod room_set;
 mod status;
 mod storage;
 mod time;
+mod trace;
 mod tree;
 mod wire;
 

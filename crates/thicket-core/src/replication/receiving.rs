@@ -7,6 +7,7 @@ use super::compression::FlowTarget;
 use super::{Context, Replicator};
 use crate::log::LogIndex;
 use crate::message::{Draft, LinkId, Message, MessageId, MessageKind, RoomId};
+use crate::trace::trace_link_event;
 use crate::wire::bits::{BitReader, DecodeError, DecodeResult};
 use crate::wire::item::{Body, ContextCode, Item, RoomCode};
 use crate::wire::lineage::decode_lineage;
@@ -43,6 +44,13 @@ impl Replicator {
                     ((sequence, sequence), Some(body), is_live)
                 }
             };
+            let (log, kind) = (context.logs[target.log].id, body.as_ref().map(|body| body.kind));
+            trace_link_event(
+                context.now,
+                context.config,
+                link,
+                format_args!("Answer {log:?} {start}..={last} {kind:?}"),
+            );
             let message = body.map(|body| self.resolve_body(context, link, target.log, last, body)).transpose()?;
             arrivals
                 .extend(message.iter().filter(|message| message.kind == MessageKind::Text).map(|message| message.id));

@@ -1,6 +1,6 @@
 //! Checks that a run converges after its faults and returns to idle traffic.
 
-use thicket_core::TimelineEntry;
+use thicket_core::{BitClass, TimelineEntry};
 
 use super::FuzzFailure;
 use crate::checker::CheckResult;
@@ -20,6 +20,12 @@ const MAX_PROBE_FRAME_COUNT: u64 = 120;
 /// Runs `simulator` until every message is delivered and the federation is idle, or until the first failure.
 pub fn run_to_convergence(mut simulator: Simulator) -> Result<CheckResult, FuzzFailure> {
     let idle_result = if run_until_complete(&mut simulator)? { run_until_idle(&mut simulator) } else { Ok(()) };
+    if let Some(violation) = simulator.get_checker_mut().iter_violations().next() {
+        return Err(FuzzFailure::Violation(violation.clone()));
+    }
+    if let count @ 1.. = simulator.compute_totals().malformed_frames {
+        return Err(FuzzFailure::MalformedFrames(count));
+    }
     let gap_result = check_gaps(&simulator);
     let result = simulator.finish().map_err(SimulationError::from)?;
     match result.violations.first() {
@@ -51,7 +57,9 @@ fn run_until_complete(simulator: &mut Simulator) -> Result<bool, SimulationError
 }
 
 /// Runs until 30 minutes pass with only keep-alive traffic and with every node settled. Fails after two days.
-pub fn run_until_idle(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
+fn run_until_idle(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
+    // A fade or a run of lost frames is a short cut, and would cause repairs for ever.
+    simulator.disable_random_loss().map_err(SimulationError::from)?;
     let mut result = Ok(());
     for _ in 0..MAX_IDLE_WINDOW_COUNT {
         result = run_idle_window(simulator).and_then(|()| check_settled(simulator));
@@ -68,7 +76,12 @@ fn run_idle_window(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
     let totals = simulator.compute_totals();
     for (name, count) in [
         ("sent_messages", totals.sent_messages - initial_totals.sent_messages),
+        ("repairs", totals.repairs - initial_totals.repairs),
         ("moves", totals.moves - initial_totals.moves),
+        (
+            "control_bits",
+            totals.sent_bits.get(BitClass::TreeControl) - initial_totals.sent_bits.get(BitClass::TreeControl),
+        ),
     ] {
         if count > 0 {
             return Err(FuzzFailure::NotIdle(format!("{name}={count} in the last 30 minutes")));

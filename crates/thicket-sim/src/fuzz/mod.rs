@@ -19,7 +19,7 @@ use crate::checker::Violation;
 use crate::scenario::{Scenario, convert_us_to_seconds};
 use crate::simulator::{SimulationError, Simulator, SimulatorOptions};
 pub use campaign::{Hang, run_seeds};
-pub use convergence::{run_to_convergence, run_until_idle};
+pub use convergence::run_to_convergence;
 use random::{FuzzRng, choose_value};
 
 const MAX_NODE_COUNT: usize = 60;
@@ -35,6 +35,8 @@ pub enum FuzzFailure {
     NotSettled(String),
     #[error("not idle: {0}")]
     NotIdle(String),
+    #[error("nodes could not parse {0} authentic frames")]
+    MalformedFrames(u64),
     #[error("panic: {0}")]
     Panic(String),
     #[error(transparent)]

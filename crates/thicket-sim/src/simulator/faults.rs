@@ -8,7 +8,7 @@ use thicket_core::{ConfigError, Instant, MemoryStorage, Node};
 use super::{Disk, SimulationError, Simulator};
 use crate::fault_schedule::{FaultPhase, FaultStep};
 use crate::history::HistoryEvent;
-use crate::scenario::{FaultKind, NodeFault, convert_us_to_seconds};
+use crate::scenario::{FaultKind, Link, NodeFault, ValidationError, convert_us_to_seconds};
 
 /// The wall clock at time 0: 2027-01-01 00:00 UTC.
 const START_UNIX_TIME_S: f64 = 1_798_761_600.0;
@@ -36,6 +36,14 @@ impl Simulator<'_> {
             self.apply_disk_loss(index, node);
         }
         Ok(())
+    }
+
+    /// Removes `loss`, `bit_error_rate`, `fade` and `corrupt` from every link.
+    pub fn disable_random_loss(&mut self) -> Result<(), ValidationError> {
+        self.scenario.links.iter().enumerate().try_for_each(|(index, link)| {
+            self.links
+                .set_link(index, Link { loss: 0.0, bit_error_rate: 0.0, fade: None, corrupt: 0.0, ..link.clone() })
+        })
     }
 
     /// Returns the disk of a running or stopped node.

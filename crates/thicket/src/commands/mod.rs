@@ -1,10 +1,10 @@
 //! One module for each subcommand.
 
-mod emulate;
-mod link;
 mod backup;
 mod config;
+mod emulate;
 mod key;
+mod link;
 mod operator_client;
 mod plan;
 mod provision;

@@ -1,5 +1,6 @@
 //! `thicket sim fuzz`: randomized fault testing.
 
+use std::fs::File;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use clap::Args;
 use thicket_sim::fuzz::{FuzzCase, run_seeds};
 use thicket_sim::progress::create_progress_bar;
 use thicket_sim::simulator::SimulatorOptions;
+use tracing::Level;
 
 #[derive(Args)]
 pub struct FuzzArguments {
@@ -24,7 +26,7 @@ pub struct FuzzArguments {
     /// Fail if one seed takes longer than this in wall-clock time
     #[arg(long, value_name = "SECONDS", default_value_t = 600, conflicts_with = "output_directory")]
     timeout_s: u64,
-    /// Run only the first seed, and write its scenario, history and frames to this directory
+    /// Run only the first seed, and write its scenario, history, frames and protocol log to this directory
     #[arg(long = "out", value_name = "DIR")]
     output_directory: Option<PathBuf>,
     /// First reduce the failing scenario to a minimal one with the same kind of failure
@@ -77,7 +79,12 @@ impl FuzzArguments {
             output_directory.display(),
             if raw_text { " --raw-text" } else { "" },
         );
-        case.run_case(Some(output_directory)).with_context(|| format!("seed {seed}"))?;
+        let log_path = output_directory.join("protocol.log");
+        let log_file = File::create(&log_path).with_context(|| format!("cannot create {}", log_path.display()))?;
+        let subscriber = tracing_subscriber::fmt().with_max_level(Level::TRACE).with_writer(log_file).with_ansi(false);
+        let subscriber = subscriber.without_time().with_level(false).with_target(false).finish();
+        tracing::subscriber::with_default(subscriber, || case.run_case(Some(output_directory)))
+            .with_context(|| format!("seed {seed}"))?;
         println!("seed {seed} passed");
         Ok(())
     }
