@@ -5,11 +5,14 @@ use std::fmt;
 use anyhow::Result;
 use clap::ValueEnum;
 use serde::Serialize;
+use thicket_sim::scenario::Scenario;
+use thicket_sim::simulator::SimulatorOptions;
 
 use crate::measurement::Measurement;
 use crate::overlay::{Mapping, Overlays};
 use crate::protocols::{Flooding, FullMesh, Plumtree, Tuning};
 use crate::simulation::Network;
+use crate::thicket::measure_thicket;
 use crate::workload::{TextEncoding, Workload};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -23,6 +26,10 @@ pub enum System {
     Plumtree,
     /// The iroh-gossip crate with settings for slow links
     PlumtreeTuned,
+    /// Thicket with a single spanning tree
+    ThicketOneTree,
+    /// Thicket with its default settings
+    Thicket,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -44,7 +51,7 @@ pub struct RunOptions {
 impl System {
     pub fn list_candidates(self, text: TextEncoding) -> Vec<Candidate> {
         let mappings = match self {
-            Self::FullMesh => vec![None],
+            Self::FullMesh | Self::ThicketOneTree | Self::Thicket => vec![None],
             _ => [Mapping::Federation, Mapping::RoomMesh, Mapping::RoomTree].map(Some).to_vec(),
         };
         mappings.into_iter().map(|mapping| Candidate { system: self, mapping, text }).collect()
@@ -60,11 +67,18 @@ impl Candidate {
         let run_plumtree = |tuning| {
             Network::new(scenario, messages, seed).run_workload(Plumtree::new(scenario, build_overlays(), tuning, seed))
         };
+        let run_thicket = |tree_count| {
+            let scenario = Scenario { workload: workload.list_actions(messages_per_s), ..scenario.clone() };
+            let raw_text = self.text == TextEncoding::Raw;
+            measure_thicket(&scenario, SimulatorOptions { seed, tree_count, raw_text, ..SimulatorOptions::default() })
+        };
         Ok(match self.system {
             System::FullMesh => Network::new(scenario, messages, seed).run_workload(FullMesh::new(scenario)),
             System::Flooding => Network::new(scenario, messages, seed).run_workload(Flooding::new(build_overlays())),
             System::Plumtree => run_plumtree(Tuning::Defaults),
             System::PlumtreeTuned => run_plumtree(Tuning::SlowLinks),
+            System::ThicketOneTree => run_thicket(1)?,
+            System::Thicket => run_thicket(SimulatorOptions::default().tree_count)?,
         })
     }
 }

@@ -12,6 +12,7 @@ mod stream;
 mod table;
 #[cfg(test)]
 mod tests;
+mod thicket;
 mod transport;
 mod workload;
 
@@ -51,7 +52,7 @@ struct Arguments {
     /// Seed of the link model
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Number of parallel runs; an overloaded run of 300 servers needs up to 3 GB
+    /// Number of parallel runs; an overloaded run of 300 servers needs about 1 GB
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,
     /// Print JSON instead of tables

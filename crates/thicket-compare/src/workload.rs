@@ -71,6 +71,12 @@ impl Workload {
         Scenario { drain_s, ..self.topology.clone() }
     }
 
+    pub fn list_actions(&self, messages_per_s: f64) -> Vec<Action> {
+        self.iter_schedule(messages_per_s)
+            .map(|(at_us, index)| Action { at_us, ..self.actions[index].clone() })
+            .collect()
+    }
+
     pub fn list_messages(&self, messages_per_s: f64, encoding: TextEncoding) -> Vec<Message> {
         let messages = self.iter_schedule(messages_per_s).filter_map(|(sent_us, index)| {
             let Action { node: origin, kind: ActionKind::Message { room, ref body, .. }, .. } = self.actions[index]
