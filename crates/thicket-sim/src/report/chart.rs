@@ -142,13 +142,13 @@ impl LineChart<'_> {
     }
 }
 
-/// Renders one bar for each of the first `row_limit` entries, with its share of the total of all entries.
-pub(super) fn render_bars(entries: &[NamedAmount], row_limit: usize, format_amount: impl Fn(f64) -> String) -> Markup {
-    let total = entries.iter().map(|entry| entry.amount).sum::<f64>().max(f64::MIN_POSITIVE);
+/// Renders one bar for each entry, with its share of `total`.
+pub(super) fn render_bars(entries: &[NamedAmount], total: f64, format_amount: impl Fn(f64) -> String) -> Markup {
+    let total = total.max(f64::MIN_POSITIVE);
     let maximum = entries.iter().map(|entry| entry.amount).fold(f64::MIN_POSITIVE, f64::max);
     html! {
         table.bars {
-            @for entry in entries.iter().take(row_limit) {
+            @for entry in entries {
                 tr {
                     td { (entry.name) }
                     td.bar { div style=(format!("width:{:.1}%", 100.0 * entry.amount / maximum)) {} }

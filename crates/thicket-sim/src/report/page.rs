@@ -86,6 +86,7 @@ fn render_promises(report: &Report) -> Markup {
 }
 
 fn render_latency(report: &Report) -> Markup {
+    let total_delay_s = report.protocol.tail_delay_by_cause_s.iter().map(|delay| delay.amount).sum();
     let breakdowns =
         [("cause", &report.protocol.tail_delay_by_cause_s), ("link", &report.protocol.tail_delay_by_link_s)];
     html! {
@@ -110,7 +111,8 @@ fn render_latency(report: &Report) -> Markup {
                 @for (subject, delays) in breakdowns.into_iter().filter(|(_, delays)| !delays.is_empty()) {
                     div {
                         h3 { "Mean delay of the slowest 1%, by " (subject) }
-                        (render_bars(delays, MAX_TABLE_ROWS, |seconds| format!("{seconds:.1} s")))
+                        @let rows = &delays[..delays.len().min(MAX_TABLE_ROWS)];
+                        (render_bars(rows, total_delay_s, |seconds| format!("{seconds:.1} s")))
                     }
                 }
             }
@@ -152,6 +154,7 @@ fn render_federation(report: &Report) -> Markup {
 }
 
 fn render_traffic(report: &Report) -> Markup {
+    let wire_bits = 8.0 * report.sum_link_counters(|link| link.offered_wire_bytes) as f64;
     let frame_counts = [
         ("frames offered", report.sum_link_counters(|link| link.offered_frames)),
         ("frames lost on the air", report.sum_link_counters(|link| link.lost_frames)),
@@ -168,7 +171,7 @@ fn render_traffic(report: &Report) -> Markup {
             div.columns {
                 div {
                     h3 { "Where the bits went" }
-                    (render_bars(&list_wire_bits(report), usize::MAX, |bits| format_count((bits / 8.0) as u64) + " B"))
+                    (render_bars(&list_wire_bits(report), wire_bits, |bits| format_count((bits / 8.0) as u64) + " B"))
                 }
                 div {
                     h3 { "Counters" }
@@ -188,6 +191,7 @@ fn list_wire_bits(report: &Report) -> Vec<NamedAmount> {
     let wire_bits = 8.0 * report.sum_link_counters(|link| link.offered_wire_bytes) as f64;
     let datagram_bits = 8.0 * report.sum_link_counters(|link| link.offered_datagram_bytes) as f64;
     let mut categories = report.protocol.datagram_bits.clone();
+    categories.iter_mut().for_each(|category| category.name = category.name.replace('_', " "));
     let remaining_bits = datagram_bits - categories.iter().map(|category| category.amount).sum::<f64>();
     categories.push(NamedAmount::new(if categories.is_empty() { "datagrams" } else { "other" }, remaining_bits));
     categories.push(NamedAmount::new("modem overhead", wire_bits - datagram_bits));
