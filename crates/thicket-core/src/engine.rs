@@ -7,9 +7,10 @@ use rand_chacha::ChaCha12Rng;
 
 use crate::config::Config;
 use crate::event::{BusyReason, Event, SendError};
+use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
-use crate::message::{Draft, LinkId, Message, MessageId, MessageKind, Payload, RoomId};
+use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, Payload, RoomId};
 use crate::node::Transmit;
 use crate::replication::{Context, Replicator};
 use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
@@ -34,12 +35,12 @@ pub(crate) struct Engine {
     pub logs: Logs,
     forest: Forest,
     replicator: Replicator,
+    hints: Hints,
     started_at: Instant,
     /// When the first neighbour said what it knows of this node's earlier logs.
     first_ready_at: Instant,
     next_tick_at: Instant,
     next_expiry_at: Instant,
-    is_shedding: bool,
 }
 
 impl Engine {
@@ -55,6 +56,7 @@ impl Engine {
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
         Ok(Self {
             replicator: Replicator::new(config.links.len()),
+            hints: Hints::new(&config),
             config,
             rng,
             links,
@@ -64,13 +66,21 @@ impl Engine {
             first_ready_at: Instant::NEVER,
             next_tick_at: now,
             next_expiry_at: now,
-            is_shedding: false,
         })
     }
 
     fn split_context<'a>(&'a mut self, now: Instant, store: &'a mut Store) -> (&'a mut Replicator, Context<'a>) {
-        let Self { config, links, logs, forest, replicator, .. } = self;
-        (replicator, Context { now, config, links, logs, forest, store })
+        let (_, replicator, context) = self.split_hint_context(now, store);
+        (replicator, context)
+    }
+
+    fn split_hint_context<'a>(
+        &'a mut self,
+        now: Instant,
+        store: &'a mut Store,
+    ) -> (&'a mut Hints, &'a mut Replicator, Context<'a>) {
+        let Self { config, links, logs, forest, replicator, hints, .. } = self;
+        (hints, replicator, Context { now, config, links, logs, forest, store })
     }
 
     pub fn handle_datagram(
@@ -126,8 +136,9 @@ impl Engine {
         if self.forest.has_neighbor(link) {
             let first_unresolved =
                 self.links[link].session.as_ref().map_or(0, |session| session.get_first_unresolved_received());
-            let (replicator, mut context) = self.split_context(now, store);
+            let (hints, replicator, mut context) = self.split_hint_context(now, store);
             replicator.read_data(&mut context, link, number, &mut reader, arrivals)?;
+            hints.read_hints(&mut context, replicator, link, &mut reader)?;
             replicator.settle_frames(link, first_unresolved);
         }
         Ok(())
@@ -197,7 +208,7 @@ impl Engine {
         minute: u32,
     ) -> Result<MessageId, SendError> {
         let is_overloaded = self.count_unsent() >= MAX_UNSENT_COUNT && !self.config.links.is_empty();
-        if std::mem::replace(&mut self.is_shedding, is_overloaded) != is_overloaded {
+        if std::mem::replace(&mut self.hints.is_shedding, is_overloaded) != is_overloaded {
             self.logs.events.push(Event::Shedding(is_overloaded));
         }
         if is_overloaded {
@@ -218,6 +229,11 @@ impl Engine {
         replicator.forward_message(&mut context, log, message, true);
     }
 
+    pub fn send_hint(&mut self, now: Instant, store: &mut Store, hint: Hint) {
+        let (hints, _, context) = self.split_hint_context(now, store);
+        hints.send_hint(&context, hint);
+    }
+
     pub fn set_membership(&mut self, store: &mut Store, room: RoomId, is_member: bool) {
         if self.logs.set_membership(store, room, is_member) {
             self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
@@ -236,6 +252,7 @@ impl Engine {
         self.forest.apply_changes(now, &mut self.links);
         let (replicator, mut context) = self.split_context(now, store);
         replicator.apply_changes(&mut context);
+        self.logs.events.extend(self.hints.take_drop_event());
         self.logs.save(store);
     }
 
@@ -312,15 +329,17 @@ impl Engine {
             return Some(Transmit { link, datagram, messages: Vec::new() });
         }
         let mut frame = self.links.begin_frame(now, link, self.config.federation.tree_count)?;
-        let (replicator, mut context) = self.split_context(now, store);
+        let (hints, replicator, mut context) = self.split_hint_context(now, store);
         let messages = replicator.fill_frame(&mut context, link, &mut frame, minute);
+        hints.fill_frame(&context, replicator, link, &mut frame);
         let messages =
             messages.iter().filter(|message| message.kind == MessageKind::Text).map(|message| message.id).collect();
         Some(Transmit { link, datagram: self.links[link].finish_frame(now, frame)?, messages })
     }
 
     fn find_next_sender(&self, now: Instant) -> Option<(Instant, LinkId)> {
-        self.links.find_next_sender(now, |link| self.replicator.get_waiting_time(link))
+        self.links
+            .find_next_sender(now, |link| self.replicator.get_waiting_time(link).min(self.hints.get_due_time(link)))
     }
 
     /// The result is not before `now`.
@@ -338,12 +357,13 @@ impl Engine {
             missing_count,
             catch_up_remaining_s: None,
             unsent_count: self.count_unsent(),
-            is_shedding: self.is_shedding,
+            is_shedding: self.hints.is_shedding,
             storage_error: None,
             counters: NodeCounters {
                 repairs: self.forest.repair_count,
                 moves: self.forest.move_count,
                 duplicate_messages: self.replicator.duplicate_count,
+                dropped_hints: self.hints.dropped_count,
                 ..NodeCounters::default()
             },
         }

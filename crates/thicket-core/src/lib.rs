@@ -4,6 +4,7 @@ mod config;
 mod engine;
 mod event;
 mod federation;
+mod hints;
 mod link;
 mod log;
 mod message;

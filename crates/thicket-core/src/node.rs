@@ -10,7 +10,8 @@ use crate::config::{Config, ConfigError};
 use crate::engine::Engine;
 use crate::event::{Event, SendError};
 use crate::message::{
-    Draft, HintKind, LinkId, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind, RoomId, ServerId,
+    Draft, Hint, HintKind, LinkId, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind, RoomId,
+    ServerId,
 };
 use crate::status::Status;
 use crate::storage::{Storage, StorageError, Store};
@@ -115,8 +116,12 @@ impl<S: Storage + 'static> Node<S> {
         })?
     }
 
-    pub fn send_hint(&mut self, _now: Instant, _user: Arc<str>, _kind: HintKind) {
-        self.events.push_back(Event::HintsDropped(1));
+    /// Offers a hint to the other servers. A typing hint for a room that this server is not in is ignored.
+    pub fn send_hint(&mut self, now: Instant, user: Arc<str>, kind: HintKind) {
+        if user.len() <= MAX_USER_NAME_BYTES {
+            let hint = Hint { origin: self.config.server, user, kind };
+            self.apply_input(|engine, store| engine.send_hint(now, store, hint)).ok();
+        }
     }
 
     /// Starts to receive and show the messages of `room`. The membership is durable once committed.

@@ -40,7 +40,7 @@ pub struct Link {
     traffic_at: Option<Instant>,
     /// The cached result of [`Session::get_request_time`].
     request_at: Instant,
-    pacer: Pacer,
+    pub(super) pacer: Pacer,
     transmitting_until: Instant,
     handshaker: Handshaker,
     dial_at: Instant,
@@ -181,7 +181,7 @@ impl Link {
     /// Returns `None` if `frame` has no content and no empty frame is due.
     pub fn finish_frame(&mut self, now: Instant, frame: FrameBuilder) -> Option<Vec<u8>> {
         let (session, is_request) = (self.session.as_mut()?, self.request_at <= now);
-        if !frame.has_content() && !is_request && session.get_empty_frame_time() > now {
+        if !frame.has_content() && !frame.has_hints() && !is_request && session.get_empty_frame_time() > now {
             return None;
         }
         let (datagram, bit_counts) =

@@ -79,6 +79,22 @@ impl Links {
         self.get_modem(link).map(|modem| modem.pacer.get_sustained_bps())
     }
 
+    /// Returns the longest frame body after which no message would wait for the budget of `link` or its modem.
+    pub fn get_spare_budget_bits(&self, now: Instant, link: LinkId) -> usize {
+        let modem_bytes = self.get_modem(link).map_or(f64::INFINITY, |modem| modem.pacer.get_spare_budget_bytes(now));
+        let spare_bytes = self[link].pacer.get_spare_budget_bytes(now).min(modem_bytes);
+        (spare_bytes * 8.0 - self[link].path.get_frame_overhead_bits()) as usize
+    }
+
+    /// Returns `link`, and the responsive links that share its modem.
+    pub fn list_competing_links(&self, link: LinkId) -> impl Iterator<Item = LinkId> {
+        let modem = self[link].path.get_config().modem;
+        self.active.iter().copied().filter(move |&other| {
+            other == link
+                || modem.is_some() && self[other].path.get_config().modem == modem && self.is_responsive(other)
+        })
+    }
+
     /// Returns the link that sends next, and when. Of the links that can send at `now`, the longest waiting is first.
     pub fn find_next_sender(
         &self,

@@ -69,6 +69,13 @@ impl Pacer {
         self.buckets.iter().map(|bucket| bucket.get_tokens(now) as usize).min().unwrap_or(0)
     }
 
+    /// Returns the bytes that would leave the budget's bucket three quarters full, and ready for another frame.
+    pub fn get_spare_budget_bytes(&self, now: Instant) -> f64 {
+        self.buckets.get(1).map_or(f64::INFINITY, |budget| {
+            budget.get_tokens(now) - (0.75 * budget.capacity_bytes).max(budget.threshold_bytes)
+        })
+    }
+
     /// Returns the rate that the line rate and the budget allow in the long run.
     pub fn get_sustained_bps(&self) -> f64 {
         self.buckets.iter().map(|bucket| bucket.bytes_per_s * 8.0).fold(f64::INFINITY, f64::min)

@@ -46,9 +46,13 @@ pub struct FrameBuilder {
 }
 
 impl FrameBuilder {
-    /// The first bit of an empty body ends its list of segments.
+    /// The first bit of an empty body ends its list of segments. Hints are not content, as they need no acknowledgement.
     pub fn has_content(&self) -> bool {
-        self.body.get_bit_count() > 1
+        self.body.get_bit_count() > 1 + self.bit_counts.get(BitClass::Hint) as usize
+    }
+
+    pub fn has_hints(&self) -> bool {
+        self.bit_counts.get(BitClass::Hint) > 0
     }
 }
 

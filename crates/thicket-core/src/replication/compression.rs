@@ -9,7 +9,9 @@ use std::sync::Arc;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
+use super::Replicator;
 use crate::log::LogIndex;
+use crate::message::LinkId;
 use crate::range_set::OPEN_END;
 use crate::wire::bits::{DecodeError, DecodeResult, check_below};
 use crate::wire::frame::expand_number;
@@ -114,6 +116,20 @@ impl Compressor {
         if let Some(index) = defined_user {
             self.users[index as usize] = true;
         }
+    }
+}
+
+impl Replicator {
+    /// Returns the code of user `name` on `link` without defining an index, for items whose loss goes unnoticed.
+    pub fn find_user_code(&self, link: LinkId, name: &Arc<str>) -> UserCode {
+        match self.peers.0[link.0].as_ref().and_then(|peer| peer.compressor.users.get_full(name)) {
+            Some((index, _, true)) => UserCode::Index(index as u32),
+            _ => UserCode::Literal { name: name.clone(), new_index: None },
+        }
+    }
+
+    pub fn decode_user(&mut self, link: LinkId, code: UserCode) -> DecodeResult<Arc<str>> {
+        self.peers.get_mut(link).decompressor.decode_user(code)
     }
 }
 

@@ -20,9 +20,11 @@ use std::sync::Arc;
 
 use channel::{Channel, Flow};
 use compression::{Compressor, Decompressor};
+pub use receiving::resolve_room;
 use rustc_hash::FxHashMap;
 use scheduler::{LaneKey, SendQueues};
 use sending::SentData;
+pub use sending::encode_room;
 use transfers::{Reassembler, Transfers};
 
 use crate::config::Config;

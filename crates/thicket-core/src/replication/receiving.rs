@@ -87,7 +87,7 @@ impl Replicator {
             return Ok(Arc::new(Draft::from_lineage(payload).into_message(id, 0, text_model)));
         };
         let room = resolve_room(context, link, envelope.room)?;
-        let user = self.peers.get_mut(link).decompressor.decode_user(envelope.user)?;
+        let user = self.decode_user(link, envelope.user)?;
         let draft = Draft { room, kind, priority: envelope.priority, user, payload };
         Ok(Arc::new(draft.into_message(id, envelope.sent_minute, text_model)))
     }
@@ -121,7 +121,7 @@ impl Replicator {
     }
 }
 
-fn resolve_room(context: &Context, link: LinkId, code: RoomCode) -> DecodeResult<RoomId> {
+pub fn resolve_room(context: &Context, link: LinkId, code: RoomCode) -> DecodeResult<RoomId> {
     let index = match code {
         RoomCode::Literal(room) => return Ok(room),
         RoomCode::Index(index) => index as usize,

@@ -80,24 +80,30 @@ impl DataWriter<'_> {
 }
 
 /// `get_created_index` returns the session's index of a room that was created at run time.
+pub fn encode_room(
+    federation: &Federation,
+    room: RoomId,
+    get_created_index: impl FnOnce(RoomId) -> Option<usize>,
+) -> RoomCode {
+    let index = match room.get_configured_index() {
+        Some(index) => federation.ranks_by_room.get(index).copied(),
+        None => get_created_index(room).map(|index| federation.ranks_by_room.len() + index),
+    };
+    index.map_or(RoomCode::Literal(room), |index| RoomCode::Index(index as u32))
+}
+
+/// `get_created_index` is passed to [`encode_room`].
 pub fn build_body(
     federation: &Federation,
     message: &Message,
     get_created_index: impl FnOnce(RoomId) -> Option<usize>,
     encode_user: impl FnOnce(&Arc<str>) -> UserCode,
 ) -> Body {
-    let envelope = (message.kind != MessageKind::Lineage).then(|| {
-        let index = match message.room.get_configured_index() {
-            Some(index) => federation.ranks_by_room.get(index).copied(),
-            None => get_created_index(message.room).map(|index| federation.ranks_by_room.len() + index),
-        };
-        let room = index.map_or(RoomCode::Literal(message.room), |index| RoomCode::Index(index as u32));
-        Envelope {
-            room,
-            priority: message.priority,
-            user: encode_user(&message.user),
-            sent_minute: message.sent_minute,
-        }
+    let envelope = (message.kind != MessageKind::Lineage).then(|| Envelope {
+        room: encode_room(federation, message.room, get_created_index),
+        priority: message.priority,
+        user: encode_user(&message.user),
+        sent_minute: message.sent_minute,
     });
     Body { kind: message.kind, envelope, payload: message.payload.clone() }
 }

@@ -10,6 +10,8 @@ pub const NEAR_START_BITS: u32 = 4;
 pub const NEAR_MINUTE_BITS: u32 = 2;
 /// The longest encoding of a [`Body`] that is split into fragments.
 pub const MAX_BODY_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_USER_NAME_BYTES + 32;
+/// The unary code, in place of a context or an item, after which the hint section starts.
+pub const END_OF_DATA_CODE: u32 = 4;
 const PAYLOAD_LENGTH_ORDER: u32 = 6;
 const KINDS: [MessageKind; 4] = [MessageKind::Lineage, MessageKind::Text, MessageKind::Directory, MessageKind::Roster];
 /// The characters of a Matrix user name, which have short codes.
@@ -54,10 +56,10 @@ impl ContextCode {
     }
 }
 
-/// Reads a unary code below `end`, or returns `None` if only the frame's zero padding remains.
-fn read_type_code(reader: &mut BitReader, end: usize) -> DecodeResult<Option<u32>> {
+/// Reads a unary code below `end`, or returns `None` at [`END_OF_DATA_CODE`] or the frame's zero padding.
+pub(super) fn read_type_code(reader: &mut BitReader, end: usize) -> DecodeResult<Option<u32>> {
     match reader.read_unary(8) {
-        Err(DecodeError::Truncated(_)) => Ok(None),
+        Ok(END_OF_DATA_CODE) | Err(DecodeError::Truncated(_)) => Ok(None),
         code => check_below("item type", code?, end).map(Some),
     }
 }
@@ -238,7 +240,7 @@ impl Body {
     }
 }
 
-fn write_escaped_room(room: RoomCode, writer: &mut BitWriter) {
+pub(super) fn write_escaped_room(room: RoomCode, writer: &mut BitWriter) {
     match room {
         RoomCode::Literal(RoomId::FEDERATION) => writer.write_unary(0),
         RoomCode::Literal(room) => {
@@ -252,7 +254,7 @@ fn write_escaped_room(room: RoomCode, writer: &mut BitWriter) {
     }
 }
 
-fn read_escaped_room(reader: &mut BitReader) -> DecodeResult<RoomCode> {
+pub(super) fn read_escaped_room(reader: &mut BitReader) -> DecodeResult<RoomCode> {
     Ok(match reader.read_unary(3)? {
         0 => RoomCode::Literal(RoomId::FEDERATION),
         1 => RoomCode::Literal(read_created_room(reader)?),

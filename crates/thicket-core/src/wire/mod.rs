@@ -3,6 +3,7 @@
 pub mod bits;
 pub mod control;
 pub mod frame;
+pub mod hint;
 pub mod item;
 pub mod lineage;
 
