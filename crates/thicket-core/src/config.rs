@@ -58,6 +58,8 @@ impl LinkConfig {
 pub struct Config {
     pub server: ServerId,
     pub private_key: Key,
+    /// Also used in handshakes, for neighbours that have not yet received the roster update with the new key.
+    pub previous_private_key: Option<Key>,
     pub federation: Arc<Federation>,
     pub links: Vec<LinkConfig>,
     pub modems: Vec<ModemConfig>,
@@ -115,6 +117,10 @@ impl Config {
             check_value(!budget.window.is_zero(), "budget.window", 0, "positive")?;
         }
         Ok(())
+    }
+
+    pub(crate) fn list_private_keys(&self) -> Vec<Key> {
+        [self.private_key].into_iter().chain(self.previous_private_key).collect()
     }
 
     /// Returns the configured rooms that this server is in.

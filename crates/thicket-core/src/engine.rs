@@ -293,6 +293,8 @@ impl Engine {
         }
         self.forest.rebalance(now, &mut self.links);
         self.forest.apply_changes(now, &mut self.links);
+        self.logs.age_logs(now);
+        self.logs.close_retired_gaps(now, store, is_connected);
         if self.logs.is_sealed()
             && let Some(message) = self.logs.maintain_lineage(now, store, is_connected)
         {

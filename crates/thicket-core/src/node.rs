@@ -10,8 +10,8 @@ use crate::config::{Config, ConfigError};
 use crate::engine::Engine;
 use crate::event::{Event, SendError};
 use crate::message::{
-    Draft, Hint, HintKind, LinkId, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind, RoomId,
-    ServerId,
+    Draft, Hint, HintKind, LinkId, LogId, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind,
+    RoomId, ServerId,
 };
 use crate::status::Status;
 use crate::storage::{Storage, StorageError, Store};
@@ -139,6 +139,18 @@ impl<S: Storage + 'static> Node<S> {
     /// [`Delivery::History`](crate::Delivery::History).
     pub fn fetch_history(&mut self, _now: Instant, origin: ServerId, depth: u32) {
         self.apply_input(|engine, store| engine.logs.start_backfill(store, origin, depth)).ok();
+    }
+
+    /// Declares that `server` will never return. Its messages of which no copy turns up then become gaps, which releases
+    /// the messages held behind them. The driver shuts the server out by removing its links.
+    pub fn retire_server(&mut self, server: ServerId) {
+        self.apply_input(|engine, store| engine.logs.retire_server(store, server)).ok();
+    }
+
+    /// Deletes the text messages of `log` below sequence number `end`, except those that are held. A server that
+    /// requests them afterwards shows a gap.
+    pub fn expire_text(&mut self, log: LogId, end: u32) {
+        self.apply_input(|engine, store| engine.logs.expire_text(store, log, end)).ok();
     }
 
     /// Makes all inputs so far durable. If it fails, none of them has happened.

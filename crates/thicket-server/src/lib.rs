@@ -9,6 +9,7 @@ mod links;
 pub mod operator;
 pub mod problems;
 pub mod provision;
+mod retention;
 pub mod roster;
 mod server;
 pub mod testing;

@@ -16,6 +16,7 @@ use crate::driver::{Driver, NodeHandle};
 use crate::http::start_client_apis;
 use crate::links::Adapters;
 use crate::operator::{log_status_changes, start_operator_listener};
+use crate::retention::enforce_retention;
 use crate::text::TextCodec;
 
 /// How long requests in progress may continue after a shutdown begins.
@@ -70,6 +71,7 @@ impl Server {
         let (listener_tasks, background_tasks) = Default::default();
         let mut server = Self { context, client_address, driver, listener_tasks, background_tasks };
         server.listener_tasks.spawn(start_operator_listener(server.context.clone()).await?);
+        server.background_tasks.spawn(enforce_retention(server.context.node.clone(), server.context.config.retention));
         server.background_tasks.spawn(log_status_changes(server.context.node.clone()));
         server.listener_tasks.spawn(start_client_apis(server.context.clone(), listener).await?);
         adapters.spawn_tasks(&server.context.node, &mut server.background_tasks);

@@ -63,7 +63,7 @@ impl TextCodec {
         Ok(model.decode(&message.payload.bytes, message.payload.bit_count)?)
     }
 
-    fn find_model(&self, text_model: u32) -> Option<&Model> {
+    pub(crate) fn find_model(&self, text_model: u32) -> Option<&Model> {
         if text_model == BUILTIN_MODEL { Some(Model::get_builtin()) } else { self.loaded_models.get(&text_model) }
     }
 }

@@ -40,6 +40,7 @@ pub fn build_node_configs(
         let config = Config {
             server: ServerId(node as u16),
             private_key: private_keys[node],
+            previous_private_key: None,
             federation: federation.clone(),
             links: links.map(|link| build_link_config(scenario, node, link, &public_keys)).collect(),
             modems: modems

@@ -182,6 +182,18 @@ impl Storage for SqliteStorage {
         })
     }
 
+    fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {
+        let statements = [
+            "DELETE FROM timeline WHERE position IN
+             (SELECT timeline_position FROM messages WHERE log = ? AND sequence < ? AND kind = 0)",
+            "DELETE FROM messages WHERE log = ? AND sequence < ? AND kind = 0",
+        ];
+        self.write(|connection| {
+            let parameters = params![encode_log(log), end];
+            statements.iter().try_for_each(|sql| connection.prepare_cached(sql)?.execute(parameters).map(drop))
+        })
+    }
+
     fn commit(&mut self) -> Result<(), StorageError> {
         if self.write_error.is_none() && !self.connection.is_autocommit() {
             self.write_error = self.execute_cached("COMMIT").err().map(convert_error);

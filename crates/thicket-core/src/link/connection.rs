@@ -48,7 +48,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now: Instant, config: &LinkConfig, private_key: Key, modem: Option<&Modem>) -> Self {
+    pub fn new(now: Instant, config: &LinkConfig, private_keys: Vec<Key>, modem: Option<&Modem>) -> Self {
         let config = LinkConfig { mtu_bytes: config.mtu_bytes.min(MAX_DATAGRAM_BYTES), ..config.clone() };
         let (min_frame_bytes, max_frame_bytes) =
             (config.get_wire_bytes(MIN_MTU_BYTES), config.get_wire_bytes(config.mtu_bytes));
@@ -57,7 +57,7 @@ impl Link {
         let budget_bps =
             modem.map_or(f64::INFINITY, |modem| modem.pacer.get_sustained_bps()).min(pacer.get_sustained_bps());
         Self {
-            handshaker: Handshaker::new(private_key, config.peer_public_key),
+            handshaker: Handshaker::new(private_keys, config.peer_public_key),
             path: PathEstimate::new(config, nominal_bps, budget_bps),
             session: None,
             counters: LinkCounters::default(),

@@ -66,7 +66,8 @@ pub enum HandshakeOutcome {
 }
 
 pub struct Handshaker {
-    private_key: Key,
+    /// Not empty. Initiations use them in turn, and the next handshake state is built with the first.
+    private_keys: Vec<Key>,
     peer_public_key: Key,
     initiations: VecDeque<HandshakeState>,
     /// When both ends initiate at once, the one with the lower public key ignores the other until this time.
@@ -78,9 +79,9 @@ pub struct Handshaker {
 }
 
 impl Handshaker {
-    pub fn new(private_key: Key, peer_public_key: Key) -> Self {
+    pub fn new(private_keys: Vec<Key>, peer_public_key: Key) -> Self {
         Self {
-            private_key,
+            private_keys,
             peer_public_key,
             initiations: VecDeque::new(),
             precedence_deadline: Instant::default(),
@@ -94,7 +95,7 @@ impl Handshaker {
         let builder =
             Builder::with_resolver("Noise_KK_25519_ChaChaPoly_SHA256".parse()?, Box::new(SeededResolver(rng.random())))
                 .prologue(b"thicket")?
-                .local_private_key(&self.private_key)?
+                .local_private_key(&self.private_keys[0])?
                 .remote_public_key(&self.peer_public_key)?;
         if is_initiator { builder.build_initiator() } else { builder.build_responder() }
     }
@@ -104,9 +105,10 @@ impl Handshaker {
         let mut state = self.build_state(rng, true).ok()?;
         let datagram = write_message(&mut state)?;
         push_bounded(&mut self.initiations, state, MAX_OPEN_HANDSHAKES);
-        if derive_public_key(&self.private_key) < self.peer_public_key {
+        if derive_public_key(&self.private_keys[0]) < self.peer_public_key {
             self.precedence_deadline = response_deadline;
         }
+        self.private_keys.rotate_left(1);
         Some(datagram)
     }
 
@@ -132,10 +134,7 @@ impl Handshaker {
                 return HandshakeOutcome::Established(Box::new(FrameCipher::new(initiator_key, responder_key)));
             }
         }
-        let Ok(mut state) = self.build_state(rng, false) else { return HandshakeOutcome::Unauthenticated };
-        if state.read_message(datagram, &mut []).is_err() {
-            return HandshakeOutcome::Unauthenticated;
-        }
+        let Some(mut state) = self.read_initiation(datagram, rng) else { return HandshakeOutcome::Unauthenticated };
         push_bounded(&mut self.seen_initiations, tag, MAX_REMEMBERED_INITIATIONS);
         if now >= self.precedence_deadline {
             self.initiations.clear();
@@ -148,6 +147,18 @@ impl Handshaker {
             );
         }
         HandshakeOutcome::Initiated
+    }
+
+    /// Tries each private key, and leaves the one that the peer knows first.
+    fn read_initiation(&mut self, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<HandshakeState> {
+        for _ in 0..self.private_keys.len() {
+            let mut state = self.build_state(rng, false).ok()?;
+            if state.read_message(datagram, &mut []).is_ok() {
+                return Some(state);
+            }
+            self.private_keys.rotate_left(1);
+        }
+        None
     }
 
     /// Returns the keys of the answered initiation under which `datagram` is an authentic frame.

@@ -48,7 +48,7 @@ impl Links {
         let links = config
             .links
             .iter()
-            .map(|link| Link::new(now, link, config.private_key, link.modem.map(|index| &modems[index])));
+            .map(|link| Link::new(now, link, config.list_private_keys(), link.modem.map(|index| &modems[index])));
         Self { links: links.collect(), modems, active: Vec::new(), next_exploration_at: now }
     }
 

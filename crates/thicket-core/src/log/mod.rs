@@ -1,9 +1,11 @@
 //! What this node knows of each origin's logs, and the order in which it shows their messages.
 
 mod coverage;
+mod expiry;
 mod ordering;
 mod origin;
 mod persistence;
+mod retirement;
 
 use std::collections::BTreeSet;
 use std::ops::{Index, Range};
@@ -34,6 +36,8 @@ pub struct LogState {
     pub shown_end: u32,
     /// The length that a later log of the origin has declared. `None` while the log may still grow.
     pub declared_end: Option<u32>,
+    /// Text below this may have been deleted, here or by a supplier.
+    pub expired_end: u32,
     gaps: Vec<Range<u32>>,
     /// Sequence numbers below `shown_end` to examine again, for rooms that were joined since.
     backfill: Range<u32>,
@@ -48,6 +52,8 @@ pub struct Log {
     pub id: LogId,
     pub state: LogState,
     pub coverage: Coverage,
+    /// Silence below this is reported however short it is; see `expiry`.
+    pub aged_end: u32,
 }
 
 impl Log {
@@ -74,6 +80,8 @@ pub struct Logs {
     own_rooms: Arc<RoomSet>,
     /// The number of this server's own messages that were missing, and since when it has not changed.
     recovery_progress: (u32, Instant),
+    aged_at: Instant,
+    retirement: retirement::Retirement,
     /// The logs that `replication` has to examine.
     changed: Vec<LogIndex>,
     unsaved: Vec<LogIndex>,
@@ -114,6 +122,7 @@ impl Logs {
                 id,
                 state: LogState { text_model, ..LogState::default() },
                 coverage: Coverage::default(),
+                aged_end: 0,
             });
             self.changed.push(index);
             index

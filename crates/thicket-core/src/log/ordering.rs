@@ -121,7 +121,7 @@ impl Logs {
     pub fn start_backfill(&mut self, store: &mut Store, origin: ServerId, depth: u32) {
         for index in self.list_origin_logs(origin).to_vec() {
             let state = self.edit_state(index);
-            let start = state.shown_end.saturating_sub(depth);
+            let start = state.shown_end.saturating_sub(depth).max(state.expired_end);
             state.backfill =
                 if state.backfill.is_empty() { start } else { start.min(state.backfill.start) }..state.shown_end;
             self.advance_backfill(store, index);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LogState, Logs};
 use crate::config::Config;
-use crate::message::{LogId, RoomId};
+use crate::message::{LogId, RoomId, ServerId};
 use crate::range_set::RangeSet;
 use crate::storage::{StorageError, Store};
 use crate::time::Instant;
@@ -20,6 +20,7 @@ enum StateKey {
     Version,
     JoinedRooms,
     Log(LogId),
+    RetiredServers,
 }
 
 fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
@@ -54,6 +55,8 @@ impl Logs {
             configured_rooms,
             joined_rooms: Default::default(),
             recovery_progress: (0, now),
+            aged_at: now,
+            retirement: Default::default(),
             changed: Vec::new(),
             unsaved: Vec::new(),
             events: Vec::new(),
@@ -69,6 +72,9 @@ impl Logs {
                     }
                 }
                 StateKey::JoinedRooms => logs.joined_rooms = postcard::from_bytes(&value).map_err(describe_error)?,
+                StateKey::RetiredServers => {
+                    logs.retirement.servers = postcard::from_bytes(&value).map_err(describe_error)?
+                }
                 StateKey::Log(id) => logs.restore_log(id, postcard::from_bytes(&value).map_err(describe_error)?),
             }
         }
@@ -85,6 +91,7 @@ impl Logs {
         // The server has always been in its configured rooms, but may have joined the others at any point of the log.
         covered.iter().for_each(|range| self.logs[index].coverage.insert(range, &self.configured_rooms));
         self.logs[index].state = state;
+        self.cover_expired_range(index);
     }
 
     /// Writes the changed state into the open transaction.
@@ -107,6 +114,12 @@ impl Logs {
             }
         }
         is_changed
+    }
+
+    pub fn retire_server(&mut self, store: &mut Store, server: ServerId) {
+        if server != self.server && self.retirement.servers.insert(server) {
+            put_value(store, &StateKey::RetiredServers, &self.retirement.servers);
+        }
     }
 
     fn rebuild_own_rooms(&mut self) {

@@ -24,7 +24,7 @@ pub struct Lane {
     pub incoming: Option<Flow>,
     /// The sequence numbers that this node has requested and that the peer has not answered.
     pub requested: RangeSet,
-    /// The ticket of this node's last `Cancel`.
+    /// The ticket of this node's last `Cancel` or `Expired`.
     pub cancel_ticket: u64,
     /// The flow on which the peer requests the log from this node.
     pub outgoing: Option<Flow>,
@@ -56,6 +56,8 @@ pub struct Channel {
     pub name: Option<LogName>,
     /// The highest `Extent` that either end has sent.
     pub shared_extent: u32,
+    /// The highest `Expired` that this node has sent.
+    pub shared_expiry: u32,
     /// Messages that the peer is known to hold. A request that was made before they arrived may still list them.
     pub peer_holds: RangeSet,
     /// `peer_holds` at the last call of [`Self::expire_records`].
@@ -72,6 +74,7 @@ impl Channel {
             link,
             name: None,
             shared_extent: 0,
+            shared_expiry: 0,
             peer_holds: RangeSet::default(),
             peer_held: RangeSet::default(),
             in_flight: RangeSet::default(),

@@ -7,6 +7,7 @@
 
 mod channel;
 mod compression;
+mod expiry;
 mod receiving;
 mod recovery;
 mod requests;
@@ -165,6 +166,7 @@ impl Replicator {
         }
         for log in context.logs.take_changed() {
             self.announce_log(context, log);
+            self.announce_expiry(context, log);
             self.update_requests(context, log);
             self.schedule_due_silence(context, log);
         }

@@ -189,6 +189,10 @@ impl Replicator {
                 channel.shared_extent = channel.shared_extent.max(end);
                 context.logs.raise_known_end(log, end);
             }
+            LogRecord::Expired { log, end } => {
+                let log = self.resolve_name(link, log)?;
+                context.logs.record_supplier_expiry(context.store, log, end);
+            }
             LogRecord::Ready => peer.is_ready = true,
             LogRecord::Open { log, replica, is_unfiltered } => {
                 check_below("flow count", peer.compressor.get_flow_count() as u64, MAX_TABLE_LENGTH)?;

@@ -28,6 +28,15 @@ pub struct SentData {
     items: SmallVec<[SentItem; 2]>,
 }
 
+impl SentData {
+    pub fn list_answered_ranges(&self, log: LogIndex) -> impl Iterator<Item = Range<u32>> {
+        self.items.iter().filter_map(move |item| match item {
+            SentItem::Answer { answer, .. } if answer.lane.log == log => Some(answer.sequences.clone()),
+            _ => None,
+        })
+    }
+}
+
 pub struct DataWriter<'a> {
     pub link: LinkId,
     frame: &'a mut FrameBuilder,

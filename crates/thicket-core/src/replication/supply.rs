@@ -55,6 +55,7 @@ fn is_silence_due(context: &Context, channel: &Channel, lane: LaneKey, sequences
         channel.lanes[lane.replica].pending.find_range(sequences.start).is_some_and(|range| range.end == OPEN_END);
     !is_open
         || sequences.len() >= max_length
+        || sequences.start < context.logs[lane.log].aged_end
         || context.logs[lane.log].state.declared_end.is_some()
         || sequences.start < channel.peer_holds.get_span().end.max(channel.in_flight.get_span().end)
 }

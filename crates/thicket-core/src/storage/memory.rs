@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{StateEntry, Storage, StorageError};
-use crate::message::{Delivery, Gap, LogId, Message, MessageId};
+use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind};
 
 type Bytes = SmallVec<[u8; 24]>;
 
@@ -37,6 +37,7 @@ pub struct MemoryStorage {
     committed_timeline_length: usize,
     uncommitted_state: Vec<(Bytes, Bytes)>,
     uncommitted_messages: Vec<MessageId>,
+    uncommitted_deletions: Vec<Row>,
 }
 
 impl MemoryStorage {
@@ -109,21 +110,44 @@ impl Storage for MemoryStorage {
         Ok(())
     }
 
+    fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {
+        let rows = self.logs.entry(log).or_default();
+        let deleted_rows = rows.extract_if(.., |row| row.sequence < end && row.message.kind == MessageKind::Text);
+        self.uncommitted_deletions.extend(deleted_rows);
+        Ok(())
+    }
+
     fn commit(&mut self) -> Result<(), StorageError> {
         let has_writes = !self.uncommitted_state.is_empty()
             || !self.uncommitted_messages.is_empty()
+            || !self.uncommitted_deletions.is_empty()
             || self.timeline.len() > self.committed_timeline_length;
         if self.is_full && has_writes {
             return Err(StorageError("the disk is full".to_owned()));
         }
         self.state.extend(self.uncommitted_state.drain(..));
         self.uncommitted_messages.clear();
+        for row in self.uncommitted_deletions.drain(..).filter(|row| row.is_shown) {
+            let is_match = |entry: &mut _| matches!(entry, TimelineEntry::Message(id, _) if *id == row.message.id);
+            self.timeline.extract_if(.., is_match).next();
+        }
         self.committed_timeline_length = self.timeline.len();
         Ok(())
     }
 
     fn roll_back(&mut self) {
         self.uncommitted_state.clear();
+        while let Some(row) = self.uncommitted_deletions.pop() {
+            let id = row.message.id;
+            match self.find_row(id) {
+                (rows, Err(index)) => rows.insert(index, row),
+                // The message was inserted again after its deletion, and this undoes that insertion too.
+                (rows, Ok(index)) => {
+                    rows[index] = row;
+                    self.uncommitted_messages.extract_if(.., |other| *other == id).next();
+                }
+            }
+        }
         for entry in self.timeline.split_off(self.committed_timeline_length) {
             if let TimelineEntry::Message(id, _) = entry
                 && let (rows, Ok(index)) = self.find_row(id)

@@ -42,6 +42,9 @@ pub trait Storage {
     /// Appends a gap to the timeline.
     fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError>;
 
+    /// Removes the text messages of `log` below sequence number `end`, from the timeline too.
+    fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError>;
+
     /// Makes all writes of the open transaction durable, or none. Does nothing if no transaction is open.
     fn commit(&mut self) -> Result<(), StorageError>;
 

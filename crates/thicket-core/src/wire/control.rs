@@ -86,6 +86,11 @@ pub enum LogRecord {
         log: LogName,
         end: u32,
     },
+    /// The sender's answers below `end` may skip text that retention has deleted.
+    Expired {
+        log: LogName,
+        end: u32,
+    },
     /// The sender has named all that it knows of the receiver's own logs.
     Ready,
     /// Defines the sender's next flow index.
@@ -168,7 +173,7 @@ impl BatchCoder {
                 writer.write_bits(log.incarnation, 32);
                 write_text_model(*text_model, writer);
             }
-            LogRecord::Extent { log, end } => {
+            LogRecord::Extent { log, end } | LogRecord::Expired { log, end } => {
                 self.write_name(*log, writer);
                 writer.write_golomb(*end, 4);
             }
@@ -213,6 +218,7 @@ impl BatchCoder {
             }
             11 => return decode_load(reader).map(Record::Load),
             12 => LogRecord::Extent { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? },
+            29 => LogRecord::Expired { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? },
             HELLO_CODE => {
                 let wire_version = reader.read_golomb(1)?;
                 let federation_digest = if wire_version == WIRE_VERSION { reader.read_bits(32)? } else { 0 };
@@ -264,6 +270,7 @@ fn get_type_code(record: &Record) -> u32 {
         Record::Tree(_, TreeRecord::Confirm) => 10,
         Record::Load(_) => 11,
         Record::Log(LogRecord::Extent { .. }) => 12,
+        Record::Log(LogRecord::Expired { .. }) => 29,
         Record::Hello { .. } => HELLO_CODE,
         Record::Log(LogRecord::Ready) => 14,
         Record::Log(LogRecord::Partial { .. }) => 15,

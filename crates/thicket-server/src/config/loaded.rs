@@ -16,6 +16,7 @@ pub struct LoadedFiles {
     /// The roster file, without the updates in the database.
     base_roster: Roster,
     pub(crate) key: ServerKey,
+    pub(crate) previous_key: Option<ServerKey>,
     pub(crate) codec: Arc<TextCodec>,
 }
 
@@ -25,6 +26,10 @@ impl LoadedFiles {
         let mut problems = config.find_problems();
         let roster = problems.record_error("roster_file", Roster::load(&config.roster_file));
         let key = problems.record_error("key_file", ServerKey::load(&config.key_file));
+        let previous_key = config
+            .previous_key_file
+            .as_ref()
+            .and_then(|path| problems.record_error("previous_key_file", ServerKey::load(path)));
         let codec = problems.record_error("text", TextCodec::load(&config.text));
         if let Some(roster) = &roster {
             let is_listed = roster.find_server(&config.name).is_some();
@@ -32,7 +37,7 @@ impl LoadedFiles {
         }
         match (roster, key, codec) {
             (Some(base_roster), Some(key), Some(codec)) if problems.is_empty() => {
-                Ok(Self { config: Arc::new(config), base_roster, key, codec: Arc::new(codec) })
+                Ok(Self { config: Arc::new(config), base_roster, key, previous_key, codec: Arc::new(codec) })
             }
             _ => bail!(problems),
         }

@@ -28,6 +28,8 @@ pub struct ServerConfig {
     pub name: String,
     #[serde(default = "get_default_key_file")]
     pub key_file: PathBuf,
+    /// The key before a re-keying, which reaches the neighbours that do not have the roster update yet.
+    pub previous_key_file: Option<PathBuf>,
     #[serde(default = "get_default_roster_file")]
     pub roster_file: PathBuf,
     #[serde(default = "get_default_data_directory")]
@@ -39,6 +41,8 @@ pub struct ServerConfig {
     pub client: ClientConfig,
     #[serde(default, skip_serializing_if = "is_default")]
     pub operator: OperatorConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub retention: RetentionConfig,
     #[serde(default, skip_serializing_if = "is_default")]
     pub text: TextConfig,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -73,17 +77,37 @@ impl Default for OperatorConfig {
     }
 }
 
+/// Ages are measured in the server's running time, so a wrong wall clock cannot delete anything early.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RetentionConfig {
+    /// Older text is deleted.
+    pub days: f64,
+    /// While the database is larger, the oldest text is deleted down to `min_days`, and then a warning is raised.
+    pub max_bytes: Option<u64>,
+    /// Younger text is never deleted. The default is `days`.
+    pub min_days: Option<f64>,
+}
+
+impl Default for RetentionConfig {
+    fn default() -> Self {
+        Self { days: 90.0, max_bytes: None, min_days: None }
+    }
+}
+
 impl ServerConfig {
     /// Returns a configuration without links and with every default.
     pub fn new(name: impl Into<String>) -> Self {
         Self {
             name: name.into(),
             key_file: get_default_key_file(),
+            previous_key_file: None,
             roster_file: get_default_roster_file(),
             data_directory: get_default_data_directory(),
             listen: get_default_listen(),
             client: ClientConfig::default(),
             operator: OperatorConfig::default(),
+            retention: RetentionConfig::default(),
             text: TextConfig::default(),
             modems: Vec::new(),
             links: Vec::new(),
@@ -106,6 +130,7 @@ impl ServerConfig {
     pub fn resolve_paths(&mut self, base_directory: &Path) {
         [&mut self.key_file, &mut self.roster_file, &mut self.data_directory]
             .into_iter()
+            .chain(&mut self.previous_key_file)
             .chain(&mut self.text.model)
             .chain(&mut self.text.additional_models)
             .chain(self.links.iter_mut().filter_map(|link| link.kiss.as_mut()?.serial.as_mut()))

@@ -33,7 +33,15 @@ impl ResolvedConfig {
         }
         let federation = Arc::new(roster.build_federation()?);
         let modems = config.modems.iter().map(convert_modem).collect();
-        let core = Config { server, private_key: files.key.0, federation, links, modems, text_model };
+        let core = Config {
+            server,
+            private_key: files.key.0,
+            previous_private_key: files.previous_key.as_ref().map(|key| key.0),
+            federation,
+            links,
+            modems,
+            text_model,
+        };
         core.validate()?;
         Ok(Self { core, link_indexes })
     }
@@ -45,6 +53,7 @@ pub(super) fn validate_link(link: &LinkConfig, modem: Option<&ModemConfig>) -> R
     let config = Config {
         server: ServerId(0),
         private_key: [0; 32],
+        previous_private_key: None,
         federation: Arc::new(Federation::new(Vec::new(), 1, 1)?),
         links: vec![convert_link(link, ServerId(1), PublicKey([0; 32]), modems)],
         modems: modems.iter().map(convert_modem).collect(),

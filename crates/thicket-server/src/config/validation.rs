@@ -17,6 +17,12 @@ impl ServerConfig {
         problems.check_value(is_allowed, "operator.listen", operator.listen, rule);
         let is_distinct = operator.listen != self.listen || self.listen.port() == 0;
         problems.check_value(is_distinct, "operator.listen", operator.listen, "different from listen");
+        let days = self.retention.days;
+        problems.check_value(days > 0.0, "retention.days", days, "positive");
+        if let Some(min_days) = self.retention.min_days {
+            let rule = "positive and at most retention.days";
+            problems.check_value(min_days > 0.0 && min_days <= days, "retention.min_days", min_days, rule);
+        }
         let time_scale = self.testing.time_scale;
         problems.check_value((0.01..=1e6).contains(&time_scale), "testing.time_scale", time_scale, "0.01 to 1000000");
 

@@ -43,7 +43,9 @@ pub(crate) struct Driver {
     clock: Arc<Clock>,
     events: broadcast::Sender<Event>,
     roster: watch::Sender<Arc<Roster>>,
-    /// Set when a roster message has been stored since `roster` was computed.
+    /// The last model that a stored message named and that is not loaded.
+    unknown_text_model: Option<u32>,
+    /// Set while `roster`, or the retirements that `node` knows, may lack a stored update.
     is_roster_stale: bool,
     trace: Option<TraceWriter>,
     faults: InjectedFaults,
@@ -69,7 +71,8 @@ impl Driver {
             clock,
             events: broadcast::Sender::new(EVENT_CAPACITY),
             roster: watch::Sender::new(Arc::new(roster)),
-            is_roster_stale: false,
+            unknown_text_model: None,
+            is_roster_stale: true,
             trace: trace.context("cannot open testing.trace_file")?,
             faults: InjectedFaults::default(),
         })
@@ -162,6 +165,9 @@ impl Driver {
             }
             if let Event::Shown(message, _) | Event::Held(message) = &event {
                 self.is_roster_stale |= message.kind == MessageKind::Roster;
+                if self.files.codec.find_model(message.text_model).is_none() {
+                    self.unknown_text_model = Some(message.text_model);
+                }
             }
             // Sending fails only if there is no subscriber.
             drop(self.events.send(event));

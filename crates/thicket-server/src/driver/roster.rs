@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use thicket_core::{Draft, MessageKind, Node, Priority, RoomId, SendError};
+use thicket_core::{Draft, MessageKind, Node, Priority, RoomId, SendError, ServerId};
 use thicket_store::list_roster_payloads;
 
 use super::{Driver, NodeHandle};
@@ -18,7 +18,6 @@ impl Driver {
     pub(super) fn refresh_roster(mut self) -> Result<Self> {
         // After a read error the roster stays marked as stale, so the next iteration retries.
         let Ok(payloads) = self.node.get_storage_mut().read(list_roster_payloads) else { return Ok(self) };
-        self.is_roster_stale = false;
         let roster = self.files.build_roster(&payloads);
         let previous_roster = self.roster.borrow().clone();
         for (index, entry) in roster.servers.iter().enumerate() {
@@ -34,6 +33,11 @@ impl Driver {
             self.node_start = now;
             self.resolved = resolved;
         }
+        for (_, index) in roster.servers.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.retired) {
+            self.node.retire_server(ServerId(index));
+        }
+        self.is_roster_stale = self.node.commit(self.clock.get_now()).is_err();
+        self.publish_events();
         self.roster.send_replace(Arc::new(roster));
         Ok(self)
     }

@@ -8,6 +8,7 @@ use thicket_store::retention::get_used_bytes;
 use super::{CallError, Driver, NodeHandle};
 use crate::links::LinkSender;
 use crate::operator::StatusReport;
+use crate::retention::check_size_limit;
 
 impl NodeHandle {
     /// Also succeeds while storage fails.
@@ -22,17 +23,23 @@ impl Driver {
         let adapters = self.senders.iter().map(LinkSender::get_adapter_status);
         let adapters_by_name: BTreeMap<_, _> = adapters.map(|status| (status.name.clone(), status)).collect();
         let retired_servers = roster.servers.iter().filter(|server| server.retired);
+        let database_bytes = self.node.get_storage_mut().read(get_used_bytes).ok();
+        let mut warnings = self.files.find_roster_conflicts(&roster).into_messages();
+        warnings.extend(database_bytes.and_then(|bytes| check_size_limit(config.retention, bytes)));
+        warnings.extend(self.unknown_text_model.map(|model| {
+            format!("messages arrive in text model {model:08x}; add its file to text.additional_models to read them")
+        }));
         StatusReport {
             name: config.name.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_s: (now - self.node_start).as_secs_f64(),
-            warnings: self.files.find_roster_conflicts(&roster).into_messages(),
+            warnings,
             server_names: roster.servers.iter().map(|server| server.name.clone()).collect(),
             retired_servers: retired_servers.map(|server| server.name.clone()).collect(),
             links: self.resolved.link_indexes.iter().map(|&index| config.links[index].clone()).collect(),
             modems: config.modems.clone(),
             adapters: adapters_by_name.into_values().collect(),
-            database_bytes: self.node.get_storage_mut().read(get_used_bytes).ok(),
+            database_bytes,
             node: self.node.get_status(now),
         }
     }

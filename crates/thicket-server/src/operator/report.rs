@@ -14,7 +14,7 @@ pub struct StatusReport {
     pub version: String,
     /// The time since the protocol started, which is the period of the counters in `node`.
     pub uptime_s: f64,
-    /// Disagreements between the configuration and the roster.
+    /// Conflicts with the roster, a missing text model or an exceeded size limit.
     pub warnings: Vec<String>,
     /// The name of each server in the roster, by server ID.
     pub server_names: Vec<String>,

@@ -48,6 +48,10 @@ impl Storage for Disk {
         self.contents.show_gap(gap)
     }
 
+    fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {
+        self.contents.delete_text(log, end)
+    }
+
     fn commit(&mut self) -> Result<(), StorageError> {
         self.contents.commit()
     }

@@ -8,7 +8,7 @@ CREATE TABLE state (
 
 -- Every stored message, in order of arrival, including those that this server only relays.
 CREATE TABLE messages (
-    id INTEGER PRIMARY KEY,
+    id INTEGER PRIMARY KEY AUTOINCREMENT,
     log INTEGER NOT NULL,
     sequence INTEGER NOT NULL,
     room INTEGER NOT NULL,
@@ -46,8 +46,8 @@ CREATE TABLE timeline_epochs (
     tag INTEGER NOT NULL
 ) STRICT;
 
--- The daemon's own durable values, by name.
-CREATE TABLE properties (
-    name TEXT PRIMARY KEY,
-    value ANY NOT NULL
-) STRICT, WITHOUT ROWID;
+-- Every message up to last_message had been stored when the server's total running time was running_s.
+CREATE TABLE age_checkpoints (
+    running_s INTEGER PRIMARY KEY,
+    last_message INTEGER NOT NULL -- messages.id
+) STRICT;

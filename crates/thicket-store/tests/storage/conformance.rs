@@ -73,6 +73,7 @@ enum Operation {
     /// Shows the first stored message at or after this ID.
     Show(MessageId, Delivery),
     ShowGap(Gap),
+    DeleteText(MessageId),
     Commit,
     RollBack,
     /// A rollback, after which the SQLite store is opened again.
@@ -91,6 +92,13 @@ fn apply_operation(storage: &mut dyn Storage, operation: &Operation) -> String {
             format!("{:?}", messages.first().map(|message| storage.show_message(message, *delivery)))
         }
         Operation::ShowGap(gap) => format!("{:?}", storage.show_gap(*gap)),
+        Operation::DeleteText(id) => {
+            format!(
+                "{:?} {:?}",
+                storage.delete_text(id.log, id.sequence),
+                storage.read_messages(id.log, 0..u32::MAX, 9)
+            )
+        }
         Operation::Commit => format!("{:?}", storage.commit()),
         Operation::RollBack | Operation::Restart => {
             storage.roll_back();
@@ -132,6 +140,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         6 => generate_message().prop_map(Operation::Insert),
         5 => (generate_id(), delivery).prop_map(|(id, delivery)| Operation::Show(id, delivery)),
         1 => generate_id().prop_map(|id| Operation::ShowGap(Gap { log: id.log, start: id.sequence, end: u32::MAX })),
+        3 => generate_id().prop_map(Operation::DeleteText),
         3 => Just(Operation::Commit),
         1 => Just(Operation::RollBack),
         1 => Just(Operation::Restart),

@@ -1,0 +1,61 @@
+//! Closes the gaps of retired servers, which cannot declare their own.
+//!
+//! Each node decides alone, after the search in `replication::recovery` has had time to find every copy. A closed gap
+//! is still requested, so a node that decides too early shows the message later, as recovered, and loses nothing.
+
+use std::collections::BTreeSet;
+
+use super::{LogIndex, Logs};
+use crate::message::ServerId;
+use crate::range_set::RangeSet;
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// Gaps close when none of a retired server's missing messages has arrived for this long.
+const CLOSING_TIMEOUT_S: f64 = 3600.0;
+/// A larger change in the number of all missing messages means that catch-up is running and may still supply them.
+const CATCH_UP_THRESHOLD: u64 = 100;
+
+#[derive(Default)]
+pub struct Retirement {
+    pub(super) servers: BTreeSet<ServerId>,
+    /// When the present wait began, and the numbers of missing messages then: of retired servers, and of all.
+    waiting_since: Instant,
+    retired_missing_count: u64,
+    total_missing_count: u64,
+}
+
+impl Logs {
+    /// Called periodically. The wait counts only while `is_connected`.
+    pub fn close_retired_gaps(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
+        let retired_logs = self.retirement.servers.iter().flat_map(|&server| self.list_origin_logs(server));
+        let blocked_logs: Vec<_> = retired_logs.map(|&index| (index, self.find_blocking_sequences(index))).collect();
+        let missing_count = blocked_logs.iter().map(|(_, sequences)| u64::from(sequences.count_below(u32::MAX))).sum();
+        let total_missing_count = if missing_count == 0 { 0 } else { self.count_missing() };
+        let retirement = &mut self.retirement;
+        if !is_connected
+            || missing_count != retirement.retired_missing_count
+            || total_missing_count.abs_diff(retirement.total_missing_count) > CATCH_UP_THRESHOLD
+        {
+            retirement.waiting_since = now;
+            (retirement.retired_missing_count, retirement.total_missing_count) = (missing_count, total_missing_count);
+        }
+        if missing_count == 0 || now.get_seconds_since(retirement.waiting_since) < CLOSING_TIMEOUT_S {
+            return;
+        }
+        retirement.waiting_since = now;
+        for (index, sequences) in blocked_logs {
+            let missing = store.find_unstored(self[index].id, &sequences);
+            self.edit_state(index).gaps.extend(missing.iter());
+            self.show_messages(store, index, None);
+        }
+    }
+
+    /// Returns the existing sequence numbers that the timeline waits for.
+    fn find_blocking_sequences(&self, index: LogIndex) -> RangeSet {
+        let state = &self[index].state;
+        let mut sequences = self.find_own_needs(index).get_intersection(&(state.shown_end..state.known_end).into());
+        state.gaps.iter().for_each(|gap| sequences.remove(gap.clone()));
+        sequences
+    }
+}

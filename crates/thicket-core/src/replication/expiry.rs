@@ -1,0 +1,27 @@
+//! Tells requesters about deleted text before any answer skips it, so that expiry is never silent.
+
+use super::scheduler::LaneKey;
+use super::{Context, Replicator};
+use crate::log::LogIndex;
+use crate::wire::control::LogRecord;
+
+impl Replicator {
+    pub(super) fn announce_expiry(&mut self, context: &mut Context, log: LogIndex) {
+        let end = context.logs[log].state.expired_end;
+        for channel in self.channels.list_mut(log).iter_mut().filter(|channel| channel.shared_expiry < end) {
+            let peer = self.peers.get_mut(channel.link);
+            // An unresolved answer counts too, because its loss would make its sequence numbers pending again.
+            let unresolved = peer.sent_data.iter().flat_map(|data| data.list_answered_ranges(log));
+            let pending = channel.lanes.iter().filter_map(|lane| lane.pending.get_first());
+            let is_affected = pending.chain(unresolved).any(|sequences| sequences.start < end);
+            let Some(name) = channel.name.filter(|_| is_affected) else { continue };
+            channel.shared_expiry = end;
+            let ticket = context.send_record(channel.link, LogRecord::Expired { log: name, end });
+            // The lanes stay closed until the record is acknowledged, as they do after a `Cancel`.
+            for (replica, lane) in channel.lanes.iter_mut().enumerate() {
+                lane.cancel_ticket = ticket;
+                peer.cancelled_lanes.push_back((ticket, LaneKey { log, replica }));
+            }
+        }
+    }
+}

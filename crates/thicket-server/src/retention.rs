@@ -1,0 +1,68 @@
+//! Decides which text to delete, by age and by database size.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use thicket_core::StorageError;
+use thicket_store::retention::{
+    find_last_old_row, find_text_batch, get_used_bytes, prune_checkpoints, record_checkpoint,
+};
+
+use crate::config::RetentionConfig;
+use crate::driver::{NodeHandle, SqliteNode};
+
+const CHECKPOINT_INTERVAL_S: u32 = 600;
+/// Messages for each transaction, so that deletion delays a send by only a few milliseconds.
+const BATCH_MESSAGE_COUNT: u32 = 250;
+const SECONDS_PER_DAY: f64 = 86_400.0;
+
+pub(crate) async fn enforce_retention(node: NodeHandle, config: RetentionConfig) -> Result<()> {
+    let interval = node.get_clock().convert_to_real(Duration::from_secs(CHECKPOINT_INTERVAL_S.into()));
+    loop {
+        tokio::time::sleep(interval).await;
+        if let Err(error) = delete_old_text(&node, config).await {
+            tracing::warn!(%error, "cannot delete old messages");
+        }
+    }
+}
+
+async fn delete_old_text(node: &NodeHandle, config: RetentionConfig) -> Result<()> {
+    let checkpoint = node.call(move |node, _| {
+        node.get_storage_mut().write(|connection| {
+            record_checkpoint(connection, CHECKPOINT_INTERVAL_S)?;
+            prune_checkpoints(connection, convert_days_to_seconds(config.days))
+        })
+    });
+    checkpoint.await??;
+    let mut first_row = 0;
+    while let Some(last_row) = node.call(move |node, _| expire_batch(node, config, first_row)).await?? {
+        first_row = last_row + 1;
+    }
+    Ok(())
+}
+
+/// Expires one batch of text from row ID `first_row` on. Returns its last row ID, or `None` if nothing is old enough.
+fn expire_batch(node: &mut SqliteNode, config: RetentionConfig, first_row: i64) -> Result<Option<i64>, StorageError> {
+    let batch = node.get_storage_mut().read(|connection| {
+        let is_too_large = get_used_bytes(connection)? > config.max_bytes.unwrap_or(u64::MAX);
+        let days = config.min_days.filter(|_| is_too_large).unwrap_or(config.days);
+        let last_old_row = find_last_old_row(connection, convert_days_to_seconds(days))?;
+        find_text_batch(connection, first_row..=last_old_row, BATCH_MESSAGE_COUNT)
+    })?;
+    batch.ends.into_iter().for_each(|(log, end)| node.expire_text(log, end));
+    Ok(batch.last_row)
+}
+
+/// Saturates at 136 years.
+fn convert_days_to_seconds(days: f64) -> u32 {
+    (days * SECONDS_PER_DAY).ceil() as u32
+}
+
+/// Returns a warning if `database_bytes` is above the limit.
+pub(crate) fn check_size_limit(config: RetentionConfig, database_bytes: u64) -> Option<String> {
+    let max_bytes = config.max_bytes.filter(|&max_bytes| database_bytes > max_bytes)?;
+    let min_days = config.min_days.unwrap_or(config.days);
+    Some(format!(
+        "the database exceeds retention.max_bytes {max_bytes}; only text older than {min_days} days is being deleted"
+    ))
+}

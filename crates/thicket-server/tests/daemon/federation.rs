@@ -1,0 +1,122 @@
+//! Several servers: mixed adapters, re-keying, retirement and incompatible settings.
+
+use thicket_core::LinkState;
+use thicket_server::Server;
+use thicket_server::keys::ServerKey;
+use thicket_server::roster::Roster;
+use tokio_serial::{SerialPort, SerialStream};
+
+use crate::support::*;
+
+const LINK_FIELDS: &str = "bps = 2000, latency_ms = 1000, jitter = 1.0";
+
+/// Returns a federation file in which `relay` is the only path between `hq` and `field`.
+fn build_chain(field_link_adapters: &str) -> String {
+    let [hq, relay, field] = [(); 3].map(|()| allocate_udp_address());
+    format!(
+        "rooms = [{{ name = 'operations' }}]
+         camps = [{{ name = 'hq', address = '{hq}' }}, {{ name = 'relay', address = '{relay}' }},
+                  {{ name = 'field', address = '{field}' }}]
+         links = [{{ a = 'hq', b = 'relay', {LINK_FIELDS} }},
+                  {{ {field_link_adapters} a = 'relay', b = 'field', {LINK_FIELDS} }}]"
+    )
+}
+
+/// Starts the chain, and returns once the message `first` has crossed it.
+async fn start_chain(deployment: &Deployment) -> [Server; 3] {
+    let servers = [
+        deployment.start_server("hq").await,
+        deployment.start_server("relay").await,
+        deployment.start_server("field").await,
+    ];
+    send_text(&servers[0], "first").await.unwrap();
+    wait_for_texts(&servers[2], &["first"]).await;
+    servers
+}
+
+async fn apply_updates(deployment: &Deployment, server: &Server) -> String {
+    request_operator(server, "localhost", "POST /roster", &deployment.read_file("roster-updates.txt")).await.1
+}
+
+#[tokio::test]
+async fn messages_cross_udp_kiss_tcp_and_kiss_serial_across_tnc_restart() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (mut master, slave) = SerialStream::pair().unwrap();
+    let deployment = Deployment::new(&build_chain(&format!(
+        "a_kiss = {{ tcp = '{}', callsign = 'RELAY', peer_callsign = 'FIELD-2' }}, \
+         b_kiss = {{ serial = '{}', callsign = 'FIELD-2', peer_callsign = 'RELAY' }},",
+        listener.local_addr().unwrap(),
+        slave.name().unwrap(),
+    )));
+    let (disconnect_sender, mut disconnect_receiver) = tokio::sync::mpsc::channel(1);
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            tokio::select! {
+                _ = tokio::io::copy_bidirectional(&mut stream, &mut master) => {}
+                Some(()) = disconnect_receiver.recv() => {}
+            }
+        }
+    });
+    let [hq, _relay, field] = start_chain(&deployment).await;
+    disconnect_sender.send(()).await.unwrap();
+    send_text(&field, "second").await.unwrap();
+    wait_for_texts(&hq, &["first", "second"]).await;
+}
+
+#[tokio::test]
+async fn rekeying_reaches_camp_behind_rekeyed_relay() {
+    let chain = build_chain("");
+    let deployment = Deployment::new(&chain);
+    let [hq, relay, field] = start_chain(&deployment).await;
+    let key = ServerKey::generate();
+    key.save(&deployment.get_path("camps/relay/new.key")).unwrap();
+    let public_key = key.get_public_key();
+    let fields =
+        format!("name = 'relay', public_key = '{public_key}', key_file = 'new.key', previous_key_file = 'server.key'");
+    deployment.provision_text(&chain.replace("name = 'relay'", &fields)).unwrap();
+
+    relay.stop().await.unwrap();
+    assert_eq!(apply_updates(&deployment, &hq).await, "relay version 1: sent\n");
+    assert_eq!(apply_updates(&deployment, &hq).await, "relay version 1: already sent\n");
+    let relay = deployment.start_server("relay").await;
+    wait_until("the update", async || field.get_context().node.get_roster().servers[1].public_key == public_key).await;
+
+    relay.stop().await.unwrap();
+    let mut config = deployment.load_config("relay");
+    config.previous_key_file = None;
+    let _relay = Server::start(config).await.unwrap();
+    send_text(&field, "second").await.unwrap();
+    wait_for_texts(&hq, &["first", "second"]).await;
+}
+
+#[tokio::test]
+async fn retired_server_stays_excluded_after_neighbour_restarts_with_old_files() {
+    let chain = build_chain("");
+    let deployment = Deployment::new(&chain);
+    let [hq, relay, field] = start_chain(&deployment).await;
+    let (old_config, old_roster) = (deployment.load_config("relay"), deployment.read_file("roster.toml"));
+    deployment.provision_text(&chain.replace("name = 'field'", "name = 'field', retired = true")).unwrap();
+    assert_eq!(apply_updates(&deployment, &hq).await, "field version 1 (retired): sent\n");
+    wait_until("the update", async || get_report(&relay).await.links.len() == 1).await;
+
+    relay.stop().await.unwrap();
+    std::fs::write(&old_config.roster_file, old_roster).unwrap();
+    let relay = Server::start(old_config).await.unwrap();
+    assert_contains(get_report(&relay).await, &[r#"links[1].peer "field" is retired"#]);
+    send_text(&field, "from the retired server").await.unwrap();
+    send_text(&hq, "second").await.unwrap();
+    wait_for_texts(&relay, &["first", "second"]).await;
+    wait_until("the link to fail", async || get_report(&field).await.node.links[0].state != LinkState::Up).await;
+    assert_eq!(read_texts(&relay), ["first", "second"]);
+    assert_eq!(read_texts(&field), ["first", "from the retired server"]);
+}
+
+#[tokio::test]
+async fn different_federation_settings_are_reported() {
+    let deployment = Deployment::new(&build_chain(""));
+    let path = deployment.get_path("camps/relay/roster.toml");
+    Roster { redundancy: 2, ..Roster::load(&path).unwrap() }.save(&path).unwrap();
+    for server in &[deployment.start_server("hq").await, deployment.start_server("relay").await] {
+        wait_until("the report", async || get_report(server).await.to_string().contains("incompatible: ")).await;
+    }
+}

@@ -1,0 +1,95 @@
+//! What provisioning writes, and which changes it refuses.
+
+use thicket_server::keys::ServerKey;
+use thicket_server::roster::Roster;
+
+use crate::support::*;
+
+const FEDERATION: &str = r#"
+[[camps]]
+name = "hq"
+address = "127.0.0.1:7400"
+
+[[camps]]
+name = "007"
+address = "127.0.0.2:7400"
+modems = [{ name = "hf", bps = 300 }]
+retention.days = 30
+
+[[links]]
+a = "hq"
+b = "007"
+bps = 300
+latency_ms = 4000
+modem = "hf"
+
+[[rooms]]
+name = "operations"
+"#;
+
+#[test]
+fn second_run_changes_nothing_even_with_bom_and_crlf() {
+    let deployment = Deployment::new(FEDERATION);
+    let read_outputs =
+        || ["roster.toml", "camps/007/server.key", "coalition.key"].map(|path| deployment.read_file(path));
+    let expected = read_outputs();
+    let summary = deployment.provision_text(&format!("\u{feff}{}", FEDERATION.replace('\n', "\r\n"))).unwrap();
+    assert!(summary.changed_camps.is_empty() && summary.changed_entries.is_empty());
+    assert_eq!(read_outputs(), expected);
+}
+
+#[test]
+fn each_end_gets_its_own_settings() {
+    let deployment = Deployment::new(FEDERATION);
+    let [hq, camp] = ["hq", "007"].map(|name| deployment.load_config(name));
+    assert_eq!((hq.links[0].modem.as_deref(), camp.links[0].modem.as_deref()), (None, Some("hf")));
+    assert_eq!(hq.links[0].udp.unwrap().remote, camp.links[0].udp.unwrap().bind);
+    assert_eq!((hq.retention.days, camp.retention.days), (90.0, 30.0));
+}
+
+#[test]
+fn camp_with_own_key_is_appended_wherever_it_is_listed() {
+    let deployment = Deployment::new(FEDERATION);
+    let founding_roster = Roster::load(&deployment.get_path("roster.toml")).unwrap();
+    let public_key = ServerKey::generate().get_public_key();
+    deployment.provision_text(&format!("[[camps]]\nname = 'east'\npublic_key = '{public_key}'\n{FEDERATION}")).unwrap();
+    let roster = Roster::load(&deployment.get_path("camps/east/roster.toml")).unwrap();
+    assert_eq!((&roster.servers[..2], &roster.rooms), (&founding_roster.servers[..], &founding_roster.rooms));
+    assert_eq!(roster.servers[2].public_key, public_key);
+    assert!(!deployment.get_path("camps/east/server.key").exists());
+}
+
+#[test]
+fn invalid_file_writes_nothing() {
+    for (original, replacement, expected) in [
+        ("latency_ms", "latency", "links[0] (hq-007): unknown field `latency`"),
+        ("latency_ms = 4000", "latency_ms = '4 s'", r#"string "4 s", expected u32 in `latency_ms`"#),
+        ("latency_ms = 4000", "latency_ms = 4000\njitter = 40", "jitter is 40"),
+        ("b = \"007\"", "b = \"7\"", r#"links[0].b is "7""#),
+        ("modem = \"hf\"", "modem = \"vhf\"", r#"modem is "vhf", which neither"#),
+        ("address = \"127.0.0.2:7400\"", "", r#"camp "007" has no address"#),
+        ("retention.days", "retention.dayz", "camps[1] (007): unknown field `dayz`"),
+        ("007", "../007", r#"camps[1].name is "../007""#),
+    ] {
+        let deployment = Deployment::new_empty();
+        assert_contains(
+            deployment.provision_text(&FEDERATION.replace(original, replacement)).unwrap_err(),
+            &[expected],
+        );
+        assert_eq!(deployment.get_path("").read_dir().unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn change_that_running_servers_cannot_follow_is_refused() {
+    let deployment = Deployment::new(FEDERATION);
+    for (text, expected) in [
+        (format!("redundancy = 2\n{FEDERATION}"), "redundancy is 2, but must be 1"),
+        (format!("{FEDERATION}camps = ['hq']"), r#"room "operations""#),
+        (FEDERATION.replace("007", "008"), r#"camp "007" is missing"#),
+    ] {
+        assert_contains(deployment.provision_text(&text).unwrap_err(), &[expected]);
+    }
+    deployment.provision_text(&FEDERATION.replace("retention.days = 30", "retired = true")).unwrap();
+    assert_contains(deployment.provision_text(FEDERATION).unwrap_err(), &["retired permanently"]);
+}

@@ -1,0 +1,117 @@
+//! A server's behaviour with a full disk, a wrong clock, retention and unknown text models.
+
+use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId, Storage};
+use thicket_server::Server;
+use thicket_server::config::{RetentionConfig, ServerConfig};
+use thicket_server::testing::InjectedFaults;
+
+use crate::support::*;
+
+async fn start_single_server(edit_config: impl FnOnce(&mut ServerConfig)) -> (Deployment, Server) {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let mut config = deployment.load_config("hq");
+    config.testing.fault_file = Some(deployment.get_path("faults.json"));
+    edit_config(&mut config);
+    (deployment, Server::start(config).await.unwrap())
+}
+
+/// Returns once the server has read `faults`.
+async fn inject_faults(server: &Server, faults: InjectedFaults) {
+    faults.save(server.get_context().config.testing.fault_file.as_ref().unwrap()).unwrap();
+    get_report(server).await;
+}
+
+/// Waits for this many hours of the server's accelerated clock.
+async fn wait_for_hours(server: &Server, hours: f64) {
+    let deadline_s = get_report(server).await.uptime_s + hours * 3600.0;
+    wait_until("the uptime", async || get_report(server).await.uptime_s > deadline_s).await;
+}
+
+#[tokio::test]
+async fn full_disk_fails_sends_and_health_until_it_has_space() {
+    let (_deployment, server) = start_single_server(|_| {}).await;
+    send_text(&server, "before").await.unwrap();
+    inject_faults(&server, InjectedFaults { disk_full: true, ..InjectedFaults::default() }).await;
+    for _ in 0..3 {
+        assert_contains(send_text(&server, "refused").await.unwrap_err(), &["storage failed"]);
+    }
+    assert_eq!(request_operator(&server, "localhost", "GET /health", "").await.0, 503);
+    assert_contains(get_report(&server).await, &["sends fail until storage recovers"]);
+    assert_eq!(read_texts(&server), ["before"]);
+    // Long enough for every background task to meet the failure, and then the recovery.
+    wait_for_hours(&server, 0.04).await;
+
+    inject_faults(&server, InjectedFaults::default()).await;
+    wait_until("recovery", async || request_operator(&server, "localhost", "GET /health", "").await.0 == 200).await;
+    wait_for_hours(&server, 0.04).await;
+    send_text(&server, "after").await.unwrap();
+    wait_for_texts(&server, &["before", "after"]).await;
+    server.run_until(tokio::task::yield_now()).await.unwrap();
+}
+
+#[tokio::test]
+async fn second_server_on_same_data_directory_is_refused() {
+    let (deployment, server) = start_single_server(|_| {}).await;
+    assert_contains(Server::start(deployment.load_config("hq")).await.err().unwrap(), &["in use by another process"]);
+    send_text(&server, "saved").await.unwrap();
+    server.stop().await.unwrap();
+    wait_for_texts(&deployment.start_server("hq").await, &["saved"]).await;
+}
+
+#[tokio::test]
+async fn clock_steps_neither_reorder_nor_expire_messages() {
+    let (_deployment, server) = start_single_server(|config| config.testing.time_scale = 20_000.0).await;
+    for (text, clock_offset_s) in [("first", 0.0), ("second", -1e10), ("third", 1e9)] {
+        inject_faults(&server, InjectedFaults { clock_offset_s, ..InjectedFaults::default() }).await;
+        send_text(&server, text).await.unwrap();
+        wait_for_hours(&server, 1.0).await;
+    }
+    assert_eq!(read_texts(&server), ["first", "second", "third"]);
+}
+
+#[tokio::test]
+async fn text_expires_by_age_or_by_size_but_never_before_min_days() {
+    let by_age = RetentionConfig { days: 0.1, max_bytes: None, min_days: None };
+    let by_size = RetentionConfig { days: 90.0, max_bytes: Some(1), min_days: Some(0.1) };
+    for retention in [by_age, by_size] {
+        let (_deployment, server) =
+            start_single_server(|config| (config.retention, config.testing.time_scale) = (retention, 20_000.0)).await;
+        wait_for_hours(&server, 3.0).await;
+        let sent_s = get_report(&server).await.uptime_s;
+        send_text(&server, "old").await.unwrap();
+        wait_for_texts(&server, &[]).await;
+        assert!(get_report(&server).await.uptime_s - sent_s >= 0.1 * 86_400.0);
+    }
+}
+
+#[tokio::test]
+async fn size_limit_alone_warns_and_deletes_nothing() {
+    let (_deployment, server) =
+        start_single_server(|config| (config.retention.max_bytes, config.testing.time_scale) = (Some(1), 20_000.0))
+            .await;
+    send_text(&server, "recent").await.unwrap();
+    wait_for_hours(&server, 2.0).await;
+    assert_eq!(read_texts(&server), ["recent"]);
+    assert_contains(get_report(&server).await, &["exceeds retention.max_bytes 1"]);
+}
+
+#[tokio::test]
+async fn message_in_unknown_model_has_reason_instead_of_text() {
+    let (_deployment, server) = start_single_server(|_| {}).await;
+    let message = std::sync::Arc::new(Message {
+        id: MessageId { log: LogId { origin: ServerId(1), incarnation: 1 }, sequence: 1 },
+        room: RoomId::from_configured_index(0),
+        kind: MessageKind::Text,
+        priority: Priority::Normal,
+        user: "jean".into(),
+        sent_minute: 0,
+        text_model: 0x1234_abcd,
+        payload: server.get_context().codec.encode_text("valid in the built-in model").unwrap(),
+    });
+    let insertion = server.get_context().node.call(move |node, _| {
+        node.get_storage_mut().insert_message(&message)?;
+        node.get_storage_mut().show_message(&message, Delivery::InOrder)
+    });
+    insertion.await.unwrap().unwrap();
+    assert_contains(&read_texts(&server)[0], &["text model 1234abcd", "text.additional_models"]);
+}

@@ -1,0 +1,125 @@
+//! Provisions a federation in a temporary directory, and drives its servers below the client APIs.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use thicket_core::{Draft, MessageId, MessageKind, Priority, RoomId};
+use thicket_server::Server;
+use thicket_server::config::ServerConfig;
+use thicket_server::keys::generate_secret;
+use thicket_server::operator::{StatusReport, find_operator_address};
+use thicket_server::provision::{FederationFile, ProvisionSummary, provision_federation};
+use thicket_store::timeline::{TimelineItem, TimelineQuery, read_rows};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+/// The first room of the federation file.
+const ROOM: RoomId = RoomId::from_configured_index(0);
+const TIMEOUT: Duration = Duration::from_secs(120);
+pub const SINGLE_CAMP: &str = "rooms = [{ name = 'operations' }]\ncamps = [{ name = 'hq' }]";
+
+pub struct Deployment(tempfile::TempDir);
+
+impl Deployment {
+    pub fn new_empty() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn new(federation_text: &str) -> Self {
+        let deployment = Self::new_empty();
+        deployment.provision_text(federation_text).unwrap();
+        deployment
+    }
+
+    pub fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.0.path().join(relative_path)
+    }
+
+    pub fn read_file(&self, relative_path: &str) -> String {
+        std::fs::read_to_string(self.get_path(relative_path)).unwrap()
+    }
+
+    pub fn provision_text(&self, federation_text: &str) -> anyhow::Result<ProvisionSummary> {
+        std::fs::write(self.get_path("federation.toml"), federation_text)?;
+        let file = FederationFile::load(&self.get_path("federation.toml"))?;
+        provision_federation(&file, self.0.path(), &self.get_path("coalition.key"))
+    }
+
+    pub fn load_config(&self, camp: &str) -> ServerConfig {
+        let mut config = ServerConfig::load(&self.get_path(&format!("camps/{camp}/thicket.toml"))).unwrap();
+        config.listen.set_port(0);
+        config.testing.time_scale = 50.0;
+        config
+    }
+
+    pub async fn start_server(&self, camp: &str) -> Server {
+        Server::start(self.load_config(camp)).await.unwrap()
+    }
+}
+
+/// Returns a free UDP port on a random loopback address, where no other test can take it before it is bound.
+pub fn allocate_udp_address() -> SocketAddr {
+    let [a, b, c, ..] = generate_secret();
+    let socket =
+        UdpSocket::bind(SocketAddr::from(([127, 1 + a % 254, b, c], 0))).or_else(|_| UdpSocket::bind("127.0.0.1:0"));
+    socket.unwrap().local_addr().unwrap()
+}
+
+pub async fn wait_until(description: &str, mut predicate: impl AsyncFnMut() -> bool) {
+    let poll_predicate = async {
+        while !predicate().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    assert!(tokio::time::timeout(TIMEOUT, poll_predicate).await.is_ok(), "timed out waiting for {description}");
+}
+
+pub async fn send_text(server: &Server, text: &str) -> anyhow::Result<MessageId> {
+    let payload = server.get_context().codec.encode_text(text)?;
+    let draft =
+        Draft { room: ROOM, kind: MessageKind::Text, priority: Priority::Normal, user: "amina".into(), payload };
+    Ok(server.get_context().node.call(|node, now| node.send_message(now, draft)).await??)
+}
+
+/// Returns each shown message's text, or the reason why it has none.
+pub fn read_texts(server: &Server) -> Vec<String> {
+    let context = server.get_context();
+    let query = TimelineQuery { rooms: Some(&[ROOM]), positions: 0..u64::MAX, is_newest_first: false, limit: 10_000 };
+    let rows = context.readers.read(|connection| read_rows(connection, &query)).unwrap();
+    let texts = rows.into_iter().map(|row| match row.item {
+        TimelineItem::Message(message, _) => {
+            context.codec.decode_text(&message).unwrap_or_else(|error| error.to_string())
+        }
+        TimelineItem::Gap(gap) => panic!("{gap:?} is listed in a room"),
+    });
+    texts.collect()
+}
+
+pub async fn wait_for_texts(server: &Server, expected: &[&str]) {
+    let description = format!("{expected:?} at {}", server.get_context().config.name);
+    wait_until(&description, async || read_texts(server) == expected).await;
+}
+
+pub async fn get_report(server: &Server) -> StatusReport {
+    server.get_context().node.get_status_report().await.unwrap()
+}
+
+/// `request_line` is a method and a path. Returns the status code and the body.
+pub async fn request_operator(server: &Server, host: &str, request_line: &str, body: &str) -> (u16, String) {
+    let address = find_operator_address(&server.get_context().config).unwrap();
+    let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    let request = format!("{request_line} HTTP/1.0\r\nHost: {host}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
+}
+
+#[track_caller]
+pub fn assert_contains(actual: impl std::fmt::Display, expected_parts: &[&str]) {
+    let actual = format!("{actual:#}");
+    for expected in expected_parts {
+        assert!(actual.contains(expected), "expected {expected:?} in:\n{actual}");
+    }
+}
