@@ -34,12 +34,16 @@ pub(super) struct FrameChecker {
     meters: OfferMeters,
     /// Offers minus arrivals, by link and direction.
     outstanding_frames: Vec<[u64; 2]>,
+    /// The time of the last offer, by link and direction.
+    last_offer_us: Vec<[u64; 2]>,
+    /// The time of each node's last disk loss that has restarted the counts.
+    last_disk_loss_us: Vec<u64>,
     traces: Vec<MessageTrace>,
     /// Each link's `redundancy` bits. They are assigned at first use, since most links of a dense graph stay unused.
     crossing_bits: Vec<Option<Range<usize>>>,
     assigned_bit_count: usize,
-    /// (link, arrival), delayed until any fault that would excuse the arrival has started.
-    pending_crossings: VecDeque<(usize, Observation)>,
+    /// (link, time of the offer, arrival), delayed until any fault that would excuse the arrival has started.
+    pending_crossings: VecDeque<(usize, u64, Observation)>,
     /// Deliveries and previews that precede their arrival record.
     unexplained_displays: VecDeque<Observation>,
     /// Those that outlasted the clock tolerance. Each is a violation unless its node is the origin.
@@ -64,6 +68,8 @@ impl FrameChecker {
             redundancy,
             meters: OfferMeters::new(&scenario.nodes, &scenario.links),
             outstanding_frames: vec![[0; 2]; scenario.links.len()],
+            last_offer_us: vec![[0; 2]; scenario.links.len()],
+            last_disk_loss_us: vec![0; scenario.nodes.len()],
             traces: Vec::new(),
             crossing_bits: vec![None; scenario.links.len()],
             assigned_bit_count: 0,
@@ -85,6 +91,7 @@ impl FrameChecker {
         match event {
             FrameEvent::Offer { from, bytes } => {
                 self.outstanding_frames[link_index][link.get_direction(from)] += 1;
+                self.last_offer_us[link_index][link.get_direction(from)] = time_us;
                 self.wire_bytes += link.get_wire_bytes(bytes);
                 let violations = self.meters.record_offer(time_us, nodes, link_index, link, from, bytes);
                 for (is_violated, kind) in [
@@ -97,16 +104,21 @@ impl FrameChecker {
                     }
                 }
             }
-            FrameEvent::Arrive { to, messages } => {
+            FrameEvent::Arrive { to, messages, offered_us } => {
                 let from = link.get_peer(to);
                 match &mut self.outstanding_frames[link_index][link.get_direction(from)] {
                     0 => context.violations.add_violation(ViolationKind::ArrivalWithoutOffer, || describe_frame(from)),
                     frame_count => *frame_count -= 1,
                 }
+                let offered_us = offered_us.unwrap_or(self.last_offer_us[link_index][link.get_direction(from)]);
                 for message_id in messages {
                     let message = context.messages.intern_id(message_id);
                     get_or_insert_entry(&mut self.traces, message).receivers.grow_and_insert(to);
-                    self.pending_crossings.push_back((link_index, Observation { time_us, node: to, message }));
+                    self.pending_crossings.push_back((
+                        link_index,
+                        offered_us,
+                        Observation { time_us, node: to, message },
+                    ));
                 }
             }
         }
@@ -139,32 +151,41 @@ impl FrameChecker {
             }
         }
         let lead_us = convert_seconds_to_us(FAULT_LEAD_S) + CLOCK_TOLERANCE_US;
-        while let Some((link, arrival)) =
-            self.pending_crossings.pop_front_if(|(_, arrival)| get_age_us(arrival) > lead_us)
+        while let Some((link, offered_us, arrival)) =
+            self.pending_crossings.pop_front_if(|(.., arrival)| get_age_us(arrival) > lead_us)
         {
-            while let Some((_, index)) = self.pending_disk_losses.pop_if(|(time_us, _)| *time_us <= arrival.time_us) {
-                self.reset_crossings(context, index);
+            while let Some((loss_us, index)) =
+                self.pending_disk_losses.pop_if(|(time_us, _)| *time_us <= arrival.time_us)
+            {
+                self.reset_crossings(context, loss_us, index);
             }
-            self.count_crossing(context, link, arrival);
+            self.count_crossing(context, link, offered_us, arrival);
         }
     }
 
     /// Restarts the count of every message on the links of the node that lost its disk in fault `fault_index`.
-    fn reset_crossings(&mut self, context: &Context, fault_index: usize) {
+    fn reset_crossings(&mut self, context: &Context, time_us: u64, fault_index: usize) {
         let Some(node) = context.faults.get_target(fault_index) else { return };
+        self.last_disk_loss_us[node] = time_us;
         let links = context.scenario.links.iter().zip(&self.crossing_bits);
         let node_links = links.filter(|(link, _)| link.get_ends().contains(&node));
         let mask: FixedBitSet = node_links.filter_map(|(_, bits)| bits.clone()).flatten().collect();
         self.traces.iter_mut().for_each(|trace| trace.crossings.difference_with(&mask));
     }
 
-    fn count_crossing(&mut self, context: &mut Context, link: usize, arrival: Observation) {
+    fn count_crossing(&mut self, context: &mut Context, link: usize, offered_us: u64, arrival: Observation) {
         let Observation { time_us, node, message } = arrival;
         let discards_frames = |fault| matches!(fault, NodeFault::Kill | NodeFault::DiskFull);
         if context.faults.iter_faults_near(node, convert_us_to_seconds(time_us), 0.0).any(discards_frames) {
             return;
         }
         self.crossing_count += 1;
+        // A frame that was in flight when its sender lost its disk precedes the restart of the count. Otherwise the
+        // sender could never get that message back.
+        let sender = context.scenario.links[link].get_peer(node);
+        if offered_us / 1000 < self.last_disk_loss_us[sender] / 1000 {
+            return;
+        }
         let bits = self.crossing_bits[link].get_or_insert_with(|| {
             self.assigned_bit_count += self.redundancy;
             self.assigned_bit_count - self.redundancy..self.assigned_bit_count

@@ -12,6 +12,8 @@ const POLL_INTERVAL_US: u64 = 60 * MICROSECONDS_PER_SECOND;
 const PROGRESS_TIMEOUT_US: u64 = 2 * 86_400 * MICROSECONDS_PER_SECOND;
 const IDLE_WINDOW_US: u64 = 1800 * MICROSECONDS_PER_SECOND;
 const MAX_IDLE_WINDOW_COUNT: usize = 96;
+/// A federation that has been idle for this many windows will not settle any further.
+const MAX_UNSETTLED_WINDOW_COUNT: usize = 6;
 /// In an idle window, no link direction carries more frames than this: one a minute.
 const MAX_IDLE_FRAME_COUNT: u64 = 30;
 /// The same for a link that a permanent fault has cut, which a node with waiting traffic keeps probing.
@@ -60,10 +62,11 @@ fn run_until_complete(simulator: &mut Simulator) -> Result<bool, SimulationError
 fn run_until_idle(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
     // A fade or a run of lost frames is a short cut, and would cause repairs for ever.
     simulator.disable_random_loss().map_err(SimulationError::from)?;
-    let mut result = Ok(());
+    let (mut result, mut unsettled_count) = (Ok(()), 0);
     for _ in 0..MAX_IDLE_WINDOW_COUNT {
         result = run_idle_window(simulator).and_then(|()| check_settled(simulator));
-        if matches!(result, Ok(()) | Err(FuzzFailure::Simulation(_))) {
+        unsettled_count += usize::from(matches!(result, Err(FuzzFailure::NotSettled(_))));
+        if unsettled_count == MAX_UNSETTLED_WINDOW_COUNT || matches!(result, Ok(()) | Err(FuzzFailure::Simulation(_))) {
             break;
         }
     }

@@ -68,7 +68,8 @@ pub enum FrameEvent<'a> {
     /// `bytes` is the datagram length.
     Offer { from: usize, bytes: usize },
     /// `messages` holds the ID of every message decoded from the frame, including those that `to` already has.
-    Arrive { to: usize, messages: &'a [&'a str] },
+    /// `offered_us` is the time of the frame's offer, if the driver knows it.
+    Arrive { to: usize, messages: &'a [&'a str], offered_us: Option<u64> },
 }
 
 /// Returns the zlib CRC-32 of the UTF-8 encoding of `body`.

@@ -41,6 +41,7 @@ struct FrameJson<'a> {
     from: Option<Text<'a>>,
     to: Option<Text<'a>>,
     bytes: Option<u32>,
+    offered_ms: Option<f64>,
     #[serde(default)]
     messages: Vec<Text<'a>>,
 }
@@ -160,7 +161,11 @@ impl<'a> FrameReader<'a> {
                 from: resolve_end(&json.from, "from")?,
                 bytes: require_field(json.bytes, "bytes")? as usize,
             },
-            "arrive" => FrameEvent::Arrive { to: resolve_end(&json.to, "to")?, messages: &messages },
+            "arrive" => FrameEvent::Arrive {
+                to: resolve_end(&json.to, "to")?,
+                messages: &messages,
+                offered_us: json.offered_ms.map(convert_time).transpose()?,
+            },
             event => return Err(format!("event is {event:?}, expected offer or arrive")),
         };
         handle_record(&FrameRecord { time_us: convert_time(json.t_ms)?, link, event });

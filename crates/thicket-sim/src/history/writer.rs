@@ -92,11 +92,14 @@ impl<Output: Write> RecordWriter<Output> {
                 line.add_json("from", &self.node_names[from]);
                 line.add_integer("bytes", bytes);
             }
-            FrameEvent::Arrive { to, messages } => {
+            FrameEvent::Arrive { to, messages, offered_us } => {
                 line.start_record(record.time_us, "arrive");
                 line.add_json("link", &self.link_names[record.link]);
                 line.add_json("to", &self.node_names[to]);
                 line.add_value("messages", messages)?;
+                if let Some(offered_us) = offered_us {
+                    line.add_integer("offered_ms", offered_us / 1000);
+                }
             }
         }
         self.output.write_all(line.end_record())

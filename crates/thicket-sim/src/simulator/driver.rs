@@ -57,7 +57,7 @@ impl Simulator<'_> {
             self.delays.record_arrival(self.now_us, id, arrival, &self.healthy_paths);
         }
         let messages: SmallVec<[&str; 16]> = ids.iter().map(|id| &*self.id_strings[id]).collect();
-        let event = FrameEvent::Arrive { to: arrival.to, messages: &messages };
+        let event = FrameEvent::Arrive { to: arrival.to, messages: &messages, offered_us: Some(arrival.offered_us) };
         self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link: arrival.link, event });
     }
 

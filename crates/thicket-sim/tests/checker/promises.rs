@@ -182,7 +182,7 @@ fn crash_excuses_only_frame_that_arrived_just_before_it() {
 fn delivery_needs_arrival_and_arrival_needs_offer() {
     let late_arrival = deliver_first_line().add_save(1).add_delivery(30, MEMBER, 1).add_crossing(32, MEMBER, 1);
     late_arrival.assert_violations(&[ShownWithoutArrival]);
-    let arrival = Event::Frame(FrameEvent::Arrive { to: ORIGIN, messages: &[] });
+    let arrival = Event::Frame(FrameEvent::Arrive { to: ORIGIN, messages: &[], offered_us: None });
     Run::new_delivered().add_event(40, arrival).assert_violations(&[ArrivalWithoutOffer]);
 }
 
