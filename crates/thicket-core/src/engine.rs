@@ -23,6 +23,7 @@ use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::control::{BatchCoder, Record};
 
 const TICK_INTERVAL_S: f64 = 10.0;
+const AUDIT_INTERVAL_S: f64 = 300.0;
 const EXPIRY_INTERVAL_S: f64 = 3600.0;
 /// For this long after a start or a message, a dead link is dialled often.
 const TRAFFIC_TIMEOUT_S: f64 = 300.0;
@@ -40,6 +41,7 @@ pub(crate) struct Engine {
     /// When the first neighbour said what it knows of this node's earlier logs.
     first_ready_at: Instant,
     next_tick_at: Instant,
+    next_audit_at: Instant,
     next_expiry_at: Instant,
 }
 
@@ -65,6 +67,7 @@ impl Engine {
             started_at: now,
             first_ready_at: Instant::NEVER,
             next_tick_at: now,
+            next_audit_at: now,
             next_expiry_at: now,
         })
     }
@@ -300,8 +303,13 @@ impl Engine {
         {
             self.publish_message(now, store, &message);
         }
+        let is_audit_due = now >= self.next_audit_at;
         let (replicator, mut context) = self.split_context(now, store);
         replicator.advance_searches(&mut context);
+        if is_audit_due {
+            replicator.request_deferred_answers(&mut context);
+            self.next_audit_at = now.add_seconds(AUDIT_INTERVAL_S);
+        }
         if now >= self.next_expiry_at {
             self.next_expiry_at = now.add_seconds(EXPIRY_INTERVAL_S);
             self.replicator.expire_records();

@@ -38,6 +38,8 @@ pub struct LogState {
     pub declared_end: Option<u32>,
     /// Text below this may have been deleted, here or by a supplier.
     pub expired_end: u32,
+    /// Like `declared_end`, but includes the declarations that are not final.
+    ordered_end: u32,
     gaps: Vec<Range<u32>>,
     /// Sequence numbers below `shown_end` to examine again, for rooms that were joined since.
     backfill: Range<u32>,
@@ -174,8 +176,9 @@ impl Logs {
         for (other, entry) in self.read_lineage(message) {
             let state = self.edit_state(other);
             match entry {
-                LineageEntry::Predecessor { end, .. } => {
-                    state.declared_end = state.declared_end.max(Some(end));
+                LineageEntry::Predecessor { end, is_final, .. } => {
+                    state.declared_end = state.declared_end.max(is_final.then_some(end));
+                    state.ordered_end = state.ordered_end.max(end);
                     state.known_end = state.known_end.max(end);
                 }
                 LineageEntry::Gap { sequences, .. } => {

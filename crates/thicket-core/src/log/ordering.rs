@@ -23,7 +23,8 @@ impl Logs {
             self.append_to_timeline(store, message, Delivery::Recovered);
         }
         self.advance_backfill(store, index);
-        let may_release_others = self.advance_log(store, index) && self[index].state.declared_end.is_some();
+        let may_release_others =
+            self.advance_log(store, index) && self.list_origin_logs(self[index].id.origin).len() > 1;
         if is_lineage || may_release_others {
             let origin_logs = self.list_origin_logs(self[index].id.origin).to_vec();
             while origin_logs.iter().any(|&other| self.advance_log(store, other)) {}

@@ -25,7 +25,10 @@ impl Logs {
         self.current = self.find_or_add_log(LogId { origin: self.server, incarnation }, text_model);
         self.logs[self.current].state.is_unsealed = true;
         if let Some(&interrupted) = own_logs.iter().find(|&&index| self[index].state.is_unsealed) {
-            self.seal_log(store, interrupted);
+            self.edit_state(interrupted).is_unsealed = false;
+            if self[interrupted].state.known_end > 0 {
+                self.seal_log(store, interrupted);
+            }
         }
     }
 
@@ -33,9 +36,12 @@ impl Logs {
         !self[self.current].state.is_unsealed
     }
 
+    /// Writes sequence 0. If the log has messages, a restored snapshot of it may be sealed again with other entries, and
+    /// servers then hold different records under one ID. The entries of such a record are therefore not final.
     pub fn seal_log(&mut self, store: &mut Store, index: LogIndex) -> Arc<Message> {
         self.edit_state(index).is_unsealed = false;
-        let draft = Draft::from_lineage(encode_lineage(&self.list_undeclared_logs(index)));
+        let is_final = self[index].state.known_end == 0;
+        let draft = Draft::from_lineage(encode_lineage(&self.list_undeclared_logs(index, is_final)));
         self.write_message(store, index, 0, draft, 0)
     }
 
@@ -63,12 +69,18 @@ impl Logs {
         indexes.filter(move |&&index| index != successor && index != self.current).map(|&index| &self[index])
     }
 
-    fn list_undeclared_logs(&self, successor: LogIndex) -> Vec<LineageEntry> {
-        let undeclared = self.list_earlier_logs(successor).filter(|log| !log.is_settled()).take(MAX_LINEAGE_ENTRIES);
+    fn list_undeclared_logs(&self, successor: LogIndex, is_final: bool) -> Vec<LineageEntry> {
+        let unsettled = self.list_earlier_logs(successor).filter(|log| !log.is_settled());
+        // A log that another one already follows is ordered transitively, so it needs only a final entry.
+        let (unordered, ordered): (Vec<_>, Vec<_>) =
+            unsettled.partition(|log| log.state.ordered_end < log.state.known_end);
+        let undeclared =
+            unordered.into_iter().chain(ordered.into_iter().filter(|_| is_final)).take(MAX_LINEAGE_ENTRIES);
         let make_entry = |log: &Log| LineageEntry::Predecessor {
             incarnation: log.id.incarnation,
             text_model: log.state.text_model,
             end: log.state.known_end,
+            is_final,
         };
         undeclared.map(make_entry).collect()
     }
@@ -76,7 +88,7 @@ impl Logs {
     /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
     /// The search counts as running only while `is_connected`.
     pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_connected: bool) -> Option<Arc<Message>> {
-        let mut entries = self.list_undeclared_logs(self.current);
+        let mut entries = self.list_undeclared_logs(self.current, true);
         if entries.is_empty() {
             let (gaps, missing_count) = self.find_own_gaps(store);
             if missing_count != self.recovery_progress.0 || !is_connected {

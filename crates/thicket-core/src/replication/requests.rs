@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::channel::Flow;
+use super::channel::{Channel, Flow};
 use super::compression::FlowTarget;
 use super::scheduler::{LaneKey, MAX_REPAIR_BACKLOG};
 use super::{Context, Replicator, get_supply_filter};
@@ -47,6 +47,25 @@ impl Replicator {
         if channel.shared_extent < end {
             channel.shared_extent = end;
             context.send_record(link, LogRecord::Extent { log: name, end });
+        }
+    }
+
+    /// Sends an `Extent` to each supplier that has not answered numbers which this node knows to exist. A supplier defers
+    /// silence at the end of an open request, except below a shared extent.
+    pub fn request_deferred_answers(&mut self, context: &mut Context) {
+        for log in 0..context.logs.count_logs() {
+            let known_end = context.logs[log].state.known_end;
+            let is_deferred = |channel: &&Channel| {
+                let deferrable = channel.shared_extent.max(channel.peer_holds.get_span().end)..known_end;
+                channel
+                    .lanes
+                    .iter()
+                    .filter_map(|lane| lane.requested.get_first())
+                    .any(|first| deferrable.contains(&first.start))
+            };
+            let links: Vec<_> =
+                self.channels.list_mut(log).iter().filter(is_deferred).map(|channel| channel.link).collect();
+            links.into_iter().for_each(|link| self.share_extent(context, link, log));
         }
     }
 
@@ -188,6 +207,7 @@ impl Replicator {
                 let channel = self.channels.find_or_add(context, link, log);
                 channel.shared_extent = channel.shared_extent.max(end);
                 context.logs.raise_known_end(log, end);
+                context.logs.mark_changed(log);
             }
             LogRecord::Expired { log, end } => {
                 let log = self.resolve_name(link, log)?;

@@ -10,7 +10,8 @@ use crate::message::Payload;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LineageEntry {
     /// The first `end` messages of that log are shown before the messages that follow this record.
-    Predecessor { incarnation: u32, text_model: u32, end: u32 },
+    /// Unless `is_final`, the entry only orders the logs, and a later record repeats it.
+    Predecessor { incarnation: u32, text_model: u32, end: u32, is_final: bool },
     /// The origin found no copy of `sequences`, so nothing waits for them.
     Gap { incarnation: u32, text_model: u32, sequences: Range<u32> },
 }
@@ -24,7 +25,10 @@ pub fn encode_lineage(entries: &[LineageEntry]) -> Payload {
         write_text_model(*text_model, &mut writer);
         writer.write_flag(matches!(entry, LineageEntry::Gap { .. }));
         match entry {
-            LineageEntry::Predecessor { end, .. } => writer.write_golomb(*end, 4),
+            LineageEntry::Predecessor { end, is_final, .. } => {
+                writer.write_golomb(*end, 4);
+                writer.write_flag(*is_final);
+            }
             LineageEntry::Gap { sequences, .. } => {
                 writer.write_golomb(sequences.start, 4);
                 writer.write_golomb(sequences.end - sequences.start, 0);
@@ -42,7 +46,7 @@ pub fn decode_lineage(payload: &Payload) -> DecodeResult<Vec<LineageEntry>> {
         entries.push(if is_gap {
             LineageEntry::Gap { incarnation, text_model, sequences: sequence..read_sequence(&mut reader, 0, sequence)? }
         } else {
-            LineageEntry::Predecessor { incarnation, text_model, end: sequence }
+            LineageEntry::Predecessor { incarnation, text_model, end: sequence, is_final: reader.read_flag()? }
         });
     }
     Ok(entries)
