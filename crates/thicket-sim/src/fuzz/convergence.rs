@@ -11,9 +11,8 @@ const POLL_INTERVAL_US: u64 = 60 * MICROSECONDS_PER_SECOND;
 /// After the faults, a run that is incomplete fails if no node shows anything for this long.
 const PROGRESS_TIMEOUT_US: u64 = 2 * 86_400 * MICROSECONDS_PER_SECOND;
 const IDLE_WINDOW_US: u64 = 1800 * MICROSECONDS_PER_SECOND;
-const MAX_IDLE_WINDOW_COUNT: usize = 96;
-/// A federation that has been idle for this many windows will not settle any further.
-const MAX_UNSETTLED_WINDOW_COUNT: usize = 6;
+/// Counts from the last message that a relay sent, since relays may still be catching up after the last delivery.
+const IDLE_TIMEOUT_US: u64 = 12 * IDLE_WINDOW_US;
 /// In an idle window, no link direction carries more frames than this: one a minute.
 const MAX_IDLE_FRAME_COUNT: u64 = 30;
 /// The same for a link that a permanent fault has cut, which a node with waiting traffic keeps probing.
@@ -58,19 +57,23 @@ fn run_until_complete(simulator: &mut Simulator) -> Result<bool, SimulationError
     Ok(true)
 }
 
-/// Runs until 30 minutes pass with only keep-alive traffic and with every node settled. Fails after two days.
+/// Runs until 30 minutes pass with only keep-alive traffic and with every node settled.
 fn run_until_idle(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
     // A fade or a run of lost frames is a short cut, and would cause repairs for ever.
     simulator.disable_random_loss().map_err(SimulationError::from)?;
-    let (mut result, mut unsettled_count) = (Ok(()), 0);
-    for _ in 0..MAX_IDLE_WINDOW_COUNT {
-        result = run_idle_window(simulator).and_then(|()| check_settled(simulator));
-        unsettled_count += usize::from(matches!(result, Err(FuzzFailure::NotSettled(_))));
-        if unsettled_count == MAX_UNSETTLED_WINDOW_COUNT || matches!(result, Ok(()) | Err(FuzzFailure::Simulation(_))) {
-            break;
+    let (mut sent_count, mut last_sent_us) = (0, simulator.get_time_us());
+    loop {
+        let result = run_idle_window(simulator).and_then(|()| check_settled(simulator));
+        let (now_us, previous_count) = (simulator.get_time_us(), sent_count);
+        sent_count = simulator.compute_totals().sent_messages;
+        if sent_count != previous_count {
+            last_sent_us = now_us;
+        }
+        let deadline_us = simulator.get_scenario().get_deadline_us().min(last_sent_us + IDLE_TIMEOUT_US);
+        if now_us >= deadline_us || matches!(result, Ok(()) | Err(FuzzFailure::Simulation(_))) {
+            return result;
         }
     }
-    result
 }
 
 fn run_idle_window(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
