@@ -5,8 +5,9 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
+use crate::admission::Admission;
 use crate::config::Config;
-use crate::event::{BusyReason, Event, SendError};
+use crate::event::{Event, SendError};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
@@ -27,7 +28,6 @@ const AUDIT_INTERVAL_S: f64 = 300.0;
 const EXPIRY_INTERVAL_S: f64 = 3600.0;
 /// For this long after a start or a message, a dead link is dialled often.
 const TRAFFIC_TIMEOUT_S: f64 = 300.0;
-const MAX_UNSENT_COUNT: u64 = 10_000;
 
 pub(crate) struct Engine {
     config: Arc<Config>,
@@ -37,12 +37,20 @@ pub(crate) struct Engine {
     forest: Forest,
     replicator: Replicator,
     hints: Hints,
+    pub admission: Admission,
     started_at: Instant,
     /// When the first neighbour said what it knows of this node's earlier logs.
     first_ready_at: Instant,
     next_tick_at: Instant,
     next_audit_at: Instant,
     next_expiry_at: Instant,
+}
+
+/// The parts of an [`Engine`] that work on a [`Context`].
+struct Services<'a> {
+    replicator: &'a mut Replicator,
+    hints: &'a mut Hints,
+    admission: &'a mut Admission,
 }
 
 impl Engine {
@@ -58,6 +66,7 @@ impl Engine {
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
         Ok(Self {
             replicator: Replicator::new(config.links.len()),
+            admission: Admission::load(now, config.federation.tree_count, &logs, store),
             hints: Hints::new(&config),
             config,
             rng,
@@ -73,17 +82,13 @@ impl Engine {
     }
 
     fn split_context<'a>(&'a mut self, now: Instant, store: &'a mut Store) -> (&'a mut Replicator, Context<'a>) {
-        let (_, replicator, context) = self.split_hint_context(now, store);
+        let (Services { replicator, .. }, context) = self.split_services(now, store);
         (replicator, context)
     }
 
-    fn split_hint_context<'a>(
-        &'a mut self,
-        now: Instant,
-        store: &'a mut Store,
-    ) -> (&'a mut Hints, &'a mut Replicator, Context<'a>) {
-        let Self { config, links, logs, forest, replicator, hints, .. } = self;
-        (hints, replicator, Context { now, config, links, logs, forest, store })
+    fn split_services<'a>(&'a mut self, now: Instant, store: &'a mut Store) -> (Services<'a>, Context<'a>) {
+        let Self { config, links, logs, forest, replicator, hints, admission, .. } = self;
+        (Services { replicator, hints, admission }, Context { now, config, links, logs, forest, store })
     }
 
     pub fn handle_datagram(
@@ -139,7 +144,7 @@ impl Engine {
         if self.forest.has_neighbor(link) {
             let first_unresolved =
                 self.links[link].session.as_ref().map_or(0, |session| session.get_first_unresolved_received());
-            let (hints, replicator, mut context) = self.split_hint_context(now, store);
+            let (Services { replicator, hints, .. }, mut context) = self.split_services(now, store);
             replicator.read_data(&mut context, link, number, &mut reader, arrivals)?;
             hints.read_hints(&mut context, replicator, link, &mut reader)?;
             replicator.settle_frames(link, first_unresolved);
@@ -155,6 +160,7 @@ impl Engine {
             }
             (Record::Hello { .. }, true) | (_, false) => {}
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
+            (Record::Congestion(changes), _) => self.admission.signal.handle_changes(link, &changes),
             (Record::Load(load), _) => self.forest.handle_load(link, load),
             (Record::Tree(tree, record), _) => self.forest.handle_record(now, &mut self.links, link, tree, record)?,
             (Record::Log(record), _) => {
@@ -191,16 +197,13 @@ impl Engine {
     fn forget_peer(&mut self, now: Instant, link: LinkId) {
         trace_link_event(now, &self.config, link, format_args!("session reset"));
         self.forest.remove_neighbor(now, link);
+        self.admission.signal.end_session(link);
         self.replicator.end_session(&mut self.logs, link);
     }
 
     fn end_session(&mut self, now: Instant, link: LinkId) {
         self.links[link].end_session(now);
         self.forget_peer(now, link);
-    }
-
-    fn count_unsent(&self) -> u64 {
-        self.logs[self.logs.get_current()].state.known_end.saturating_sub(self.replicator.forwarded_end.max(1)).into()
     }
 
     pub fn send_message(
@@ -210,19 +213,19 @@ impl Engine {
         draft: Draft,
         minute: u32,
     ) -> Result<MessageId, SendError> {
-        let is_overloaded = self.count_unsent() >= MAX_UNSENT_COUNT && !self.config.links.is_empty();
+        self.update_shedding();
+        self.admission.admit_draft(now, &draft)?;
+        let message = self.logs.append_message(store, draft, minute);
+        self.admission.backlog.add_message(self.logs.get_current(), &message);
+        self.publish_message(now, store, &message);
+        Ok(message.id)
+    }
+
+    fn update_shedding(&mut self) {
+        let is_overloaded = self.admission.is_overloaded();
         if std::mem::replace(&mut self.hints.is_shedding, is_overloaded) != is_overloaded {
             self.logs.events.push(Event::Shedding(is_overloaded));
         }
-        if is_overloaded {
-            return Err(SendError::Busy {
-                reason: BusyReason::OriginBacklog,
-                retry_after: std::time::Duration::from_secs(60),
-            });
-        }
-        let message = self.logs.append_message(store, draft, minute);
-        self.publish_message(now, store, &message);
-        Ok(message.id)
     }
 
     fn publish_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>) {
@@ -233,7 +236,7 @@ impl Engine {
     }
 
     pub fn send_hint(&mut self, now: Instant, store: &mut Store, hint: Hint) {
-        let (hints, _, context) = self.split_hint_context(now, store);
+        let (Services { hints, .. }, context) = self.split_services(now, store);
         hints.send_hint(&context, hint);
     }
 
@@ -253,8 +256,10 @@ impl Engine {
             self.publish_message(now, store, &message);
         }
         self.forest.apply_changes(now, &mut self.links);
-        let (replicator, mut context) = self.split_context(now, store);
+        let (Services { replicator, admission, .. }, mut context) = self.split_services(now, store);
         replicator.apply_changes(&mut context);
+        admission.apply_changes(&mut context, replicator);
+        self.update_shedding();
         self.logs.events.extend(self.hints.take_drop_event());
         self.logs.save(store);
     }
@@ -269,7 +274,7 @@ impl Engine {
         let get_timeout_s = |&link: &LinkId| (2.5 * self.links[link].path.get_dial_interval_s(0, true)).max(30.0);
         let Some(timeout_s) = silent.iter().map(get_timeout_s).reduce(f64::max) else { return true };
         // An isolated node seals only in order to show its own users' messages.
-        let waiting_since = if ready.is_empty() && self.count_unsent() > 0 {
+        let waiting_since = if ready.is_empty() && self.admission.backlog.count_messages() > 0 {
             self.started_at.add_seconds(30.0)
         } else {
             self.first_ready_at
@@ -279,7 +284,7 @@ impl Engine {
 
     fn has_traffic(&self, now: Instant) -> bool {
         now.get_seconds_since(self.forest.get_traffic_time().unwrap_or(self.started_at)) < TRAFFIC_TIMEOUT_S
-            || self.count_unsent() > 0
+            || self.admission.backlog.count_messages() > 0
             || self.forest.is_in_minority() && self.forest.get_traffic_time().is_some()
     }
 
@@ -339,7 +344,7 @@ impl Engine {
             return Some(Transmit { link, datagram, messages: Vec::new() });
         }
         let mut frame = self.links.begin_frame(now, link, self.config.federation.tree_count)?;
-        let (hints, replicator, mut context) = self.split_hint_context(now, store);
+        let (Services { replicator, hints, .. }, mut context) = self.split_services(now, store);
         let messages = replicator.fill_frame(&mut context, link, &mut frame, minute);
         hints.fill_frame(&context, replicator, link, &mut frame);
         let messages =
@@ -366,7 +371,7 @@ impl Engine {
             is_catching_up: !self.logs.is_sealed() || missing_count > 100,
             missing_count,
             catch_up_remaining_s: None,
-            unsent_count: self.count_unsent(),
+            unsent_count: self.admission.backlog.count_messages(),
             is_shedding: self.hints.is_shedding,
             storage_error: None,
             counters: NodeCounters {

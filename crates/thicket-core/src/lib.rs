@@ -1,5 +1,6 @@
 //! The Thicket protocol as a state machine without I/O, clocks or unseeded randomness. Start at [`Node`].
 
+mod admission;
 mod config;
 mod engine;
 mod event;

@@ -114,6 +114,13 @@ pub struct Payload {
     pub bit_count: usize,
 }
 
+impl Payload {
+    /// Returns the size on a link of a message with this payload and a typical header.
+    pub(crate) fn estimate_item_bits(&self) -> usize {
+        self.bit_count + 36
+    }
+}
+
 impl From<Vec<u8>> for Payload {
     fn from(bytes: Vec<u8>) -> Self {
         Self { bit_count: bytes.len() * 8, bytes }

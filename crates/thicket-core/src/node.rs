@@ -134,6 +134,12 @@ impl<S: Storage + 'static> Node<S> {
         self.apply_input(|engine, store| engine.set_membership(store, room, false)).ok();
     }
 
+    /// Lists the servers of a room that was created at run time, so that only their congestion makes it busy. The list
+    /// is not durable. Without one, the room is busy when the federation as a whole is congested.
+    pub fn set_room_members(&mut self, room: RoomId, members: Vec<ServerId>) {
+        self.apply_input(|engine, _| engine.admission.prices.set_room_members(room, members)).ok();
+    }
+
     /// Fetches, at catch-up priority, the messages of this server's rooms that are among the last `depth` messages of
     /// each log of `origin` and were skipped because the server was not in their room. They are shown as
     /// [`Delivery::History`](crate::Delivery::History).

@@ -40,6 +40,8 @@ pub struct LogState {
     pub expired_end: u32,
     /// Like `declared_end`, but includes the declarations that are not final.
     ordered_end: u32,
+    /// In a log of this server, neighbours have stored all that they need below this.
+    pub forwarded_end: u32,
     gaps: Vec<Range<u32>>,
     /// Sequence numbers below `shown_end` to examine again, for rooms that were joined since.
     backfill: Range<u32>,
@@ -155,6 +157,12 @@ impl Logs {
     pub fn raise_known_end(&mut self, index: LogIndex, end: u32) {
         if end > self[index].state.known_end {
             self.edit_state(index).known_end = end;
+        }
+    }
+
+    pub fn set_forwarded_end(&mut self, index: LogIndex, end: u32) {
+        if end != self[index].state.forwarded_end {
+            self.edit_state(index).forwarded_end = end;
         }
     }
 

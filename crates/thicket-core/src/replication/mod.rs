@@ -8,6 +8,8 @@
 mod channel;
 mod compression;
 mod expiry;
+mod fair_queue;
+mod progress;
 mod receiving;
 mod recovery;
 mod requests;
@@ -114,8 +116,6 @@ pub struct Replicator {
     reassemblers: FxHashMap<LinkId, Reassembler>,
     searches: BTreeMap<LogIndex, recovery::LogSearch>,
     all_rooms: Arc<RoomSet>,
-    /// The number of this node's own messages, from the start of its current log, that a neighbour has acknowledged.
-    pub forwarded_end: u32,
     pub duplicate_count: u64,
 }
 
@@ -127,7 +127,6 @@ impl Replicator {
             reassemblers: FxHashMap::default(),
             searches: BTreeMap::new(),
             all_rooms: Arc::new(RoomSet::new_universal()),
-            forwarded_end: 0,
             duplicate_count: 0,
         }
     }

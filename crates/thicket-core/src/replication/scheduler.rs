@@ -1,22 +1,30 @@
 //! Spends the space of each frame: urgent messages, then repairs, then live messages, then catch-up.
+//!
+//! An urgent message that overtakes messages of its origin leaves a hole in its lane, so they follow it as a repair.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::channel::Channel;
+use super::fair_queue::FairQueue;
 use super::sending::DataWriter;
 use super::{Context, Replicator};
-use crate::link::FrameBuilder;
+use crate::link::{FrameBuilder, Links};
 use crate::log::LogIndex;
-use crate::message::{LinkId, Message, Priority};
+use crate::message::{LinkId, Message, MessageKind, Priority};
 use crate::time::Instant;
 
 /// A lane that is at most this far behind is repaired ahead of live traffic, which would be held without it.
 pub const MAX_REPAIR_BACKLOG: u32 = 24;
-/// Messages beyond this many are not queued in memory, and are read from the log as catch-up.
-const MAX_QUEUED_MESSAGES: usize = 2048;
+/// Repairs go ahead of live messages until those have waited this long. They then share the guarantee of catch-up.
+const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
+/// An origin's urgent messages are queued as normal ones while they exceed its share of the link by this much.
+const MAX_URGENT_LEAD_S: f64 = 60.0;
+/// The share of a link's rate that is typically left for live messages.
+const LIVE_EFFICIENCY: f64 = 0.8;
 /// Catch-up is guaranteed one bit for this many bits of other data.
 const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 9;
+const MAX_CREDIT_BITS: i64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LaneKey {
@@ -24,17 +32,10 @@ pub struct LaneKey {
     pub replica: usize,
 }
 
-pub struct QueuedMessage {
-    lane: LaneKey,
-    message: Arc<Message>,
-    queued_at: Instant,
-    is_resend: bool,
-}
-
 #[derive(Default)]
 pub struct SendQueues {
-    urgent: VecDeque<QueuedMessage>,
-    live: VecDeque<QueuedMessage>,
+    urgent: FairQueue,
+    live: FairQueue,
     /// Lanes to scan for answers. A backlog is such an entry and a range of sequence numbers, never a list of messages.
     repair: VecDeque<LaneKey>,
     catch_up: VecDeque<LaneKey>,
@@ -45,7 +46,7 @@ pub struct SendQueues {
 }
 
 impl SendQueues {
-    fn get_message_queue(&mut self, priority: Priority) -> &mut VecDeque<QueuedMessage> {
+    fn get_message_queue(&mut self, priority: Priority) -> &mut FairQueue {
         if priority == Priority::Urgent { &mut self.urgent } else { &mut self.live }
     }
 
@@ -53,22 +54,19 @@ impl SendQueues {
         if is_repair { &mut self.repair } else { &mut self.catch_up }
     }
 
-    /// Returns `false` if the queue is full.
-    pub fn enqueue_message(&mut self, now: Instant, lane: LaneKey, message: &Arc<Message>) -> bool {
+    /// Returns `false` if the queue is full. The message is then read from the log as catch-up.
+    pub fn enqueue_message(&mut self, context: &Context, link: LinkId, lane: LaneKey, message: &Arc<Message>) -> bool {
+        let (now, link_bps) = (context.now, context.links[link].path.get_sustained_bps());
         self.waiting_since.get_or_insert(now);
-        let queue = self.get_message_queue(message.priority);
-        let has_space = queue.len() < MAX_QUEUED_MESSAGES;
-        if has_space {
-            queue.push_back(QueuedMessage { lane, message: message.clone(), queued_at: now, is_resend: false });
-        }
-        has_space
+        let is_urgent = message.priority == Priority::Urgent || message.kind != MessageKind::Text;
+        is_urgent && self.urgent.insert_message(now, lane, message, link_bps, MAX_URGENT_LEAD_S)
+            || self.live.insert_message(now, lane, message, link_bps, f64::INFINITY)
     }
 
     /// Puts a message from a lost frame ahead of all others, since it has had its turn and later ones are held for it.
     pub fn enqueue_resend(&mut self, now: Instant, lane: LaneKey, message: Arc<Message>) {
         self.waiting_since.get_or_insert(now);
-        let queued_at = self.urgent.front().map_or(now, |head| head.queued_at);
-        self.urgent.push_front(QueuedMessage { lane, message, queued_at, is_resend: true });
+        self.urgent.insert_resend(now, lane, message);
     }
 
     /// Schedules a scan of a lane: as a repair if `may_repair` and its backlog is short, otherwise as catch-up.
@@ -80,16 +78,6 @@ impl SendQueues {
             self.get_lane_queue(may_repair && backlog <= MAX_REPAIR_BACKLOG).push_back(key);
         }
     }
-
-    /// Moves the queued predecessors of an urgent message, which is held until they arrive, to the urgent queue.
-    fn promote_predecessors(&mut self, urgent: &QueuedMessage) {
-        let is_predecessor = |queued: &QueuedMessage| {
-            queued.lane == urgent.lane && queued.message.id.sequence < urgent.message.id.sequence
-        };
-        while let Some(index) = self.live.iter().position(is_predecessor) {
-            self.urgent.extend(self.live.remove(index));
-        }
-    }
 }
 
 impl Replicator {
@@ -98,10 +86,29 @@ impl Replicator {
         self.peers.0[link.0].as_ref().and_then(|peer| peer.queues.waiting_since).unwrap_or(Instant::NEVER)
     }
 
-    /// Returns how long the oldest live message has waited for `link`.
+    fn get_queues(&self, link: LinkId) -> Option<&SendQueues> {
+        self.peers.0[link.0].as_ref().map(|peer| &peer.queues)
+    }
+
+    /// Returns how long the next live message has waited for `link`.
     pub fn get_queue_delay_s(&self, now: Instant, link: LinkId) -> f64 {
-        let heads = self.peers.0[link.0].iter().flat_map(|peer| [peer.queues.urgent.front(), peer.queues.live.front()]);
-        heads.flatten().map(|head| now.get_seconds_since(head.queued_at)).fold(0.0, f64::max)
+        self.get_queues(link).map_or(0.0, |queues| queues.urgent.get_wait_s(now).max(queues.live.get_wait_s(now)))
+    }
+
+    /// Returns the time that `link` needs for its queued live messages. It shows an overload sooner than their age does.
+    pub fn estimate_drain_s(&self, links: &Links, link: LinkId) -> f64 {
+        let count_bits = |link| {
+            self.get_queues(link).map_or(0, |queues| queues.urgent.get_bit_count() + queues.live.get_bit_count())
+        };
+        let bit_count = count_bits(link);
+        if bit_count == 0 || !links.is_responsive(link) {
+            return 0.0;
+        }
+        // The links of a shared modem take turns, so each of the others sends at most as much in that time.
+        let count_modem_bits =
+            || links.list_competing_links(link).map(|other| count_bits(other).min(bit_count)).sum::<usize>();
+        let modem_s = links.get_modem_bps(link).map_or(0.0, |modem_bps| count_modem_bits() as f64 / modem_bps);
+        modem_s.max(bit_count as f64 / links[link].path.get_sustained_bps()) / LIVE_EFFICIENCY
     }
 
     /// Appends the data section to `frame`, and returns the messages in it.
@@ -118,19 +125,23 @@ impl Replicator {
         let mut writer = self.begin_data(link, frame, minute);
         let peer = self.peers.get_mut(link);
         let (has_credit, is_transfer_turn) = (peer.queues.catch_up_credit > 0, peer.transfers.take_turn());
+        let are_repairs_first = peer.queues.live.get_wait_s(context.now) < MAX_WAIT_FOR_REPAIRS_S;
         let is_drained = self.write_messages(context, &mut writer, Priority::Urgent)
             && (!is_transfer_turn || self.write_fragments(context, &mut writer))
-            && self.write_lanes(context, &mut writer, true, usize::MAX)
-            && (!has_credit || self.write_lanes(context, &mut writer, false, 1))
+            && (!are_repairs_first || self.write_lanes(context, &mut writer, true, usize::MAX))
+            && (!has_credit
+                || [true, false].into_iter().all(|is_repair| self.write_lanes(context, &mut writer, is_repair, 1)))
             && self.write_messages(context, &mut writer, Priority::Normal)
+            && self.write_lanes(context, &mut writer, true, usize::MAX)
             && self.write_fragments(context, &mut writer)
             && self.write_lanes(context, &mut writer, false, usize::MAX);
         let is_drained = self.write_fragments(context, &mut writer) && is_drained;
 
         let queues = &mut self.peers.get_mut(link).queues;
+        let has_lanes = !queues.repair.is_empty() || !queues.catch_up.is_empty();
         queues.catch_up_credit =
-            if queues.catch_up.is_empty() { 0 } else { queues.catch_up_credit + writer.get_bit_count() as i64 };
-        if is_drained && queues.repair.is_empty() && queues.catch_up.is_empty() {
+            if has_lanes { (queues.catch_up_credit + writer.get_bit_count() as i64).min(MAX_CREDIT_BITS) } else { 0 };
+        if is_drained && !has_lanes {
             queues.waiting_since = None;
         }
         self.finish_data(writer)
@@ -145,9 +156,6 @@ impl Replicator {
             if !is_written {
                 queues.get_message_queue(priority).push_front(queued);
                 return false;
-            }
-            if queued.message.priority == Priority::Urgent {
-                queues.promote_predecessors(&queued);
             }
         }
         true
@@ -176,10 +184,8 @@ impl Replicator {
                 queues.get_lane_queue(is_repair).push_front(lane);
                 return false;
             }
-            if !is_repair {
-                let spent_credit = (writer.get_bit_count() - start_bits) as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
-                queues.catch_up_credit = (queues.catch_up_credit - spent_credit).max(-spent_credit.max(4096));
-            }
+            let spent_credit = (writer.get_bit_count() - start_bits) as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
+            queues.catch_up_credit = (queues.catch_up_credit - spent_credit).max(-spent_credit.max(MAX_CREDIT_BITS));
             let channel = self.channels.find_or_add(context, link, lane.log);
             channel.lanes[lane.replica].is_scheduled = false;
             queues.schedule_lane(context, channel, lane, is_repair);

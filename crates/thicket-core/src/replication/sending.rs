@@ -244,9 +244,6 @@ impl Replicator {
         if channel.lanes.iter().any(|lane| lane.pending.contains(message.id.sequence)) {
             context.logs.mark_changed(log);
         }
-        if log == context.logs.get_current() {
-            self.forwarded_end = self.forwarded_end.max(message.id.sequence + 1);
-        }
         if message.id.log.origin == context.config.server && message.kind != MessageKind::Lineage {
             context.logs.events.push(Event::Forwarded(message.id));
         }

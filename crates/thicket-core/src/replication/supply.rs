@@ -77,7 +77,7 @@ impl Replicator {
                 );
                 if rooms.is_some_and(|rooms| rooms.contains(message.room)) {
                     let queues = &mut self.peers.get_mut(channel.link).queues;
-                    if !(is_live && queues.enqueue_message(context.now, key, message)) {
+                    if !(is_live && queues.enqueue_message(context, channel.link, key, message)) {
                         queues.schedule_lane(context, channel, key, false);
                     }
                 }

@@ -323,6 +323,10 @@ impl Forest {
         links
     }
 
+    pub fn get_parent(&self, index: usize) -> Option<LinkId> {
+        self.trees[index].parent
+    }
+
     pub fn is_parent(&self, link: LinkId) -> bool {
         self.trees.iter().any(|tree| tree.parent == Some(link))
     }

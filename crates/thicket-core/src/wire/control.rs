@@ -2,6 +2,7 @@
 
 use super::WIRE_VERSION;
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
+use super::congestion::{LevelChanges, read_level_changes, write_level_changes};
 use crate::message::{LogId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 
@@ -17,6 +18,7 @@ pub enum Record {
     Tree(usize, TreeRecord),
     Load(Load),
     Log(LogRecord),
+    Congestion(LevelChanges),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -162,6 +164,7 @@ impl BatchCoder {
                     }
                 }
             }
+            Record::Congestion(changes) => write_level_changes(changes, writer),
             Record::Log(record) => self.encode_log_record(record, writer),
         }
     }
@@ -234,6 +237,7 @@ impl BatchCoder {
             17 => LogRecord::Have { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             18 => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
             19 => return Ok(Record::LateFrame),
+            28 => return read_level_changes(reader).map(Record::Congestion),
             _ => return Err(DecodeError::InvalidValue { field: "record type", value: type_code.into() }),
         };
         Ok(Record::Log(record))
@@ -271,6 +275,7 @@ fn get_type_code(record: &Record) -> u32 {
         Record::Load(_) => 11,
         Record::Log(LogRecord::Extent { .. }) => 12,
         Record::Log(LogRecord::Expired { .. }) => 29,
+        Record::Congestion(_) => 28,
         Record::Hello { .. } => HELLO_CODE,
         Record::Log(LogRecord::Ready) => 14,
         Record::Log(LogRecord::Partial { .. }) => 15,

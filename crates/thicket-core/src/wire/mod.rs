@@ -1,6 +1,7 @@
 //! The syntax of everything that crosses a link. `docs/protocol.md` is its specification.
 
 pub mod bits;
+pub mod congestion;
 pub mod control;
 pub mod frame;
 pub mod hint;

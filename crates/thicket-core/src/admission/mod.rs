@@ -1,0 +1,90 @@
+//! Decides whether a send is accepted or answered with `busy`. `docs/overload.md` describes the policy.
+
+mod backlog;
+mod pricing;
+mod rate_limit;
+mod signal;
+
+use std::time::Duration;
+
+use backlog::Backlog;
+use pricing::Prices;
+use rate_limit::RateLimiter;
+use signal::Signal;
+
+use crate::event::{BusyReason, SendError};
+use crate::log::Logs;
+use crate::message::{Draft, MessageKind};
+use crate::replication::{Context, Replicator};
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// The minimum interval between updates of the congestion state. They need no timer, since a congested node is busy.
+const UPDATE_INTERVAL_S: f64 = 3.0;
+/// The interval at which the start of the backlog is saved. After a restart it is too long by at most this much traffic.
+const SAVE_INTERVAL_S: f64 = 60.0;
+/// A lower price is not enforced.
+const MIN_PRICE_S: f64 = 0.05;
+/// Prices may fall and links may heal at any moment, so no client is told to wait longer.
+const MAX_RETRY_AFTER_S: f64 = 120.0;
+
+pub struct Admission {
+    pub backlog: Backlog,
+    pub signal: Signal,
+    pub prices: Prices,
+    limiter: RateLimiter,
+    next_update_at: Instant,
+    next_save_at: Instant,
+    pub refused_count: u64,
+}
+
+impl Admission {
+    pub fn load(now: Instant, tree_count: usize, logs: &Logs, store: &mut Store) -> Self {
+        Self {
+            backlog: Backlog::load(logs, store),
+            signal: Signal::new(tree_count),
+            prices: Prices::default(),
+            limiter: RateLimiter::default(),
+            next_update_at: now,
+            next_save_at: now,
+            refused_count: 0,
+        }
+    }
+
+    pub fn apply_changes(&mut self, context: &mut Context, replicator: &Replicator) {
+        let now = context.now;
+        self.backlog.remove_forwarded(context.logs, replicator);
+        if now >= self.next_save_at {
+            self.next_save_at = now.add_seconds(SAVE_INTERVAL_S);
+            self.backlog.save_positions(context);
+        }
+        if now >= self.next_update_at {
+            self.next_update_at = now.add_seconds(UPDATE_INTERVAL_S);
+            self.signal.update_levels(context, replicator);
+            let delayed_servers: Vec<_> = self.signal.list_delayed_servers().collect();
+            self.prices.update_rooms(now, &context.config.federation, context.logs.get_own_rooms(), &delayed_servers);
+            self.prices.set_outbound_delay(self.signal.outbound_delay_s);
+        }
+    }
+
+    /// Returns whether any send could be refused.
+    pub fn is_overloaded(&self) -> bool {
+        self.backlog.is_half_full() || self.prices.get_highest_price_s() >= MIN_PRICE_S
+    }
+
+    pub fn admit_draft(&mut self, now: Instant, draft: &Draft) -> Result<(), SendError> {
+        let price_s = self.prices.get_price_s(draft.room);
+        let (reason, wait_s) = if !self.backlog.has_space(draft) {
+            (BusyReason::OriginBacklog, MAX_RETRY_AFTER_S)
+        } else if draft.kind == MessageKind::Text
+            && price_s >= MIN_PRICE_S
+            && let Err(wait_s) = self.limiter.charge_draft(now, draft, price_s)
+        {
+            (BusyReason::Congestion, wait_s.min(MAX_RETRY_AFTER_S))
+        } else {
+            return Ok(());
+        };
+        self.refused_count += 1;
+        Err(SendError::Busy { reason, retry_after: Duration::from_secs(wait_s.ceil() as u64) })
+    }
+}

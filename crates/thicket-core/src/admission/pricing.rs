@@ -1,0 +1,106 @@
+//! Turns the delays of a room's members into a price: the interval at which this server may send to the room.
+//!
+//! A room becomes congested only when many of its members are delayed, since a few slow ones should fall behind instead.
+//! From then on the price follows the delays in proportion, without memory, so all origins agree on it.
+
+use std::collections::BTreeMap;
+
+use crate::federation::Federation;
+use crate::message::{RoomId, ServerId};
+use crate::room_set::RoomSet;
+use crate::time::Instant;
+
+pub const MAX_PRICE_S: f64 = 120.0;
+/// A room becomes congested when this share of its members is delayed by [`ONSET_DELAY_S`], and the delays add up to
+/// [`ONSET_MARGIN_S`] more than that minimum. The margin decides in small rooms.
+const ONSET_SHARE: f64 = 0.2;
+const ONSET_DELAY_S: f64 = 55.0;
+const ONSET_MARGIN_S: f64 = 400.0;
+/// The room stays congested for this long afterwards. That costs nothing while no member is delayed.
+const CONGESTION_TIMEOUT_S: f64 = 3600.0;
+/// The price is the sum of the members' squared delays, divided by this and by the square root of their number.
+const PRICE_SCALE_S: f64 = 300.0;
+/// In a room of this size, the slowest member is ignored.
+const LARGE_ROOM_SIZE: usize = 8;
+/// The price of all rooms rises to its maximum as the delay toward the root passes through this range.
+const OUTBOUND_DELAY_RANGE_S: std::ops::Range<f64> = 180.0..900.0;
+
+#[derive(Default)]
+pub struct Prices {
+    /// The members of rooms that were created at run time, in ascending order.
+    created_rooms: BTreeMap<RoomId, Vec<ServerId>>,
+    /// The price of each congested room, and when its congestion times out.
+    congested_rooms: BTreeMap<RoomId, (f64, Instant)>,
+    outbound_price_s: f64,
+}
+
+impl Prices {
+    pub fn set_room_members(&mut self, room: RoomId, mut members: Vec<ServerId>) {
+        members.sort_unstable();
+        members.dedup();
+        self.created_rooms.insert(room, members);
+    }
+
+    pub fn set_outbound_delay(&mut self, delay_s: f64) {
+        let fraction =
+            (delay_s - OUTBOUND_DELAY_RANGE_S.start) / (OUTBOUND_DELAY_RANGE_S.end - OUTBOUND_DELAY_RANGE_S.start);
+        self.outbound_price_s = MAX_PRICE_S * fraction.clamp(0.0, 1.0).powi(2);
+    }
+
+    /// `delayed_servers` lists each server that reports a delay, with that delay in seconds.
+    pub fn update_rooms(
+        &mut self,
+        now: Instant,
+        federation: &Federation,
+        own_rooms: &RoomSet,
+        delayed_servers: &[(ServerId, f64)],
+    ) {
+        self.congested_rooms.retain(|&room, (_, expires_at)| now < *expires_at && own_rooms.contains(room));
+        if self.congested_rooms.is_empty()
+            && delayed_servers.iter().map(|(_, delay_s)| delay_s).sum::<f64>() < ONSET_MARGIN_S
+        {
+            return;
+        }
+        for room in own_rooms.iter() {
+            // A room whose members are unknown is taken to have all founding servers.
+            let members = room
+                .get_configured_index()
+                .map(|index| &federation.get_rooms()[index])
+                .or(self.created_rooms.get(&room));
+            let is_member = |server| members.is_none_or(|members| members.binary_search(server).is_ok());
+            let delays = delayed_servers.iter().filter(|(server, _)| is_member(server)).map(|&(_, delay_s)| delay_s);
+            self.update_room(
+                now,
+                room,
+                members.map_or(federation.get_founder_count(), Vec::len).max(1),
+                delays.collect(),
+            );
+        }
+    }
+
+    fn update_room(&mut self, now: Instant, room: RoomId, member_count: usize, mut delays: Vec<f64>) {
+        if member_count >= LARGE_ROOM_SIZE
+            && let Some(slowest) = (0..delays.len()).max_by(|&left, &right| delays[left].total_cmp(&delays[right]))
+        {
+            delays.swap_remove(slowest);
+        }
+        let onset_count = ONSET_SHARE * member_count as f64;
+        if delays.iter().filter(|&&delay_s| delay_s >= ONSET_DELAY_S).count() as f64 >= onset_count
+            && delays.iter().sum::<f64>() >= onset_count * ONSET_DELAY_S + ONSET_MARGIN_S
+        {
+            self.congested_rooms.insert(room, (0.0, now.add_seconds(CONGESTION_TIMEOUT_S)));
+        }
+        if let Some((price_s, _)) = self.congested_rooms.get_mut(&room) {
+            let square_sum: f64 = delays.iter().map(|delay_s| delay_s * delay_s).sum();
+            *price_s = (square_sum / (PRICE_SCALE_S * (member_count as f64).sqrt())).min(MAX_PRICE_S);
+        }
+    }
+
+    pub fn get_price_s(&self, room: RoomId) -> f64 {
+        self.congested_rooms.get(&room).map_or(0.0, |&(price_s, _)| price_s).max(self.outbound_price_s)
+    }
+
+    pub fn get_highest_price_s(&self) -> f64 {
+        self.congested_rooms.values().fold(self.outbound_price_s, |highest, &(price_s, _)| highest.max(price_s))
+    }
+}

@@ -1,0 +1,97 @@
+//! Spaces this server's sends by their price, fairly between its users.
+//!
+//! An accepted message adds its price to the server's debt, which falls by one second a second. Every server thus gets
+//! the same rate however often its clients retry, and one that needs less is not refused.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use super::pricing::MAX_PRICE_S;
+use crate::message::{Draft, Priority};
+use crate::time::Instant;
+
+/// Prices are for a message of this size, and scale with the size.
+const PRICED_MESSAGE_BITS: f64 = 150.0;
+/// A send is accepted while the debt is at most this, halved for each of the recent sends that its user made.
+const MAX_DEBT_S: f64 = MAX_PRICE_S;
+const RECENT_SEND_COUNT: usize = 6;
+const RECENT_SEND_TIMEOUT_S: f64 = 600.0;
+
+/// A rate at which urgent messages are exempt from the price. Beyond it they are treated as normal ones.
+struct UrgentQuota {
+    interval_s: f64,
+    burst_count: f64,
+}
+
+const SERVER_QUOTA: UrgentQuota = UrgentQuota { interval_s: 8.0, burst_count: 40.0 };
+const USER_QUOTA: UrgentQuota = UrgentQuota { interval_s: 30.0, burst_count: 12.0 };
+
+/// A number of seconds that falls to 0 as time passes.
+#[derive(Clone, Copy, Default)]
+struct Debt {
+    repaid_at: Instant,
+}
+
+impl Debt {
+    /// Returns the time until the debt is at most `limit_s`.
+    fn get_wait_s(self, now: Instant, limit_s: f64) -> f64 {
+        (self.repaid_at.get_seconds_since(now) - limit_s).max(0.0)
+    }
+
+    fn add_seconds(&mut self, now: Instant, seconds: f64) {
+        self.repaid_at = self.repaid_at.max(now).add_seconds(seconds);
+    }
+}
+
+#[derive(Default)]
+pub struct RateLimiter {
+    debt: Debt,
+    /// The time and the user of the last priced sends, newest first.
+    recent_sends: VecDeque<(Instant, Arc<str>)>,
+    urgent_debt: Debt,
+    urgent_debts_by_user: FxHashMap<Arc<str>, Debt>,
+}
+
+impl RateLimiter {
+    /// Charges `draft` at `price_s`, or returns the seconds until it could be accepted.
+    pub fn charge_draft(&mut self, now: Instant, draft: &Draft, price_s: f64) -> Result<(), f64> {
+        let weight = draft.payload.estimate_item_bits() as f64 / PRICED_MESSAGE_BITS;
+        let quota_result = match draft.priority {
+            Priority::Urgent => self.charge_urgent_quota(now, &draft.user, weight),
+            Priority::Normal => Err(f64::INFINITY),
+        };
+        quota_result.or_else(|quota_wait_s| {
+            self.charge_debt(now, &draft.user, weight * price_s).map_err(|wait_s| wait_s.min(quota_wait_s))
+        })
+    }
+
+    fn charge_urgent_quota(&mut self, now: Instant, user: &Arc<str>, weight: f64) -> Result<(), f64> {
+        self.urgent_debts_by_user.retain(|_, debt| debt.repaid_at > now);
+        let user_debt = self.urgent_debts_by_user.entry(user.clone()).or_default();
+        let debts = [(&mut self.urgent_debt, SERVER_QUOTA), (user_debt, USER_QUOTA)];
+        let wait_s = debts
+            .iter()
+            .map(|(debt, quota)| debt.get_wait_s(now, quota.interval_s * quota.burst_count))
+            .fold(0.0, f64::max);
+        if wait_s > 0.0 {
+            return Err(wait_s);
+        }
+        debts.into_iter().for_each(|(debt, quota)| debt.add_seconds(now, weight * quota.interval_s));
+        Ok(())
+    }
+
+    fn charge_debt(&mut self, now: Instant, user: &Arc<str>, cost_s: f64) -> Result<(), f64> {
+        self.recent_sends.retain(|(sent_at, _)| now.get_seconds_since(*sent_at) < RECENT_SEND_TIMEOUT_S);
+        let own_count = self.recent_sends.iter().filter(|(_, sender)| sender == user).count();
+        let wait_s = self.debt.get_wait_s(now, MAX_DEBT_S / f64::from(1 << own_count));
+        if wait_s > 0.0 {
+            return Err(wait_s);
+        }
+        self.debt.add_seconds(now, cost_s);
+        self.recent_sends.truncate(RECENT_SEND_COUNT - 1);
+        self.recent_sends.push_front((now, user.clone()));
+        Ok(())
+    }
+}

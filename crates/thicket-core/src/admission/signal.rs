@@ -1,0 +1,209 @@
+//! Tells every origin which servers receive live messages late.
+//!
+//! Each node keeps a table of delay levels at each neighbour, and sends only changes, so an uncongested federation sends
+//! nothing. A parent tells a child the queueing delay on the path from each root and toward it. From the former the child
+//! computes its own level, which spreads to all servers along one tree.
+
+use crate::message::{LinkId, ServerId};
+use crate::replication::{Context, Replicator};
+use crate::time::Instant;
+use crate::wire::congestion::{LEVEL_COUNT, LevelChanges};
+use crate::wire::control::Record;
+
+/// The tree along which the levels of servers spread.
+const SIGNAL_TREE: usize = 0;
+/// The delay of level 1. Each further level multiplies it by the square root of 2.
+const FIRST_LEVEL_S: f64 = 30.0;
+/// A path at this level has fallen behind, and no longer slows any origin.
+const BEHIND_LEVEL: u8 = LEVEL_COUNT - 1;
+/// The share of a link that the records may take.
+const AIRTIME_SHARE: f64 = 0.03;
+/// The typical size of a record apart from its changes, and of one change.
+const RECORD_BITS: f64 = 32.0;
+const CHANGE_BITS: f64 = 9.0;
+/// However slow the link, changes wait no longer than this.
+const MAX_RECORD_INTERVAL_S: f64 = 240.0;
+
+fn get_delay_s(level: u8) -> f64 {
+    let factor = if level.is_multiple_of(2) { std::f64::consts::FRAC_1_SQRT_2 } else { 1.0 };
+    if level == 0 { 0.0 } else { FIRST_LEVEL_S * factor * f64::from(1 << (level / 2)) }
+}
+
+/// Moves `level` only when `delay_s` reaches a neighbouring level, so that a steady queue causes no records.
+fn update_level(mut level: u8, delay_s: f64) -> u8 {
+    while level < BEHIND_LEVEL && delay_s >= get_delay_s(level + 1) {
+        level += 1;
+    }
+    while level > 0 && delay_s <= get_delay_s(level - 1).max(FIRST_LEVEL_S / 2.0) {
+        level -= 1;
+    }
+    level
+}
+
+/// Levels by key. Keys beyond the end have level 0, and the last stored level is never 0.
+#[derive(Clone, Default, PartialEq)]
+struct LevelTable(Vec<u8>);
+
+impl LevelTable {
+    fn get_level(&self, key: usize) -> u8 {
+        self.0.get(key).copied().unwrap_or(0)
+    }
+
+    fn set_level(&mut self, key: usize, level: u8) {
+        if level != self.get_level(key) {
+            self.0.resize(self.0.len().max(key + 1), 0);
+            self.0[key] = level;
+            while self.0.pop_if(|level| *level == 0).is_some() {}
+        }
+    }
+
+    /// Returns the nonzero levels from `first_key` on, each with its offset from that key.
+    fn list_levels(&self, first_key: usize) -> impl Iterator<Item = (usize, u8)> + Clone {
+        self.0.iter().copied().skip(first_key).enumerate().filter(|&(_, level)| level > 0)
+    }
+
+    fn list_changes(&self, target: &Self) -> LevelChanges {
+        let keys = (0..self.0.len().max(target.0.len())).filter(|&key| self.get_level(key) != target.get_level(key));
+        keys.map(|key| (key as u32, target.get_level(key))).collect()
+    }
+}
+
+#[derive(Default)]
+struct Exchange {
+    received: LevelTable,
+    sent: LevelTable,
+    next_record_at: Instant,
+    /// The ticket of the last record.
+    ticket: u64,
+}
+
+/// With T trees, key t is the delay from the root of tree t to the receiver, key T + t is the delay from the sender to
+/// that root, and key 2T + s is the level of server s.
+pub struct Signal {
+    tree_count: usize,
+    exchanges: std::collections::BTreeMap<LinkId, Exchange>,
+    /// By server index.
+    server_levels: LevelTable,
+    /// The queueing delay that this server's own messages meet on their way to the root.
+    pub outbound_delay_s: f64,
+}
+
+impl Signal {
+    pub fn new(tree_count: usize) -> Self {
+        Self { tree_count, exchanges: Default::default(), server_levels: LevelTable::default(), outbound_delay_s: 0.0 }
+    }
+
+    pub fn handle_changes(&mut self, link: LinkId, changes: &LevelChanges) {
+        let received = &mut self.exchanges.entry(link).or_default().received;
+        changes.iter().for_each(|&(key, level)| received.set_level(key as usize, level));
+    }
+
+    pub fn end_session(&mut self, link: LinkId) {
+        self.exchanges.remove(&link);
+    }
+
+    /// Returns the servers that report a delay, each with that delay in seconds.
+    pub fn list_delayed_servers(&self) -> impl Iterator<Item = (ServerId, f64)> + Clone {
+        self.server_levels.list_levels(0).map(|(index, level)| (ServerId(index as u16), get_delay_s(level)))
+    }
+
+    fn get_parent_level(&self, context: &Context, tree: usize, key: usize) -> u8 {
+        let exchange = context.forest.get_parent(tree).and_then(|parent| self.exchanges.get(&parent));
+        exchange.map_or(0, |exchange| exchange.received.get_level(key))
+    }
+
+    fn get_outbound_delay_s(&self, context: &Context, replicator: &Replicator, tree: usize) -> f64 {
+        let own_delay_s =
+            context.forest.get_parent(tree).map_or(0.0, |parent| replicator.estimate_drain_s(context.links, parent));
+        own_delay_s + get_delay_s(self.get_parent_level(context, tree, self.tree_count + tree))
+    }
+
+    /// Recomputes the levels from the queues and the neighbours' tables, and sends the changes that are due.
+    pub fn update_levels(&mut self, context: &mut Context, replicator: &Replicator) {
+        let own_tree = context.config.federation.get_tree(context.config.server, 0);
+        self.outbound_delay_s = self.get_outbound_delay_s(context, replicator, own_tree);
+        let reports = self.collect_reports(context);
+        self.server_levels.0.clear();
+        reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
+
+        let signal_links = context.forest.list_tree_links(SIGNAL_TREE);
+        for index in 0..context.links.get_active().len() {
+            let link = context.links.get_active()[index];
+            let exchange = self.exchanges.entry(link).or_default();
+            if context.now < exchange.next_record_at || !context.links.is_processed(link, exchange.ticket) {
+                continue;
+            }
+            let mut target = self.build_path_levels(context, replicator, link);
+            for &(index, level, _) in
+                reports.iter().filter(|(.., source)| *source != Some(link) && signal_links.contains(&link))
+            {
+                target.set_level(2 * self.tree_count + index, level);
+            }
+            self.send_changes(context, link, target);
+        }
+    }
+
+    /// Returns the index and the level of each delayed server, and the link that reported it.
+    ///
+    /// A level counts only if it comes from the server's direction in the tree, so it cannot circle, and it disappears
+    /// when the server does.
+    fn collect_reports(&self, context: &Context) -> Vec<(usize, u8, Option<LinkId>)> {
+        let levels = (0..self.tree_count).map(|tree| self.get_parent_level(context, tree, tree));
+        let square_sum: f64 =
+            levels.filter(|&level| level < BEHIND_LEVEL).map(|level| get_delay_s(level).powi(2)).sum();
+        let own_index = usize::from(context.config.server.0);
+        let own_level =
+            update_level(self.server_levels.get_level(own_index), (square_sum / self.tree_count as f64).sqrt());
+
+        let mut reports = Vec::from_iter((own_level > 0).then_some((own_index, own_level, None)));
+        for (&link, exchange) in &self.exchanges {
+            let is_supplier = |index: usize| {
+                context.forest.find_suppliers(SIGNAL_TREE, ServerId(index as u16)).0.last() == Some(&link)
+            };
+            let levels = exchange.received.list_levels(2 * self.tree_count).filter(|&(index, _)| is_supplier(index));
+            reports.extend(levels.map(|(index, level)| (index, level, Some(link))));
+        }
+        reports
+    }
+
+    fn build_path_levels(&self, context: &Context, replicator: &Replicator, link: LinkId) -> LevelTable {
+        let (sent, mut levels) = (&self.exchanges[&link].sent, LevelTable::default());
+        let drain_s = replicator.estimate_drain_s(context.links, link);
+        for tree in (0..self.tree_count).filter(|&tree| context.forest.get_child_rooms(tree, link).is_some()) {
+            let inbound_s = drain_s + get_delay_s(self.get_parent_level(context, tree, tree));
+            for (key, delay_s) in
+                [(tree, inbound_s), (self.tree_count + tree, self.get_outbound_delay_s(context, replicator, tree))]
+            {
+                levels.set_level(key, update_level(sent.get_level(key), delay_s));
+            }
+        }
+        levels
+    }
+
+    fn send_changes(&mut self, context: &mut Context, link: LinkId, target: LevelTable) {
+        let Some(exchange) = self.exchanges.get_mut(&link).filter(|exchange| exchange.sent != target) else { return };
+        let (changes, path) = (exchange.sent.list_changes(&target), &context.links[link].path);
+        let allowed_bps =
+            AIRTIME_SHARE * path.get_sustained_bps() / context.links.list_competing_links(link).count() as f64;
+        let interval_s = (RECORD_BITS + CHANGE_BITS * changes.len() as f64) / allowed_bps;
+        exchange.next_record_at = context.now.add_seconds(interval_s.min(MAX_RECORD_INTERVAL_S));
+        exchange.ticket = context.links.enqueue_record(link, Record::Congestion(changes));
+        exchange.sent = target;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_level_until_delay_reaches_neighbouring_level() {
+        let level = update_level(0, 125.0);
+        assert_eq!(get_delay_s(level), 120.0);
+        assert_eq!([90.0, 165.0].map(|delay_s| update_level(level, delay_s)), [level; 2]);
+        assert_eq!(
+            [0.0, 80.0, 175.0, 1e6].map(|delay_s| update_level(level, delay_s)),
+            [0, level - 1, level + 1, BEHIND_LEVEL]
+        );
+    }
+}

@@ -1,0 +1,88 @@
+//! A queue of messages for one link that is fair between origins.
+//!
+//! It is ordered by virtual clock: a message's deadline is when it would finish if its origin had a fixed share of the
+//! link to itself. Origins within that share are served by age, short messages a little earlier, and an origin above it
+//! delays only itself.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::scheduler::LaneKey;
+use crate::message::Message;
+use crate::time::Instant;
+
+/// The share of the link at which an origin's virtual clock keeps up with real time.
+const ORIGIN_SHARE: f64 = 0.25;
+const MAX_QUEUED_MESSAGES: usize = 2048;
+const MAX_MESSAGES_PER_LANE: usize = MAX_QUEUED_MESSAGES / 2;
+
+pub struct QueuedMessage {
+    pub lane: LaneKey,
+    pub message: Arc<Message>,
+    pub is_resend: bool,
+    queued_at: Instant,
+    deadline: Instant,
+}
+
+#[derive(Default)]
+pub struct FairQueue {
+    messages: VecDeque<QueuedMessage>,
+    bit_count: usize,
+}
+
+impl FairQueue {
+    /// Returns `false` if the queue is full, or the virtual clock of `lane` is more than `max_lead_s` ahead of `now`.
+    pub fn insert_message(
+        &mut self,
+        now: Instant,
+        lane: LaneKey,
+        message: &Arc<Message>,
+        link_bps: f64,
+        max_lead_s: f64,
+    ) -> bool {
+        let lane_messages = self.messages.iter().filter(|queued| queued.lane == lane);
+        let (lane_count, start) =
+            lane_messages.fold((0, now), |(count, start), queued| (count + 1, start.max(queued.deadline)));
+        if self.messages.len() >= MAX_QUEUED_MESSAGES
+            || lane_count >= MAX_MESSAGES_PER_LANE
+            || start.get_seconds_since(now) > max_lead_s
+        {
+            return false;
+        }
+        let deadline = start.add_seconds(message.payload.estimate_item_bits() as f64 / (ORIGIN_SHARE * link_bps));
+        let index = self.messages.partition_point(|queued| queued.deadline <= deadline);
+        self.insert_at(
+            index,
+            QueuedMessage { lane, message: message.clone(), is_resend: false, queued_at: now, deadline },
+        );
+        true
+    }
+
+    pub fn insert_resend(&mut self, now: Instant, lane: LaneKey, message: Arc<Message>) {
+        let queued_at = self.messages.front().map_or(now, |head| head.queued_at);
+        self.push_front(QueuedMessage { lane, message, is_resend: true, queued_at, deadline: Instant::default() });
+    }
+
+    fn insert_at(&mut self, index: usize, queued: QueuedMessage) {
+        self.bit_count += queued.message.payload.estimate_item_bits();
+        self.messages.insert(index, queued);
+    }
+
+    pub fn pop_front(&mut self) -> Option<QueuedMessage> {
+        self.messages.pop_front().inspect(|queued| self.bit_count -= queued.message.payload.estimate_item_bits())
+    }
+
+    /// Undoes [`Self::pop_front`].
+    pub fn push_front(&mut self, queued: QueuedMessage) {
+        self.insert_at(0, queued);
+    }
+
+    pub fn get_bit_count(&self) -> usize {
+        self.bit_count
+    }
+
+    /// Returns how long the next message has waited.
+    pub fn get_wait_s(&self, now: Instant) -> f64 {
+        self.messages.front().map_or(0.0, |head| now.get_seconds_since(head.queued_at))
+    }
+}
