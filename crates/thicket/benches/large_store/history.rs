@@ -1,0 +1,116 @@
+//! Fills a database with the interleaved history of many origins, each written by the production core.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::Result;
+use thicket_core::{
+    Config, Delivery, Draft, Gap, Instant, LogId, Message, MessageKind, Node, Priority, RoomId, ServerId, StateEntry,
+    Storage, StorageError,
+};
+use thicket_server::keys::generate_secret;
+use thicket_server::roster::Roster;
+use thicket_store::SqliteStorage;
+
+pub const ROOM_COUNT: usize = 50;
+
+/// The payload has the typical size of a coded message.
+pub fn build_draft(index: usize) -> Draft {
+    Draft {
+        room: RoomId::from_configured_index(index % ROOM_COUNT),
+        kind: MessageKind::Text,
+        priority: Priority::Normal,
+        user: format!("user-{}", index % 40).into(),
+        payload: vec![index as u8; 18].into(),
+    }
+}
+
+/// One origin's view: its own protocol state, and the shared database for its messages.
+struct OriginStorage {
+    state: BTreeMap<Vec<u8>, Vec<u8>>,
+    database: Rc<RefCell<SqliteStorage>>,
+}
+
+impl Storage for OriginStorage {
+    fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
+        Ok(self.state.clone().into_iter().collect())
+    }
+
+    fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        self.state.insert(key.to_vec(), value.to_vec());
+        Ok(())
+    }
+
+    fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
+        self.database.borrow_mut().insert_message(message)
+    }
+
+    fn read_messages(
+        &mut self,
+        log: LogId,
+        range: Range<u32>,
+        limit: usize,
+    ) -> Result<Vec<Arc<Message>>, StorageError> {
+        self.database.borrow_mut().read_messages(log, range, limit)
+    }
+
+    fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {
+        self.database.borrow_mut().show_message(message, delivery)
+    }
+
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
+        self.database.borrow_mut().show_gap(gap)
+    }
+
+    fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {
+        self.database.borrow_mut().delete_text(log, end)
+    }
+
+    /// [`write_history`] commits for all origins at once.
+    fn commit(&mut self) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    fn roll_back(&mut self) {}
+}
+
+/// Writes at least `message_count` messages, from all servers of `roster`. Each server starts `start_count` times.
+pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usize, start_count: usize) -> Result<()> {
+    let database = Rc::new(RefCell::new(SqliteStorage::open(data_directory)?));
+    database.borrow_mut().read(|connection| connection.pragma_update(None, "cache_size", -200_000))?;
+    let (federation, now) = (Arc::new(roster.build_federation()?), Instant::default());
+    let start_node = |(storage, index)| {
+        let config = Config {
+            server: ServerId(index),
+            private_key: generate_secret(),
+            previous_private_key: None,
+            federation: federation.clone(),
+            links: Vec::new(),
+            modems: Vec::new(),
+            text_model: 0,
+        };
+        let mut node = Node::new(config, storage, generate_secret(), now, 0)?;
+        node.commit(now)?;
+        Ok(node)
+    };
+    let create_storage = |_| OriginStorage { state: BTreeMap::new(), database: database.clone() };
+    let mut storages: Vec<_> = roster.servers.iter().map(create_storage).collect();
+    for _ in 0..start_count {
+        let mut nodes = storages.into_iter().zip(0..).map(start_node).collect::<Result<Vec<_>>>()?;
+        for round in 0..message_count.div_ceil(start_count * nodes.len()) {
+            for (index, node) in nodes.iter_mut().enumerate() {
+                node.send_message(now, build_draft(round + index))?;
+            }
+        }
+        nodes.iter_mut().try_for_each(|node| node.commit(now))?;
+        storages = nodes.into_iter().map(Node::into_storage).collect();
+        database.borrow_mut().commit()?;
+    }
+    let mut database = database.borrow_mut();
+    storages.iter().flat_map(|storage| &storage.state).try_for_each(|(key, value)| database.put_state(key, value))?;
+    Ok(database.commit()?)
+}

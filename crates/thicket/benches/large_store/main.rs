@@ -1,0 +1,179 @@
+//! Compares a server that stores 10 million messages with an empty one: start, memory, sends and catch-up.
+//!
+//! Run it with `cargo bench --bench large_store`. It needs Linux and about 3 GB in the target directory.
+
+mod history;
+
+use std::fmt::Write;
+use std::fs;
+use std::net::UdpSocket;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use history::{ROOM_COUNT, build_draft, write_history};
+use thicket_server::Server;
+use thicket_server::config::ServerConfig;
+use thicket_server::provision::{FederationFile, provision_federation};
+use thicket_server::roster::Roster;
+use thicket_store::DATABASE_FILE_NAME;
+use thicket_store::timeline::get_last_position;
+
+const SERVER_COUNT: usize = 300;
+const TIMED_SEND_COUNT: usize = 2000;
+/// Two hours at 5 messages a second.
+const BACKLOG_COUNT: usize = 36_000;
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 10_000_000)]
+    message_count: usize,
+    /// How often each server has started; the default is weekly for 90 days
+    #[arg(long, default_value_t = 13)]
+    start_count: usize,
+    #[arg(long, default_value_t = 5)]
+    repeat_count: usize,
+    /// Passed by `cargo bench`
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+/// A provisioned federation, of which `camp-0` and `camp-1` run.
+struct Deployment(tempfile::TempDir);
+
+impl Deployment {
+    /// The link is far faster than a radio, so that the servers and not the link limit catch-up.
+    fn provision() -> Result<Self> {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let mut text =
+            "[[links]]\na = 'camp-0'\nb = 'camp-1'\nbps = 1000000\nlatency_ms = 100\nmtu_bytes = 1400\n".to_owned();
+        for index in 0..SERVER_COUNT {
+            let address = UdpSocket::bind("127.0.0.1:0")?.local_addr()?;
+            writeln!(text, "[[camps]]\nname = 'camp-{index}'\naddress = '{address}'\nlisten = '{address}'")?;
+        }
+        (0..ROOM_COUNT).try_for_each(|index| writeln!(text, "[[rooms]]\nname = 'room-{index}'"))?;
+        let path = directory.path().join("federation.toml");
+        fs::write(&path, text)?;
+        provision_federation(&FederationFile::load(&path)?, directory.path(), &directory.path().join("coalition.key"))?;
+        Ok(Self(directory))
+    }
+
+    fn get_config_path(&self, index: usize) -> PathBuf {
+        self.0.path().join(format!("camps/camp-{index}/thicket.toml"))
+    }
+
+    fn fill_databases(&self, arguments: &Arguments) -> Result<()> {
+        let (first, second) =
+            (ServerConfig::load(&self.get_config_path(0))?, ServerConfig::load(&self.get_config_path(1))?);
+        let roster = Roster::load(&first.roster_file)?;
+        write_history(&first.data_directory, &roster, arguments.message_count, arguments.start_count)?;
+        fs::create_dir(&second.data_directory)?;
+        let copy_path = second.data_directory.join(DATABASE_FILE_NAME);
+        let byte_count = fs::copy(first.data_directory.join(DATABASE_FILE_NAME), &copy_path)?;
+        fs::File::open(copy_path)?.sync_all()?;
+        println!("{} messages take {:.0} MB", arguments.message_count, byte_count as f64 / 1e6);
+        Ok(())
+    }
+
+    async fn start_server(&self, index: usize) -> Result<Server> {
+        let mut config = ServerConfig::load(&self.get_config_path(index))?;
+        config.testing.time_scale = 100.0;
+        Server::start(config).await
+    }
+
+    /// Runs `thicket serve` beside its neighbour. Returns the time to its first answer, and its private memory 5 s later.
+    async fn measure_process(&self) -> Result<(Duration, String)> {
+        let neighbour = Server::start(ServerConfig::load(&self.get_config_path(1))?).await?;
+        let url = format!("http://{}/", ServerConfig::load(&self.get_config_path(0))?.listen);
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+        let start = Instant::now();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_thicket"));
+        let mut child =
+            command.args(["serve", "--config"]).arg(self.get_config_path(0)).stderr(Stdio::null()).spawn()?;
+        let result = wait_until(|| Ok(agent.get(&url).call().is_ok())).await;
+        let start_time = start.elapsed();
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let status = fs::read_to_string(format!("/proc/{}/status", child.id()));
+        child.kill()?;
+        child.wait()?;
+        neighbour.stop().await?;
+        let memory = status?.lines().find_map(|line| Some(line.strip_prefix("RssAnon:")?.trim().to_owned()));
+        result.and(memory.context("the process exited")).map(|memory| (start_time, memory))
+    }
+
+    /// Returns the median time of a durable send, and the time until the other server has shown the whole backlog.
+    async fn measure_traffic(&self) -> Result<(Duration, Duration)> {
+        let supplier = self.start_server(0).await?;
+        let get_position = |server: &Server| server.get_context().readers.read(get_last_position);
+        let (node, final_position) = (&supplier.get_context().node, get_position(&supplier)? + BACKLOG_COUNT as u64);
+        // The first message is shown once the server stops waiting for its absent neighbour.
+        node.call(|node, now| node.send_message(now, build_draft(0))).await??;
+        wait_until(|| Ok(final_position - get_position(&supplier)? < BACKLOG_COUNT as u64)).await?;
+        let mut send_times = Vec::new();
+        for index in 1..TIMED_SEND_COUNT {
+            let start = Instant::now();
+            node.call(move |node, now| node.send_message(now, build_draft(index))).await??;
+            send_times.push(start.elapsed());
+        }
+        send_times.sort();
+        supplier.stop().await?;
+        self.write_backlog().await?;
+
+        let (supplier, receiver) = (self.start_server(0).await?, self.start_server(1).await?);
+        wait_until(|| Ok(final_position - get_position(&receiver)? < BACKLOG_COUNT as u64)).await?;
+        let start = Instant::now();
+        wait_until(|| Ok(get_position(&receiver)? >= final_position)).await?;
+        let catch_up_time = start.elapsed();
+        for server in [supplier, receiver] {
+            ensure!(get_position(&server)? == final_position, "a timeline does not end at position {final_position}");
+            server.stop().await?;
+        }
+        Ok((send_times[send_times.len() / 2], catch_up_time))
+    }
+
+    /// Runs the supplier without its link, so that its limit on unsent messages does not apply.
+    async fn write_backlog(&self) -> Result<()> {
+        let server =
+            Server::start(ServerConfig { links: Vec::new(), ..ServerConfig::load(&self.get_config_path(0))? }).await?;
+        let sends = server.get_context().node.call(|node, now| {
+            (TIMED_SEND_COUNT..BACKLOG_COUNT).try_for_each(|index| node.send_message(now, build_draft(index)).map(drop))
+        });
+        sends.await??;
+        server.stop().await
+    }
+}
+
+async fn wait_until(mut predicate: impl FnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !predicate()? {
+        ensure!(start.elapsed() < TIMEOUT, "timed out after {TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    Ok(())
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    if !arguments.bench {
+        // `cargo test --all-targets` also runs this target.
+        return Ok(());
+    }
+    let (empty, full) = (Deployment::provision()?, Deployment::provision()?);
+    full.fill_databases(&arguments)?;
+    println!("{:6}{:>10}{:>16}{:>12}{:>12}", "store", "start", "private memory", "send", "catch-up");
+    for _ in 0..arguments.repeat_count {
+        for (name, deployment) in [("empty", &empty), ("full", &full)] {
+            let (start_time, memory) = deployment.measure_process().await?;
+            let (send_time, catch_up_time) = deployment.measure_traffic().await?;
+            println!("{name:6}{start_time:>10.0?}{memory:>16}{send_time:>12.2?}{catch_up_time:>12.2?}");
+        }
+        for index in 0..2 {
+            fs::remove_dir_all(ServerConfig::load(&empty.get_config_path(index))?.data_directory)?;
+        }
+    }
+    Ok(())
+}
