@@ -317,7 +317,7 @@ impl Engine {
         }
         if now >= self.next_expiry_at {
             self.next_expiry_at = now.add_seconds(EXPIRY_INTERVAL_S);
-            self.replicator.expire_records();
+            self.replicator.send_barriers(&mut self.links);
             self.logs.compact_coverage();
         }
     }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use coverage::Coverage;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::event::Event;
 use crate::message::{LogId, Message, MessageKind, RoomId, ServerId};
@@ -46,8 +47,8 @@ pub struct LogState {
     /// Sequence numbers below `shown_end` to examine again, for rooms that were joined since.
     backfill: Range<u32>,
     has_shown_messages: bool,
-    /// The timeline has passed the record that declares this log as a predecessor.
-    is_superseded: bool,
+    /// The incarnations that this log's stored lineage records name. Each is older than this log.
+    predecessors: SmallVec<[u32; 2]>,
     /// This node wrote the log, and has not yet written its sequence 0.
     is_unsealed: bool,
 }
@@ -58,6 +59,8 @@ pub struct Log {
     pub coverage: Coverage,
     /// Silence below this is reported however short it is; see `expiry`.
     pub aged_end: u32,
+    /// Caches whether every other log of the origin with shown messages is known to be older.
+    follows_shown_logs: bool,
 }
 
 impl Log {
@@ -127,6 +130,7 @@ impl Logs {
                 state: LogState { text_model, ..LogState::default() },
                 coverage: Coverage::default(),
                 aged_end: 0,
+                follows_shown_logs: false,
             });
             self.changed.push(index);
             index
@@ -182,6 +186,10 @@ impl Logs {
         let state = self.edit_state(index);
         state.known_end = state.known_end.max(message.id.sequence + 1);
         for (other, entry) in self.read_lineage(message) {
+            let incarnation = self[other].id.incarnation;
+            if !self[index].state.predecessors.contains(&incarnation) {
+                self.edit_state(index).predecessors.push(incarnation);
+            }
             let state = self.edit_state(other);
             match entry {
                 LineageEntry::Predecessor { end, is_final, .. } => {

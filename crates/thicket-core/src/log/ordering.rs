@@ -20,7 +20,7 @@ impl Logs {
         if let Some(message) = new_message.filter(|message| message.id.sequence < state.shown_end)
             && state.gaps.iter().any(|gap| gap.contains(&message.id.sequence))
         {
-            self.append_to_timeline(store, message, Delivery::Recovered);
+            self.append_to_timeline(store, index, message, Delivery::Recovered);
         }
         self.advance_backfill(store, index);
         let may_release_others =
@@ -68,31 +68,34 @@ impl Logs {
 
     /// Shows the next message of a log if it is visible. Returns `false` if it waits for a predecessor log.
     fn pass_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> bool {
-        let mut predecessors = Vec::new();
         for (other, entry) in self.read_lineage(message) {
-            match entry {
-                LineageEntry::Predecessor { end, .. } if self[other].state.shown_end < end => return false,
-                LineageEntry::Predecessor { .. } => predecessors.push(other),
-                LineageEntry::Gap { .. } => {}
+            if matches!(entry, LineageEntry::Predecessor { end, .. } if self[other].state.shown_end < end) {
+                return false;
             }
         }
-        predecessors.into_iter().for_each(|other| self.edit_state(other).is_superseded = true);
         if self.is_visible(message) {
-            self.edit_state(index).has_shown_messages = true;
-            let delivery = if self.follows_all_shown(index) { Delivery::InOrder } else { Delivery::Recovered };
-            self.append_to_timeline(store, message, delivery);
+            let is_newest = index == self.current || self[index].follows_shown_logs || self.follows_shown_logs(index);
+            self.logs[index].follows_shown_logs = is_newest;
+            self.append_to_timeline(
+                store,
+                index,
+                message,
+                if is_newest { Delivery::InOrder } else { Delivery::Recovered },
+            );
         }
         true
     }
 
-    /// Returns whether the next message of a log is known to be newer than all shown messages of its origin.
-    fn follows_all_shown(&self, index: LogIndex) -> bool {
-        let is_concurrent = |&other: &LogIndex| {
-            other != index && self[other].state.has_shown_messages && !self[other].state.is_superseded
-        };
-        index == self.current
-            || !self[index].state.is_superseded
-                && !self.list_origin_logs(self[index].id.origin).iter().any(is_concurrent)
+    /// Returns whether a chain of lineage records leads from log `index` to every other log of its origin that has shown
+    /// messages. After a disk loss two logs may have no such chain in either direction, even if a third follows both.
+    fn follows_shown_logs(&self, index: LogIndex) -> bool {
+        let mut unreached = self.list_origin_logs(self[index].id.origin).to_vec();
+        let mut frontier: Vec<_> = unreached.extract_if(.., |other| *other == index).collect();
+        while let Some(successor) = frontier.pop() {
+            let predecessors = &self[successor].state.predecessors;
+            frontier.extend(unreached.extract_if(.., |other| predecessors.contains(&self[*other].id.incarnation)));
+        }
+        !unreached.iter().any(|&other| self[other].state.has_shown_messages)
     }
 
     /// If the origin has declared the next sequence number lost, shows the gap and returns its end.
@@ -112,7 +115,13 @@ impl Logs {
         Some(end)
     }
 
-    fn append_to_timeline(&mut self, store: &mut Store, message: &Arc<Message>, delivery: Delivery) {
+    fn append_to_timeline(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>, delivery: Delivery) {
+        if !self[index].state.has_shown_messages {
+            self.edit_state(index).has_shown_messages = true;
+            self.by_origin[&message.id.log.origin]
+                .iter()
+                .for_each(|&other| self.logs[other].follows_shown_logs = false);
+        }
         if store.run_operation(|storage| storage.show_message(message, delivery)) {
             self.events.push(Event::Shown(message.clone(), delivery));
         }
@@ -136,7 +145,7 @@ impl Logs {
                 break;
             }
             messages.retain(|message| self.is_visible(message));
-            messages.iter().for_each(|message| self.append_to_timeline(store, message, Delivery::History));
+            messages.iter().for_each(|message| self.append_to_timeline(store, index, message, Delivery::History));
             self.edit_state(index).backfill.start = end;
         }
     }

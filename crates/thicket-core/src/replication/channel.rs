@@ -1,5 +1,7 @@
 //! The state of one log on one link, for one session.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use crate::link::Links;
@@ -60,8 +62,8 @@ pub struct Channel {
     pub shared_expiry: u32,
     /// Messages that the peer is known to hold. A request that was made before they arrived may still list them.
     pub peer_holds: RangeSet,
-    /// `peer_holds` at the last call of [`Self::expire_records`].
-    peer_held: RangeSet,
+    /// `peer_holds` when this node sent its unanswered `Barrier`.
+    expiring_holds: RangeSet,
     /// Messages that are in unresolved frames or in unfinished transfers.
     pub in_flight: RangeSet,
     pub lanes: SmallVec<[Lane; 1]>,
@@ -76,7 +78,7 @@ impl Channel {
             shared_extent: 0,
             shared_expiry: 0,
             peer_holds: RangeSet::default(),
-            peer_held: RangeSet::default(),
+            expiring_holds: RangeSet::default(),
             in_flight: RangeSet::default(),
             lanes: SmallVec::from_elem(Lane::default(), redundancy),
             search: None,
@@ -112,11 +114,20 @@ impl Channel {
         }
     }
 
-    /// Forgets the messages that the peer held at the previous call, unless a request still lists them. A session ends
-    /// long before one of its records could be delayed for the interval between two calls.
-    pub fn expire_records(&mut self) {
-        self.lanes.iter().for_each(|lane| self.peer_held.subtract(&lane.pending));
-        self.peer_holds = self.peer_holds.get_difference(&self.peer_held);
-        self.peer_held = self.peer_holds.clone();
+    /// Marks the entries of `peer_holds` for expiry, and returns whether there are any.
+    pub fn mark_holdings(&mut self) -> bool {
+        self.expiring_holds = self.peer_holds.clone();
+        self.lanes.iter().for_each(|lane| self.expiring_holds.subtract(&lane.pending));
+        !self.expiring_holds.is_empty()
+    }
+
+    /// Forgets the marked entries of `peer_holds`, except those that a request lists or that are in `unresolved` answers.
+    pub fn expire_holdings(&mut self, unresolved: impl Iterator<Item = Range<u32>>) {
+        let mut expired = std::mem::take(&mut self.expiring_holds);
+        self.lanes.iter().for_each(|lane| expired.subtract(&lane.pending));
+        self.search.iter().for_each(|search| expired.subtract(&search.peer_fetches));
+        unresolved.for_each(|sequences| expired.remove(sequences));
+        expired.subtract(&self.in_flight);
+        self.peer_holds = self.peer_holds.get_difference(&expired);
     }
 }

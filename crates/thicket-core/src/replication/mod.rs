@@ -18,7 +18,7 @@ mod sending;
 mod supply;
 mod transfers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use channel::{Channel, Flow};
@@ -67,6 +67,7 @@ struct Peer {
     own_names: Vec<LogIndex>,
     peer_names: Vec<LogIndex>,
     is_ready: bool,
+    awaits_barrier_echo: bool,
     compressor: Compressor,
     decompressor: Decompressor,
     queues: SendQueues,
@@ -171,8 +172,29 @@ impl Replicator {
         }
     }
 
-    pub fn expire_records(&mut self) {
-        self.channels.0.iter_mut().flatten().for_each(Channel::expire_records);
+    /// Starts to forget which messages each peer holds, which bounds the memory of a long session. A request that was
+    /// written before a message arrived may be delayed without limit, so the entries stay until a `BarrierEcho`.
+    pub fn send_barriers(&mut self, links: &mut Links) {
+        let mut marked_links = BTreeSet::new();
+        for channel in self.channels.0.iter_mut().flatten() {
+            if !self.peers.get_mut(channel.link).awaits_barrier_echo && channel.mark_holdings() {
+                marked_links.insert(channel.link);
+            }
+        }
+        for link in marked_links {
+            self.peers.get_mut(link).awaits_barrier_echo = true;
+            links.enqueue_record(link, Record::Log(LogRecord::Barrier));
+        }
+    }
+
+    fn handle_barrier_echo(&mut self, link: LinkId) {
+        let peer = self.peers.get_mut(link);
+        peer.awaits_barrier_echo = false;
+        for (log, channels) in self.channels.0.iter_mut().enumerate() {
+            for channel in channels.iter_mut().filter(|channel| channel.link == link) {
+                channel.expire_holdings(peer.sent_data.iter().flat_map(|data| data.list_answered_ranges(log)));
+            }
+        }
     }
 
     /// Returns how many existing sequence numbers the peer on `link` has requested and not been sent.

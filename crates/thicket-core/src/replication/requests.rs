@@ -145,6 +145,11 @@ impl Replicator {
 
     fn request_needs(&mut self, context: &mut Context, link: LinkId, target: FlowTarget) {
         let channel = self.channels.list_mut(target.log).iter().find(|channel| channel.link == link);
+        // If the trees change faster than the link carries records, each change would queue a `Want` and a `Cancel`.
+        if channel.is_some_and(|channel| !context.links.is_processed(link, channel.lanes[target.replica].cancel_ticket))
+        {
+            return;
+        }
         let requested = channel.map(|channel| channel.lanes[target.replica].requested.clone()).unwrap_or_default();
         let mut spans: Vec<Range<u32>> = Vec::new();
         for range in self.find_needs(context, target.log, target.replica, &requested).iter() {
@@ -214,6 +219,10 @@ impl Replicator {
                 context.logs.record_supplier_expiry(context.store, log, end);
             }
             LogRecord::Ready => peer.is_ready = true,
+            LogRecord::Barrier => {
+                context.send_record(link, LogRecord::BarrierEcho);
+            }
+            LogRecord::BarrierEcho => self.handle_barrier_echo(link),
             LogRecord::Open { log, replica, is_unfiltered } => {
                 check_below("flow count", peer.compressor.get_flow_count() as u64, MAX_TABLE_LENGTH)?;
                 check_below("replica", replica as u64, context.config.federation.redundancy)?;

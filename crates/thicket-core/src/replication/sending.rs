@@ -232,6 +232,7 @@ impl Replicator {
             peer.cancelled_lanes.pop_front_if(|(ticket, _)| context.links.is_processed(link, *ticket))
         {
             let channel = self.channels.find_or_add(context, link, lane.log);
+            context.logs.mark_changed(lane.log);
             if channel.lanes[lane.replica].outgoing.is_some() {
                 peer.queues.schedule_lane(context, channel, lane, true);
             }

@@ -17,7 +17,7 @@ use crate::wire::control::{Record, Root, TreeRecord};
 
 /// An orphan waits this long for its best candidate to be confirmed, before it takes a worse one or tells its subtree.
 const VERIFY_TIMEOUT_S: f64 = 16.0;
-const VERIFY_INTERVAL_S: f64 = 60.0;
+const STABLE_CHECK_INTERVAL_S: f64 = 60.0;
 const CONFIRMATION_LIFETIME_S: f64 = 20.0;
 /// Moves in the subtree can make a node appear in a child's interest for a while without a loop.
 const LOOP_TIMEOUT_S: f64 = 45.0;
@@ -84,6 +84,7 @@ impl Attachment {
         self.verifications.retain(|(other, _)| *other != link);
         self.confirmations.retain(|(other, _)| *other != link);
         self.confirmations.push((link, now));
+        self.forwarded_to.take_if(|parent| *parent == link);
     }
 
     fn record_loss(&mut self, now: Instant, root: Option<Root>) {
@@ -109,6 +110,8 @@ impl Forest {
         let tree = &mut self.trees[index];
         tree.previous_parent.take_if(|(previous, _)| *previous == link);
         tree.attachment.forwarded_to.take_if(|parent| *parent == link);
+        // The control stream is reliable, so a `Verify` is repeated only after its link has failed.
+        tree.attachment.verifications.retain(|(other, _)| *other != link);
         if tree.parent == Some(link) {
             self.repair_count += 1;
             tree.parent = tree.previous_parent.take().map(|(previous, _)| previous);
@@ -136,7 +139,6 @@ impl Forest {
     pub(super) fn update_attachment(&mut self, now: Instant, links: &mut Links, index: usize) {
         let tree = &mut self.trees[index];
         tree.previous_parent.take_if(|(_, deadline)| *deadline <= now);
-        tree.attachment.verifications.retain(|(_, time)| now.get_seconds_since(*time) < VERIFY_INTERVAL_S);
         tree.attachment.confirmations.retain(|(_, time)| now.get_seconds_since(*time) < CONFIRMATION_LIFETIME_S);
 
         self.break_loop(now, index);
@@ -153,7 +155,7 @@ impl Forest {
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let is_stable =
             tree.root.is_some() && (is_root || tree.parent.is_some()) && tree.attachment.in_own_subtree_since.is_none();
-        let interval_s = if is_stable { VERIFY_INTERVAL_S } else { CHECK_INTERVAL_S };
+        let interval_s = if is_stable { STABLE_CHECK_INTERVAL_S } else { CHECK_INTERVAL_S };
         tree.attachment.check_at =
             now.add_seconds(interval_s).min(tree.previous_parent.map_or(Instant::NEVER, |(_, deadline)| deadline));
     }

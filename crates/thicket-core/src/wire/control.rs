@@ -95,6 +95,9 @@ pub enum LogRecord {
     },
     /// The sender has named all that it knows of the receiver's own logs.
     Ready,
+    /// Asks for a `BarrierEcho`, which proves that the receiver's earlier requests have all arrived.
+    Barrier,
+    BarrierEcho,
     /// Defines the sender's next flow index.
     Open {
         log: LogName,
@@ -180,7 +183,7 @@ impl BatchCoder {
                 self.write_name(*log, writer);
                 writer.write_golomb(*end, 4);
             }
-            LogRecord::Ready => {}
+            LogRecord::Ready | LogRecord::Barrier | LogRecord::BarrierEcho => {}
             LogRecord::Open { log, replica, is_unfiltered } => {
                 self.write_name(*log, writer);
                 writer.write_unary(*replica as u32 * 2 + u32::from(*is_unfiltered));
@@ -221,6 +224,8 @@ impl BatchCoder {
             }
             11 => return decode_load(reader).map(Record::Load),
             12 => LogRecord::Extent { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? },
+            25 => LogRecord::Barrier,
+            26 => LogRecord::BarrierEcho,
             29 => LogRecord::Expired { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? },
             HELLO_CODE => {
                 let wire_version = reader.read_golomb(1)?;
@@ -274,6 +279,8 @@ fn get_type_code(record: &Record) -> u32 {
         Record::Tree(_, TreeRecord::Confirm) => 10,
         Record::Load(_) => 11,
         Record::Log(LogRecord::Extent { .. }) => 12,
+        Record::Log(LogRecord::Barrier) => 25,
+        Record::Log(LogRecord::BarrierEcho) => 26,
         Record::Log(LogRecord::Expired { .. }) => 29,
         Record::Congestion(_) => 28,
         Record::Hello { .. } => HELLO_CODE,
