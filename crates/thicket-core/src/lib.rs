@@ -2,6 +2,7 @@
 
 mod admission;
 mod config;
+pub mod directory;
 mod engine;
 mod event;
 mod federation;

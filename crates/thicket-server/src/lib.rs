@@ -1,5 +1,7 @@
 //! The Thicket daemon: modem adapters, client APIs and web page. Start at [`Server`].
 
+pub mod accounts;
+mod api;
 pub mod config;
 pub mod driver;
 pub mod files;
@@ -12,6 +14,8 @@ pub mod provision;
 mod retention;
 pub mod roster;
 mod server;
+#[expect(dead_code, unused_imports, reason = "parts are for the Matrix API")]
+mod service;
 pub mod testing;
 pub mod text;
 

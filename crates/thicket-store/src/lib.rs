@@ -4,6 +4,7 @@
 //! [`ReaderPool`].
 
 mod backup;
+pub mod client;
 mod directory;
 mod error;
 mod reader;

@@ -24,6 +24,7 @@ impl LoadedFiles {
     /// Validates `config` and reads its roster, key and models. An error lists every problem found.
     pub fn load(config: ServerConfig) -> Result<Self> {
         let mut problems = config.find_problems();
+        config.client.check_files(&mut problems);
         let roster = problems.record_error("roster_file", Roster::load(&config.roster_file));
         let key = problems.record_error("key_file", ServerKey::load(&config.key_file));
         let previous_key = config

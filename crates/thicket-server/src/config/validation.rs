@@ -11,6 +11,7 @@ const MAX_DATAGRAM_BYTES: u32 = 65_507;
 impl ServerConfig {
     pub(crate) fn find_problems(&self) -> Problems {
         let mut problems = Problems::default();
+        self.client.check_listen_address(self.listen, &mut problems);
         let operator = &self.operator;
         let is_allowed = operator.allow_remote || operator.listen.ip().is_loopback();
         let rule = "a loopback address unless operator.allow_remote is true";

@@ -15,6 +15,7 @@ mod serve;
 mod sim;
 mod sim_fuzz;
 mod status;
+mod user;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -32,6 +33,9 @@ pub enum Command {
     Serve(serve::Command),
     /// Show a running server's links, trees, backlog and catch-up progress
     Status(status::Command),
+    /// Add, disable and reset users, and manage their tokens
+    #[command(subcommand)]
+    User(user::Command),
     /// Simulate a federation file, and list its overloaded camps and single points of failure
     Plan(plan::Command),
     /// Write the roster, each camp's configuration and signed roster updates from a federation file
@@ -60,6 +64,7 @@ impl Command {
             Self::Link(command) => command.run(),
             Self::Serve(command) => command.run(),
             Self::Status(command) => command.run(),
+            Self::User(command) => command.run(),
             Self::Plan(command) => command.run(),
             Self::Provision(command) => command.run(),
             Self::Config(command) => command.run(),

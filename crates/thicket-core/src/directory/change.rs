@@ -1,0 +1,176 @@
+//! Turns a user's request into records.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::record::{Declaration, Record};
+use super::{
+    Access, Description, Directory, MAX_NAME_BYTES, Member, Membership, Room, UserId, get_creator, is_valid_name,
+};
+use crate::{Draft, Instant, Message, MessageKind, Node, Priority, RoomId, SendError, Storage};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    /// Creates the room, whose ID comes from [`RoomId::from_creator`], and invites `invitees` to it.
+    Create {
+        description: Description,
+        invitees: Vec<UserId>,
+    },
+    Invite(UserId),
+    Join,
+    /// For an open room this makes the server leave, so request it only for the last local user.
+    Leave,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeError {
+    #[error("name {0:?} must have 1 to {MAX_NAME_BYTES} bytes, without control characters or surrounding spaces")]
+    InvalidName(String),
+    #[error("room ID {:x} is in use or belongs to another server", .0.0)]
+    UnavailableId(RoomId),
+    #[error("the room is unknown")]
+    UnknownRoom,
+    #[error("user {0:?} is not in the room")]
+    NotMember(Arc<str>),
+    #[error("the room is invite-only, and user {0:?} has no invitation")]
+    NotInvited(Arc<str>),
+    #[error("an open room has no invitations, since every user can join it")]
+    OpenRoom,
+    #[error("a direct room has exactly two users")]
+    DirectRoom,
+}
+
+/// The records that make one change.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    room: RoomId,
+    pub(super) drafts: Vec<Draft>,
+}
+
+impl Plan {
+    /// Sends the records up to the first that is refused. Returns those sent, to be applied once they are committed,
+    /// and the refusal. Call [`Subscription::update_node`](super::Subscription::update_node) afterwards in either case.
+    pub fn send_records<S: Storage + 'static>(
+        self,
+        node: &mut Node<S>,
+        now: Instant,
+    ) -> (Vec<Message>, Result<(), SendError>) {
+        let mut messages = Vec::new();
+        let result = self.drafts.into_iter().try_for_each(|draft| {
+            node.join_room(now, self.room);
+            let id = node.send_message(now, draft.clone())?;
+            messages.push(draft.into_message(id, 0, 0));
+            Ok(())
+        });
+        (messages, result)
+    }
+}
+
+impl Directory {
+    /// Returns the records by which this server's user `user` makes `change` to `room`. There may be none.
+    pub fn plan_change(&self, room: RoomId, user: &Arc<str>, change: Change) -> Result<Plan, ChangeError> {
+        let author = UserId { server: self.server, name: user.clone() };
+        let records = match change {
+            Change::Create { description, invitees } => self.plan_creation(room, &author, description, invitees)?,
+            Change::Invite(invitee) => self.plan_invitation(room, &author, invitee)?,
+            Change::Join => self.plan_declaration(room, &author, true)?,
+            Change::Leave => self.plan_declaration(room, &author, false)?,
+        };
+        let build_draft = |record: Record| Draft {
+            room: if record.is_global() { RoomId::FEDERATION } else { room },
+            kind: MessageKind::Directory,
+            priority: Priority::Normal,
+            user: if record.is_global() { Arc::default() } else { user.clone() },
+            payload: record.encode().into(),
+        };
+        Ok(Plan { room, drafts: records.into_iter().map(build_draft).collect() })
+    }
+
+    fn find_described_room(&self, id: RoomId) -> Result<(&Room, Access), ChangeError> {
+        let room = self.get_room(id).ok_or(ChangeError::UnknownRoom)?;
+        Ok((room, room.get_description().ok_or(ChangeError::UnknownRoom)?.access))
+    }
+
+    fn plan_creation(
+        &self,
+        id: RoomId,
+        author: &UserId,
+        description: Description,
+        invitees: Vec<UserId>,
+    ) -> Result<Vec<Record>, ChangeError> {
+        if !id.is_created() || get_creator(id) != self.server || self.rooms.contains_key(&id) {
+            return Err(ChangeError::UnavailableId(id));
+        }
+        if description.access != Access::Direct && !is_valid_name(&description.name) {
+            return Err(ChangeError::InvalidName(description.name));
+        }
+        let invitees: BTreeSet<_> = invitees.into_iter().filter(|invitee| invitee != author).collect();
+        let mut records = vec![match description.access {
+            Access::Open if !invitees.is_empty() => return Err(ChangeError::OpenRoom),
+            Access::Direct if invitees.len() != 1 => return Err(ChangeError::DirectRoom),
+            Access::Open => {
+                Record::Announce { nonce: id.0 as u32, name: description.name, is_urgent: description.is_urgent }
+            }
+            Access::InviteOnly | Access::Direct => Record::Describe(description),
+        }];
+        for invitee in invitees {
+            records.extend(self.build_invitation(id, invitee)?);
+        }
+        Ok(records)
+    }
+
+    fn plan_invitation(&self, id: RoomId, author: &UserId, invitee: UserId) -> Result<Vec<Record>, ChangeError> {
+        let (room, access) = self.find_described_room(id)?;
+        match (access, room.get_membership(&invitee)) {
+            (Access::Open, _) => Err(ChangeError::OpenRoom),
+            _ if self.get_local_membership(id, &author.name) != Membership::Joined => {
+                Err(ChangeError::NotMember(author.name.clone()))
+            }
+            (Access::Direct, None) => Err(ChangeError::DirectRoom),
+            (_, Some(Membership::Joined | Membership::Invited)) => Ok(Vec::new()),
+            _ => self.build_invitation(id, invitee),
+        }
+    }
+
+    /// Invites the invitee's server even if it appears to be in the room, because it may be leaving concurrently.
+    fn build_invitation(&self, room: RoomId, invitee: UserId) -> Result<Vec<Record>, ChangeError> {
+        if !is_valid_name(&invitee.name) {
+            return Err(ChangeError::InvalidName(invitee.name.to_string()));
+        }
+        let server = invitee.server;
+        let server_record = (server != self.server).then_some(Record::InviteServer { room, server });
+        Ok(server_record.into_iter().chain([Record::InviteUser(invitee)]).collect())
+    }
+
+    fn plan_declaration(&self, id: RoomId, author: &UserId, is_joined: bool) -> Result<Vec<Record>, ChangeError> {
+        let (room, access) = self.find_described_room(id)?;
+        let build_declaration = |member: Option<&Member>, max_answered_count: usize| Declaration {
+            version: member.map_or(0, |member| member.declaration.version).saturating_add(1),
+            is_joined,
+            answered_count: member.map_or(0, |member| member.invitations.len().min(max_answered_count) as u32),
+        };
+        let declare_server = |max_answered_count| Record::DeclareServer {
+            room: id,
+            is_open: access == Access::Open,
+            declaration: build_declaration(room.servers.get(&self.server), max_answered_count),
+        };
+        if access == Access::Open {
+            return Ok(Vec::from_iter((self.is_subscribed(id) != is_joined).then(|| declare_server(0))));
+        }
+        match (self.get_local_membership(id, &author.name), is_joined) {
+            (Membership::Joined, true) | (Membership::Left, false) => return Ok(Vec::new()),
+            (Membership::Left, true) => return Err(ChangeError::NotInvited(author.name.clone())),
+            _ => {}
+        }
+        let mut records = vec![Record::DeclareUser(build_declaration(room.users.get(author), usize::MAX))];
+        let local_users = room.users.iter().filter(|(user, _)| user.server == self.server);
+        if !is_joined
+            && local_users.clone().all(|(user, member)| user == author || member.get_membership() == Membership::Left)
+        {
+            // An `InviteServer` whose `InviteUser` has not arrived stays unanswered, and so keeps the server subscribed.
+            let invitations = local_users.flat_map(|(_, member)| &member.invitations);
+            records.push(declare_server(invitations.filter(|id| id.log.origin != self.server).count()));
+        }
+        Ok(records)
+    }
+}

@@ -1,0 +1,154 @@
+//! The payloads of [`MessageKind::Directory`](crate::MessageKind::Directory) messages.
+//!
+//! The first byte holds the format version (2 bits), the record type (3 bits) and flags (3 bits). Integers are LEB128.
+//! A room is its creator's index and a 4-byte nonce. A name is the rest of the payload.
+
+use super::{Access, Description, UserId, is_valid_name};
+use crate::message::{RoomId, ServerId};
+
+const FORMAT_VERSION: u8 = 0;
+
+/// What a server or a user last declared about its own membership. The greatest value wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Declaration {
+    pub version: u32,
+    pub is_joined: bool,
+    /// The number of invitations that this declaration answers.
+    pub answered_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Record {
+    /// To every server: the origin created an open room.
+    Announce { nonce: u32, name: String, is_urgent: bool },
+    /// To every server: the origin joined or left a room. Only the origin retains it for a private room.
+    DeclareServer { room: RoomId, is_open: bool, declaration: Declaration },
+    /// To every server: an invitation for a user of `server` follows in a private room. Only `server` retains it.
+    InviteServer { room: RoomId, server: ServerId },
+    /// In a private room: the message's user created it.
+    Describe(Description),
+    /// In a private room.
+    InviteUser(UserId),
+    /// In a private room: the message's user joined or left it.
+    DeclareUser(Declaration),
+}
+
+impl Record {
+    /// Returns whether the record travels in [`RoomId::FEDERATION`] rather than in the room that it is about.
+    pub fn is_global(&self) -> bool {
+        matches!(self, Self::Announce { .. } | Self::DeclareServer { .. } | Self::InviteServer { .. })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = vec![0];
+        let (record_type, flags) = match self {
+            Self::Announce { nonce, name, is_urgent } => {
+                bytes.extend(nonce.to_be_bytes());
+                bytes.extend(name.bytes());
+                (0, [*is_urgent, false])
+            }
+            Self::DeclareServer { room, is_open, declaration } => {
+                write_room(&mut bytes, *room);
+                write_declaration(&mut bytes, declaration);
+                (1, [declaration.is_joined, *is_open])
+            }
+            Self::InviteServer { room, server } => {
+                write_room(&mut bytes, *room);
+                write_integer(&mut bytes, server.0.into());
+                (2, [false, false])
+            }
+            Self::Describe(description) => {
+                bytes.extend(description.name.bytes());
+                (3, [description.is_urgent, description.access == Access::Direct])
+            }
+            Self::InviteUser(user) => {
+                write_integer(&mut bytes, user.server.0.into());
+                bytes.extend(user.name.bytes());
+                (4, [false, false])
+            }
+            Self::DeclareUser(declaration) => {
+                write_declaration(&mut bytes, declaration);
+                (5, [declaration.is_joined, false])
+            }
+        };
+        bytes[0] = FORMAT_VERSION << 6 | record_type << 3 | u8::from(flags[1]) << 1 | u8::from(flags[0]);
+        bytes
+    }
+
+    /// Returns `None` for a malformed payload, and for an unknown version or type.
+    pub fn decode(payload: &[u8]) -> Option<Self> {
+        let (&header, rest) = payload.split_first().filter(|(header, _)| **header >> 6 == FORMAT_VERSION)?;
+        let (mut reader, flags) = (Reader(rest), [header & 1 != 0, header & 2 != 0]);
+        let record = match header >> 3 & 7 {
+            0 => Self::Announce { nonce: reader.read_nonce()?, name: reader.read_name()?, is_urgent: flags[0] },
+            1 => Self::DeclareServer {
+                room: reader.read_room()?,
+                is_open: flags[1],
+                declaration: reader.read_declaration(flags[0])?,
+            },
+            2 => Self::InviteServer { room: reader.read_room()?, server: reader.read_server()? },
+            3 if flags[1] => Self::Describe(Description::new_direct()),
+            3 => Self::Describe(Description {
+                name: reader.read_name()?,
+                access: Access::InviteOnly,
+                is_urgent: flags[0],
+            }),
+            4 => Self::InviteUser(UserId { server: reader.read_server()?, name: reader.read_name()?.into() }),
+            5 => Self::DeclareUser(reader.read_declaration(flags[0])?),
+            _ => return None,
+        };
+        reader.0.is_empty().then_some(record)
+    }
+}
+
+fn write_integer(bytes: &mut Vec<u8>, mut value: u32) {
+    while value >= 0x80 {
+        bytes.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    bytes.push(value as u8);
+}
+
+fn write_room(bytes: &mut Vec<u8>, room: RoomId) {
+    write_integer(bytes, super::get_creator(room).0.into());
+    bytes.extend((room.0 as u32).to_be_bytes());
+}
+
+fn write_declaration(bytes: &mut Vec<u8>, declaration: &Declaration) {
+    write_integer(bytes, declaration.version);
+    if declaration.answered_count > 0 {
+        write_integer(bytes, declaration.answered_count);
+    }
+}
+
+struct Reader<'a>(&'a [u8]);
+
+impl Reader<'_> {
+    fn read_integer(&mut self) -> Option<u32> {
+        let length = self.0.iter().take(5).position(|byte| *byte < 0x80)? + 1;
+        let bytes = self.0.split_off(..length)?;
+        bytes.iter().rfold(0, |value, byte| value << 7 | u64::from(byte & 0x7f)).try_into().ok()
+    }
+
+    fn read_nonce(&mut self) -> Option<u32> {
+        Some(u32::from_be_bytes(self.0.split_off(..4)?.try_into().ok()?))
+    }
+
+    fn read_server(&mut self) -> Option<ServerId> {
+        Some(ServerId(self.read_integer()?.try_into().ok()?))
+    }
+
+    fn read_room(&mut self) -> Option<RoomId> {
+        Some(RoomId::from_creator(self.read_server()?, self.read_nonce()?))
+    }
+
+    fn read_declaration(&mut self, is_joined: bool) -> Option<Declaration> {
+        let version = self.read_integer()?;
+        let answered_count = if self.0.is_empty() { 0 } else { self.read_integer()? };
+        Some(Declaration { version, is_joined, answered_count })
+    }
+
+    fn read_name(&mut self) -> Option<String> {
+        str::from_utf8(std::mem::take(&mut self.0)).ok().filter(|name| is_valid_name(name)).map(str::to_owned)
+    }
+}

@@ -1,0 +1,74 @@
+//! Password hashing with Argon2id.
+
+use std::ops::RangeInclusive;
+use std::sync::{OnceLock, mpsc};
+
+use anyhow::{Result, anyhow, ensure};
+use argon2::password_hash::phc::PasswordHash;
+use argon2::password_hash::{PasswordHasher, PasswordVerifier as _};
+use argon2::{Argon2, Params};
+use tokio::sync::oneshot;
+
+use crate::keys::generate_secret;
+
+const PASSWORD_BYTES: RangeInclusive<usize> = 8..=1024;
+/// Less memory and more passes than the default of 19 MiB and 2, so that a server stays within 32 MB.
+const MEMORY_KIB: u32 = 7168;
+const PASS_COUNT: u32 = 5;
+const MAX_QUEUED_VERIFICATIONS: usize = 256;
+
+/// Returns a password of 80 random bits, without characters that are easily confused.
+pub fn generate_password() -> String {
+    const ALPHABET: &[u8; 32] = b"abcdefghijkmnpqrstuvwxyz23456789";
+    let encode_group = |bytes: &[u8]| bytes.iter().map(|byte| char::from(ALPHABET[usize::from(byte % 32)])).collect();
+    generate_secret()[..16].chunks(4).map(encode_group).collect::<Vec<String>>().join("-")
+}
+
+pub(super) fn hash_password(password: &str) -> Result<String> {
+    let byte_count = password.len();
+    let (minimum, maximum) = PASSWORD_BYTES.into_inner();
+    ensure!(
+        PASSWORD_BYTES.contains(&byte_count),
+        "password has {byte_count} bytes, but must have {minimum} to {maximum}"
+    );
+    let hasher = Argon2::from(Params::new(MEMORY_KIB, PASS_COUNT, 1, None).expect("the constants are within range"));
+    let hash =
+        hasher.hash_password(password.as_bytes()).map_err(|error| anyhow!("cannot hash the password: {error}"))?;
+    Ok(hash.to_string())
+}
+
+fn is_password_correct(password: &str, hash: Option<&str>) -> bool {
+    if !PASSWORD_BYTES.contains(&password.len()) {
+        return false;
+    }
+    let Some(hash) = hash.and_then(|hash| PasswordHash::new(hash).ok()) else {
+        // The response time must not reveal whether the user exists.
+        std::hint::black_box(hash_password(password).ok());
+        return false;
+    };
+    Argon2::default().verify_password(password.as_bytes(), &hash).is_ok()
+}
+
+type Verification = (String, Option<String>, oneshot::Sender<bool>);
+
+/// Verifies passwords on one thread. On a thread pool, the allocator would retain Argon2's memory for each thread.
+#[derive(Default)]
+pub(crate) struct PasswordVerifier(OnceLock<mpsc::SyncSender<Verification>>);
+
+impl PasswordVerifier {
+    /// Returns whether `password` matches `hash`, or `None` if the queue is full.
+    pub async fn verify_password(&self, password: String, hash: Option<String>) -> Option<bool> {
+        let queue = self.0.get_or_init(|| {
+            let (sender, receiver) = mpsc::sync_channel::<Verification>(MAX_QUEUED_VERIFICATIONS);
+            std::thread::spawn(move || {
+                for (password, hash, reply) in receiver {
+                    reply.send(is_password_correct(&password, hash.as_deref())).ok();
+                }
+            });
+            sender
+        });
+        let (reply, result) = oneshot::channel();
+        queue.try_send((password, hash, reply)).ok()?;
+        result.await.ok()
+    }
+}

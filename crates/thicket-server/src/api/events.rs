@@ -1,0 +1,85 @@
+//! The stream of server-sent events.
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use futures_util::{Stream, StreamExt, stream};
+use serde::Deserialize;
+use serde_json::json;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::{Routes, ServiceState, parse_cursor};
+use crate::http::extract::Query;
+use crate::service::{Entry, Item, Notice, Result, Service, Session};
+
+type EventResult = Result<Event, axum::Error>;
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new().routes(routes!(stream_events))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct StreamParameters {
+    /// A cursor, or `0` for the start of the timeline. The default is its end.
+    after: Option<String>,
+    /// Also sends `typing`, `presence`, `held`, `forwarded`, `read`, `rooms` and `status` events, which have no ID.
+    #[serde(default)]
+    notices: bool,
+}
+
+/// Stream the `message` and `gap` events of all joined rooms
+#[utoipa::path(get, path = "/v1/events",
+    params(StreamParameters, ("Last-Event-ID" = Option<String>, Header, description = "Overrides `after`")),
+    responses((status = OK, content_type = "text/event-stream", body = String)))]
+async fn stream_events(
+    State(service): ServiceState,
+    session: Session,
+    headers: HeaderMap,
+    Query(StreamParameters { after, notices: has_notices }): Query<StreamParameters>,
+) -> Result<Sse<impl Stream<Item = EventResult>>> {
+    let cursor = match headers.get("last-event-id").filter(|value| !value.is_empty()) {
+        Some(value) => Some(parse_cursor("Last-Event-ID", &String::from_utf8_lossy(value.as_bytes()))?),
+        None => after.map(|after| parse_cursor("after", &after)).transpose()?,
+    };
+    let position = service.open_feed(cursor).await?;
+    // An ID without data dispatches no event, but lets a client resume a stream that broke before its first message.
+    let start = stream::iter([Ok(Event::default().id(position.cursor.to_string()))]);
+    let batches =
+        stream::unfold((service, session, position), move |(service, mut session, mut position)| async move {
+            // After an error the stream ends, and the client learns the reason when it reconnects.
+            let updates = service.wait_for_updates(&mut session, &mut position).await.ok()?;
+            let mut events: Vec<_> = updates.entries.iter().map(|entry| format_entry(entry)).collect();
+            if has_notices {
+                events.extend(updates.has_room_changes.then(|| Ok(Event::default().event("rooms").data("{}"))));
+                events.extend(updates.notices.iter().map(|notice| format_notice(&service, notice)));
+            }
+            Some((stream::iter(events), (service, session, position)))
+        });
+    Ok(Sse::new(start.chain(batches.flatten())).keep_alive(KeepAlive::default()))
+}
+
+fn format_entry(entry: &Entry) -> EventResult {
+    let event = Event::default().id(entry.cursor.to_string());
+    match &entry.item {
+        Item::Message(message) => event.event("message").json_data(message),
+        Item::Gap(gap) => event.event("gap").json_data(gap),
+    }
+}
+
+fn format_notice(service: &Service, notice: &Notice) -> EventResult {
+    let (name, data) = match notice {
+        Notice::Typing(room) => {
+            ("typing", json!({"room": service.format_room(*room), "users": service.list_typing_users(*room)}))
+        }
+        Notice::Presence(presence) => ("presence", json!(presence)),
+        Notice::Held { room, id } => {
+            ("held", json!({"room": service.format_room(*room), "message_id": id.to_string()}))
+        }
+        Notice::Forwarded { id, .. } => ("forwarded", json!({"message_id": id.to_string()})),
+        Notice::Read { room, user } => ("read", json!({"room": service.format_room(*room), "user": user})),
+        Notice::CatchingUp(is_catching_up) => ("status", json!({"catching_up": is_catching_up})),
+    };
+    Event::default().event(name).json_data(data)
+}

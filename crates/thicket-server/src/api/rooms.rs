@@ -1,0 +1,171 @@
+//! Rooms and their members.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use thicket_core::directory::{Access, Change, Description, UserId};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::{RoomPath, Routes, ServiceState};
+use crate::http::extract::{JsonBody, Path};
+use crate::service::{MemberView, Result, RoomView, Service, Session};
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_rooms, create_room))
+        .routes(routes!(get_room))
+        .routes(routes!(join_room))
+        .routes(routes!(leave_room))
+        .routes(routes!(invite_user))
+        .routes(routes!(set_typing))
+}
+
+/// Parses `USER@SERVER`, or `USER` for a user of this server.
+fn parse_user(service: &Service, address: &str) -> Result<UserId> {
+    let (user, server) = address.split_once('@').unwrap_or((address, &service.context.config.name));
+    service.resolve_user(user, server)
+}
+
+#[derive(Serialize, ToSchema)]
+struct RoomList {
+    rooms: Vec<RoomSummary>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct RoomSummary {
+    #[serde(flatten)]
+    room: RoomView,
+    /// At most 100.
+    unread_count: u32,
+    unread_urgent_count: u32,
+}
+
+/// List the rooms that the user has joined, is invited to, or can join
+#[utoipa::path(get, path = "/v1/rooms", responses((status = OK, body = RoomList)))]
+async fn list_rooms(State(service): ServiceState, session: Session) -> Result<Json<RoomList>> {
+    let rooms = service.list_rooms(&session);
+    let counts = service.count_unread(&session, rooms.iter().map(|room| room.id).collect()).await?;
+    let summarize_room =
+        |(room, (unread_count, unread_urgent_count))| RoomSummary { room, unread_count, unread_urgent_count };
+    Ok(Json(RoomList { rooms: rooms.into_iter().zip(counts).map(summarize_room).collect() }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct CreateRequest {
+    /// Required, except for a direct room.
+    #[serde(default)]
+    name: String,
+    /// The default is `invite_only`.
+    #[schema(value_type = Option<String>, pattern = "^(open|invite_only|direct)$")]
+    access: Option<Access>,
+    /// Makes every message in the room urgent.
+    #[serde(default)]
+    urgent: bool,
+    /// Users as `USER@SERVER`: exactly one for a direct room, and none for an open room.
+    #[serde(default)]
+    invite: Vec<String>,
+}
+
+/// Create a room, or find the existing direct room with a user
+#[utoipa::path(post, path = "/v1/rooms", request_body = CreateRequest, responses((status = CREATED, body = RoomView)))]
+async fn create_room(
+    State(service): ServiceState,
+    mut session: Session,
+    JsonBody(request): JsonBody<CreateRequest>,
+) -> Result<(StatusCode, Json<RoomView>)> {
+    let invitees = request.invite.iter().map(|address| parse_user(&service, address)).collect::<Result<_>>()?;
+    let access = request.access.unwrap_or(Access::InviteOnly);
+    let description = Description { name: request.name, access, is_urgent: request.urgent };
+    let room = service.create_room(&mut session, description, invitees).await?;
+    Ok((StatusCode::CREATED, Json(service.describe_room(&session, room)?)))
+}
+
+#[derive(Serialize, ToSchema)]
+struct RoomDetails {
+    #[serde(flatten)]
+    room: RoomView,
+    servers: Vec<String>,
+    /// For an open room, only the users of this server.
+    members: Vec<MemberView>,
+}
+
+/// Get a joined room's servers and members
+#[utoipa::path(get, path = "/v1/rooms/{room}", params(RoomPath), responses((status = OK, body = RoomDetails)))]
+async fn get_room(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<RoomPath>,
+) -> Result<Json<RoomDetails>> {
+    let room = service.describe_joined_room(&session, service.resolve_room(&session, &path.room)?)?;
+    Ok(Json(RoomDetails {
+        servers: service.list_room_servers(room.id),
+        members: service.list_members(&room).await?,
+        room,
+    }))
+}
+
+async fn apply_change(
+    service: &Arc<Service>,
+    mut session: Session,
+    path: RoomPath,
+    change: Change,
+) -> Result<StatusCode> {
+    let room = service.resolve_room(&session, &path.room)?;
+    service.change_room(&mut session, room, change).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Join an open room, or accept an invitation
+#[utoipa::path(post, path = "/v1/rooms/{room}/join", params(RoomPath), responses((status = NO_CONTENT)))]
+async fn join_room(State(service): ServiceState, session: Session, Path(path): Path<RoomPath>) -> Result<StatusCode> {
+    apply_change(&service, session, path, Change::Join).await
+}
+
+/// Leave a room, or decline an invitation
+#[utoipa::path(post, path = "/v1/rooms/{room}/leave", params(RoomPath), responses((status = NO_CONTENT)))]
+async fn leave_room(State(service): ServiceState, session: Session, Path(path): Path<RoomPath>) -> Result<StatusCode> {
+    apply_change(&service, session, path, Change::Leave).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct InviteRequest {
+    /// `USER@SERVER`, or `USER` on this server.
+    user: String,
+}
+
+/// Invite a user to an invite-only room
+#[utoipa::path(post, path = "/v1/rooms/{room}/invite", params(RoomPath), request_body = InviteRequest,
+    responses((status = NO_CONTENT)))]
+async fn invite_user(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<RoomPath>,
+    JsonBody(request): JsonBody<InviteRequest>,
+) -> Result<StatusCode> {
+    apply_change(&service, session, path, Change::Invite(parse_user(&service, &request.user)?)).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct TypingRequest {
+    /// The default is true.
+    typing: Option<bool>,
+}
+
+/// Show the user as typing for up to 30 seconds
+#[utoipa::path(post, path = "/v1/rooms/{room}/typing", params(RoomPath), request_body = TypingRequest,
+    responses((status = NO_CONTENT)))]
+async fn set_typing(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<RoomPath>,
+    JsonBody(request): JsonBody<TypingRequest>,
+) -> Result<StatusCode> {
+    let room = service.resolve_room(&session, &path.room)?;
+    service.set_typing(&session, room, request.typing.unwrap_or(true)).await.map(|()| StatusCode::NO_CONTENT)
+}

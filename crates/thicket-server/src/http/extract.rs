@@ -1,0 +1,78 @@
+//! Request extractors and the error response that both APIs share.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::{Extension, Json};
+use serde::de::DeserializeOwned;
+
+use super::MAX_REQUEST_BYTES;
+use crate::service::Error;
+
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Path), rejection(Error))]
+pub struct Path<T>(pub T);
+
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Query), rejection(Error))]
+pub struct Query<T>(pub T);
+
+/// A JSON request body, whatever the `Content-Type`. An empty body reads as `{}`.
+pub struct JsonBody<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Error> {
+        let bytes = Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
+            StatusCode::PAYLOAD_TOO_LARGE => {
+                Error::TooLarge(format!("the request body exceeds {MAX_REQUEST_BYTES} bytes"))
+            }
+            _ => Error::Invalid(rejection.body_text()),
+        })?;
+        let result = Json::from_bytes(if bytes.is_empty() { b"{}" } else { &bytes });
+        result.map(|Json(value)| Self(value)).map_err(|rejection| Error::Invalid(rejection.body_text()))
+    }
+}
+
+impl From<PathRejection> for Error {
+    fn from(rejection: PathRejection) -> Self {
+        Self::Invalid(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for Error {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::Invalid(rejection.body_text())
+    }
+}
+
+pub fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+}
+
+/// The response has no body until the API's layer calls [`add_error_body`].
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = self.get_status_code();
+        let retry_after = self.get_retry_after_s().map(|seconds| (header::RETRY_AFTER, seconds.to_string()));
+        let challenge = (status == StatusCode::UNAUTHORIZED).then(|| (header::WWW_AUTHENTICATE, "Bearer".to_owned()));
+        (status, AppendHeaders(retry_after.or(challenge)), Extension(Arc::new(self))).into_response()
+    }
+}
+
+/// If `response` reports an [`Error`], gives it the body that `format_error` returns.
+pub fn add_error_body<T: serde::Serialize>(mut response: Response, format_error: fn(&Error) -> T) -> Response {
+    match response.extensions_mut().remove::<Arc<Error>>() {
+        Some(error) => {
+            response.headers_mut().remove(header::CONTENT_LENGTH);
+            (response.into_parts().0, Json(format_error(&error))).into_response()
+        }
+        None => response,
+    }
+}

@@ -1,0 +1,106 @@
+//! Why the service refused a request.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use thicket_core::directory::ChangeError;
+use thicket_core::{BusyReason, SendError, StorageError};
+use thicket_store::timeline::Cursor;
+
+use crate::driver::CallError;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    TooLarge(String),
+    #[error("the request has no `Authorization: Bearer TOKEN` header")]
+    MissingToken,
+    #[error("the token is unknown or was revoked")]
+    UnknownToken,
+    #[error("the user name or the password is incorrect")]
+    IncorrectPassword,
+    #[error("too many login attempts; retry in {} s", .0.as_secs() + 1)]
+    TooManyLogins(Duration),
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Conflict(String),
+    #[error("cursor \"{0}\" is from another server or from before this server lost data; read again from the start")]
+    StaleCursor(Cursor),
+    #[error("busy: {reason}")]
+    Busy { reason: BusyReason, retry_after: Duration },
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Error {
+    pub fn get_status_code(&self) -> StatusCode {
+        match self {
+            Self::Invalid(_) => StatusCode::BAD_REQUEST,
+            Self::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::MissingToken | Self::UnknownToken => StatusCode::UNAUTHORIZED,
+            Self::IncorrectPassword | Self::Forbidden(_) => StatusCode::FORBIDDEN,
+            Self::NotFound(_) => StatusCode::NOT_FOUND,
+            Self::Conflict(_) => StatusCode::CONFLICT,
+            Self::StaleCursor(_) => StatusCode::GONE,
+            Self::TooManyLogins(_) | Self::Busy { .. } => StatusCode::TOO_MANY_REQUESTS,
+            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+
+    /// Returns the value of the `Retry-After` header, which is at least 1.
+    pub fn get_retry_after_s(&self) -> Option<u64> {
+        let (Self::TooManyLogins(retry_after) | Self::Busy { retry_after, .. }) = self else { return None };
+        Some((retry_after.as_secs_f64().ceil() as u64).max(1))
+    }
+}
+
+impl From<StorageError> for Error {
+    fn from(error: StorageError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<CallError> for Error {
+    fn from(error: CallError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<ChangeError> for Error {
+    fn from(error: ChangeError) -> Self {
+        match error {
+            ChangeError::InvalidName(_) | ChangeError::OpenRoom | ChangeError::DirectRoom => {
+                Self::Invalid(error.to_string())
+            }
+            ChangeError::UnavailableId(_) => Self::Conflict(error.to_string()),
+            ChangeError::UnknownRoom => Self::NotFound(error.to_string()),
+            ChangeError::NotMember(_) | ChangeError::NotInvited(_) => Self::Forbidden(error.to_string()),
+        }
+    }
+}
+
+impl super::Service {
+    pub(super) fn convert_send_error(&self, error: SendError) -> Error {
+        match error {
+            SendError::Busy { reason, retry_after } => {
+                Error::Busy { reason, retry_after: self.context.node.get_clock().convert_to_real(retry_after) }
+            }
+            SendError::NotInRoom(_) => Error::Forbidden(error.to_string()),
+            SendError::InvalidDraft(message) => Error::Invalid(message),
+            SendError::Storage(error) => error.into(),
+        }
+    }
+}

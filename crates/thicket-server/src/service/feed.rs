@@ -1,0 +1,189 @@
+//! The recent end of the timeline and recent notices, from which all waiting clients are served without a query.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use thicket_core::{MessageId, RoomId};
+use thicket_store::client::accounts::get_access_version;
+use thicket_store::timeline::Cursor;
+
+use super::session::AccessVersion;
+use super::{Entry, PageQuery, PresenceView, Result, Service, Session};
+
+const ENTRY_CAPACITY: usize = 256;
+const NOTICE_CAPACITY: usize = 1024;
+/// The most messages that one read takes from the database.
+const BATCH_MESSAGE_COUNT: usize = 100;
+
+/// A change that is not in the timeline. A client that falls far behind misses notices.
+#[derive(Clone, Debug)]
+pub enum Notice {
+    /// The set of users who are typing in the room changed.
+    Typing(RoomId),
+    Presence(PresenceView),
+    Held {
+        room: RoomId,
+        id: MessageId,
+    },
+    Forwarded {
+        id: MessageId,
+        user: Arc<str>,
+    },
+    Read {
+        room: RoomId,
+        user: Arc<str>,
+    },
+    CatchingUp(bool),
+}
+
+impl Notice {
+    fn is_visible(&self, session: &Session) -> bool {
+        match self {
+            Self::Typing(room) | Self::Held { room, .. } => session.has_joined(*room),
+            Self::Forwarded { user, .. } | Self::Read { user, .. } => {
+                session.user.as_ref().is_none_or(|name| name == user)
+            }
+            Self::Presence(_) | Self::CatchingUp(_) => true,
+        }
+    }
+}
+
+pub(super) struct Feed {
+    /// `entries` holds every entry after `start`, up to `end`.
+    start: Cursor,
+    end: Cursor,
+    pub entries: VecDeque<Arc<Entry>>,
+    notices: VecDeque<Notice>,
+    /// The number of notices ever published.
+    notice_count: u64,
+    access_version: AccessVersion,
+    pub is_catching_up: bool,
+}
+
+impl Feed {
+    pub fn new(end: Cursor) -> Self {
+        let (entries, notices) = Default::default();
+        Self { start: end, end, entries, notices, notice_count: 0, access_version: (0, 0), is_catching_up: true }
+    }
+
+    /// Returns `None` unless `cursor` is known to be valid and recent.
+    fn list_entries_after(&self, cursor: Cursor) -> Option<Vec<Arc<Entry>>> {
+        let index = self.entries.partition_point(|entry| entry.cursor.position <= cursor.position);
+        let previous = index.checked_sub(1).map_or(self.start, |index| self.entries[index].cursor);
+        (cursor == previous || cursor == self.end).then(|| self.entries.range(index..).cloned().collect())
+    }
+}
+
+/// What a client has read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FeedPosition {
+    pub cursor: Cursor,
+    pub notice_count: u64,
+}
+
+#[derive(Default)]
+pub struct Updates {
+    pub entries: Vec<Arc<Entry>>,
+    pub notices: Vec<Notice>,
+    /// Whether any room or membership on this server changed.
+    pub has_room_changes: bool,
+}
+
+impl Updates {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.notices.is_empty() && !self.has_room_changes
+    }
+}
+
+impl Service {
+    pub fn is_catching_up(&self) -> bool {
+        self.feed.borrow().is_catching_up
+    }
+
+    pub(super) fn publish_notice(&self, notice: Notice) {
+        self.feed.send_modify(|feed| {
+            if feed.notices.len() == NOTICE_CAPACITY {
+                feed.notices.pop_front();
+            }
+            feed.notices.push_back(notice);
+            feed.notice_count += 1;
+        });
+    }
+
+    /// Brings the feed up to date with the database.
+    pub(super) async fn publish_timeline(self: &Arc<Self>) -> Result<()> {
+        loop {
+            let end = self.feed.borrow().end;
+            let page = self.read_page(PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT)).await?;
+            // Read after the page, so that no client gets an entry that was saved after it lost access.
+            let account_version = self.read_database(|_, connection| get_access_version(connection)).await?;
+            let directory_version = self.get_directory_version();
+            self.feed.send_if_modified(|feed| {
+                let previous = (feed.end, feed.access_version);
+                feed.access_version = (account_version.max(previous.1.0), directory_version.max(previous.1.1));
+                if feed.end.position < page.end.position {
+                    feed.entries
+                        .extend(page.entries.into_iter().filter(|entry| entry.cursor.position > previous.0.position));
+                    feed.end = page.end;
+                }
+                let excess_count = feed.entries.len().saturating_sub(ENTRY_CAPACITY);
+                feed.start = feed.entries.drain(..excess_count).next_back().map_or(feed.start, |entry| entry.cursor);
+                previous != (feed.end, feed.access_version)
+            });
+            if !page.has_more {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the position after `cursor`, or after the timeline if there is none, and after all notices so far.
+    pub async fn open_feed(self: &Arc<Self>, cursor: Option<Cursor>) -> Result<FeedPosition> {
+        let cursor = self.read_page(PageQuery::new(cursor, true, 0)).await?.start;
+        Ok(FeedPosition { cursor, notice_count: self.feed.borrow().notice_count })
+    }
+
+    /// Returns what `session` can see after `position`, and advances both. Cancelling it loses no entry or notice.
+    pub async fn read_updates(self: &Arc<Self>, session: &mut Session, position: &mut FeedPosition) -> Result<Updates> {
+        let (recent_entries, feed_end, access_version) = {
+            let feed = self.feed.borrow();
+            (feed.list_entries_after(position.cursor), feed.end, feed.access_version)
+        };
+        let previous_version = session.access_version;
+        self.refresh_session(session, access_version).await?;
+        let rooms = session.list_joined_rooms();
+        let (mut entries, cursor) = match recent_entries {
+            Some(entries) => (entries, feed_end),
+            None => {
+                let query = PageQuery::new(Some(position.cursor), false, BATCH_MESSAGE_COUNT);
+                let page = self.read_page(PageQuery { rooms: Some(rooms.clone()), ..query }).await?;
+                (page.entries, page.end)
+            }
+        };
+        entries.retain(|entry| rooms.iter().any(|&room| self.is_entry_in_room(entry, room)));
+
+        let feed = self.feed.borrow();
+        let unread_count = feed.notice_count.saturating_sub(position.notice_count) as usize;
+        let notices = feed.notices.range(feed.notices.len().saturating_sub(unread_count)..);
+        let notices = notices.filter(|notice| notice.is_visible(session)).cloned().collect();
+        *position = FeedPosition { cursor, notice_count: feed.notice_count };
+        Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version })
+    }
+
+    /// Like [`Self::read_updates`], but waits until there are any. Fails when the server shuts down.
+    pub async fn wait_for_updates(
+        self: &Arc<Self>,
+        session: &mut Session,
+        position: &mut FeedPosition,
+    ) -> Result<Updates> {
+        let mut changes = self.feed.subscribe();
+        loop {
+            let updates = self.read_updates(session, position).await?;
+            if !updates.is_empty() {
+                return Ok(updates);
+            }
+            if self.context.shutdown.run_until_cancelled(changes.changed()).await.is_none() {
+                return Err(crate::driver::CallError::Stopped.into());
+            }
+        }
+    }
+}

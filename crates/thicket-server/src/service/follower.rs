@@ -1,0 +1,137 @@
+//! The task that passes the node's events to the directory and the feed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use thicket_core::{Event, MessageId, MessageKind};
+use thicket_store::client::messages;
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::{RecvError, TryRecvError};
+use tokio::time::MissedTickBehavior;
+
+use super::{Item, Notice, Result, Service, lock_mutex};
+
+/// How often hints expire, failed steps are retried, and changes by other processes are noticed.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// Decoded bodies are written in batches of this size, since each write costs an fsync.
+const BODY_BATCH_COUNT: usize = 32;
+
+struct Follower {
+    service: Arc<Service>,
+    has_missed_events: bool,
+    /// Reported as forwarded, but not yet marked so in the database.
+    forwarded_ids: BTreeSet<MessageId>,
+    /// The position of the last body that was written to the cache.
+    cached_position: u64,
+}
+
+pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Event>) {
+    let shutdown = service.context.shutdown.clone();
+    let mut follower =
+        Follower { service, has_missed_events: false, forwarded_ids: BTreeSet::new(), cached_position: 0 };
+    let mut ticks = tokio::time::interval(TICK_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut was_failing = false;
+    loop {
+        let is_tick = tokio::select! {
+            () = shutdown.cancelled() => break,
+            _ = ticks.tick() => true,
+            event = events.recv() => {
+                match event {
+                    Ok(event) => follower.handle_event(event),
+                    Err(RecvError::Lagged(_)) => follower.has_missed_events = true,
+                    Err(RecvError::Closed) => break,
+                }
+                false
+            }
+        };
+        for _ in 0..events.len() {
+            match events.try_recv() {
+                Ok(event) => follower.handle_event(event),
+                Err(TryRecvError::Lagged(_)) => follower.has_missed_events = true,
+                Err(_) => break,
+            }
+        }
+        let mut result = follower.publish_changes().await;
+        if is_tick {
+            result = result.and(follower.run_tick().await);
+        }
+        if let (Err(error), false) = (&result, was_failing) {
+            tracing::warn!(%error, "cannot update the clients' state; retrying");
+        }
+        was_failing = result.is_err();
+    }
+    follower.write_pending_rows(1).await.ok();
+}
+
+impl Follower {
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Shown(message, _) if message.kind == MessageKind::Directory => {
+                lock_mutex(&self.service.directory).apply_message(&message);
+            }
+            Event::Shown(message, _) => self.service.clear_typing(&message),
+            Event::Held(message) if message.kind == MessageKind::Text => {
+                self.service.publish_notice(Notice::Held { room: message.room, id: message.id });
+            }
+            Event::Forwarded(id) => drop(self.forwarded_ids.insert(id)),
+            Event::Hint(hint) => self.service.receive_hint(&hint),
+            _ => {}
+        }
+    }
+
+    async fn publish_changes(&mut self) -> Result<()> {
+        if self.has_missed_events {
+            self.service.load_directory().await?;
+            self.has_missed_events = false;
+        }
+        let subscription_result = self.service.update_changed_subscriptions().await;
+        self.service.publish_timeline().await.and(subscription_result)?;
+        self.write_pending_rows(BODY_BATCH_COUNT).await
+    }
+
+    async fn run_tick(&mut self) -> Result<()> {
+        self.service.expire_hints();
+        let is_catching_up = self.service.fetch_status().await?.catching_up;
+        if is_catching_up != self.service.is_catching_up() {
+            self.service.feed.send_modify(|feed| feed.is_catching_up = is_catching_up);
+            self.service.publish_notice(Notice::CatchingUp(is_catching_up));
+        }
+        Ok(())
+    }
+
+    /// Writes only if a message was forwarded or at least `min_body_count` bodies are not cached.
+    async fn write_pending_rows(&mut self, min_body_count: usize) -> Result<()> {
+        let entries: Vec<_> = {
+            let feed = self.service.feed.borrow();
+            feed.entries
+                .iter()
+                .rev()
+                .take_while(|entry| entry.cursor.position > self.cached_position)
+                .cloned()
+                .collect()
+        };
+        if entries.len() < min_body_count && self.forwarded_ids.is_empty() {
+            return Ok(());
+        }
+        self.cached_position = entries.first().map_or(self.cached_position, |entry| entry.cursor.position);
+        let forwarded_ids = self.forwarded_ids.clone();
+        let forwarded = self.service.write_database(move |connection| {
+            for entry in entries.iter().rev() {
+                if let Item::Message(message) = &entry.item
+                    && !message.undecodable
+                {
+                    messages::insert_decoded_body(connection, entry.cursor.position, &message.body)?;
+                }
+            }
+            let mark_message = |id| messages::mark_forwarded(connection, id).and(messages::find_by_id(connection, id));
+            forwarded_ids.into_iter().map(mark_message).collect::<Result<Vec<_>, _>>()
+        });
+        for sent in forwarded.await?.into_iter().flatten() {
+            self.service.publish_notice(Notice::Forwarded { id: sent.id, user: sent.user.into() });
+        }
+        self.forwarded_ids.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,227 @@
+//! Reads pages of the timeline, held messages and unread counts.
+
+use std::sync::Arc;
+
+use thicket_core::{Delivery, Message, MessageId, MessageKind, RoomId};
+use thicket_store::client::{messages, rooms};
+use thicket_store::rusqlite::{self, Connection};
+use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
+
+use super::{Entry, Error, GapView, Item, MessageView, Result, Service, Session};
+
+/// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
+const MAX_PAGE_BYTES: usize = 256 * 1024;
+const MAX_UNREAD_COUNT: u32 = 100;
+/// How many held messages are examined, and how many of them are returned.
+const MAX_HELD_SCAN_COUNT: usize = 5000;
+const MAX_HELD_COUNT: usize = 100;
+
+#[derive(Clone, Debug)]
+pub struct PageQuery {
+    /// `None` selects all rooms.
+    pub(super) rooms: Option<Vec<RoomId>>,
+    /// `None` is the start of the timeline, or its end if `is_backward`.
+    pub from: Option<Cursor>,
+    pub is_backward: bool,
+    /// The most messages. Gaps do not count.
+    pub limit: usize,
+}
+
+impl PageQuery {
+    pub fn new(from: Option<Cursor>, is_backward: bool, limit: usize) -> Self {
+        Self { rooms: None, from, is_backward, limit }
+    }
+}
+
+/// A cursor lies between two rows: reading forward returns the rows after it, and backward those before it.
+pub struct Page {
+    /// In the direction of reading.
+    pub entries: Vec<Arc<Entry>>,
+    pub start: Cursor,
+    pub end: Cursor,
+    /// Whether a limit ended the page.
+    pub has_more: bool,
+}
+
+pub(super) fn get_end_cursor(connection: &Connection) -> rusqlite::Result<Cursor> {
+    timeline::get_cursor(connection, timeline::get_last_position(connection)?)
+}
+
+impl Service {
+    pub async fn read_room_page(self: &Arc<Self>, session: &Session, room: RoomId, query: PageQuery) -> Result<Page> {
+        self.describe_joined_room(session, room)?;
+        self.read_page(PageQuery { rooms: Some(vec![room]), ..query }).await
+    }
+
+    pub(super) async fn read_page(self: &Arc<Self>, query: PageQuery) -> Result<Page> {
+        let page = self.read_database(move |service, connection| match query.from {
+            Some(cursor) if !timeline::is_cursor_valid(connection, cursor)? => Ok(Err(Error::StaleCursor(cursor))),
+            _ => service.collect_page(connection, &query).map(Ok),
+        });
+        page.await?
+    }
+
+    fn collect_page(&self, connection: &Connection, query: &PageQuery) -> rusqlite::Result<Page> {
+        let (first, last) = (Cursor::default(), get_end_cursor(connection)?);
+        let (default_start, end) = if query.is_backward { (last, first) } else { (first, last) };
+        let start = query.from.unwrap_or(default_start);
+        let rooms = query.rooms.as_ref().map(|rooms| [&rooms[..], &[GAP_ROOM]].concat());
+        let mut positions = if query.is_backward { 0..start.position + 1 } else { start.position + 1..u64::MAX };
+        let (mut entries, mut message_count, mut byte_count) = (Vec::new(), 0, 0);
+        loop {
+            let limit = (query.limit - message_count).min(128);
+            let batch = TimelineQuery {
+                rooms: rooms.as_deref(),
+                positions: positions.clone(),
+                is_newest_first: query.is_backward,
+                limit,
+            };
+            let rows = timeline::read_rows(connection, &batch)?;
+            if rows.is_empty() {
+                return Ok(Page { entries, start, end, has_more: false });
+            }
+            for row in rows {
+                let next_position = row.position - u64::from(query.is_backward);
+                *(if query.is_backward { &mut positions.end } else { &mut positions.start }) = next_position + 1;
+                let Some(entry) = self.build_entry(connection, row)? else { continue };
+                if let Item::Message(message) = &entry.item {
+                    (message_count, byte_count) = (message_count + 1, byte_count + message.body.len());
+                }
+                if query
+                    .rooms
+                    .as_ref()
+                    .is_none_or(|rooms| rooms.iter().any(|&room| self.is_entry_in_room(&entry, room)))
+                {
+                    entries.push(Arc::new(entry));
+                }
+                if message_count == query.limit || byte_count > MAX_PAGE_BYTES {
+                    return Ok(Page {
+                        entries,
+                        start,
+                        end: timeline::get_cursor(connection, next_position)?,
+                        has_more: true,
+                    });
+                }
+            }
+        }
+    }
+
+    pub fn is_entry_in_room(&self, entry: &Entry, room: RoomId) -> bool {
+        match &entry.item {
+            Item::Message(message) => message.room_id == room,
+            Item::Gap(gap) => self.is_server_in_room(gap.origin_id, room),
+        }
+    }
+
+    /// Returns `None` for a record that is not for clients.
+    fn build_entry(&self, connection: &Connection, row: TimelineRow) -> rusqlite::Result<Option<Entry>> {
+        let item = match row.item {
+            TimelineItem::Message(message, _) if message.kind != MessageKind::Text => return Ok(None),
+            TimelineItem::Message(message, delivery) => Item::Message(Box::new(MessageView {
+                shown_at_ms: Some(row.shown_at_ms),
+                recovered: delivery == Delivery::Recovered,
+                history: delivery == Delivery::History,
+                ..self.build_message_view(
+                    connection,
+                    &message,
+                    messages::find_decoded_body(connection, row.position)?,
+                )?
+            })),
+            TimelineItem::Gap(gap) => Item::Gap(GapView {
+                origin: self.context.node.get_roster().get_server_name(gap.log.origin),
+                first_message_id: MessageId { log: gap.log, sequence: gap.start }.to_string(),
+                message_count: gap.end - gap.start,
+                shown_at_ms: row.shown_at_ms,
+                origin_id: gap.log.origin,
+            }),
+        };
+        Ok(Some(Entry { cursor: timeline::get_cursor(connection, row.position)?, item }))
+    }
+
+    fn build_message_view(
+        &self,
+        connection: &Connection,
+        message: &Message,
+        cached_body: Option<String>,
+    ) -> rusqlite::Result<MessageView> {
+        let body = cached_body.map_or_else(|| self.context.codec.decode_text(message), Ok);
+        let is_own = message.id.log.origin == self.context.server_id;
+        let sent_message = if is_own { messages::find_by_id(connection, message.id)? } else { None };
+        Ok(MessageView {
+            message_id: message.id.to_string(),
+            room: self.format_room(message.room),
+            origin: self.context.node.get_roster().get_server_name(message.id.log.origin),
+            user: message.user.to_string(),
+            undecodable: body.is_err(),
+            body: body.unwrap_or_else(|error| error.to_string()),
+            priority: message.priority,
+            sent_at_ms: u64::from(message.sent_minute) * 60_000,
+            shown_at_ms: None,
+            recovered: false,
+            history: false,
+            forwarded: sent_message.as_ref().map(|sent| sent.is_forwarded),
+            room_id: message.room,
+            sent_message,
+        })
+    }
+
+    /// Returns the shown message `message_id` of `room`, and the cursor after it.
+    pub async fn find_message(
+        self: &Arc<Self>,
+        session: &Session,
+        room: RoomId,
+        message_id: &str,
+    ) -> Result<(MessageView, Cursor)> {
+        self.describe_joined_room(session, room)?;
+        let id = message_id.parse::<MessageId>().map_err(|error| Error::Invalid(error.to_string()))?;
+        let entry = self.read_database(move |service, connection| {
+            let position = timeline::find_position(connection, id)?.unwrap_or(0);
+            let query = TimelineQuery {
+                rooms: Some(&[room]),
+                positions: position..position + 1,
+                is_newest_first: false,
+                limit: 1,
+            };
+            timeline::read_rows(connection, &query)?.pop().map_or(Ok(None), |row| service.build_entry(connection, row))
+        });
+        match entry.await? {
+            Some(Entry { cursor, item: Item::Message(message) }) => Ok((*message, cursor)),
+            _ => Err(Error::NotFound(format!("message {id} is not in the room's timeline"))),
+        }
+    }
+
+    /// Returns previews of the messages that wait for earlier ones of their origin, urgent ones first.
+    pub async fn list_held_messages(self: &Arc<Self>, session: &Session) -> Result<Vec<MessageView>> {
+        let mut held = self.context.node.call(|node, _| node.list_held_messages(MAX_HELD_SCAN_COUNT)).await?;
+        held.retain(|message| message.kind == MessageKind::Text && session.has_joined(message.room));
+        held.sort_by_key(|message| message.priority != thicket_core::Priority::Urgent);
+        held.truncate(MAX_HELD_COUNT);
+        self.read_database(move |service, connection| {
+            held.iter().map(|message| service.build_message_view(connection, message, None)).collect()
+        })
+        .await
+    }
+
+    /// Returns for each of `room_ids` the number of unread messages, at most 100, and how many of those are urgent.
+    pub async fn count_unread(self: &Arc<Self>, session: &Session, room_ids: Vec<RoomId>) -> Result<Vec<(u32, u32)>> {
+        let session = session.clone();
+        self.read_database(move |service, connection| {
+            let count_room = |room| match session.user.as_ref().filter(|_| session.has_joined(room)) {
+                Some(user) => rooms::count_unread(connection, service.context.server_id, user, room, MAX_UNREAD_COUNT),
+                None => Ok((0, 0)),
+            };
+            room_ids.into_iter().map(count_room).collect()
+        })
+        .await
+    }
+
+    /// Marks the messages of `room` up to `message_id` as read.
+    pub async fn mark_read(self: &Arc<Self>, session: &Session, room: RoomId, message_id: &str) -> Result<()> {
+        let (user, (_, cursor)) = (session.get_user()?.clone(), self.find_message(session, room, message_id).await?);
+        let notice = super::Notice::Read { room, user: user.clone() };
+        self.write_database(move |connection| rooms::advance_read_position(connection, &user, room, cursor.position))
+            .await?;
+        self.publish_notice(notice);
+        Ok(())
+    }
+}

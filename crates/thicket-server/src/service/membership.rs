@@ -1,0 +1,154 @@
+//! Changes rooms, and keeps the node's subscriptions equal to the directory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use thicket_core::directory::{Access, Change, Description, Directory, HistoryScope, Membership, UserId};
+use thicket_core::{Instant, Message, RoomId, SendError, ServerId, StorageError};
+use thicket_store::client::rooms;
+
+use super::{Error, Result, Service, Session, lock_mutex};
+use crate::driver::SqliteNode;
+
+pub(super) struct DirectoryState {
+    /// Holds only committed records.
+    pub directory: Directory,
+    /// The rooms whose subscription may differ from `directory`.
+    changed_rooms: BTreeSet<RoomId>,
+    version: u64,
+}
+
+impl DirectoryState {
+    pub fn new(server: ServerId) -> Self {
+        Self { directory: Directory::new(server), changed_rooms: BTreeSet::new(), version: 0 }
+    }
+
+    pub fn apply_message(&mut self, message: &Message) {
+        if let Some(room) = self.directory.apply_message(message) {
+            self.changed_rooms.insert(room);
+            self.version += 1;
+        }
+    }
+}
+
+impl Service {
+    pub(super) fn get_directory_version(&self) -> u64 {
+        lock_mutex(&self.directory).version
+    }
+
+    pub(super) async fn load_directory(self: &Arc<Self>) -> Result<()> {
+        self.read_database(|service, connection| {
+            let apply_message = |message| lock_mutex(&service.directory).apply_message(&message);
+            rooms::scan_directory_records(connection, service.context.server_id, apply_message)
+        })
+        .await
+    }
+
+    /// For a direct room, returns the existing room of the two users if there is one.
+    pub async fn create_room(
+        self: &Arc<Self>,
+        session: &mut Session,
+        description: Description,
+        invitees: Vec<UserId>,
+    ) -> Result<RoomId> {
+        let visible_rooms = self.list_rooms(session);
+        if let (Access::Direct, [peer]) = (description.access, &invitees[..]) {
+            let address = self.get_address(peer.server, &peer.name);
+            let (name, user) = (format!("{}@{}", address.user, address.server), session.get_user()?);
+            let is_member =
+                |room| lock_mutex(&self.directory).directory.get_local_membership(room, user) == Membership::Joined;
+            let existing = visible_rooms
+                .iter()
+                .find(|room| room.access == Access::Direct && room.name == name && is_member(room.id));
+            if let Some(room) = existing {
+                return self.change_room(session, room.id, Change::Invite(peer.clone())).await.map(|()| room.id);
+            }
+        } else if visible_rooms.iter().any(|room| room.name == description.name) {
+            return Err(Error::Conflict(format!("a room with the name {:?} exists", description.name)));
+        }
+        let nonce = getrandom::u32().expect("the operating system has a random number generator");
+        let room = RoomId::from_creator(self.context.server_id, nonce);
+        self.change_room(session, room, Change::Create { description, invitees }).await.map(|()| room)
+    }
+
+    /// Returns once the change is durable, with `session` updated.
+    pub async fn change_room(self: &Arc<Self>, session: &mut Session, room: RoomId, change: Change) -> Result<()> {
+        let access = match &change {
+            Change::Create { description, .. } => description.access,
+            _ => self.describe_room(session, room)?.access,
+        };
+        if access == Access::Open && matches!(change, Change::Invite(_)) {
+            return Err(thicket_core::directory::ChangeError::OpenRoom.into());
+        }
+        // A task of its own, so that a client that disconnects cannot release the lock in the middle of the change.
+        let (service, user) = (self.clone(), session.get_user()?.clone());
+        tokio::spawn(async move {
+            let _guard = service.room_change_lock.lock().await;
+            let result = service.commit_change(room, user, change, access == Access::Open).await;
+            service.update_subscription(room, HistoryScope::Recent).await?;
+            service.publish_timeline().await?;
+            result
+        })
+        .await??;
+        self.refresh_session(session, (i64::MAX, u64::MAX)).await
+    }
+
+    /// Writes the records of `change` and, if `has_member_row`, the user's row of `room_members`, in one transaction.
+    async fn commit_change(&self, room: RoomId, user: Arc<str>, change: Change, has_member_row: bool) -> Result<()> {
+        let is_leaving = change == Change::Leave;
+        let plan = room
+            .is_created()
+            .then(|| lock_mutex(&self.directory).directory.plan_change(room, &user, change))
+            .transpose()?;
+        let operation = move |node: &mut SqliteNode,
+                              now|
+              -> Result<(Vec<Message>, Result<(), SendError>), StorageError> {
+            let local_users = node.get_storage_mut().read(|connection| rooms::list_room_users(connection, room))?;
+            let keeps_server = is_leaving && local_users.iter().any(|name| **name != *user);
+            let (records, result) =
+                plan.filter(|_| !keeps_server).map_or((Vec::new(), Ok(())), |plan| plan.send_records(node, now));
+            if has_member_row && result.is_ok() {
+                node.get_storage_mut().write(|connection| rooms::set_member(connection, &user, room, !is_leaving))?;
+            }
+            Ok((records, result))
+        };
+        let (records, result) = self.context.node.call(operation).await??;
+        records.iter().for_each(|record| lock_mutex(&self.directory).apply_message(record));
+        result.map_err(|error| self.convert_send_error(error))
+    }
+
+    /// Makes the node follow the records that have arrived. After an error, the next call resumes.
+    pub(super) async fn update_changed_subscriptions(&self) -> Result<()> {
+        let _guard = self.room_change_lock.lock().await;
+        let changed_rooms = lock_mutex(&self.directory).changed_rooms.clone();
+        for room in changed_rooms {
+            // After a lost disk, a recovered record of leaving may override a newer join. Local users then join again.
+            if self.update_subscription(room, HistoryScope::Full).await? {
+                match self.commit_change(room, Arc::default(), Change::Join, false).await {
+                    Err(Error::Busy { .. }) => continue,
+                    result => result?,
+                }
+                self.update_subscription(room, HistoryScope::Full).await?;
+            }
+            lock_mutex(&self.directory).changed_rooms.remove(&room);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `room` has rows in `room_members` although the server has left it.
+    async fn update_subscription(&self, room: RoomId, scope: HistoryScope) -> Result<bool> {
+        let subscription = lock_mutex(&self.directory).directory.get_subscription(room, scope);
+        let operation = move |node: &mut SqliteNode, now: Instant| -> Result<bool, StorageError> {
+            let stored_origins =
+                node.get_storage_mut().read(|connection| rooms::list_fetched_origins(connection, room))?;
+            let mut origins = stored_origins.clone();
+            subscription.update_node(node, now, &mut origins);
+            let storage = node.get_storage_mut();
+            if origins != stored_origins {
+                storage.write(|connection| rooms::set_fetched_origins(connection, room, &origins))?;
+            }
+            Ok(origins.is_empty() && !storage.read(|connection| rooms::list_room_users(connection, room))?.is_empty())
+        };
+        Ok(self.context.node.call(operation).await??)
+    }
+}

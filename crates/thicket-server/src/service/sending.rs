@@ -1,0 +1,88 @@
+//! Saves messages, once for each idempotency key.
+
+use std::sync::Arc;
+
+use sha2::{Digest, Sha256};
+use thicket_codec::MAX_TEXT_BYTES;
+use thicket_core::{Draft, MessageId, MessageKind, Priority, RoomId, SendError};
+use thicket_store::client::messages::{self, SentMessage};
+
+use super::{Error, Result, Service, Session};
+use crate::driver::SqliteNode;
+
+const MAX_KEY_BYTES: usize = 255;
+
+pub struct SendRequest {
+    pub room: RoomId,
+    pub body: String,
+    pub priority: Priority,
+    /// Idempotency keys are unique for one user and scope.
+    pub key_scope: String,
+    pub idempotency_key: Option<String>,
+}
+
+impl SendRequest {
+    fn validate(&self) -> Result<()> {
+        match (self.body.len(), self.idempotency_key.as_ref().map_or(1, String::len)) {
+            (0, _) => Err(Error::Invalid("body is \"\", but must not be empty".to_owned())),
+            (..=MAX_TEXT_BYTES, 1..=MAX_KEY_BYTES) => Ok(()),
+            (..=MAX_TEXT_BYTES, byte_count) => Err(Error::Invalid(format!(
+                "the idempotency key has {byte_count} bytes, but must have 1 to {MAX_KEY_BYTES}"
+            ))),
+            (byte_count, _) => {
+                Err(Error::TooLarge(format!("body has {byte_count} bytes, but the limit is {MAX_TEXT_BYTES}")))
+            }
+        }
+    }
+
+    fn compute_hash(&self) -> i64 {
+        let hasher = Sha256::new_with_prefix(self.room.0.to_be_bytes());
+        let digest =
+            hasher.chain_update([u8::from(self.priority == Priority::Urgent)]).chain_update(&self.body).finalize();
+        i64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
+    }
+}
+
+impl Service {
+    /// Returns once the message and its idempotency key are durable.
+    pub async fn send_message(self: &Arc<Self>, session: &Session, request: SendRequest) -> Result<MessageId> {
+        request.validate()?;
+        let request_hash = request.compute_hash();
+        let SendRequest { room, body, priority, key_scope, idempotency_key } = request;
+        let priority = if self.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
+        let (user, codec) = (session.get_user()?.clone(), self.context.codec.clone());
+        let payload = tokio::task::spawn_blocking(move || codec.encode_text(&body)).await?;
+        let payload = payload.map_err(|error| Error::Invalid(format!("body: {error}")))?;
+
+        let operation = move |node: &mut SqliteNode, now| -> Result<SentMessage, SendError> {
+            if let Some(key) = &idempotency_key
+                && let Some(sent) = node
+                    .get_storage_mut()
+                    .read(|connection| messages::find_by_key(connection, &user, &key_scope, key))?
+            {
+                return Ok(sent);
+            }
+            let id =
+                node.send_message(now, Draft { room, kind: MessageKind::Text, priority, user: user.clone(), payload })?;
+            let sent = SentMessage {
+                id,
+                user: user.to_string(),
+                key_scope,
+                idempotency_key,
+                request_hash,
+                is_forwarded: false,
+            };
+            node.get_storage_mut().write(|connection| messages::insert_sent_message(connection, &sent))?;
+            Ok(sent)
+        };
+        let sent = self.context.node.call(operation).await?.map_err(|error| self.convert_send_error(error))?;
+        if sent.request_hash != request_hash {
+            let key = sent.idempotency_key.unwrap_or_default();
+            return Err(Error::Conflict(format!(
+                "idempotency key {key:?} was used for a different message, {}",
+                sent.id
+            )));
+        }
+        Ok(sent.id)
+    }
+}

@@ -1,0 +1,124 @@
+//! What clients read. The native API serializes these types as they are.
+
+use serde::Serialize;
+use thicket_core::directory::{Access, Membership};
+use thicket_core::{Presence, Priority, RoomId, ServerId};
+use thicket_store::client::messages::SentMessage;
+use thicket_store::timeline::Cursor;
+use utoipa::ToSchema;
+
+/// A row of the timeline.
+#[derive(Debug)]
+pub struct Entry {
+    pub cursor: Cursor,
+    pub item: Item,
+}
+
+#[derive(Debug)]
+pub enum Item {
+    Message(Box<MessageView>),
+    Gap(GapView),
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Message)]
+pub struct MessageView {
+    /// Unique across the federation.
+    pub message_id: String,
+    pub room: String,
+    /// The sender's server.
+    pub origin: String,
+    pub user: String,
+    pub body: String,
+    #[schema(value_type = String, pattern = "^(normal|urgent)$")]
+    pub priority: Priority,
+    /// The origin's clock, rounded down to a minute.
+    pub sent_at_ms: u64,
+    /// This server's clock when it showed the message. Null while the message is held.
+    pub shown_at_ms: Option<u64>,
+    /// The origin lost its disk, and this message may be older than its messages before it.
+    pub recovered: bool,
+    /// Sent before this server joined the room, and so possibly older than the messages before it.
+    pub history: bool,
+    /// The text could not be decoded, and `body` is the reason.
+    pub undecodable: bool,
+    /// For a message sent through this server: whether it has left this server.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forwarded: Option<bool>,
+    #[serde(skip)]
+    pub room_id: RoomId,
+    #[serde(skip)]
+    pub sent_message: Option<SentMessage>,
+}
+
+/// Messages that were lost with their origin's disk. Their rooms are unknown.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Gap)]
+pub struct GapView {
+    pub origin: String,
+    pub first_message_id: String,
+    pub message_count: u32,
+    pub shown_at_ms: u64,
+    #[serde(skip)]
+    pub origin_id: ServerId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, ToSchema)]
+pub struct UserAddress {
+    pub user: String,
+    pub server: String,
+}
+
+#[derive(Clone, Debug, Hash, Serialize, ToSchema)]
+#[schema(as = Member)]
+pub struct MemberView {
+    #[serde(flatten)]
+    pub address: UserAddress,
+    #[schema(value_type = String, pattern = "^(invited|joined|left)$")]
+    pub membership: Membership,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Room)]
+pub struct RoomView {
+    /// The identifier to use in paths.
+    pub room: String,
+    /// For a direct room, the other user as `USER@SERVER`.
+    pub name: String,
+    #[schema(value_type = String, pattern = "^(open|invite_only|direct)$")]
+    pub access: Access,
+    /// Whether every message in the room is urgent.
+    pub urgent: bool,
+    #[schema(value_type = String, pattern = "^(invited|joined|left)$")]
+    pub membership: Membership,
+    pub server_count: usize,
+    #[serde(skip)]
+    pub id: RoomId,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Presence)]
+pub struct PresenceView {
+    #[serde(flatten)]
+    pub address: UserAddress,
+    #[schema(value_type = String, pattern = "^(online|unavailable|offline)$")]
+    pub status: Presence,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Status)]
+pub struct StatusView {
+    pub server: String,
+    /// Whether any link to another server is up.
+    pub connected: bool,
+    /// While this is true, the history may be incomplete.
+    pub catching_up: bool,
+    /// An upper bound of the messages that are known to be missing.
+    pub missing_count: u64,
+    pub catch_up_remaining_s: Option<f64>,
+    /// This server's messages that have not left it.
+    pub unsent_count: u64,
+    /// Whether overload makes the server drop typing and presence. Sends may then be refused.
+    pub shedding: bool,
+    pub storage_error: Option<String>,
+}

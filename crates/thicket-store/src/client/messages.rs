@@ -1,0 +1,58 @@
+//! Idempotency keys, delivery status and the cache of decoded bodies.
+
+use rusqlite::{Connection, OptionalExtension, Result, Row, params};
+use thicket_core::MessageId;
+
+use crate::rows::{decode_log, encode_log};
+
+/// What is recorded about a message that a client of this server sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SentMessage {
+    pub id: MessageId,
+    pub user: String,
+    /// Idempotency keys are unique for one user and scope.
+    pub key_scope: String,
+    pub idempotency_key: Option<String>,
+    /// Detects the reuse of a key for a different request.
+    pub request_hash: i64,
+    /// Whether a neighbour has stored the message.
+    pub is_forwarded: bool,
+}
+
+fn decode_sent_message(row: &Row<'_>) -> Result<SentMessage> {
+    let (log, sequence, user, key_scope, idempotency_key, request_hash, is_forwarded) = row.try_into()?;
+    let id = MessageId { log: decode_log(log), sequence };
+    Ok(SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded })
+}
+
+pub fn insert_sent_message(connection: &Connection, message: &SentMessage) -> Result<()> {
+    let SentMessage { id, user, key_scope, idempotency_key, request_hash, is_forwarded } = message;
+    let parameters =
+        params![encode_log(id.log), id.sequence, user, key_scope, idempotency_key, request_hash, is_forwarded];
+    connection.prepare_cached("INSERT INTO sent_messages VALUES (?, ?, ?, ?, ?, ?, ?)")?.execute(parameters).map(drop)
+}
+
+pub fn find_by_key(connection: &Connection, user: &str, key_scope: &str, key: &str) -> Result<Option<SentMessage>> {
+    let sql = "SELECT * FROM sent_messages WHERE user = ? AND key_scope = ? AND idempotency_key = ?";
+    connection.prepare_cached(sql)?.query_row([user, key_scope, key], decode_sent_message).optional()
+}
+
+pub fn find_by_id(connection: &Connection, id: MessageId) -> Result<Option<SentMessage>> {
+    let mut statement = connection.prepare_cached("SELECT * FROM sent_messages WHERE log = ? AND sequence = ?")?;
+    statement.query_row(params![encode_log(id.log), id.sequence], decode_sent_message).optional()
+}
+
+pub fn mark_forwarded(connection: &Connection, id: MessageId) -> Result<()> {
+    let sql = "UPDATE sent_messages SET is_forwarded = 1 WHERE log = ? AND sequence = ? AND NOT is_forwarded";
+    connection.prepare_cached(sql)?.execute(params![encode_log(id.log), id.sequence]).map(drop)
+}
+
+pub fn insert_decoded_body(connection: &Connection, position: u64, body: &str) -> Result<()> {
+    let sql = "INSERT OR IGNORE INTO decoded_bodies SELECT position, ? FROM timeline WHERE position = ?";
+    connection.prepare_cached(sql)?.execute(params![body, position as i64]).map(drop)
+}
+
+pub fn find_decoded_body(connection: &Connection, position: u64) -> Result<Option<String>> {
+    let mut statement = connection.prepare_cached("SELECT body FROM decoded_bodies WHERE position = ?")?;
+    statement.query_row([position as i64], |row| row.get(0)).optional()
+}

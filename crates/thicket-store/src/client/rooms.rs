@@ -1,0 +1,73 @@
+//! Local memberships, read positions and directory records.
+
+use std::collections::BTreeSet;
+
+use rusqlite::{Connection, Result, params};
+use thicket_core::{Message, RoomId, ServerId};
+
+use crate::{MESSAGE_COLUMNS, decode_message};
+
+pub fn set_member(connection: &Connection, user: &str, room: RoomId, is_member: bool) -> Result<()> {
+    let sql = if is_member {
+        "INSERT INTO room_members VALUES (?, ?) ON CONFLICT DO NOTHING"
+    } else {
+        "DELETE FROM room_members WHERE user = ? AND room = ?"
+    };
+    connection.prepare_cached(sql)?.execute(params![user, room.0 as i64]).map(drop)
+}
+
+pub fn list_user_rooms(connection: &Connection, user: &str) -> Result<Vec<RoomId>> {
+    let mut statement = connection.prepare_cached("SELECT room FROM room_members WHERE user = ?")?;
+    statement.query_map([user], |row| Ok(RoomId(row.get::<_, i64>(0)? as u64)))?.collect()
+}
+
+pub fn list_room_users(connection: &Connection, room: RoomId) -> Result<Vec<String>> {
+    let mut statement = connection.prepare_cached("SELECT user FROM room_members WHERE room = ? ORDER BY user")?;
+    statement.query_map([room.0 as i64], |row| row.get(0))?.collect()
+}
+
+/// A read position never decreases.
+pub fn advance_read_position(connection: &Connection, user: &str, room: RoomId, position: u64) -> Result<()> {
+    let sql =
+        "INSERT INTO read_positions VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET position = ?3 WHERE position < ?3";
+    connection.prepare_cached(sql)?.execute(params![user, room.0 as i64, position as i64]).map(drop)
+}
+
+/// Returns how many text messages from others follow the read position of `user` of `server`, up to `limit`, and how
+/// many of those are urgent.
+pub fn count_unread(
+    connection: &Connection,
+    server: ServerId,
+    user: &str,
+    room: RoomId,
+    limit: u32,
+) -> Result<(u32, u32)> {
+    let mut statement = connection.prepare_cached(
+        "SELECT count(*), coalesce(sum(is_urgent), 0) FROM (
+             SELECT is_urgent FROM timeline JOIN messages ON messages.id = timeline.message
+             WHERE timeline.room = ?1 AND kind = 0 AND NOT (log >> 32 = ?2 AND user = ?3)
+               AND position > coalesce((SELECT position FROM read_positions WHERE user = ?3 AND room = ?1), 0)
+             ORDER BY position DESC LIMIT +?4)",
+    )?;
+    statement.query_row(params![room.0 as i64, server.0, user, limit], |row| row.try_into())
+}
+
+/// Passes each directory record to `visit`, except those that `server` only relays.
+pub fn scan_directory_records(connection: &Connection, server: ServerId, mut visit: impl FnMut(Message)) -> Result<()> {
+    let mut statement = connection.prepare(&format!(
+        "SELECT {MESSAGE_COLUMNS} FROM messages INDEXED BY directory_messages
+         WHERE kind = 1 AND (timeline_position NOT NULL OR room = 0 OR log >> 32 = ?)"
+    ))?;
+    statement.query_map([server.0], decode_message)?.try_for_each(|message| message.map(&mut visit))
+}
+
+pub fn list_fetched_origins(connection: &Connection, room: RoomId) -> Result<BTreeSet<ServerId>> {
+    let mut statement = connection.prepare_cached("SELECT origin FROM fetched_origins WHERE room = ?")?;
+    statement.query_map([room.0 as i64], |row| row.get(0).map(ServerId))?.collect()
+}
+
+pub fn set_fetched_origins(connection: &Connection, room: RoomId, origins: &BTreeSet<ServerId>) -> Result<()> {
+    connection.execute("DELETE FROM fetched_origins WHERE room = ?", [room.0 as i64])?;
+    let mut statement = connection.prepare_cached("INSERT INTO fetched_origins VALUES (?, ?)")?;
+    origins.iter().try_for_each(|origin| statement.execute(params![room.0 as i64, origin.0]).map(drop))
+}
