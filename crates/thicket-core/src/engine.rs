@@ -299,7 +299,7 @@ impl Engine {
             }
             is_connected |= self.links.is_responsive(link) && self.forest.has_neighbor(link);
         }
-        self.forest.rebalance(now, &mut self.links);
+        self.forest.rebalance(now, &mut self.links, |link| self.replicator.get_queue_delay_s(now, link));
         self.forest.apply_changes(now, &mut self.links);
         self.logs.age_logs(now);
         self.logs.close_retired_gaps(now, store, is_connected);

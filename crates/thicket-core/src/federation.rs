@@ -6,7 +6,7 @@ use crate::config::{ConfigError, check_value};
 use crate::message::{RoomId, ServerId};
 use crate::room_set::RoomSet;
 
-pub const DEFAULT_TREE_COUNT: usize = 8;
+pub const DEFAULT_TREE_COUNT: usize = 16;
 pub const MAX_TREE_COUNT: usize = 32;
 pub const MAX_REDUNDANCY: usize = 4;
 

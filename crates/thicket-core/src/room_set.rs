@@ -59,6 +59,11 @@ impl RoomSet {
         }
     }
 
+    /// Iterates over the rooms that were inserted in `self` but not in `other`.
+    pub fn iter_difference(&self, other: &Self) -> impl Iterator<Item = RoomId> {
+        self.iter().filter(|&room| !other.contains(room))
+    }
+
     /// Iterates over the rooms that were inserted.
     pub fn iter(&self) -> impl Iterator<Item = RoomId> {
         self.configured.ones().map(RoomId::from_configured_index).chain(self.created.iter().copied())

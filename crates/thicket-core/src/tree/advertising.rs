@@ -1,53 +1,80 @@
 //! Tells the neighbours about this node's routes: changes of root at once, and changes of cost within a byte budget.
 
-use super::balance::Loads;
-use super::metric::{RATE_SCALE, WEIGHT_SCALE};
-use super::{Forest, Route};
+use super::cost::Loads;
+use super::metric::{DELAY_SCALE, FRAME_COUNT_SCALE, PRICE_SCALE, RATE_SCALE, TRAFFIC_SCALE, Usage, WEIGHT_SCALE};
+use super::{Forest, LinkList, Route};
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::time::Instant;
 use crate::wire::control::{Load, Record, Summary, TreeRecord};
 
-/// The share of a link's rate that changes of cost may use.
-const SUMMARY_BUDGET: f64 = 0.02;
-const SUMMARY_BITS: f64 = 30.0;
+const SUMMARY_BITS: f64 = 34.0;
 
-fn is_significant(old: Summary, new: Summary) -> bool {
-    old.delay.abs_diff(new.delay) >= 2
-        || old.price.abs_diff(new.price) >= 4
-        || old.traffic.abs_diff(new.traffic) >= 3
+fn is_summary_outdated(old: Summary, new: Summary) -> bool {
+    old.delay.abs_diff(new.delay) >= 2.0 as u8
+        || old.price.abs_diff(new.price) >= 4.0 as u8
+        || old.traffic.abs_diff(new.traffic) >= 4
+        || old.novelty.abs_diff(new.novelty) >= 2
         || new.depth > old.depth
 }
 
+fn is_load_outdated(old: Load, new: Load) -> bool {
+    old.link_rate != new.link_rate
+        || old.modem_traffic.abs_diff(new.modem_traffic) >= 2.0 as u8
+        || old.modem_frames.abs_diff(new.modem_frames) >= 2
+        || old.modem_weight.abs_diff(new.modem_weight) >= 3
+}
+
 impl Forest {
+    /// Returns the fields of a summary that are the same for all neighbours that are not children.
+    fn build_summary(&self, links: &Links, loads: &Loads, index: usize) -> Summary {
+        let tree = &self.trees[index];
+        let Some(parent) = tree.parent else { return Summary { depth: tree.depth, ..Summary::default() } };
+        let appraisal = self.appraise_parent(links, loads, index, parent);
+        let (delay, price) = (DELAY_SCALE.encode(appraisal.delay_s), PRICE_SCALE.encode(appraisal.price));
+        Summary { depth: tree.depth, delay, price, ..Summary::default() }
+    }
+
+    fn adapt_summary(&self, mut summary: Summary, index: usize, link: LinkId) -> Summary {
+        let tree = &self.trees[index];
+        if tree.parent.is_none() {
+            return summary;
+        }
+        let exclusive_bps = tree.children.get(&link).map_or(0.0, |child| child.exclusive_bps);
+        summary.traffic = TRAFFIC_SCALE.encode((tree.bps - exclusive_bps).max(0.0));
+        summary.novelty = (7.0 * self.neighbors[&link].novelties[index]).round() as u8;
+        summary
+    }
+
     pub(super) fn advertise_root(&mut self, links: &mut Links, index: usize) {
         let (root, parents) = (self.trees[index].root, self.trees[index].list_parents());
-        let is_outdated = |link: &LinkId, routes: &[Route]| !parents.contains(link) && routes[index].root != root;
+        let outdated = self.neighbors.iter().filter(|(_, neighbor)| neighbor.advertised_routes[index].root != root);
+        let outdated: LinkList = outdated.map(|(&link, _)| link).filter(|link| !parents.contains(link)).collect();
         // An orphan keeps its root for a while, but offers it to nobody new.
-        let is_orphan = root.is_some() && parents.is_empty() && !self.is_root(index);
-        if is_orphan || !self.neighbors.iter().any(|(link, neighbor)| is_outdated(link, &neighbor.advertised_routes)) {
+        if outdated.is_empty() || root.is_some() && parents.is_empty() && !self.is_root(index) {
             return;
         }
         let summary = root.map(|_| self.build_summary(links, &self.compute_loads(links), index));
-        for (link, neighbor) in
-            self.neighbors.iter_mut().filter(|(link, neighbor)| is_outdated(link, &neighbor.advertised_routes))
-        {
-            neighbor.advertised_routes[index] = Route { root, summary };
+        for link in outdated {
+            let summary = summary.map(|summary| self.adapt_summary(summary, index, link));
+            self.neighbors
+                .entry(link)
+                .and_modify(|neighbor| neighbor.advertised_routes[index] = Route { root, summary });
             for record in std::iter::once(TreeRecord::Root(root)).chain(summary.map(TreeRecord::Summary)) {
-                links.enqueue_record(*link, Record::Tree(index, record));
+                links.enqueue_record(link, Record::Tree(index, record));
             }
         }
     }
 
-    fn build_load(&self, links: &Links, link: LinkId) -> Load {
-        let link_rate = RATE_SCALE.encode(links[link].path.get_sustained_bps()).max(1);
-        let Some(modem_bps) = links.get_modem_bps(link) else { return Load { link_rate, ..Load::default() } };
-        let demand = self
-            .sum_outbound_demand(|other| links[other].path.get_config().modem == links[link].path.get_config().modem);
+    fn build_load(&self, links: &Links, loads: &Loads, link: LinkId) -> Load {
+        let [_, Usage { demand, frame_count }] = loads.get_modem_usage(links, link);
         Load {
-            link_rate,
-            modem_rate: RATE_SCALE.encode(modem_bps).max(1),
+            link_rate: RATE_SCALE
+                .encode(links[link].path.get_sustained_bps() * self.neighbors[&link].rate_share)
+                .max(1),
+            modem_rate: links.get_modem_bps(link).map_or(0, |bps| RATE_SCALE.encode(bps).max(1)),
             modem_traffic: RATE_SCALE.encode(demand.bps),
+            modem_frames: FRAME_COUNT_SCALE.encode(frame_count),
             modem_weight: WEIGHT_SCALE.encode(demand.weight),
         }
     }
@@ -56,19 +83,21 @@ impl Forest {
         let summaries: Vec<_> = (0..self.trees.len()).map(|index| self.build_summary(links, loads, index)).collect();
         let due =
             self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_responsive && neighbor.next_summary_at <= now);
-        for (link, load) in due.map(|(&link, _)| (link, self.build_load(links, link))).collect::<Vec<_>>() {
-            let Some(neighbor) = self.neighbors.get_mut(&link) else { continue };
-            let (mut records, old) = (Vec::new(), neighbor.advertised_load);
-            if old.link_rate.abs_diff(load.link_rate) >= 2
-                || old.modem_traffic.abs_diff(load.modem_traffic) >= 2
-                || old.modem_weight.abs_diff(load.modem_weight) >= 3
-            {
+        for link in due.map(|(&link, _)| link).collect::<LinkList>() {
+            let load = self.build_load(links, loads, link);
+            let summaries: Vec<_> = summaries
+                .iter()
+                .enumerate()
+                .map(|(index, &summary)| self.adapt_summary(summary, index, link))
+                .collect();
+            let (Some(neighbor), mut records) = (self.neighbors.get_mut(&link), Vec::new()) else { continue };
+            if is_load_outdated(neighbor.advertised_load, load) {
                 neighbor.advertised_load = load;
                 records.push(Record::Load(load));
             }
             for (index, route) in neighbor.advertised_routes.iter_mut().enumerate() {
                 if self.trees[index].parent.is_some()
-                    && route.summary.is_some_and(|old| is_significant(old, summaries[index]))
+                    && route.summary.is_some_and(|old| is_summary_outdated(old, summaries[index]))
                 {
                     route.summary = Some(summaries[index]);
                     records.push(Record::Tree(index, TreeRecord::Summary(summaries[index])));
@@ -78,7 +107,7 @@ impl Forest {
                 let path = &links[link].path;
                 let bits = records.len() as f64 * SUMMARY_BITS + path.get_frame_overhead_bits() / 2.0;
                 neighbor.next_summary_at =
-                    now.add_seconds(bits * path.sharing_count as f64 / (SUMMARY_BUDGET * path.get_sustained_bps()));
+                    now.add_seconds(bits * path.sharing_count as f64 / (0.02 * path.get_sustained_bps()));
             }
             for record in records {
                 links.enqueue_record(link, record);

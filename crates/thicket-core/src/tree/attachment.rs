@@ -74,6 +74,10 @@ impl Attachment {
         Self { detached_at: now, ..Self::default() }
     }
 
+    pub fn is_loop_suspected(&self) -> bool {
+        self.in_own_subtree_since.is_some()
+    }
+
     pub fn record_verify(&mut self, link: LinkId) {
         if !self.verifying_peers.contains(&link) {
             self.verifying_peers.push(link);
@@ -113,9 +117,11 @@ impl Forest {
         // The control stream is reliable, so a `Verify` is repeated only after its link has failed.
         tree.attachment.verifications.retain(|(other, _)| *other != link);
         if tree.parent == Some(link) {
-            self.repair_count += 1;
             tree.parent = tree.previous_parent.take().map(|(previous, _)| previous);
-            tree.attachment.record_loss(now, tree.root);
+            if tree.parent.is_none() {
+                self.repair_count += 1;
+                tree.attachment.record_loss(now, tree.root);
+            }
         }
     }
 
@@ -163,6 +169,9 @@ impl Forest {
     fn break_loop(&mut self, now: Instant, index: usize) {
         let is_in_own_subtree = self.list_children(index).any(|(_, child)| child.interest.contains_server(self.server));
         let tree = &mut self.trees[index];
+        if let Some((previous, _)) = tree.previous_parent.take_if(|_| is_in_own_subtree) {
+            tree.parent = Some(previous);
+        }
         let since = &mut tree.attachment.in_own_subtree_since;
         *since = (is_in_own_subtree && tree.parent.is_some()).then(|| since.unwrap_or(now));
         if since.take_if(|since| now.get_seconds_since(*since) >= LOOP_TIMEOUT_S).is_some() {
@@ -176,8 +185,8 @@ impl Forest {
         let route = self.neighbors[&parent].routes[index];
         // A parent that is a child, or that leads to this node, is the start of a loop.
         if tree.children.contains_key(&parent) || route.root.is_some_and(|root| root.server == self.server) {
-            tree.previous_parent = None;
-            return self.abandon_link(now, index, parent);
+            self.abandon_link(now, index, parent);
+            return self.inherit_root(now, index);
         }
         if compare_roots(route.root, tree.root, index) == Ordering::Less {
             tree.attachment.record_loss(now, tree.root);
@@ -200,7 +209,7 @@ impl Forest {
         }
         let loads = self.compute_loads(links);
         candidates.sort_by_cached_key(|candidate| {
-            let cost = self.compute_parent_cost(links, &loads, index, candidate.link);
+            let cost = self.appraise_parent(links, &loads, index, candidate.link).cost;
             (std::cmp::Reverse((candidate.root.has_majority, compute_rank(candidate.root, index))), cost.to_bits())
         });
         let is_trusted = |candidate: &Candidate| {

@@ -2,8 +2,6 @@
 
 /// The assumed size of a message with its header.
 pub const MESSAGE_BITS: f64 = 160.0;
-/// Above this utilization the delay is continued as a straight line, so that overloads remain comparable.
-const MAX_UTILIZATION: f64 = 0.85;
 
 /// Maps the values from 0 to about `unit` x 2^(63 / `steps_per_doubling`) to 6-bit codes.
 pub struct LogScale {
@@ -20,6 +18,7 @@ pub const TRAFFIC_SCALE: LogScale = LogScale { unit: 8.0, steps_per_doubling: 7.
 pub const RATE_SCALE: LogScale = LogScale { unit: 50.0, steps_per_doubling: 8.0 };
 /// Servers, summed over trees.
 pub const WEIGHT_SCALE: LogScale = LogScale { unit: 2.0, steps_per_doubling: 4.0 };
+pub const FRAME_COUNT_SCALE: LogScale = LogScale { unit: 2.0, steps_per_doubling: 12.0 };
 
 impl LogScale {
     pub fn encode(&self, value: f64) -> u8 {
@@ -44,25 +43,50 @@ impl Demand {
     }
 }
 
-/// One direction of a link or of a shared modem.
+/// What a link or one direction of a shared modem carries.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub demand: Demand,
+    /// The frames in one round of the transmitter, in which it serves each link that has a message.
+    pub frame_count: f64,
+}
+
+/// A link or one direction of a shared modem, as the traffic of one link sees it.
 #[derive(Clone, Copy, Debug)]
 pub struct Resource {
     pub bps: f64,
     pub frame_overhead_bits: f64,
-    pub demand: Demand,
+    /// The traffic on the link in question, and all other traffic. The weight of both is in `other`.
+    pub link_bps: f64,
+    pub other: Usage,
+    pub factor: f64,
+}
+
+/// Returns the probability that a link with `payload_bps` has a message in a typical round of its transmitter.
+///
+/// The result is concave, so a shared modem is best used for few links with many messages each.
+pub fn estimate_frame_count(payload_bps: f64, frame_overhead_bits: f64, line_bps: f64) -> f64 {
+    let message_count = payload_bps / MESSAGE_BITS * 14.0 * frame_overhead_bits / line_bps;
+    message_count / (1.0 + message_count)
 }
 
 impl Resource {
-    /// Returns the queueing and serialization time of a slow message, if `added_bps` joins the demand.
-    pub fn compute_delay_s(&self, added_bps: f64) -> f64 {
-        let utilization = (self.demand.bps + added_bps) / self.bps;
-        let idle = 1.0 - utilization.min(MAX_UTILIZATION);
-        let slowdown = 1.0 / idle + (utilization - MAX_UTILIZATION).max(0.0) / (idle * idle);
-        (self.frame_overhead_bits + MESSAGE_BITS) / self.bps * (2.0 + 3.0 * (slowdown - 1.0))
+    /// Returns the queueing time of a slow message, if `added_bps` joins the link.
+    ///
+    /// Frames grow with the load, so their overhead never saturates a transmitter. It lengthens the round, which takes
+    /// the overhead of its frames divided by the rate that the messages leave free.
+    pub fn compute_queueing_s(&self, added_bps: f64) -> f64 {
+        let link_bps = self.link_bps + added_bps;
+        let utilization = (self.other.demand.bps + link_bps) / (self.bps * 0.85);
+        let idle = 1.0 - utilization.min(0.85);
+        let slowdown = 1.0 / idle + (utilization - 0.85).max(0.0) / (idle * idle);
+        let frame_count = self.other.frame_count + estimate_frame_count(link_bps, self.frame_overhead_bits, self.bps);
+        self.factor * slowdown * (0.7 * frame_count * self.frame_overhead_bits + utilization.min(1.5) * MESSAGE_BITS)
+            / self.bps
     }
 
-    /// Returns the server-seconds that `added_bps` costs the existing demand.
+    /// Returns the server-seconds that `added_bps` costs the existing traffic.
     pub fn compute_external_cost(&self, added_bps: f64) -> f64 {
-        self.demand.weight * (self.compute_delay_s(added_bps) - self.compute_delay_s(0.0))
+        self.other.demand.weight * (self.compute_queueing_s(added_bps) - self.compute_queueing_s(0.0))
     }
 }

@@ -5,6 +5,7 @@
 mod advertising;
 mod attachment;
 mod balance;
+mod cost;
 mod interest;
 mod metric;
 mod traffic;
@@ -48,9 +49,15 @@ struct Neighbor {
     routes: Vec<Route>,
     advertised_routes: Vec<Route>,
     grafts: Vec<GraftHistory>,
+    /// By tree: the share of the traffic of the peer's own rooms that this node would not carry without the peer.
+    novelties: Vec<f64>,
     load: Load,
     advertised_load: Load,
     next_summary_at: Instant,
+    /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
+    rate_share: f64,
+    /// The loss rate, averaged over minutes so that its noise causes no moves.
+    loss: f64,
     /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
     own_rooms: IndexSet<RoomId, FxBuildHasher>,
     peer_rooms: IndexSet<RoomId, FxBuildHasher>,
@@ -60,6 +67,11 @@ struct Neighbor {
 struct Child {
     interest: Interest,
     rooms: RoomSet,
+    /// The rooms that this node would carry without this child.
+    other_rooms: RoomSet,
+    /// The traffic of `rooms`, and of those that are not in `other_rooms`.
+    bps: f64,
+    exclusive_bps: f64,
 }
 
 #[derive(Default)]
@@ -73,11 +85,17 @@ struct Tree {
     /// The interest of this node and its responsive children, and its rooms.
     interest: Interest,
     rooms: Arc<RoomSet>,
+    /// The estimated traffic of `rooms`.
+    bps: f64,
     /// The interest that each parent has been sent.
     subscriptions: BTreeMap<LinkId, Interest>,
     attachment: attachment::Attachment,
     /// No voluntary move happens before this time.
     hold_until: Instant,
+    /// The recent moves, each fading with time. They raise the gain that a further move needs.
+    move_penalty: f64,
+    /// The modelled delay from the root.
+    delay_s: f64,
 }
 
 impl Tree {
@@ -97,6 +115,7 @@ pub struct Forest {
     /// Bit sets of the trees whose inputs have changed, and of those that `replication` has to examine.
     stale_trees: u32,
     changed_trees: u32,
+    rebalance_count: usize,
     pub repair_count: u64,
     pub move_count: u64,
 }
@@ -113,9 +132,10 @@ impl Forest {
             own_interest,
             trees: std::iter::repeat_with(make_tree).take(config.federation.tree_count).collect(),
             neighbors: BTreeMap::new(),
-            traffic: TrafficEstimate::new(now, &config.federation),
+            traffic: TrafficEstimate::new(&config.federation),
             stale_trees: u32::MAX,
             changed_trees: 0,
+            rebalance_count: 0,
             repair_count: 0,
             move_count: 0,
         }
@@ -140,6 +160,9 @@ impl Forest {
             load: Load::default(),
             advertised_load: Load::default(),
             next_summary_at: now,
+            rate_share: 1.0,
+            novelties: vec![0.0; self.trees.len()],
+            loss: 0.0,
             own_rooms: IndexSet::default(),
             peer_rooms: IndexSet::default(),
         };
@@ -203,7 +226,7 @@ impl Forest {
                 tree.children.remove(&link);
                 self.changed_trees |= 1 << index;
             }
-            TreeRecord::Refuse => self.undo_move(now, link, index),
+            TreeRecord::Refuse => self.undo_move(link, index),
             TreeRecord::Verify => tree.attachment.record_verify(link),
             TreeRecord::Confirm => tree.attachment.record_confirm(now, link),
         }
@@ -219,9 +242,9 @@ impl Forest {
 
     /// Counts a live message toward the estimate of its room's traffic.
     pub fn record_message(&mut self, now: Instant, message: &Message) {
-        let rooms = &self.trees[self.federation.get_tree(message.id.log.origin, 0)].rooms;
-        if message.kind != MessageKind::Lineage && rooms.contains(message.room) {
-            self.traffic.record_message(now, message);
+        let index = self.federation.get_tree(message.id.log.origin, 0);
+        if message.kind != MessageKind::Lineage && self.trees[index].rooms.contains(message.room) {
+            self.traffic.record_message(now, index, message);
         }
     }
 
@@ -264,11 +287,18 @@ impl Forest {
         self.list_children(index).for_each(|(_, child)| interest.union_with(&child.interest));
         let tree = &mut self.trees[index];
         if tree.interest.build_graft(&interest).is_some() {
+            for link in tree.children.keys().copied().collect::<LinkList>() {
+                let mut other_rooms = self.own_interest.build_room_set(&self.federation);
+                let others = tree.children.iter().filter(|(other, _)| **other != link);
+                others.for_each(|(_, child)| other_rooms.union_with(&child.rooms));
+                tree.children.entry(link).or_default().other_rooms = other_rooms;
+            }
             let rooms = interest.build_room_set(&self.federation);
             tree.interest = interest;
             if *tree.rooms != rooms {
                 tree.rooms = Arc::new(rooms);
             }
+            self.update_traffic(index);
         }
     }
 

@@ -15,7 +15,6 @@ use crate::time::Instant;
 const PRIOR_MESSAGES_PER_S: f64 = 1.0 / 60.0;
 /// The guess counts as much as an observation of this length.
 const PRIOR_WEIGHT_S: f32 = 20.0;
-const MEMORY_S: f32 = 900.0;
 const QUIET_TIMEOUT_S: f64 = 60.0;
 const HEADER_BITS: usize = 38;
 
@@ -32,23 +31,41 @@ impl Default for RoomRate {
     }
 }
 
+#[derive(Clone, Default)]
+struct TreeRate {
+    /// The bits that the tree has carried, and the bits that an average tree would have, both fading with time.
+    carried_bits: f64,
+    expected_bits: f64,
+    observed_until_s: f64,
+    /// The room and the size of each message since `observed_until_s`.
+    new_messages: Vec<(RoomId, usize)>,
+}
+
 pub struct TrafficEstimate {
     configured: Vec<RoomRate>,
     created: FxHashMap<RoomId, RoomRate>,
-    updated_at: Instant,
+    trees: Vec<TreeRate>,
+    /// The time that was not quiet, up to `last_message_at`.
+    busy_s: f64,
     pub last_message_at: Option<Instant>,
 }
 
 impl TrafficEstimate {
-    pub fn new(now: Instant, federation: &Federation) -> Self {
+    pub fn new(federation: &Federation) -> Self {
         let weights = federation.get_rooms().iter().map(|members| (members.len() as f64).powf(1.5));
-        let total_bps = federation.get_founder_count() as f64 * PRIOR_MESSAGES_PER_S * MESSAGE_BITS;
+        let total_bps = federation.get_founder_count() as f64 * PRIOR_MESSAGES_PER_S * 1.0 * MESSAGE_BITS;
         let bps_per_weight = total_bps / weights.clone().sum::<f64>().max(1.0);
         let configured = weights.map(|weight| RoomRate {
             bits: (weight * bps_per_weight) as f32 * PRIOR_WEIGHT_S,
             observed_s: PRIOR_WEIGHT_S,
         });
-        Self { configured: configured.collect(), created: FxHashMap::default(), updated_at: now, last_message_at: None }
+        Self {
+            configured: configured.collect(),
+            created: FxHashMap::default(),
+            trees: vec![TreeRate::default(); federation.tree_count],
+            busy_s: 0.0,
+            last_message_at: None,
+        }
     }
 
     fn get_rate_mut(&mut self, room: RoomId) -> &mut RoomRate {
@@ -58,38 +75,48 @@ impl TrafficEstimate {
         }
     }
 
-    pub fn record_message(&mut self, now: Instant, message: &Message) {
-        if self.is_quiet(now) {
-            self.updated_at = now;
-        }
-        self.last_message_at = Some(now);
-        self.get_rate_mut(message.room).bits += (message.payload.bit_count + HEADER_BITS) as f32;
+    pub fn record_message(&mut self, now: Instant, tree: usize, message: &Message) {
+        (self.busy_s, self.last_message_at) = (self.get_busy_s(now), Some(now));
+        self.trees[tree].new_messages.push((message.room, message.payload.bit_count + HEADER_BITS));
     }
 
-    fn is_quiet(&self, now: Instant) -> bool {
-        self.last_message_at.is_none_or(|time| now.get_seconds_since(time) > QUIET_TIMEOUT_S)
+    /// Returns the total time so far that was not quiet.
+    fn get_busy_s(&self, now: Instant) -> f64 {
+        self.busy_s + self.last_message_at.map_or(0.0, |time| now.get_seconds_since(time).min(QUIET_TIMEOUT_S))
     }
 
-    /// Accounts for the time since the last call, during which the trees carried `tree_rooms`.
-    pub fn record_observation<'a>(&mut self, now: Instant, tree_rooms: impl ExactSizeIterator<Item = &'a RoomSet>) {
-        let elapsed_s =
-            now.get_seconds_since(std::mem::replace(&mut self.updated_at, now)) as f32 / tree_rooms.len() as f32;
-        if self.is_quiet(now) {
-            return;
+    /// Accounts for the time since the last call for `tree`, during which it carried `rooms`.
+    pub fn record_observation(&mut self, now: Instant, tree: usize, rooms: &RoomSet) {
+        let busy_s = self.get_busy_s(now);
+        let elapsed_s = busy_s - std::mem::replace(&mut self.trees[tree].observed_until_s, busy_s);
+        let share_s = elapsed_s / self.trees.len() as f64;
+        let (room_decay, tree_decay) = ((-share_s / 900.0).exp() as f32, (-elapsed_s / 900.0).exp());
+        for (room, bit_count) in std::mem::take(&mut self.trees[tree].new_messages) {
+            self.get_rate_mut(room).bits += bit_count as f32;
+            self.trees[tree].carried_bits += bit_count as f64;
         }
-        let decay = (-elapsed_s / MEMORY_S).exp();
-        for room in tree_rooms.flat_map(RoomSet::iter) {
+        for room in rooms.iter() {
             let rate = self.get_rate_mut(room);
-            *rate = RoomRate { bits: rate.bits * decay, observed_s: rate.observed_s * decay + elapsed_s };
+            *rate =
+                RoomRate { bits: rate.bits * room_decay, observed_s: rate.observed_s * room_decay + share_s as f32 };
         }
+        self.trees[tree].expected_bits += self.sum_bps(rooms.iter()) * share_s;
+        self.trees[tree].expected_bits *= tree_decay;
+        self.trees[tree].carried_bits *= tree_decay;
+    }
+
+    /// Returns how much busier the origins of `tree` are than those of an average tree.
+    pub fn get_tree_factor(&self, tree: usize) -> f64 {
+        let TreeRate { carried_bits: carried, expected_bits: expected, .. } = self.trees[tree];
+        (carried + 30.0 * MESSAGE_BITS) / (expected + 30.0 * MESSAGE_BITS)
     }
 
     /// Returns the traffic of `rooms`, over all trees.
-    pub fn sum_bps(&self, rooms: &RoomSet) -> f64 {
+    pub fn sum_bps(&self, rooms: impl Iterator<Item = RoomId>) -> f64 {
         let get_rate = |room: RoomId| match room.get_configured_index() {
             Some(index) => self.configured[index],
             None => self.created.get(&room).copied().unwrap_or_default(),
         };
-        rooms.iter().map(get_rate).map(|rate| f64::from(rate.bits / rate.observed_s)).sum()
+        rooms.map(get_rate).map(|rate| f64::from(rate.bits / rate.observed_s)).sum()
     }
 }

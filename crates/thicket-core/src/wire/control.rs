@@ -49,22 +49,26 @@ pub struct Root {
     pub has_majority: bool,
 }
 
-/// The sender's path to the root. All fields but `depth` are logarithms below 64; see `tree::metric`.
+/// The sender's path to the root. `delay`, `price` and `traffic` are logarithms below 64; see `tree::metric`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
     pub depth: u32,
     pub delay: u8,
     pub price: u8,
+    /// The traffic that the sender carries apart from the receiver's subtree.
     pub traffic: u8,
+    /// The share of the receiver's own rooms' traffic that is not part of `traffic`, in sevenths.
+    pub novelty: u8,
 }
 
 /// The state of the sender's transmitter for this link. All fields are logarithms below 64; see `tree::metric`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
     pub link_rate: u8,
-    /// The rate of the shared modem, its traffic, and the servers that it supplies. All are 0 without a shared modem.
+    /// The rate of the shared modem, its traffic, its frames a round, and the servers that it supplies; or all 0.
     pub modem_rate: u8,
     pub modem_traffic: u8,
+    pub modem_frames: u8,
     pub modem_weight: u8,
 }
 
@@ -162,7 +166,7 @@ impl BatchCoder {
             Record::Load(load) => {
                 writer.write_bits(load.link_rate, 6);
                 if writer.write_flag(load.modem_rate > 0) {
-                    for code in [load.modem_rate, load.modem_traffic, load.modem_weight] {
+                    for code in [load.modem_rate, load.modem_traffic, load.modem_frames, load.modem_weight] {
                         writer.write_bits(code, 6);
                     }
                 }
@@ -308,6 +312,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
             for code in [summary.delay, summary.price, summary.traffic] {
                 writer.write_bits(code, 6);
             }
+            writer.write_bits(summary.novelty, 3);
         }
         TreeRecord::Graft { servers, rooms } => {
             write_servers(servers, writer);
@@ -325,6 +330,7 @@ fn decode_tree_record(type_code: u32, reader: &mut BitReader) -> DecodeResult<Tr
             delay: reader.read_bits(6)? as u8,
             price: reader.read_bits(6)? as u8,
             traffic: reader.read_bits(6)? as u8,
+            novelty: reader.read_bits(3)? as u8,
         }),
         5 => TreeRecord::Graft {
             servers: read_servers(reader)?,
@@ -346,7 +352,7 @@ fn decode_tree_record(type_code: u32, reader: &mut BitReader) -> DecodeResult<Tr
 fn decode_load(reader: &mut BitReader) -> DecodeResult<Load> {
     let mut load = Load { link_rate: reader.read_bits(6)? as u8, ..Load::default() };
     if reader.read_flag()? {
-        for code in [&mut load.modem_rate, &mut load.modem_traffic, &mut load.modem_weight] {
+        for code in [&mut load.modem_rate, &mut load.modem_traffic, &mut load.modem_frames, &mut load.modem_weight] {
             *code = reader.read_bits(6)? as u8;
         }
     }

@@ -1,0 +1,183 @@
+//! Prices a parent: the delay that the subtree would see, plus the delay that its traffic would cause others.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use super::Forest;
+use super::metric::{
+    DELAY_SCALE, Demand, FRAME_COUNT_SCALE, MESSAGE_BITS, PRICE_SCALE, RATE_SCALE, Resource, TRAFFIC_SCALE, Usage,
+    WEIGHT_SCALE, estimate_frame_count,
+};
+use crate::link::Links;
+use crate::message::LinkId;
+use crate::wire::control::Summary;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct LinkDemand {
+    pub inbound: Demand,
+    pub outbound: Demand,
+}
+
+/// The estimated traffic of this node.
+#[derive(Default)]
+pub(super) struct Loads {
+    /// What each tree puts on its parent link.
+    pub trees: Vec<Demand>,
+    links: BTreeMap<LinkId, LinkDemand>,
+    modems: BTreeMap<usize, [Usage; 2]>,
+}
+
+impl Loads {
+    /// Returns the inbound and the outbound usage of the shared modem of `link`, or none if it has no such modem.
+    pub fn get_modem_usage(&self, links: &Links, link: LinkId) -> [Usage; 2] {
+        links[link].path.get_config().modem.and_then(|modem| self.modems.get(&modem)).copied().unwrap_or_default()
+    }
+}
+
+/// What having one neighbour as the parent in one tree implies.
+pub(super) struct Appraisal {
+    /// The modelled delay from the root to this node.
+    pub delay_s: f64,
+    /// The server-seconds of delay in total, and for each further bit a second.
+    pub cost: f64,
+    pub price: f64,
+}
+
+impl Forest {
+    /// Recomputes the traffic figures of one tree from the rates of its rooms.
+    pub(super) fn update_traffic(&mut self, index: usize) {
+        let scale = self.traffic.get_tree_factor(index) * self.federation.redundancy as f64 / self.trees.len() as f64;
+        let (tree, traffic) = (&mut self.trees[index], &self.traffic);
+        tree.bps = traffic.sum_bps(tree.rooms.iter()) * scale;
+        for child in tree.children.values_mut() {
+            child.bps = traffic.sum_bps(child.rooms.iter()) * scale;
+            child.exclusive_bps = traffic.sum_bps(child.rooms.iter_difference(&child.other_rooms)) * scale;
+        }
+        for (link, neighbor) in &mut self.neighbors {
+            let carried_rooms = tree.children.get(link).map_or(&*tree.rooms, |child| &child.other_rooms);
+            neighbor.novelties[index] = self.federation.get_configured_rooms(neighbor.server).map_or(0.0, |rooms| {
+                traffic.sum_bps(rooms.iter_difference(carried_rooms)) / traffic.sum_bps(rooms.iter()).max(1e-9)
+            });
+        }
+    }
+
+    pub(super) fn compute_loads(&self, links: &Links) -> Loads {
+        let mut loads = Loads::default();
+        for (index, tree) in self.trees.iter().enumerate() {
+            let urgency = (tree.delay_s.max(12.0) / 20.0).min(3.0).powf(1.0);
+            // Returns the traffic into a subtree, and the traffic of the subtree's own origins toward the root.
+            let get_demands = |bps, server_count: usize| {
+                let down = Demand { bps, weight: (server_count as f64).powf(0.8) * urgency };
+                let share = (server_count as f64 / self.federation.get_founder_count().max(2) as f64).min(1.0);
+                (down, Demand { bps: down.bps * share, weight: down.weight * 1.0 })
+            };
+            let (down, up) = get_demands(tree.bps, tree.interest.count_servers());
+            loads.trees.push(down);
+            let children = self
+                .list_children(index)
+                .map(|(link, child)| (link, get_demands(child.bps, child.interest.count_servers())));
+            for (link, (outbound, inbound)) in children.chain(tree.parent.map(|parent| (parent, (up, down)))) {
+                let total = loads.links.entry(link).or_default();
+                *total = LinkDemand {
+                    inbound: total.inbound.add_scaled(inbound, 1.0),
+                    outbound: total.outbound.add_scaled(outbound, 1.0),
+                };
+            }
+        }
+        for (&link, demand) in &loads.links {
+            let (Some(modem), Some(modem_bps)) = (links[link].path.get_config().modem, links.get_modem_bps(link))
+            else {
+                continue;
+            };
+            for (usage, demand) in
+                loads.modems.entry(modem).or_default().iter_mut().zip([demand.inbound, demand.outbound])
+            {
+                usage.demand = usage.demand.add_scaled(demand, 1.0);
+                usage.frame_count +=
+                    estimate_frame_count(demand.bps, links[link].path.get_frame_overhead_bits(), modem_bps);
+            }
+        }
+        loads
+    }
+
+    /// Returns what a message passes on its way in over `link`, the link first, each without the load of tree `index`.
+    fn list_resources(&self, links: &Links, loads: &Loads, index: usize, link: LinkId) -> SmallVec<[Resource; 3]> {
+        let (path, load) = (&links[link].path, self.neighbors[&link].load);
+        let (current, own, parent) =
+            (loads.links.get(&link).copied().unwrap_or_default(), loads.trees[index], self.trees[index].parent);
+        let remaining = current.inbound.add_scaled(own, -f64::from(parent == Some(link)));
+        let frame_overhead_bits = path.get_frame_overhead_bits();
+        let make_resource = |bps, other: Usage, factor| {
+            let demand = Demand { weight: other.demand.weight + remaining.weight, ..other.demand };
+            Resource { bps, frame_overhead_bits, link_bps: remaining.bps, other: Usage { demand, ..other }, factor }
+        };
+        // `total` includes the link's current inbound traffic.
+        let make_modem_resource = |bps, total: Usage, factor| {
+            let frame_count =
+                (total.frame_count - estimate_frame_count(current.inbound.bps, frame_overhead_bits, bps)).max(0.0);
+            make_resource(bps, Usage { demand: total.demand.add_scaled(current.inbound, -1.0), frame_count }, factor)
+        };
+
+        let bps = if load.link_rate == 0 { path.get_sustained_bps() } else { RATE_SCALE.decode(load.link_rate) };
+        let reverse = if path.get_config().turnaround.is_some() { current.outbound } else { Demand::default() };
+        let mut resources = SmallVec::new();
+        resources.push(make_resource(
+            bps,
+            Usage { demand: reverse, frame_count: estimate_frame_count(reverse.bps, frame_overhead_bits, bps) },
+            3.0,
+        ));
+        if let Some(modem_bps) = links.get_modem_bps(link) {
+            let [mut total, _] = loads.get_modem_usage(links, link);
+            if let Some(parent) = parent
+                .filter(|&parent| parent != link && links[parent].path.get_config().modem == path.get_config().modem)
+            {
+                let count_frames =
+                    |bps| estimate_frame_count(bps, links[parent].path.get_frame_overhead_bits(), modem_bps);
+                let parent_demand = loads.links[&parent].inbound;
+                total.frame_count -=
+                    count_frames(parent_demand.bps) - count_frames(parent_demand.add_scaled(own, -1.0).bps);
+                total.demand = total.demand.add_scaled(own, -1.0);
+            }
+            resources.push(make_modem_resource(modem_bps, total, 1.5));
+        }
+        if load.modem_rate > 0 {
+            let demand =
+                Demand { bps: RATE_SCALE.decode(load.modem_traffic), weight: WEIGHT_SCALE.decode(load.modem_weight) };
+            let total = Usage { demand, frame_count: FRAME_COUNT_SCALE.decode(load.modem_frames) };
+            resources.push(make_modem_resource(RATE_SCALE.decode(load.modem_rate), total, 2.0));
+        }
+        resources
+    }
+
+    pub(super) fn get_summary(&self, index: usize, link: LinkId) -> Summary {
+        self.neighbors[&link].routes[index].summary.unwrap_or_default()
+    }
+
+    pub(super) fn appraise_parent(&self, links: &Links, loads: &Loads, index: usize, link: LinkId) -> Appraisal {
+        let (resources, demand, summary) =
+            (self.list_resources(links, loads, index, link), loads.trees[index], self.get_summary(index, link));
+        let path = &links[link].path;
+        let serialization_s = (resources[0].frame_overhead_bits + MESSAGE_BITS) / resources[0].bps;
+        let transit_s = 1.5 * path.get_config().latency.as_secs_f64() + 2.0 * serialization_s;
+        let queueing_s: f64 = resources.iter().map(|resource| resource.compute_queueing_s(demand.bps)).sum();
+        let delay_s =
+            DELAY_SCALE.decode(summary.delay) + transit_s * (1.0 + 0.0 * self.neighbors[&link].loss) + queueing_s;
+
+        // The parent has to fetch the rooms that it would not carry otherwise.
+        let (novelty, upstream_price) = (f64::from(summary.novelty) / 7.0, PRICE_SCALE.decode(summary.price));
+        let novel_bps = (novelty * demand.bps).max(demand.bps - 0.9 * TRAFFIC_SCALE.decode(summary.traffic));
+        let external_cost: f64 = resources.iter().map(|resource| resource.compute_external_cost(demand.bps)).sum();
+        let get_price = |resource: &Resource| {
+            let step_bps = (0.1 * resource.bps).min(30.0);
+            (resource.other.demand.weight + demand.weight)
+                * (resource.compute_queueing_s(demand.bps + step_bps) - resource.compute_queueing_s(demand.bps))
+                / step_bps
+        };
+        Appraisal {
+            delay_s,
+            cost: demand.weight * delay_s + 1.0 * (external_cost + 0.3 * novel_bps * upstream_price),
+            price: resources.iter().map(get_price).sum::<f64>() + novelty.max(0.1) * upstream_price,
+        }
+    }
+}
