@@ -98,7 +98,7 @@ impl Engine {
         link: LinkId,
         datagram: &[u8],
     ) -> Option<Vec<MessageId>> {
-        let reception = self.links[link].handle_datagram(now, datagram, &mut self.rng)?;
+        let reception = self.links.handle_datagram(now, link, datagram, &mut self.rng)?;
         self.links.activate_link(link);
         if reception.is_new_session {
             self.forget_peer(now, link);
@@ -106,6 +106,7 @@ impl Engine {
                 link,
                 Record::Hello { wire_version: WIRE_VERSION, federation_digest: self.config.federation.digest },
             );
+            self.links[link].announce_modem();
         }
         let mut arrivals = Vec::new();
         if let Some((number, plaintext)) = reception.frame
@@ -127,27 +128,30 @@ impl Engine {
         plaintext: &Payload,
         arrivals: &mut Vec<MessageId>,
     ) -> DecodeResult<()> {
-        let mut reader = BitReader::new(plaintext);
-        let summary = self.links[link].read_frame(now, number, &mut reader)?;
+        let summary = self.links[link].read_frame(now, number, plaintext)?;
         if !summary.outcomes.is_empty() {
             self.forest.set_responsive(now, link, true);
             self.forest.record_acknowledgement(&self.links, link, number);
             let (replicator, mut context) = self.split_context(now, store);
             replicator.handle_outcomes(&mut context, link, &summary.outcomes);
         }
-        for batch in &summary.batches {
-            let (mut reader, mut coder) = (BitReader::new(batch), BatchCoder::new(self.config.federation.tree_count));
-            while reader.get_remaining_bits() > 0 && self.links[link].incompatibility.is_none() {
-                self.handle_record(now, store, link, coder.decode(&mut reader)?)?;
+        for body in &summary.bodies {
+            for batch in &body.batches {
+                let (mut reader, mut coder) =
+                    (BitReader::new(batch), BatchCoder::new(self.config.federation.tree_count));
+                while reader.get_remaining_bits() > 0 && self.links[link].incompatibility.is_none() {
+                    self.handle_record(now, store, link, coder.decode(&mut reader)?)?;
+                }
+            }
+            if self.forest.has_neighbor(link) {
+                let mut reader = BitReader::new(&body.data);
+                let (Services { replicator, hints, .. }, mut context) = self.split_services(now, store);
+                replicator.read_data(&mut context, link, body.number, &mut reader, arrivals)?;
+                hints.read_hints(&mut context, replicator, link, &mut reader)?;
             }
         }
-        if self.forest.has_neighbor(link) {
-            let first_unresolved =
-                self.links[link].session.as_ref().map_or(0, |session| session.get_first_unresolved_received());
-            let (Services { replicator, hints, .. }, mut context) = self.split_services(now, store);
-            replicator.read_data(&mut context, link, number, &mut reader, arrivals)?;
-            hints.read_hints(&mut context, replicator, link, &mut reader)?;
-            replicator.settle_frames(link, first_unresolved);
+        if let Some(session) = self.links[link].session.as_ref().filter(|_| self.forest.has_neighbor(link)) {
+            self.replicator.settle_frames(link, session.get_first_unresolved_received());
         }
         Ok(())
     }
@@ -161,6 +165,7 @@ impl Engine {
             (Record::Hello { .. }, true) | (_, false) => {}
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
             (Record::Congestion(changes), _) => self.admission.signal.handle_changes(link, &changes),
+            (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
             (Record::Load(load), _) => self.forest.handle_load(link, load),
             (Record::Tree(tree, record), _) => self.forest.handle_record(now, &mut self.links, link, tree, record)?,
             (Record::Log(record), _) => {

@@ -22,11 +22,13 @@ pub enum BitClass {
     Hint,
     /// Data that is sent again because the peer reported its frame as lost.
     Resend,
+    /// The bodies of parity frames.
+    Parity,
 }
 
 impl BitClass {
     /// The names used in reports and metrics, in the order of the variants.
-    pub const NAMES: [&str; 9] = [
+    pub const NAMES: [&str; 10] = [
         "text",
         "message_header",
         "frame_header",
@@ -36,6 +38,7 @@ impl BitClass {
         "tree_control",
         "hint",
         "resend",
+        "parity",
     ];
 }
 
@@ -79,7 +82,7 @@ pub struct LinkCounters {
     pub received_frames: u64,
     /// Datagrams that were truncated, corrupted, forged or from an earlier session.
     pub unauthenticated_datagrams: u64,
-    /// Authentic datagrams that had arrived before, or had been reported as lost.
+    /// Authentic datagrams that had arrived before, had been recovered from parity, or had been reported as lost.
     pub replayed_datagrams: u64,
     /// Authentic frames that could not be parsed. Each ends the session.
     pub malformed_frames: u64,

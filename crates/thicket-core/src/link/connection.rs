@@ -5,6 +5,8 @@ use rand_chacha::ChaCha12Rng;
 
 use super::cipher::FrameCipher;
 use super::handshake::{HandshakeOutcome, Handshaker};
+use super::medium::Medium;
+use super::modem::Modem;
 use super::pacer::Pacer;
 use super::path::PathEstimate;
 use super::session::{FrameBuilder, FrameSummary, Session};
@@ -12,15 +14,16 @@ use crate::config::{Key, LinkConfig, MIN_MTU_BYTES};
 use crate::message::Payload;
 use crate::status::{BitClass, LinkCounters};
 use crate::time::Instant;
-use crate::wire::bits::{BitReader, DecodeResult};
+use crate::wire::bits::DecodeResult;
+use crate::wire::control::Record;
 
 /// Frames stay below this length whatever the MTU is.
 const MAX_DATAGRAM_BYTES: usize = 1400;
-
-pub struct Modem {
-    pub bps: f64,
-    pub pacer: Pacer,
-}
+const TYPICAL_MESSAGE_BITS: usize = 160;
+/// A link or modem that spends more of its time on frames with content has none to spare for parity.
+const MAX_PARITY_UTILIZATION: f64 = 0.7;
+/// The share of a turnaround in which a shared modem is idle, because no frame of another link fits into it.
+const MODEM_TURNAROUND_SHARE: f64 = 0.5;
 
 /// What an authentic datagram contained.
 pub struct Reception {
@@ -28,6 +31,13 @@ pub struct Reception {
     pub is_new_session: bool,
     /// The number and the plaintext of a frame; `None` for a handshake message.
     pub frame: Option<(u64, Payload)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct FrameFill {
+    has_content: bool,
+    /// No typical message would have fitted, so more are likely to be waiting.
+    is_full: bool,
 }
 
 pub struct Link {
@@ -41,7 +51,8 @@ pub struct Link {
     /// The cached result of [`Session::get_request_time`].
     request_at: Instant,
     pub(super) pacer: Pacer,
-    transmitting_until: Instant,
+    medium: Medium,
+    last_fill: FrameFill,
     handshaker: Handshaker,
     dial_at: Instant,
     pub dial_count: u32,
@@ -54,18 +65,18 @@ impl Link {
             (config.get_wire_bytes(MIN_MTU_BYTES), config.get_wire_bytes(config.mtu_bytes));
         let pacer = Pacer::new(now, config.bps, config.budget, min_frame_bytes, max_frame_bytes);
         let nominal_bps = modem.map_or(config.bps, |modem| modem.bps.min(config.bps));
-        let budget_bps =
-            modem.map_or(f64::INFINITY, |modem| modem.pacer.get_sustained_bps()).min(pacer.get_sustained_bps());
+        let modem_bps = modem.map_or(f64::INFINITY, |modem| modem.pacer.get_sustained_bps());
         Self {
             handshaker: Handshaker::new(private_keys, config.peer_public_key),
-            path: PathEstimate::new(config, nominal_bps, budget_bps),
+            path: PathEstimate::new(config, nominal_bps, pacer.get_sustained_bps(), modem_bps),
             session: None,
             counters: LinkCounters::default(),
             incompatibility: None,
             traffic_at: None,
             request_at: Instant::NEVER,
             pacer,
-            transmitting_until: now,
+            medium: Medium::new(now),
+            last_fill: FrameFill::default(),
             dial_at: now,
             dial_count: 0,
         }
@@ -73,6 +84,7 @@ impl Link {
 
     /// Returns `None` if the datagram was dropped.
     pub fn handle_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<Reception> {
+        self.medium.record_arrival(&self.path, now, datagram.len());
         let mut frame = self.session.as_mut().and_then(|session| session.decrypt_frame(datagram));
         let cipher = if frame.is_none() { self.handshaker.confirm_response(datagram) } else { None };
         let mut is_new_session = cipher.is_some();
@@ -113,13 +125,28 @@ impl Link {
 
     pub fn end_session(&mut self, now: Instant) {
         self.session = None;
+        self.path.reset_rate();
         self.dial_at = now.add_seconds(self.path.get_response_timeout_s());
     }
 
-    /// Reads the header and the control segments of a frame that [`Self::handle_datagram`] returned.
-    pub fn read_frame(&mut self, now: Instant, number: u64, reader: &mut BitReader) -> DecodeResult<FrameSummary> {
+    /// Sets the number of active links on the shared modem.
+    pub fn set_sharing_count(&mut self, sharing_count: usize) {
+        if std::mem::replace(&mut self.path.sharing_count, sharing_count) != sharing_count {
+            self.announce_modem();
+        }
+    }
+
+    /// Tells the peer about the shared modem, if the link has one.
+    pub fn announce_modem(&mut self) {
+        if let (Some(session), Some(modem)) = (&mut self.session, self.path.get_own_modem()) {
+            session.control.enqueue_record(Record::Modem(modem));
+        }
+    }
+
+    /// Reads a frame that [`Self::handle_datagram`] returned.
+    pub fn read_frame(&mut self, now: Instant, number: u64, plaintext: &Payload) -> DecodeResult<FrameSummary> {
         let session = self.session.as_mut().expect("a frame was decrypted by this session");
-        let summary = session.read_frame(&mut self.path, now, number, reader)?;
+        let summary = session.read_frame(&mut self.path, now, number, plaintext)?;
         self.counters.received_frames += 1;
         self.counters.lost_frames += summary.outcomes.iter().filter(|(_, is_lost)| *is_lost).count() as u64;
         self.set_traffic_time(self.traffic_at);
@@ -141,20 +168,44 @@ impl Link {
 
     /// Returns since when, or from when, the link needs to send. `data_at` is since when data has been waiting.
     pub fn get_due_time(&self, data_at: Instant) -> Instant {
+        let (required_at, optional_at) = self.get_due_times(data_at);
+        required_at.min(optional_at)
+    }
+
+    /// Splits [`Self::get_due_time`] into the frames that are required and those that only speed up loss recovery.
+    pub(super) fn get_due_times(&self, data_at: Instant) -> (Instant, Instant) {
+        // A link that has just sent is behind the others on its modem, however old its backlog is.
+        let served_at = if self.last_fill.is_full { self.medium.offered_at } else { self.medium.busy_until };
         match &self.session {
-            _ if self.handshaker.has_response() => self.transmitting_until,
-            None => self.dial_at,
+            _ if self.handshaker.has_response() => (served_at, Instant::NEVER),
+            None => (self.dial_at, Instant::NEVER),
             Some(session) => {
-                let content_at = if session.control.can_send() { self.transmitting_until } else { data_at };
+                let content_at = if session.control.can_send() { served_at } else { data_at };
                 let content_at = if session.can_send_content() { content_at } else { Instant::NEVER };
-                // A link that has just sent is behind the others on its modem, however old its backlog is.
-                content_at.min(self.request_at).min(session.get_empty_frame_time()).max(self.transmitting_until)
+                let required_at = content_at.min(self.request_at).min(session.get_acknowledgement_time());
+                (required_at.max(served_at), session.get_optional_frame_time().max(served_at))
             }
         }
     }
 
+    /// Returns when a missing frame of the peer can no longer arrive.
+    pub(super) fn get_hole_deadline(&self, modem: Option<&Modem>) -> Instant {
+        let arrives_at = self.session.as_ref().map_or(Instant::NEVER, |session| session.get_hole_deadline());
+        modem
+            .filter(|_| arrives_at != Instant::NEVER)
+            .map_or(arrives_at, |modem| modem.get_handover_deadline(arrives_at))
+    }
+
     pub fn get_ready_time(&self, modem: Option<&Modem>) -> Instant {
-        self.pacer.get_ready_time().max(modem.map_or(Instant::default(), |modem| modem.pacer.get_ready_time()))
+        let ready_at = self.pacer.get_ready_time().max(self.medium.get_ready_time());
+        let Some(modem) = modem else { return ready_at };
+        let ready_at = ready_at.max(modem.pacer.get_ready_time());
+        // A frame of another link ends the burst.
+        if modem.pacer.offered_at == self.medium.offered_at {
+            ready_at
+        } else {
+            ready_at.max(modem.pacer.busy_until).max(self.medium.busy_until)
+        }
     }
 
     /// Returns the handshake message that is due, if any. `has_traffic` shortens the interval to the next attempt.
@@ -166,26 +217,38 @@ impl Link {
             self.dial_count += 1;
             datagram = self.handshaker.build_initiation(rng, now.add_seconds(0.7 * self.path.get_response_timeout_s()));
         }
-        datagram.inspect(|datagram| self.counters.sent_bits.add_bits(BitClass::Handshake, datagram.len() * 8))
+        datagram.inspect(|datagram| {
+            self.last_fill = FrameFill::default();
+            self.counters.sent_bits.add_bits(BitClass::Handshake, datagram.len() * 8);
+        })
     }
 
     pub fn begin_frame(&mut self, now: Instant, modem: Option<&Modem>, tree_count: usize) -> Option<FrameBuilder> {
+        if self.get_hole_deadline(modem) <= now {
+            self.session.as_mut()?.expire_holes(now);
+        }
         let config = self.path.get_config();
         let modem_bytes = modem.map_or(usize::MAX, |modem| modem.pacer.get_available_bytes(now));
         let wire_bytes = self.pacer.get_available_bytes(now).min(modem_bytes);
         let limit_bytes =
             (wire_bytes - wire_bytes % config.block_bytes - config.frame_overhead_bytes).min(config.mtu_bytes);
-        Some(self.session.as_mut()?.begin_frame(&self.path, now, limit_bytes, tree_count))
+        let has_spare_airtime = self.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION
+            && modem.is_none_or(|modem| modem.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION);
+        Some(self.session.as_mut()?.begin_frame(&self.path, limit_bytes, has_spare_airtime, tree_count))
     }
 
     /// Returns `None` if `frame` has no content and no empty frame is due.
-    pub fn finish_frame(&mut self, now: Instant, frame: FrameBuilder) -> Option<Vec<u8>> {
+    pub fn finish_frame(&mut self, now: Instant, mut frame: FrameBuilder) -> Option<Vec<u8>> {
         let (session, is_request) = (self.session.as_mut()?, self.request_at <= now);
-        if !frame.has_content() && !frame.has_hints() && !is_request && session.get_empty_frame_time() > now {
+        let is_due = is_request || session.get_acknowledgement_time() <= now;
+        let has_body = frame.has_content() || frame.has_hints() || session.write_parity(&mut frame);
+        if !has_body && !is_due && session.get_optional_frame_time() > now {
             return None;
         }
+        let is_full = frame.body.get_bit_count() + TYPICAL_MESSAGE_BITS > frame.target_bits;
+        self.last_fill = FrameFill { has_content: frame.has_content(), is_full: is_full && frame.has_content() };
         let (datagram, bit_counts) =
-            session.finish_frame(&self.path, now + self.path.get_config().preamble, frame, is_request);
+            session.finish_frame(&self.path, self.medium.get_start_time(&self.path, now), frame, is_request);
         self.counters.sent_bits.add_counts(&bit_counts);
         self.counters.sent_frames += 1;
         self.set_traffic_time(self.traffic_at);
@@ -194,14 +257,22 @@ impl Link {
 
     /// Charges a datagram that is offered at `now` to the link and its modem.
     pub fn record_offer(&mut self, now: Instant, datagram_bytes: usize, modem: Option<&mut Modem>) {
-        let config = self.path.get_config();
-        let (wire_bytes, preamble_s) = (config.get_wire_bytes(datagram_bytes), config.preamble.as_secs_f64());
-        let airtime_s = preamble_s + self.path.get_airtime_s(datagram_bytes);
+        let wire_bytes = self.path.get_config().get_wire_bytes(datagram_bytes);
         self.counters.sent_bits.add_bits(BitClass::ModemOverhead, (wire_bytes - datagram_bytes) * 8);
-        self.transmitting_until = now.add_seconds(airtime_s);
-        self.pacer.record_offer(now, wire_bytes, airtime_s);
+        let FrameFill { has_content, is_full } = self.last_fill;
+        let key_up_s = if now < self.medium.busy_until { 0.0 } else { self.path.get_preamble_s() };
+        let modem_s = modem.as_ref().map_or(0.0, |modem| key_up_s + modem.get_airtime_s(wire_bytes));
+        let wait_s = MODEM_TURNAROUND_SHARE * self.medium.get_turnaround_s(&self.path);
+        self.medium.record_offer(&self.path, now, datagram_bytes, modem_s, is_full);
+        self.pacer.record_offer(now, wire_bytes, 0.0);
+        if has_content {
+            self.pacer.record_content(now, self.medium.busy_until.get_seconds_since(now));
+        }
         if let Some(modem) = modem {
-            modem.pacer.record_offer(now, wire_bytes, preamble_s + wire_bytes as f64 * 8.0 / modem.bps);
+            modem.pacer.record_offer(now, wire_bytes, wait_s + modem_s);
+            if has_content {
+                modem.pacer.record_content(now, modem_s);
+            }
         }
     }
 }

@@ -20,6 +20,8 @@ struct SentSegment {
     /// The number of records that the peer has processed once it has this segment and all before it.
     record_count: u64,
     is_acknowledged: bool,
+    /// Whether all records of the batch are advisory.
+    is_advisory: bool,
 }
 
 #[derive(Default)]
@@ -72,11 +74,18 @@ impl ControlSender {
         indexes
     }
 
+    /// Returns whether the unacknowledged segment `index` has only advisory records.
+    pub fn is_advisory(&self, index: u64) -> bool {
+        self.segments[(index - self.first_index) as usize].is_advisory
+    }
+
     fn build_batch(&mut self, tree_count: usize) {
         let (mut batch, mut coder, previous_count) =
             (BitWriter::default(), BatchCoder::new(tree_count), self.batched_count);
+        let mut is_advisory = true;
         while let Some(record) = self.records.pop_front_if(|_| batch.get_bit_count() < TARGET_BATCH_BITS) {
             coder.encode(&record, &mut batch);
+            is_advisory &= record.is_advisory();
             self.batched_count += 1;
         }
         let mut reader = BitReader::new(batch.as_payload());
@@ -87,6 +96,7 @@ impl ControlSender {
                 segment: Segment { index, ends_batch, content },
                 record_count: if ends_batch { self.batched_count } else { previous_count },
                 is_acknowledged: false,
+                is_advisory,
             });
             self.unsent_indexes.push_back(index);
         }

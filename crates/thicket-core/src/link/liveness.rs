@@ -1,95 +1,88 @@
-//! Decides when a session requests acknowledgements and sends probes, and when its peer counts as failed.
+//! Decides when a session requests acknowledgements, and when its peer counts as failed.
 
 use super::path::PathEstimate;
 use crate::time::Instant;
 
-/// After this many unanswered requests the trees avoid the link.
-const UNRESPONSIVE_REQUEST_COUNT: u32 = 7;
-/// After this many the session ends.
-const FAILED_REQUEST_COUNT: u32 = 16;
+/// The accepted probability that random loss defeats all requests of a series.
+const FALSE_ALARM_PROBABILITY: f64 = 1e-7;
+/// Until it is measured to be higher, the loss is assumed to be this.
+const MIN_ASSUMED_LOSS: f64 = 0.04;
+const MAX_SERIES_LENGTH: f64 = 16.0;
+/// A half-duplex link is a radio, so a series of requests is spread over this time in order to outlast a fade.
+const FADE_TIMEOUT_S: f64 = 50.0;
+/// The session ends after this many further requests to an unresponsive peer.
+const FINAL_REQUEST_COUNT: u32 = 12;
+
+/// The requests since an acknowledgement last advanced.
+struct Series {
+    /// The number of the first frame whose request is unanswered.
+    requested_frame: u64,
+    request_count: u32,
+    /// The peer is unresponsive once this many requests have timed out.
+    length: u32,
+    retry_at: Instant,
+}
 
 pub struct Liveness {
     last_received_at: Instant,
-    /// The number of the first frame whose request for an acknowledgement is unanswered.
-    requested_frame: Option<u64>,
-    /// The requests sent since an acknowledgement last advanced.
-    request_count: u32,
-    retry_at: Instant,
-    /// When to send a frame whose arrival proves the loss of the last frame with content.
-    tail_probe_at: Instant,
-    /// A frame that ends at or after this time makes the tail probe unnecessary.
-    tail_exposed_at: Instant,
+    series: Option<Series>,
 }
 
 impl Liveness {
     pub fn new(now: Instant) -> Self {
-        Self {
-            last_received_at: now,
-            requested_frame: None,
-            request_count: 0,
-            retry_at: Instant::NEVER,
-            tail_probe_at: Instant::NEVER,
-            tail_exposed_at: now,
-        }
+        Self { last_received_at: now, series: None }
     }
 
     pub fn is_responsive(&self) -> bool {
-        self.request_count < UNRESPONSIVE_REQUEST_COUNT
+        self.series.as_ref().is_none_or(|series| series.request_count <= series.length)
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.requested_frame.is_some()
+        self.series.is_some()
     }
 
     pub fn has_failed(&self) -> bool {
-        self.request_count >= FAILED_REQUEST_COUNT
-    }
-
-    pub fn get_tail_probe_time(&self) -> Instant {
-        self.tail_probe_at
+        self.series.as_ref().is_some_and(|series| series.request_count > series.length + FINAL_REQUEST_COUNT)
     }
 
     /// Returns when a frame must request an acknowledgement.
     ///
-    /// `oldest_content_at` is the end of the oldest unresolved frame with content. `traffic_at` is when the node last
-    /// saw a message, if it depends on this link.
+    /// `content_request_at` is when the unresolved content needs a request. `traffic_at` is when the node last saw a
+    /// message, if it depends on this link.
     pub fn get_request_time(
         &self,
         path: &PathEstimate,
-        oldest_content_at: Instant,
+        content_request_at: Instant,
         traffic_at: Option<Instant>,
     ) -> Instant {
-        if self.requested_frame.is_some() {
-            return self.retry_at;
+        if let Some(series) = &self.series {
+            return series.retry_at;
         }
         let idle_s = traffic_at.map_or(f64::INFINITY, |time| self.last_received_at.get_seconds_since(time));
-        let keep_alive_at = self.last_received_at.add_seconds(path.get_keep_alive_interval_s(idle_s));
-        keep_alive_at.min(oldest_content_at.add_seconds(path.get_acknowledgement_delay_s()))
+        self.last_received_at.add_seconds(path.get_keep_alive_interval_s(idle_s)).min(content_request_at)
     }
 
-    pub fn record_sent_frame(
-        &mut self,
-        path: &PathEstimate,
-        number: u64,
-        ends_at: Instant,
-        has_content: bool,
-        is_request: bool,
-    ) {
-        if has_content {
-            self.tail_probe_at = ends_at.add_seconds(path.get_tail_probe_delay_s());
-            self.tail_exposed_at = ends_at.add_seconds(path.get_reordering_s());
-        } else if ends_at >= self.tail_exposed_at {
-            self.tail_probe_at = Instant::NEVER;
-        }
-        if is_request {
-            self.requested_frame.get_or_insert(number);
-            self.request_count += 1;
-            self.retry_at = ends_at.add_seconds(match self.request_count {
-                1 => path.get_response_timeout_s(),
-                2..UNRESPONSIVE_REQUEST_COUNT => path.get_probe_interval_s(),
-                _ => (3.0 * path.get_probe_interval_s()).max(10.0),
-            });
-        }
+    pub fn record_request(&mut self, path: &PathEstimate, number: u64, ends_at: Instant) {
+        let series = self.series.get_or_insert_with(|| {
+            let failure_probability = 1.0 - (1.0 - path.loss.clamp(MIN_ASSUMED_LOSS, 0.5)).powi(2);
+            let length = FALSE_ALARM_PROBABILITY.log(failure_probability).min(MAX_SERIES_LENGTH).ceil() as u32;
+            Series { requested_frame: number, request_count: 0, length, retry_at: ends_at }
+        });
+        series.request_count += 1;
+        let timeout_s = path.get_response_timeout_s();
+        let interval_s = if series.request_count == 1 {
+            timeout_s
+        } else if series.request_count < series.length {
+            let fade_s = if path.get_config().turnaround.is_some() { FADE_TIMEOUT_S } else { 0.0 };
+            path.get_probe_interval_s().max(fade_s / f64::from(series.length - 2))
+        } else if series.request_count == series.length {
+            // A peer that is still heard is more likely behind a queue than behind a one-way cut.
+            let is_heard = ends_at.get_seconds_since(self.last_received_at) < timeout_s;
+            if is_heard { 3.0 * timeout_s } else { 0.6 * timeout_s }
+        } else {
+            (4.0 * path.get_probe_interval_s()).max(12.0)
+        };
+        series.retry_at = ends_at.add_seconds(interval_s);
     }
 
     pub fn record_received_frame(&mut self, now: Instant) {
@@ -98,8 +91,9 @@ impl Liveness {
 
     /// Records that the peer's acknowledgement has advanced to `acknowledgement`. Returns whether it answers a request.
     pub fn record_acknowledgement(&mut self, path: &PathEstimate, now: Instant, acknowledgement: u64) -> bool {
-        self.request_count = 0;
-        self.retry_at = now.add_seconds(path.get_response_timeout_s());
-        self.requested_frame.take_if(|number| *number < acknowledgement).is_some()
+        if let Some(series) = &mut self.series {
+            (series.request_count, series.retry_at) = (1, now.add_seconds(path.get_response_timeout_s()));
+        }
+        self.series.take_if(|series| series.requested_frame < acknowledgement).is_some()
     }
 }

@@ -5,24 +5,34 @@ mod connection;
 mod control_stream;
 mod handshake;
 mod liveness;
+mod medium;
+mod modem;
 mod pacer;
+mod parity;
 mod path;
 mod peer_selection;
+mod rate;
 mod receive_window;
+mod send_window;
 mod session;
+mod tail_probe;
 
 use std::ops::{Index, IndexMut};
 
 pub use connection::Link;
-use connection::Modem;
+use connection::Reception;
 pub use handshake::derive_public_key;
-use pacer::Pacer;
+use modem::Modem;
+use rand_chacha::ChaCha12Rng;
 pub use session::FrameBuilder;
 
-use crate::config::{Config, MIN_MTU_BYTES};
+use crate::config::Config;
 use crate::message::LinkId;
 use crate::time::Instant;
 use crate::wire::control::Record;
+
+/// On a shared modem, a frame that only speeds up loss recovery gives way to others for this long.
+const OPTIONAL_FRAME_TIMEOUT_S: f64 = 10.0;
 
 /// All links and shared modems of a node.
 pub struct Links {
@@ -35,16 +45,7 @@ pub struct Links {
 
 impl Links {
     pub fn new(now: Instant, config: &Config) -> Self {
-        let mut modems = Vec::new();
-        for (index, modem) in config.modems.iter().enumerate() {
-            let links = config.links.iter().filter(|link| link.modem == Some(index));
-            let min_frame_bytes = links.clone().map(|link| link.get_wire_bytes(MIN_MTU_BYTES)).max().unwrap_or(0);
-            let max_frame_bytes = links.map(|link| link.get_wire_bytes(link.mtu_bytes)).max().unwrap_or(0);
-            modems.push(Modem {
-                bps: modem.bps,
-                pacer: Pacer::new(now, modem.bps, modem.budget, min_frame_bytes, max_frame_bytes),
-            });
-        }
+        let modems: Vec<_> = (0..config.modems.len()).map(|index| Modem::new(now, config, index)).collect();
         let links = config
             .links
             .iter()
@@ -102,20 +103,43 @@ impl Links {
         get_data_time: impl Fn(LinkId) -> Instant,
     ) -> Option<(Instant, LinkId)> {
         let candidates = self.active.iter().map(|&link| {
-            let due_at = self[link].get_due_time(get_data_time(link));
-            (self[link].get_ready_time(self.get_modem(link)).max(due_at).max(now), due_at, link)
+            let (required_at, optional_at) = self[link].get_due_times(get_data_time(link));
+            let required_at = required_at.min(self[link].get_hole_deadline(self.get_modem(link)));
+            let send_at = self[link].get_ready_time(self.get_modem(link)).max(required_at.min(optional_at)).max(now);
+            (send_at, required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S)), link)
         });
         candidates.min().map(|(send_at, _, link)| (send_at, link))
     }
 
-    pub fn begin_frame(&mut self, now: Instant, link: LinkId, tree_count: usize) -> Option<FrameBuilder> {
+    fn split_link(&mut self, link: LinkId) -> (&mut Link, Option<&mut Modem>) {
         let link = &mut self.links[link.0];
-        link.begin_frame(now, link.path.get_config().modem.map(|index| &self.modems[index]), tree_count)
+        let modem = link.path.get_config().modem.map(|index| &mut self.modems[index]);
+        (link, modem)
+    }
+
+    /// Returns `None` if the datagram was dropped.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        datagram: &[u8],
+        rng: &mut ChaCha12Rng,
+    ) -> Option<Reception> {
+        let (link, modem) = self.split_link(link);
+        if let Some(modem) = modem {
+            modem.record_arrival(now, link.path.get_config().get_wire_bytes(datagram.len()));
+        }
+        link.handle_datagram(now, datagram, rng)
+    }
+
+    pub fn begin_frame(&mut self, now: Instant, link: LinkId, tree_count: usize) -> Option<FrameBuilder> {
+        let (link, modem) = self.split_link(link);
+        link.begin_frame(now, modem.as_deref(), tree_count)
     }
 
     pub fn record_offer(&mut self, now: Instant, link: LinkId, datagram_bytes: usize) {
-        let link = &mut self.links[link.0];
-        link.record_offer(now, datagram_bytes, link.path.get_config().modem.map(|index| &mut self.modems[index]));
+        let (link, modem) = self.split_link(link);
+        link.record_offer(now, datagram_bytes, modem);
     }
 }
 

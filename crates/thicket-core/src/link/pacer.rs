@@ -8,6 +8,10 @@ use crate::time::Instant;
 /// The share of a limit that is used. The rest absorbs clock error and scheduling delay in a real process.
 const RATE_MARGIN: f64 = 0.995;
 
+const UTILIZATION_MEMORY_S: f64 = 60.0;
+/// The line rate permits a burst of two frames. Half a frame is left for scheduling delay.
+const LINE_BURST_FRAMES: f64 = 1.5;
+
 /// Starts empty, because what the node offered before its start is unknown.
 struct TokenBucket {
     bytes_per_s: f64,
@@ -37,6 +41,12 @@ impl TokenBucket {
 pub struct Pacer {
     buckets: SmallVec<[TokenBucket; 1]>,
     ready_at: Instant,
+    /// When the airtime of the offered frames ends.
+    pub busy_until: Instant,
+    pub offered_at: Instant,
+    /// The recent share of time spent on frames with content, as of `utilization_at`.
+    utilization: f64,
+    utilization_at: Instant,
 }
 
 impl Pacer {
@@ -49,18 +59,19 @@ impl Pacer {
             threshold_bytes,
             empty_at: now,
         };
-        let mut buckets = SmallVec::from_buf([make_bucket(bps / 8.0, maximum, minimum)]);
+        let mut buckets = SmallVec::from_buf([make_bucket(bps / 8.0, LINE_BURST_FRAMES * maximum, minimum)]);
         if let Some(Budget { bytes, window }) = budget {
             let burst = (bytes as f64 / 16.0).max(minimum);
             let threshold = (burst.min(maximum) / 2.0).max(minimum);
             buckets.push(make_bucket((bytes as f64 - burst) / window.as_secs_f64(), burst, threshold));
         }
-        let mut pacer = Self { buckets, ready_at: now };
+        let mut pacer =
+            Self { buckets, ready_at: now, busy_until: now, offered_at: now, utilization: 0.0, utilization_at: now };
         pacer.record_offer(now, 0, 0.0);
         pacer
     }
 
-    /// Returns when the previous frame has left and the budget allows at least a frame of the smallest MTU.
+    /// Returns when the line rate and the budget allow at least a frame of the smallest MTU.
     pub fn get_ready_time(&self) -> Instant {
         self.ready_at
     }
@@ -81,8 +92,22 @@ impl Pacer {
         self.buckets.iter().map(|bucket| bucket.bytes_per_s * 8.0).fold(f64::INFINITY, f64::min)
     }
 
+    /// Returns the recent share of time spent on frames with content. Under a budget no airtime is spare, so it is 1.
+    pub fn get_utilization(&self, now: Instant) -> f64 {
+        if self.buckets.len() > 1 {
+            return 1.0;
+        }
+        self.utilization / (1.0 + now.get_seconds_since(self.utilization_at) / UTILIZATION_MEMORY_S)
+    }
+
+    /// Counts the frame that was just offered toward the utilization.
+    pub fn record_content(&mut self, now: Instant, airtime_s: f64) {
+        (self.utilization, self.utilization_at) = (self.get_utilization(now) + airtime_s / UTILIZATION_MEMORY_S, now);
+    }
+
     pub fn record_offer(&mut self, now: Instant, wire_bytes: usize, airtime_s: f64) {
-        self.ready_at = now.add_seconds(airtime_s);
+        (self.ready_at, self.offered_at) = (now, now);
+        self.busy_until = self.busy_until.max(now).add_seconds(airtime_s);
         for bucket in &mut self.buckets {
             bucket.spend_tokens(now, wire_bytes as f64);
             self.ready_at = self.ready_at.max(bucket.get_ready_time());

@@ -1,12 +1,33 @@
 //! Estimates of a link's rate, delay and loss, and the intervals derived from them.
 
+use super::rate::RateEstimator;
 use crate::config::{LinkConfig, MIN_MTU_BYTES};
 use crate::time::Instant;
+use crate::wire::control::ModemSharing;
 
 /// The datagram length of a frame that has only a header.
 const EMPTY_FRAME_BYTES: usize = 11;
-/// A frame takes no further item once its airtime reaches this, since it delays its own first item and the next frame.
+/// The datagram length of a frame with one or two messages.
+const TYPICAL_FRAME_BYTES: usize = 45;
+/// The mean space at the end of a full frame that the next message does not fit into.
+const UNFILLED_BYTES: usize = 12;
+const ORDINARY_MTU_BYTES: usize = 200;
+/// The loss estimate is the mean over about this many frames.
+const LOSS_MEMORY_FRAMES: f64 = 512.0;
+/// The target length of a frame, as airtime.
 const TARGET_FRAME_S: f64 = 3.0;
+/// The least target length of a frame, as a multiple of an empty frame.
+const TARGET_OVERHEAD_RATIO: f64 = 6.0;
+/// The scheduling delay of a real process, between reading its clock and reading or writing a datagram.
+const SCHEDULING_LAG_S: f64 = 0.1;
+/// In saturation intervals: the least idle time before a tail probe or a repeated loss report.
+const OPTIONAL_FRAME_INTERVALS: f64 = 3.0;
+/// In saturation intervals: how long content waits for an acknowledgement, beyond the response timeout.
+const ACKNOWLEDGEMENT_INTERVALS: f64 = 8.0;
+/// In saturation intervals: how long a peer that should have traffic may be silent.
+const KEEP_ALIVE_INTERVALS: f64 = 12.0;
+/// A link with less loss than this sends no parity.
+const MIN_PARITY_LOSS: f64 = 0.002;
 
 pub struct PathEstimate {
     config: LinkConfig,
@@ -14,30 +35,37 @@ pub struct PathEstimate {
     nominal_bps: f64,
     /// The rate that line rates and budgets allow in the long run.
     budget_bps: f64,
+    /// The rate that the shared modem's budget allows in the long run, or infinity without a shared modem.
+    modem_bps: f64,
     /// The number of active links on the same modem, this one included.
     pub sharing_count: usize,
-    /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a growing queue.
+    pub peer_modem: Option<ModemSharing>,
+    rate: RateEstimator,
+    /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a queue.
     pub bps: f64,
     pub round_trip_s: Option<f64>,
+    /// The recent fraction of frames that were lost on the air, whether or not parity recovered them.
     pub loss: f64,
+    loss_sample_count: f64,
     /// Added to the reordering window after a frame arrived late.
     extra_reordering_s: f64,
-    /// The time of the last sample that showed a queue, and the wire bytes resolved since.
-    congestion_sample: Option<(Instant, usize)>,
 }
 
 impl PathEstimate {
-    pub fn new(config: LinkConfig, nominal_bps: f64, budget_bps: f64) -> Self {
+    pub fn new(config: LinkConfig, nominal_bps: f64, budget_bps: f64, modem_bps: f64) -> Self {
         Self {
             config,
             nominal_bps,
-            budget_bps,
+            budget_bps: budget_bps.min(modem_bps),
+            modem_bps,
             sharing_count: 1,
+            peer_modem: None,
+            rate: RateEstimator::new(nominal_bps),
             bps: nominal_bps,
             round_trip_s: None,
             loss: 0.0,
+            loss_sample_count: 32.0,
             extra_reordering_s: 0.0,
-            congestion_sample: None,
         }
     }
 
@@ -45,63 +73,144 @@ impl PathEstimate {
         &self.config
     }
 
+    pub fn get_own_modem(&self) -> Option<ModemSharing> {
+        let modem = ModemSharing { bps: (self.modem_bps as u32).max(1), link_count: self.sharing_count as u32 };
+        self.config.modem.and(Some(modem))
+    }
+
+    /// Returns the rate of an ordinary link that would carry as many messages as this one. It is below the line rate
+    /// under a budget, with a small MTU, and where each frame needs a preamble or a turnaround.
     pub fn get_sustained_bps(&self) -> f64 {
-        self.bps.min(self.budget_bps)
+        let (mtu_bytes, frame_s) = (self.config.mtu_bytes, self.get_airtime_s(self.get_target_frame_bytes()));
+        let get_efficiency = |bytes| (bytes - EMPTY_FRAME_BYTES - UNFILLED_BYTES) as f64 / self.get_wire_bits(bytes);
+        let mtu_factor = get_efficiency(mtu_bytes.min(ORDINARY_MTU_BYTES)) / get_efficiency(ORDINARY_MTU_BYTES);
+        let gap_s = self.get_turnaround_s() + self.get_preamble_s() * self.sharing_count as f64;
+        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps) * mtu_factor
     }
 
     /// Returns what a frame costs beyond its items, as bits at the line rate.
     pub fn get_frame_overhead_bits(&self) -> f64 {
-        self.config.get_wire_bytes(EMPTY_FRAME_BYTES) as f64 * 8.0 + self.get_key_up_s() * self.nominal_bps
+        let key_up_s = self.get_preamble_s() + self.get_turnaround_s() / 2.0;
+        self.get_wire_bits(EMPTY_FRAME_BYTES) + key_up_s * self.nominal_bps
     }
 
-    fn get_key_up_s(&self) -> f64 {
-        (self.config.preamble + self.config.turnaround.unwrap_or_default()).as_secs_f64()
+    pub fn get_preamble_s(&self) -> f64 {
+        self.config.preamble.as_secs_f64()
+    }
+
+    pub fn get_turnaround_s(&self) -> f64 {
+        self.config.turnaround.unwrap_or_default().as_secs_f64()
+    }
+
+    pub fn get_latency_s(&self) -> f64 {
+        self.config.latency.as_secs_f64() + self.rate.extra_delay_s / 2.0
+    }
+
+    fn get_wire_bits(&self, datagram_bytes: usize) -> f64 {
+        self.config.get_wire_bytes(datagram_bytes) as f64 * 8.0
     }
 
     pub fn get_airtime_s(&self, datagram_bytes: usize) -> f64 {
-        self.config.get_wire_bytes(datagram_bytes) as f64 * 8.0 / self.bps
+        self.get_wire_bits(datagram_bytes) / self.bps
     }
 
-    /// Returns the interval at which frames of `datagram_bytes` on all links of the modem would use its whole budget.
+    pub fn get_nominal_airtime_s(&self, datagram_bytes: usize) -> f64 {
+        self.get_wire_bits(datagram_bytes) / self.nominal_bps
+    }
+
+    /// Returns the time for which a frame on each link would occupy this node's shared modem, and the peer's.
+    fn get_modem_cycles_s(&self, datagram_bytes: usize) -> [f64; 2] {
+        let get_frame_s = |bps: f64| self.get_wire_bits(datagram_bytes) / bps + self.get_preamble_s();
+        let peer_s = self.peer_modem.map_or(0.0, |modem| get_frame_s(modem.bps.into()) * f64::from(modem.link_count));
+        [get_frame_s(self.modem_bps) * self.sharing_count as f64, peer_s]
+    }
+
+    /// Returns the interval at which frames of `datagram_bytes` on every link would fill this link or either modem.
     fn get_saturation_interval_s(&self, datagram_bytes: usize) -> f64 {
-        let budget_s = self.config.get_wire_bytes(datagram_bytes) as f64 * 8.0 / self.get_sustained_bps();
-        (budget_s + self.config.preamble.as_secs_f64()) * self.sharing_count as f64
+        let link_s = self.get_wire_bits(datagram_bytes) / self.bps.min(self.budget_bps)
+            + self.get_preamble_s()
+            + self.get_turnaround_s();
+        self.get_modem_cycles_s(datagram_bytes).into_iter().fold(link_s, f64::max)
     }
 
+    /// Returns the datagram length from which a frame takes no further item, which would delay its earlier items.
     pub fn get_target_frame_bytes(&self) -> usize {
-        ((TARGET_FRAME_S * self.bps).max(6.0 * self.get_frame_overhead_bits()) / 8.0) as usize
+        let bits = (TARGET_FRAME_S * self.bps).max(TARGET_OVERHEAD_RATIO * self.get_wire_bits(EMPTY_FRAME_BYTES));
+        ((bits / 8.0) as usize).min(self.config.mtu_bytes)
+    }
+
+    /// Returns the longest time for which one of the peer's frames occupies a half-duplex link, or else 0.
+    pub fn get_peer_turn_s(&self) -> f64 {
+        self.config.turnaround.map_or(0.0, |turnaround| {
+            2.0 * turnaround.as_secs_f64()
+                + self.get_preamble_s()
+                + self.get_nominal_airtime_s(self.get_target_frame_bytes())
+        })
     }
 
     /// Returns how much later than a frame another must end, so that it cannot arrive first.
     pub fn get_reordering_s(&self) -> f64 {
-        2.0 * self.config.jitter * self.config.latency.as_secs_f64() + 0.02 + self.extra_reordering_s
+        2.0 * self.config.jitter * self.get_latency_s() + self.extra_reordering_s
+    }
+
+    /// Returns how long after a frame an earlier one can be read.
+    pub fn get_hole_timeout_s(&self) -> f64 {
+        self.get_reordering_s() + SCHEDULING_LAG_S
+    }
+
+    /// Adds to [`Self::get_reordering_s`] how much later than estimated the first frame may have ended.
+    pub fn get_exposure_delay_s(&self) -> f64 {
+        self.get_reordering_s() + self.get_peer_turn_s() + SCHEDULING_LAG_S
+    }
+
+    fn get_nominal_timeout_s(&self) -> f64 {
+        let latency_s = self.config.latency.as_secs_f64() * (1.0 + self.config.jitter);
+        let peer_frame_s = self.get_wire_bits(self.get_target_frame_bytes()) / self.budget_bps;
+        let modem_wait_s: f64 = self.get_modem_cycles_s(TYPICAL_FRAME_BYTES).iter().sum();
+        2.0 * latency_s + peer_frame_s + self.get_peer_turn_s() + modem_wait_s + 0.5
     }
 
     /// Returns the longest time from the end of a frame to its acknowledgement, if no queue has built up.
     pub fn get_response_timeout_s(&self) -> f64 {
-        let latency_s = self.config.latency.as_secs_f64() * (1.0 + self.config.jitter);
-        let peer_frame_bytes = self.config.get_wire_bytes(self.get_target_frame_bytes().min(self.config.mtu_bytes));
-        2.0 * (latency_s + self.get_key_up_s()) + peer_frame_bytes as f64 * 8.0 / self.budget_bps + 0.5
+        self.get_nominal_timeout_s() + self.rate.extra_delay_s
     }
 
-    /// Returns the time from the last frame with content to the empty frame that exposes its loss.
+    /// Returns the least idle time before an empty frame that only speeds up loss recovery.
+    pub fn get_optional_frame_delay_s(&self) -> f64 {
+        OPTIONAL_FRAME_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
+    }
+
+    /// Returns the time from the end of a frame to the start of the empty frame that exposes it.
     pub fn get_tail_probe_delay_s(&self) -> f64 {
-        self.get_reordering_s().max(3.0 * self.get_saturation_interval_s(EMPTY_FRAME_BYTES))
+        let exposing_s = self.get_hole_timeout_s() - self.get_airtime_s(EMPTY_FRAME_BYTES - 2);
+        exposing_s.max(self.get_optional_frame_delay_s())
+    }
+
+    /// Returns whether parity for a frame of `datagram_bytes` saves more time than it takes from other frames.
+    pub fn is_parity_useful(&self, datagram_bytes: usize) -> bool {
+        self.loss > MIN_PARITY_LOSS
+            && self.bps == self.nominal_bps
+            && self.get_saturation_interval_s(datagram_bytes) < self.get_latency_s()
+    }
+
+    /// Returns how long a frame on a busy link waits for parity, before a resend would be faster.
+    pub fn get_parity_timeout_s(&self) -> f64 {
+        self.get_exposure_delay_s() + self.get_latency_s()
     }
 
     /// Returns how long content waits for an acknowledgement on the peer's own traffic before one is requested.
     pub fn get_acknowledgement_delay_s(&self) -> f64 {
-        self.get_response_timeout_s() + 8.0 * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
+        self.get_response_timeout_s() + ACKNOWLEDGEMENT_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
     }
 
     pub fn get_probe_interval_s(&self) -> f64 {
-        (self.get_response_timeout_s() / 3.0).max(1.5 * self.get_saturation_interval_s(EMPTY_FRAME_BYTES))
+        (self.get_response_timeout_s() / 6.0).max(1.5 * self.get_saturation_interval_s(EMPTY_FRAME_BYTES))
     }
 
     /// Returns how long the peer may be silent before it is probed. `idle_s` is the time since traffic was expected.
     pub fn get_keep_alive_interval_s(&self, idle_s: f64) -> f64 {
         let saturation_s = self.get_saturation_interval_s(EMPTY_FRAME_BYTES);
-        (idle_s / 2.0).clamp(6.0 + 12.0 * saturation_s, 120.0 + 150.0 * saturation_s)
+        (idle_s / 2.0).clamp(6.0 + KEEP_ALIVE_INTERVALS * saturation_s, 120.0 + 250.0 * saturation_s)
     }
 
     /// Returns the interval between handshake attempts. `is_urgent` allows them a tenth of the airtime, not a 100th.
@@ -112,12 +221,19 @@ impl PathEstimate {
         (minimum_s * 1.3f64.powi(attempt_count.min(64) as i32)).min(maximum_s).max(minimum_s)
     }
 
-    pub fn record_outcome(&mut self, wire_bytes: usize, is_lost: bool) {
-        self.loss += (f64::from(is_lost) - self.loss) / 64.0;
-        self.extra_reordering_s *= 0.998;
-        if let Some((_, resolved_bytes)) = &mut self.congestion_sample {
-            *resolved_bytes += wire_bytes;
+    /// Returns to the configured rate and delay, since what a failing session measured says little about the next.
+    pub fn reset_rate(&mut self) {
+        (self.rate, self.bps) = (RateEstimator::new(self.nominal_bps), self.nominal_bps);
+    }
+
+    /// A frame that `has_parity` is no sample of the loss, because the peer acknowledges it if it was recovered.
+    pub fn record_outcome(&mut self, wire_bytes: usize, is_lost: bool, has_parity: bool) {
+        if !has_parity {
+            self.loss_sample_count = (self.loss_sample_count + 1.0).min(LOSS_MEMORY_FRAMES);
+            self.loss += (f64::from(is_lost) - self.loss) / self.loss_sample_count;
         }
+        self.extra_reordering_s *= 0.998;
+        self.rate.record_outcome(wire_bytes, is_lost);
     }
 
     pub fn record_late_frame(&mut self) {
@@ -128,13 +244,7 @@ impl PathEstimate {
     pub fn record_round_trip(&mut self, now: Instant, round_trip_s: f64) {
         let smoothed_s = self.round_trip_s.get_or_insert(round_trip_s);
         *smoothed_s += (round_trip_s - *smoothed_s) / 8.0;
-        if round_trip_s <= 1.5 * self.get_response_timeout_s() {
-            self.congestion_sample = None;
-            self.bps = (self.bps * 1.15).min(self.nominal_bps);
-        } else if let Some((start, resolved_bytes)) = self.congestion_sample.replace((now, 0)) {
-            // One late sample may be a lost acknowledgement. Between two, the link was busy, so it delivered at its rate.
-            let delivered_bps = resolved_bytes as f64 * 8.0 / now.get_seconds_since(start).max(1e-3);
-            self.bps = (0.9 * delivered_bps).clamp(self.bps / 2.0, self.bps).max(self.nominal_bps / 16.0);
-        }
+        self.rate.record_round_trip(now, round_trip_s, self.get_nominal_timeout_s());
+        self.bps = self.rate.bps;
     }
 }

@@ -39,7 +39,7 @@ impl Links {
             }
             if modem.is_some() {
                 let sharing_count = self.count_active(&links).max(1);
-                links.iter().for_each(|&link| self[link].path.sharing_count = sharing_count);
+                links.iter().for_each(|&link| self[link].set_sharing_count(sharing_count));
             }
         }
     }

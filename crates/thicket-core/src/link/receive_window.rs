@@ -46,11 +46,15 @@ impl ReceiveWindow {
         }
     }
 
-    /// Records a frame that passed [`Self::check_frame`]. Returns whether it proved that another frame is lost.
-    pub fn record_frame(&mut self, number: u64, reorder_count: u32) -> bool {
-        let loss_count = self.losses.len();
+    /// Records a frame that passed [`Self::check_frame`].
+    pub fn record_frame(&mut self, number: u64) {
         self.received |= 1 << (number - self.first_unresolved);
-        while self.received & 1 == 1 || self.first_unresolved + u64::from(reorder_count) < number {
+    }
+
+    /// Declares the missing frames below `first_unexposed` lost, and returns whether there were any.
+    pub fn resolve_frames(&mut self, first_unexposed: u64) -> bool {
+        let loss_count = self.losses.len();
+        while self.received & 1 == 1 || self.first_unresolved < first_unexposed {
             if self.received & 1 == 0 {
                 self.losses.push_back(self.first_unresolved);
             }
@@ -102,17 +106,20 @@ mod tests {
     #[test]
     fn accepts_frame_that_arrives_within_reorder_count() {
         let mut window = ReceiveWindow::default();
-        assert!(!window.record_frame(1, 1));
+        window.record_frame(1);
+        assert!(!window.resolve_frames(0));
         assert_eq!(window.check_frame(1), Err(Rejection::Replayed));
         assert_eq!(window.check_frame(0), Ok(()));
-        assert!(!window.record_frame(0, 0));
+        window.record_frame(0);
+        assert!(!window.resolve_frames(0));
         assert_eq!(window.get_first_unresolved(), 2);
     }
 
     #[test]
     fn rejects_frame_after_declaring_it_lost() {
         let mut window = ReceiveWindow::default();
-        assert!(window.record_frame(2, 1));
+        window.record_frame(2);
+        assert!(window.resolve_frames(1));
         assert_eq!(window.check_frame(0), Err(Rejection::DeclaredLost));
         assert_eq!(window.check_frame(1), Ok(()));
     }
@@ -120,7 +127,8 @@ mod tests {
     #[test]
     fn acknowledges_only_up_to_first_omitted_loss() {
         let (mut window, mut header) = (ReceiveWindow::default(), FrameHeader::default());
-        window.record_frame(100, 0);
+        window.record_frame(100);
+        window.resolve_frames(100);
         let acknowledgement = window.write_acknowledgement(&mut header);
         assert!(acknowledgement < 100);
         assert_eq!(header.loss_distances.len() as u64, acknowledgement);

@@ -1,12 +1,15 @@
 //! The frames of one session: numbering, acknowledgements, and the control stream that rides on them.
 
-use std::collections::VecDeque;
+use smallvec::SmallVec;
 
 use super::cipher::{ENVELOPE_BYTES, FrameCipher};
 use super::control_stream::{ControlReceiver, ControlSender, SegmentIndexes};
 use super::liveness::Liveness;
+use super::parity::ParityDecoder;
 use super::path::PathEstimate;
 use super::receive_window::{ReceiveWindow, Rejection};
+use super::send_window::{SendWindow, SentFrame};
+use super::tail_probe::TailProbe;
 use crate::message::Payload;
 use crate::status::{BitClass, BitCounts};
 use crate::time::Instant;
@@ -20,15 +23,10 @@ const CONTENT_WINDOW_FRAMES: usize = 96;
 const MAX_UNRESOLVED_FRAMES: usize = (1 << ACKNOWLEDGEMENT_BITS) - 1;
 /// The session ends if this many control records wait, or this many losses are unconfirmed, which bounds its memory.
 const MAX_QUEUE_LENGTH: usize = 1 << 17;
-
-struct SentFrame {
-    ends_at: Instant,
-    wire_bytes: usize,
-    has_content: bool,
-    /// The acknowledgement number in this frame's header.
-    acknowledgement: u64,
-    segments: SegmentIndexes,
-}
+/// A frame with only advisory records waits this many times longer for an acknowledgement before it requests one.
+const ADVISORY_DELAY_FACTOR: f64 = 8.0;
+/// The most that the mask of a parity frame adds to a header.
+const MAX_PARITY_HEADER_BITS: usize = 24;
 
 /// A frame with its control segments, to which the data section is appended.
 pub struct FrameBuilder {
@@ -43,12 +41,13 @@ pub struct FrameBuilder {
     header: FrameHeader,
     acknowledgement: u64,
     segments: SegmentIndexes,
+    has_spare_airtime: bool,
 }
 
 impl FrameBuilder {
     /// The first bit of an empty body ends its list of segments. Hints are not content, as they need no acknowledgement.
     pub fn has_content(&self) -> bool {
-        self.body.get_bit_count() > 1 + self.bit_counts.get(BitClass::Hint) as usize
+        self.header.parity_mask == 0 && self.body.get_bit_count() > 1 + self.bit_counts.get(BitClass::Hint) as usize
     }
 
     pub fn has_hints(&self) -> bool {
@@ -56,26 +55,44 @@ impl FrameBuilder {
     }
 }
 
-/// What the header and the segments of a received frame yielded.
+/// The body of a frame that has arrived or was recovered from parity.
+pub struct ReceivedBody {
+    pub number: u64,
+    /// The batches of control records that its segments completed.
+    pub batches: Vec<Payload>,
+    /// What follows the segments.
+    pub data: Payload,
+}
+
+/// What a received frame yielded.
 #[derive(Default)]
 pub struct FrameSummary {
     /// The numbers of the sent frames that are now resolved, in ascending order, and whether each was lost.
     pub outcomes: Vec<(u64, bool)>,
-    pub batches: Vec<Payload>,
+    pub bodies: SmallVec<[ReceivedBody; 1]>,
 }
 
 pub struct Session {
     cipher: FrameCipher,
     window: ReceiveWindow,
     highest_received: Option<u64>,
-    /// The frames from `first_unresolved` onward.
-    sent_frames: VecDeque<SentFrame>,
-    first_unresolved: u64,
+    parity_decoder: ParityDecoder,
+    sent: SendWindow,
     pub control: ControlSender,
     control_receiver: ControlReceiver,
     liveness: Liveness,
     /// When the peer requested an acknowledgement or a loss was declared, if no frame has been sent since.
     acknowledge_at: Instant,
+    /// The first of the peer's requests that an acknowledgement cannot cover yet, because it overtook another frame.
+    unanswered_request: Option<u64>,
+    /// When the frames that are missing below the given number can no longer arrive.
+    hole_timer: Option<(Instant, u64)>,
+    has_unreported_loss: bool,
+    /// When to report the newest loss a second time, in case the first report is lost.
+    repeat_report_at: Instant,
+    /// The cached result of [`SendWindow::needs_parity`].
+    needs_parity: bool,
+    tail_probe: Option<TailProbe>,
 }
 
 impl Session {
@@ -84,12 +101,18 @@ impl Session {
             cipher,
             window: ReceiveWindow::default(),
             highest_received: None,
-            sent_frames: VecDeque::new(),
-            first_unresolved: 0,
+            parity_decoder: ParityDecoder::default(),
+            sent: SendWindow::default(),
             control: ControlSender::default(),
             control_receiver: ControlReceiver::default(),
             liveness: Liveness::new(now),
             acknowledge_at: Instant::NEVER,
+            unanswered_request: None,
+            hole_timer: None,
+            has_unreported_loss: false,
+            repeat_report_at: Instant::NEVER,
+            needs_parity: false,
+            tail_probe: None,
         }
     }
 
@@ -99,7 +122,7 @@ impl Session {
 
     pub fn has_failed(&self) -> bool {
         self.liveness.has_failed()
-            || self.sent_frames.len() >= MAX_UNRESOLVED_FRAMES
+            || self.sent.count_unresolved() >= MAX_UNRESOLVED_FRAMES
             || self.control.get_queued_count().max(self.window.get_loss_count()) >= MAX_QUEUE_LENGTH
     }
 
@@ -109,17 +132,21 @@ impl Session {
     }
 
     pub fn can_send_content(&self) -> bool {
-        self.sent_frames.len() < CONTENT_WINDOW_FRAMES && self.is_responsive()
+        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive()
     }
 
     pub fn get_request_time(&self, path: &PathEstimate, traffic_at: Option<Instant>) -> Instant {
-        let oldest_content = self.sent_frames.iter().find(|frame| frame.has_content);
-        self.liveness.get_request_time(path, oldest_content.map_or(Instant::NEVER, |frame| frame.ends_at), traffic_at)
+        self.liveness.get_request_time(path, self.sent.get_request_time(), traffic_at)
     }
 
-    /// Returns when an acknowledgement or a tail probe is due.
-    pub fn get_empty_frame_time(&self) -> Instant {
-        self.acknowledge_at.min(self.liveness.get_tail_probe_time())
+    pub fn get_acknowledgement_time(&self) -> Instant {
+        self.acknowledge_at
+    }
+
+    /// Returns when a frame is due that only speeds up loss recovery.
+    pub fn get_optional_frame_time(&self) -> Instant {
+        let probe_at = self.tail_probe.as_ref().map_or(Instant::NEVER, |probe| probe.due_at);
+        if self.needs_parity { Instant::default() } else { probe_at.min(self.repeat_report_at) }
     }
 
     /// Returns `None` if `datagram` is not an authentic frame of this session.
@@ -132,27 +159,72 @@ impl Session {
         Some(verdict.map(|()| (number, plaintext.into())))
     }
 
-    /// Reads the header and the segments of frame `number`, and leaves `reader` at its data section.
+    /// Reads frame `number`, and the frames that it lets parity recover.
     pub fn read_frame(
         &mut self,
         path: &mut PathEstimate,
         now: Instant,
         number: u64,
-        reader: &mut BitReader,
+        plaintext: &Payload,
     ) -> DecodeResult<FrameSummary> {
-        let (header, mut summary) = (FrameHeader::decode(reader)?, FrameSummary::default());
-        if self.window.record_frame(number, header.reorder_count) || header.requests_acknowledgement {
-            self.acknowledge_at = self.acknowledge_at.min(now);
-        }
+        let mut reader = BitReader::new(plaintext);
+        let (header, mut summary) = (FrameHeader::decode(&mut reader)?, FrameSummary::default());
         self.liveness.record_received_frame(now);
         if Some(number) > self.highest_received {
             self.highest_received = Some(number);
             summary.outcomes = self.handle_acknowledgement(path, now, &header)?;
         }
-        while let Some(segment) = Segment::decode(reader)? {
-            self.control_receiver.handle_segment(segment, &mut summary.batches)?;
+        let body = reader.read_payload(reader.get_remaining_bits())?;
+        let ends_burst = header.parity_mask != 0 || body.bit_count <= 8;
+        if header.parity_mask == 0 {
+            summary.bodies.push(self.accept_body(number, body)?);
+        } else {
+            self.window.record_frame(number);
+            self.parity_decoder.add_parity(number, header.parity_mask, body);
+        }
+        while let Some((number, body)) = self.parity_decoder.take_recovered_body() {
+            if self.window.check_frame(number).is_ok() {
+                summary.bodies.push(self.accept_body(number, body)?);
+            }
+        }
+        if header.requests_acknowledgement {
+            self.unanswered_request.get_or_insert(number);
+        }
+        self.resolve_frames(now, number.saturating_sub(header.reorder_count.into()));
+        if ends_burst && self.window.get_first_unresolved() < number {
+            self.hole_timer.get_or_insert((now.add_seconds(path.get_hole_timeout_s()), number));
         }
         Ok(summary)
+    }
+
+    /// Declares the peer's missing frames below `first_unexposed` lost, and schedules the acknowledgement that is due.
+    fn resolve_frames(&mut self, now: Instant, first_unexposed: u64) {
+        self.has_unreported_loss |= self.window.resolve_frames(first_unexposed);
+        let first_unresolved = self.window.get_first_unresolved();
+        if self.unanswered_request.take_if(|number| *number < first_unresolved).is_some() || self.has_unreported_loss {
+            self.acknowledge_at = self.acknowledge_at.min(now);
+        }
+        self.hole_timer.take_if(|(_, number)| *number < first_unresolved);
+        self.parity_decoder.discard_obsolete(first_unresolved);
+    }
+
+    pub fn get_hole_deadline(&self) -> Instant {
+        self.hole_timer.map_or(Instant::NEVER, |(deadline, _)| deadline)
+    }
+
+    pub fn expire_holes(&mut self, now: Instant) {
+        self.resolve_frames(now, self.hole_timer.map_or(0, |(_, number)| number));
+    }
+
+    fn accept_body(&mut self, number: u64, body: Payload) -> DecodeResult<ReceivedBody> {
+        self.window.record_frame(number);
+        let (mut reader, mut batches) = (BitReader::new(&body), Vec::new());
+        while let Some(segment) = Segment::decode(&mut reader)? {
+            self.control_receiver.handle_segment(segment, &mut batches)?;
+        }
+        let data = reader.read_payload(reader.get_remaining_bits())?;
+        self.parity_decoder.add_body(number, body);
+        Ok(ReceivedBody { number, batches, data })
     }
 
     fn handle_acknowledgement(
@@ -161,9 +233,10 @@ impl Session {
         now: Instant,
         header: &FrameHeader,
     ) -> DecodeResult<Vec<(u64, bool)>> {
-        let acknowledgement = expand_number(header.acknowledgement.into(), ACKNOWLEDGEMENT_BITS, self.first_unresolved);
-        check_below("acknowledgement", acknowledgement - self.first_unresolved, self.sent_frames.len() + 1)?;
-        let mut outcomes: Vec<_> = (self.first_unresolved..acknowledgement).map(|number| (number, false)).collect();
+        let first_unresolved = self.sent.get_first_unresolved();
+        let acknowledgement = expand_number(header.acknowledgement.into(), ACKNOWLEDGEMENT_BITS, first_unresolved);
+        check_below("acknowledgement", acknowledgement - first_unresolved, self.sent.count_unresolved() + 1)?;
+        let mut outcomes: Vec<_> = (first_unresolved..acknowledgement).map(|number| (number, false)).collect();
         let mut newest_first = outcomes.iter_mut().rev();
         for &distance in &header.loss_distances {
             if let Some((_, is_lost)) = newest_first.nth(distance as usize) {
@@ -171,15 +244,16 @@ impl Session {
             }
         }
         let mut newest_ends_at = None;
-        for (frame, &(_, is_lost)) in self.sent_frames.drain(..outcomes.len()).zip(&outcomes) {
-            path.record_outcome(frame.wire_bytes, is_lost);
+        for (frame, &(_, is_lost)) in self.sent.resolve_frames(outcomes.len()).zip(&outcomes) {
+            path.record_outcome(frame.wire_bytes, is_lost, frame.parity_end.is_some());
             frame.segments.iter().for_each(|&index| self.control.handle_outcome(index, is_lost));
             if !is_lost {
                 self.window.forget_losses(frame.acknowledgement);
-                newest_ends_at = Some(frame.ends_at);
+                newest_ends_at = Some(frame.end.time);
             }
         }
-        self.first_unresolved = acknowledgement;
+        self.tail_probe.take_if(|probe| probe.is_below(acknowledgement));
+        self.needs_parity = self.sent.needs_parity();
         if !outcomes.is_empty()
             && self.liveness.record_acknowledgement(path, now, acknowledgement)
             && let Some(ends_at) = newest_ends_at
@@ -193,12 +267,14 @@ impl Session {
     pub fn begin_frame(
         &mut self,
         path: &PathEstimate,
-        now: Instant,
         limit_bytes: usize,
+        has_spare_airtime: bool,
         tree_count: usize,
     ) -> FrameBuilder {
-        let mut header =
-            FrameHeader { reorder_count: self.count_reorderable_frames(path, now), ..FrameHeader::default() };
+        let number = self.sent.get_next_number();
+        // Both fields start with the values that have the longest codes, and are set when the frame is finished.
+        let reorder_count = (number - self.sent.get_first_unexposed()) as u32;
+        let mut header = FrameHeader { requests_acknowledgement: true, reorder_count, ..FrameHeader::default() };
         let acknowledgement = self.window.write_acknowledgement(&mut header);
         let mut body = BitWriter::with_capacity(limit_bytes);
         header.encode(&mut body);
@@ -211,15 +287,48 @@ impl Session {
         let mut bit_counts = BitCounts::default();
         bit_counts.add_bits(BitClass::TreeControl, body.get_bit_count());
         body.write_flag(false);
-        let number = self.first_unresolved + self.sent_frames.len() as u64;
-        FrameBuilder { number, body, limit_bits, target_bits, bit_counts, header, acknowledgement, segments }
+        FrameBuilder {
+            number,
+            body,
+            limit_bits,
+            target_bits,
+            bit_counts,
+            header,
+            acknowledgement,
+            segments,
+            has_spare_airtime,
+        }
     }
 
-    /// Returns how many of the newest sent frames could arrive after a frame that ends at `ends_at`.
-    fn count_reorderable_frames(&self, path: &PathEstimate, ends_at: Instant) -> u32 {
-        let reordering_s = path.get_reordering_s();
-        self.sent_frames.iter().rev().take_while(|frame| frame.ends_at.add_seconds(reordering_s) > ends_at).count()
-            as u32
+    /// Turns `frame`, whose body is empty, into a parity frame if one is due and fits. Returns whether it did.
+    pub fn write_parity(&mut self, frame: &mut FrameBuilder) -> bool {
+        if !std::mem::take(&mut self.needs_parity) {
+            return false;
+        }
+        let (parity_mask, sum) = self.sent.build_parity();
+        let fits = sum.bit_count + MAX_PARITY_HEADER_BITS <= frame.limit_bits;
+        if fits {
+            frame.header.parity_mask = parity_mask;
+            frame.body.truncate(0);
+            frame.body.write_payload(&sum);
+            frame.bit_counts.add_bits(BitClass::Parity, sum.bit_count);
+        }
+        fits
+    }
+
+    /// Returns whether `frame` has content that a message may be waiting for.
+    fn is_time_critical(&self, frame: &FrameBuilder) -> bool {
+        let has_data = [BitClass::MessageHeader, BitClass::Resend].iter().any(|&class| frame.bit_counts.get(class) > 0);
+        let is_advisory =
+            !frame.segments.is_empty() && frame.segments.iter().all(|&index| self.control.is_advisory(index));
+        frame.has_content() && (has_data || !is_advisory)
+    }
+
+    /// Returns whether a frame that is sent anyway should carry a request that would soon need a frame of its own.
+    fn should_request_early(&self, path: &PathEstimate, now: Instant) -> bool {
+        !self.liveness.is_waiting()
+            && (self.sent.count_unresolved() >= CONTENT_WINDOW_FRAMES / 2
+                || self.sent.get_request_time() <= now.add_seconds(path.get_acknowledgement_delay_s() / 2.0))
     }
 
     /// Returns the datagram and its bits by class. Its first bit is transmitted at `starts_at`.
@@ -230,13 +339,17 @@ impl Session {
         frame: FrameBuilder,
         is_request: bool,
     ) -> (Vec<u8>, BitCounts) {
-        let has_content = frame.has_content();
+        let (has_content, is_time_critical) = (frame.has_content(), self.is_time_critical(&frame));
         let FrameBuilder { number, body, mut bit_counts, mut header, acknowledgement, segments, .. } = frame;
-        let earliest_end = starts_at.add_seconds(path.get_airtime_s(ENVELOPE_BYTES + body.get_bit_count() / 8));
-        header.reorder_count = self.count_reorderable_frames(path, earliest_end);
-        let is_request =
-            is_request || self.sent_frames.len() >= CONTENT_WINDOW_FRAMES / 2 && !self.liveness.is_waiting();
-        header.requests_acknowledgement = is_request;
+        let min_datagram_bytes = ENVELOPE_BYTES + 1 + body.get_bit_count().div_ceil(8);
+        let is_protected = is_time_critical
+            && frame.has_spare_airtime
+            && body.get_bit_count() + 8 + MAX_PARITY_HEADER_BITS <= frame.limit_bits
+            && path.is_parity_useful(min_datagram_bytes);
+        let earliest_end = self.sent.compute_frame_end(path, starts_at, min_datagram_bytes);
+        self.sent.record_parity(header.parity_mask, earliest_end);
+        header.reorder_count = self.sent.count_reorderable(path, earliest_end, is_protected);
+        header.requests_acknowledgement = is_request || self.should_request_early(path, starts_at);
 
         let mut plaintext = BitWriter::with_capacity(body.get_bit_count() / 8 + 8);
         bit_counts.add_bits(BitClass::Acknowledgement, header.encode(&mut plaintext));
@@ -244,11 +357,46 @@ impl Session {
         let datagram = self.cipher.encrypt_frame(number, &plaintext.as_payload().bytes);
         bit_counts.add_bits(BitClass::FrameHeader, datagram.len() * 8 - bit_counts.get_total() as usize);
 
-        let ends_at = starts_at.add_seconds(path.get_airtime_s(datagram.len()));
+        let end = self.sent.compute_frame_end(path, starts_at, datagram.len());
+        let delay_s = path.get_acknowledgement_delay_s() * if is_time_critical { 1.0 } else { ADVISORY_DELAY_FACTOR };
+        let request_at = if has_content { end.time.add_seconds(delay_s) } else { Instant::NEVER };
+        let is_empty = body.get_bit_count() == 1;
+        let body = is_protected.then_some(body).map(|mut body| {
+            body.write_bits(0u8, plaintext.get_bit_count().wrapping_neg() as u32 % 8);
+            body.into_payload()
+        });
         let wire_bytes = path.get_config().get_wire_bytes(datagram.len());
-        self.sent_frames.push_back(SentFrame { ends_at, wire_bytes, has_content, acknowledgement, segments });
-        self.liveness.record_sent_frame(path, number, ends_at, has_content, is_request);
-        self.acknowledge_at = Instant::NEVER;
+        let sent = SentFrame { end, wire_bytes, request_at, acknowledgement, segments, body, parity_end: None };
+        self.sent.push_frame(sent, header.reorder_count);
+        if is_empty {
+            self.sent.abandon_parity();
+        }
+        let first_undetectable = if is_empty { number } else { self.sent.get_first_unexposed() };
+        self.tail_probe.take_if(|probe| probe.record_frame(path, first_undetectable, end.time));
+        self.update_timers(path, &header, number, end.time, is_time_critical);
         (datagram, bit_counts)
+    }
+
+    fn update_timers(
+        &mut self,
+        path: &PathEstimate,
+        header: &FrameHeader,
+        number: u64,
+        ends_at: Instant,
+        is_time_critical: bool,
+    ) {
+        if header.requests_acknowledgement {
+            self.liveness.record_request(path, number, ends_at);
+        }
+        if is_time_critical {
+            self.tail_probe = Some(TailProbe::new(path, number, ends_at));
+        } else if let Some(probe) = self.tail_probe.as_mut().filter(|_| header.parity_mask != 0) {
+            probe.record_parity(path, ends_at);
+        }
+        self.needs_parity = self.sent.needs_parity();
+        (self.acknowledge_at, self.repeat_report_at) = (Instant::NEVER, Instant::NEVER);
+        if std::mem::take(&mut self.has_unreported_loss) {
+            self.repeat_report_at = ends_at.add_seconds(path.get_optional_frame_delay_s());
+        }
     }
 }

@@ -178,12 +178,14 @@ impl<'a> BitReader<'a> {
         if bit_count > self.get_remaining_bits() {
             return Err(DecodeError::Truncated(self.position));
         }
-        let mut bytes = Vec::with_capacity(bit_count.div_ceil(8));
-        for start in (0..bit_count).step_by(8) {
-            let width = (bit_count - start).min(8) as u32;
-            bytes.push((self.read_bits(width)? << (8 - width)) as u8);
-        }
-        Ok(Payload { bytes, bit_count })
+        let (source, shift) = (&self.payload.bytes[self.position / 8..], self.position % 8);
+        let next_bytes = source.iter().skip(1).chain([&0]);
+        let bytes =
+            source.iter().zip(next_bytes).map(|(&high, &low)| (u16::from_be_bytes([high, low]) << shift >> 8) as u8);
+        let mut writer = BitWriter(Payload { bytes: bytes.take(bit_count.div_ceil(8)).collect(), bit_count });
+        writer.truncate(bit_count);
+        self.position += bit_count;
+        Ok(writer.0)
     }
 }
 

@@ -15,10 +15,26 @@ pub enum Record {
     },
     /// A frame arrived after it was declared lost, so the sender underestimates the reordering.
     LateFrame,
+    Modem(ModemSharing),
     Tree(usize, TreeRecord),
     Load(Load),
     Log(LogRecord),
     Congestion(LevelChanges),
+}
+
+impl Record {
+    /// Returns whether no message waits for the record, so that its loss need not be detected quickly.
+    pub fn is_advisory(&self) -> bool {
+        matches!(self, Self::Modem(_) | Self::Load(_) | Self::Tree(_, TreeRecord::Summary(_)))
+    }
+}
+
+/// The sender's shared modem, which also limits what it can receive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ModemSharing {
+    /// At least 1.
+    pub bps: u32,
+    pub link_count: u32,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -159,6 +175,10 @@ impl BatchCoder {
                 writer.write_bits(*federation_digest, 32);
             }
             Record::LateFrame => {}
+            Record::Modem(modem) => {
+                writer.write_golomb(modem.bps - 1, 10);
+                writer.write_golomb(modem.link_count, 2);
+            }
             Record::Tree(tree, record) => {
                 writer.write_bounded(*tree as u32, self.tree_count);
                 encode_tree_record(record, writer);
@@ -247,6 +267,10 @@ impl BatchCoder {
             18 => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
             19 => return Ok(Record::LateFrame),
             28 => return read_level_changes(reader).map(Record::Congestion),
+            27 => {
+                let (bps, link_count) = (reader.read_golomb(10)?.saturating_add(1), reader.read_golomb(2)?);
+                return Ok(Record::Modem(ModemSharing { bps, link_count }));
+            }
             _ => return Err(DecodeError::InvalidValue { field: "record type", value: type_code.into() }),
         };
         Ok(Record::Log(record))
@@ -294,6 +318,7 @@ fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Have { .. }) => 17,
         Record::Log(LogRecord::Fetch { .. }) => 18,
         Record::LateFrame => 19,
+        Record::Modem(_) => 27,
     }
 }
 

@@ -2,10 +2,12 @@
 
 use smallvec::SmallVec;
 
-use super::bits::{BitReader, BitWriter, DecodeResult};
+use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use crate::message::Payload;
 
 pub const ACKNOWLEDGEMENT_BITS: u32 = 7;
+/// A parity frame covers frames among this many directly before it.
+pub const PARITY_SPAN: u64 = 12;
 pub const SEGMENT_INDEX_BITS: u32 = 6;
 /// A segment of this length fits beside the longest header in a frame of the smallest MTU.
 pub const MAX_SEGMENT_BITS: usize = 160;
@@ -22,12 +24,19 @@ pub struct FrameHeader {
     /// The declared losses, newest first. Each is the number of frames between it and the entry before it, or
     /// `acknowledgement`.
     pub loss_distances: SmallVec<[u32; 4]>,
+    /// In a parity frame, bit `i` is set if the frame numbered `i + 1` lower is covered. Otherwise 0.
+    pub parity_mask: u32,
 }
 
 impl FrameHeader {
     /// Returns the number of bits that the acknowledgement and the losses took.
     pub fn encode(&self, writer: &mut BitWriter) -> usize {
-        writer.write_flag(self.requests_acknowledgement);
+        if writer.write_flag(self.requests_acknowledgement || self.parity_mask != 0)
+            && writer.write_flag(self.parity_mask != 0)
+        {
+            writer.write_flag(self.requests_acknowledgement);
+            writer.write_golomb(self.parity_mask - 1, 3);
+        }
         writer.write_golomb(self.reorder_count, 0);
         let start = writer.get_bit_count();
         writer.write_bits(self.acknowledgement, ACKNOWLEDGEMENT_BITS);
@@ -40,8 +49,14 @@ impl FrameHeader {
     }
 
     pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+        let (mut requests_acknowledgement, mut parity_mask) = (reader.read_flag()?, 0);
+        if requests_acknowledgement && reader.read_flag()? {
+            requests_acknowledgement = reader.read_flag()?;
+            parity_mask = check_below("parity_mask", u64::from(reader.read_golomb(3)?) + 1, 1 << PARITY_SPAN)?;
+        }
         let mut header = Self {
-            requests_acknowledgement: reader.read_flag()?,
+            requests_acknowledgement,
+            parity_mask,
             reorder_count: reader.read_golomb(0)?,
             acknowledgement: reader.read_bits(ACKNOWLEDGEMENT_BITS)?,
             loss_distances: SmallVec::new(),

@@ -2,6 +2,7 @@
 //!
 //! A hop is allowed its maximum latency, the airtime of the message's own frames, and the airtime of the frames queued
 //! ahead of them. So it is allowed no time in which the transmitter was idle while the sender had the message.
+//! On a half-duplex link the frames queued ahead include the peer's, each with two turnarounds.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -21,6 +22,9 @@ const TIMER_TOLERANCE_US: u64 = 1000;
 /// A path counts as healthy this long after the last change of a tree at any of its nodes.
 pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
 const MAX_IDLE_INTERVALS: usize = 64;
+const MAX_TURNS: usize = 4096;
+/// A sender waits for a frame of the peer only once it has arrived, which is at most this long after its offer.
+const PEER_FRAME_TIMEOUT_US: u64 = 90 * MICROSECONDS_PER_SECOND;
 
 #[derive(PartialEq, Eq, Hash)]
 enum TransmitterId {
@@ -41,6 +45,8 @@ pub(super) struct HealthyPathChecker<'a> {
     pub(super) end_us: u64,
     is_link_eligible: Vec<bool>,
     transmitters: FxHashMap<TransmitterId, Transmitter>,
+    /// The offer time and the airtime of the latest frames on each half-duplex link, by link and sender, newest first.
+    turns: FxHashMap<(usize, usize), VecDeque<(u64, u64)>>,
     /// Each node's parent and children in each tree, and when a change to them was last observed.
     tree_links: Vec<(Vec<Vec<Option<LinkId>>>, u64)>,
     pub(super) check_count: u64,
@@ -55,6 +61,7 @@ impl<'a> HealthyPathChecker<'a> {
             end_us: if is_link_eligible.contains(&true) { first_fault_us } else { 0 },
             is_link_eligible,
             transmitters: FxHashMap::default(),
+            turns: FxHashMap::default(),
             tree_links: vec![Default::default(); scenario.nodes.len()],
             check_count: 0,
         }
@@ -67,7 +74,13 @@ impl<'a> HealthyPathChecker<'a> {
         let (link, node) = (&self.scenario.links[link_index], &self.scenario.nodes[from]);
         let bps = node.find_modem(link).map_or(link.bps, |modem| node.modems[modem].bps.min(link.bps));
         let paced_us = (compute_serialization_us(wire_bytes, bps) as f64 / PACING_SHARE) as u64;
-        let end_us = now_us + u64::from(link.preamble_ms) * 1000 + paced_us + TIMER_TOLERANCE_US;
+        let turnaround_us = link.half_duplex.map_or(0, |half_duplex| u64::from(half_duplex.turnaround_ms) * 1000);
+        let end_us = now_us + turnaround_us + u64::from(link.preamble_ms) * 1000 + paced_us + TIMER_TOLERANCE_US;
+        if link.half_duplex.is_some() {
+            let turns = self.turns.entry((link_index, from)).or_default();
+            turns.truncate(MAX_TURNS - 1);
+            turns.push_front((now_us, end_us - now_us + turnaround_us));
+        }
         let transmitter = self.transmitters.entry(self.get_transmitter_id(link_index, from)).or_default();
         if transmitter.busy_until_us < now_us {
             transmitter.idle_intervals.push_front(transmitter.busy_until_us..now_us);
@@ -91,7 +104,13 @@ impl<'a> HealthyPathChecker<'a> {
         let link = &self.scenario.links[arrival.link];
         let max_latency_us = (f64::from(link.latency_ms) * 1000.0 * (1.0 + link.jitter)).ceil() as u64;
         let airtime_us = hop_us.end - hop_us.start - arrival.propagation_us - idle_us;
-        Some(airtime_us + max_latency_us)
+        let peer_turns = self.turns.get(&(arrival.link, arrival.to)).into_iter().flatten();
+        let peer_us: u64 = peer_turns
+            .skip_while(|(offered_us, _)| *offered_us > arrival.offered_us)
+            .take_while(|(offered_us, _)| offered_us + PEER_FRAME_TIMEOUT_US > hop_us.start)
+            .map(|(_, turn_us)| turn_us)
+            .sum();
+        Some(airtime_us + peer_us.min(idle_us) + max_latency_us)
     }
 
     fn is_settled(&self, node: usize, sent_us: u64) -> bool {

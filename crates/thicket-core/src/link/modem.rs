@@ -1,0 +1,47 @@
+//! A modem that several links share: the pacing of its transmitter, and the queue of its receiver.
+
+use super::pacer::Pacer;
+use crate::config::{Config, MIN_MTU_BYTES};
+use crate::time::Instant;
+
+/// An interval between datagrams must exceed their wire time by this much to show that the second was not queued.
+const ARRIVAL_MARGIN_S: f64 = 0.1;
+
+pub struct Modem {
+    pub bps: f64,
+    pub pacer: Pacer,
+    max_frame_bytes: usize,
+    last_arrival_at: Instant,
+    /// Everything that reached the modem before this time has been handed to the node.
+    drained_at: Instant,
+}
+
+impl Modem {
+    /// `index` is an index in [`Config::modems`].
+    pub fn new(now: Instant, config: &Config, index: usize) -> Self {
+        let (modem, links) = (&config.modems[index], config.links.iter().filter(|link| link.modem == Some(index)));
+        let min_frame_bytes = links.clone().map(|link| link.get_wire_bytes(MIN_MTU_BYTES)).max().unwrap_or(0);
+        let max_frame_bytes = links.map(|link| link.get_wire_bytes(link.mtu_bytes)).max().unwrap_or(0);
+        let pacer = Pacer::new(now, modem.bps, modem.budget, min_frame_bytes, max_frame_bytes);
+        Self { bps: modem.bps, pacer, max_frame_bytes, last_arrival_at: now, drained_at: now }
+    }
+
+    pub fn get_airtime_s(&self, wire_bytes: usize) -> f64 {
+        wire_bytes as f64 * 8.0 / self.bps
+    }
+
+    pub fn record_arrival(&mut self, now: Instant, wire_bytes: usize) {
+        if now.get_seconds_since(self.last_arrival_at) > self.get_airtime_s(wire_bytes) + ARRIVAL_MARGIN_S {
+            self.drained_at = now;
+        }
+        self.last_arrival_at = now;
+    }
+
+    /// Returns when a frame that reaches the modem by `arrives_at` has been handed over, if no further datagram comes.
+    pub fn get_handover_deadline(&self, arrives_at: Instant) -> Instant {
+        if arrives_at <= self.drained_at {
+            return arrives_at;
+        }
+        arrives_at.max(self.last_arrival_at.add_seconds(self.get_airtime_s(self.max_frame_bytes) + ARRIVAL_MARGIN_S))
+    }
+}
