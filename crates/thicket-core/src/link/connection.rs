@@ -102,8 +102,8 @@ impl Link {
                 is_new_session = true;
             }
             HandshakeOutcome::Initiated => {
-                self.dial_count = 0;
-                self.dial_at = now.add_seconds(2.0 * self.path.get_dial_interval_s(0, true));
+                // The backoff is kept, because behind a one-way cut the peer's initiations never stop.
+                self.dial_at = now.add_seconds(2.0 * self.path.get_dial_interval_s(self.dial_count, true));
             }
             HandshakeOutcome::Replayed => {
                 self.counters.replayed_datagrams += 1;
