@@ -8,15 +8,16 @@ pub mod files;
 mod http;
 pub mod keys;
 mod links;
+mod matrix;
 pub mod operator;
 pub mod problems;
 pub mod provision;
 mod retention;
 pub mod roster;
 mod server;
-#[expect(dead_code, unused_imports, reason = "parts are for the Matrix API")]
 mod service;
 pub mod testing;
 pub mod text;
+mod web;
 
 pub use server::{Server, ServerContext};

@@ -53,7 +53,7 @@ async fn stream_events(
             let mut events: Vec<_> = updates.entries.iter().map(|entry| format_entry(entry)).collect();
             if has_notices {
                 events.extend(updates.has_room_changes.then(|| Ok(Event::default().event("rooms").data("{}"))));
-                events.extend(updates.notices.iter().map(|notice| format_notice(&service, notice)));
+                events.extend(updates.notices.iter().filter_map(|notice| format_notice(&service, notice)));
             }
             Some((stream::iter(events), (service, session, position)))
         });
@@ -68,7 +68,7 @@ fn format_entry(entry: &Entry) -> EventResult {
     }
 }
 
-fn format_notice(service: &Service, notice: &Notice) -> EventResult {
+fn format_notice(service: &Service, notice: &Notice) -> Option<EventResult> {
     let (name, data) = match notice {
         Notice::Typing(room) => {
             ("typing", json!({"room": service.format_room(*room), "users": service.list_typing_users(*room)}))
@@ -79,7 +79,8 @@ fn format_notice(service: &Service, notice: &Notice) -> EventResult {
         }
         Notice::Forwarded { id, .. } => ("forwarded", json!({"message_id": id.to_string()})),
         Notice::Read { room, user } => ("read", json!({"room": service.format_room(*room), "user": user})),
+        Notice::AccountData { .. } => return None,
         Notice::CatchingUp(is_catching_up) => ("status", json!({"catching_up": is_catching_up})),
     };
-    Event::default().event(name).json_data(data)
+    Some(Event::default().event(name).json_data(data))
 }

@@ -34,6 +34,8 @@ pub(crate) async fn start_client_apis(
     let (service, follow_node) = Service::start(context).await?;
     let set_header = |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     let application = crate::api::build_router(service.clone())
+        .merge(crate::matrix::build_router(service))
+        .merge(crate::web::build_router())
         .route("/health", get(async || "ok\n"))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .layer(RequestBodyTimeoutLayer::new(READ_TIMEOUT))

@@ -33,6 +33,9 @@ pub enum Notice {
         room: RoomId,
         user: Arc<str>,
     },
+    AccountData {
+        user: Arc<str>,
+    },
     CatchingUp(bool),
 }
 
@@ -40,7 +43,7 @@ impl Notice {
     fn is_visible(&self, session: &Session) -> bool {
         match self {
             Self::Typing(room) | Self::Held { room, .. } => session.has_joined(*room),
-            Self::Forwarded { user, .. } | Self::Read { user, .. } => {
+            Self::Forwarded { user, .. } | Self::Read { user, .. } | Self::AccountData { user } => {
                 session.user.as_ref().is_none_or(|name| name == user)
             }
             Self::Presence(_) | Self::CatchingUp(_) => true,

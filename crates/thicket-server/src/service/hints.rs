@@ -9,6 +9,7 @@ use super::{Notice, PresenceView, Result, Service, Session, UserAddress, lock_mu
 
 const TYPING_TIMEOUT: Duration = Duration::from_secs(30);
 const PRESENCE_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+const PRESENCE_HOLD_TIME: Duration = Duration::from_secs(5 * 60);
 /// How often an unchanged state is sent to other servers again.
 const TYPING_RESEND_INTERVAL: Duration = Duration::from_secs(20);
 const PRESENCE_RESEND_INTERVAL: Duration = Duration::from_secs(20 * 60);
@@ -37,10 +38,23 @@ impl Service {
     }
 
     pub async fn set_presence(&self, session: &Session, status: Presence) -> Result<()> {
-        let current = lock_mutex(&self.hints).presence.get(&self.get_own_address(session)?).copied();
+        let current = self.find_presence(&self.get_own_address(session)?);
         let is_fresh =
             current.is_some_and(|(current, time)| current == status && time.elapsed() < PRESENCE_RESEND_INTERVAL);
         if is_fresh { Ok(()) } else { self.send_hint(session, HintKind::Presence(status)).await }
+    }
+
+    /// Like [`Self::set_presence`], but keeps a recent status, so that two polling clients cannot make it oscillate.
+    pub async fn report_activity(&self, session: &Session, status: Presence) -> Result<()> {
+        match self.find_presence(&self.get_own_address(session)?) {
+            Some((_, time)) if time.elapsed() < PRESENCE_HOLD_TIME => Ok(()),
+            _ => self.set_presence(session, status).await,
+        }
+    }
+
+    /// Returns a user's status and when it was reported.
+    pub fn find_presence(&self, address: &UserAddress) -> Option<(Presence, Instant)> {
+        lock_mutex(&self.hints).presence.get(address).copied()
     }
 
     async fn send_hint(&self, session: &Session, kind: HintKind) -> Result<()> {

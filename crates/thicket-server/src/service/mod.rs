@@ -14,7 +14,7 @@ mod views;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub(crate) use error::{Error, Result};
-pub(crate) use feed::{FeedPosition, Notice};
+pub(crate) use feed::{FeedPosition, Notice, Updates};
 pub(crate) use history::PageQuery;
 pub(crate) use sending::SendRequest;
 pub(crate) use session::Session;

@@ -5,11 +5,12 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use serde_json::Value;
 use thicket_core::RoomId;
 use thicket_core::directory::{ChangeError, Membership, is_valid_name};
 use thicket_store::client::{accounts, rooms};
 
-use super::{Error, Result, Service, lock_mutex};
+use super::{Error, Notice, Result, Service, lock_mutex};
 use crate::accounts::{Credentials, TokenHash, hash_token};
 
 const MAX_ACCOUNT_DATA_BYTES: usize = 128 * 1024;
@@ -123,19 +124,21 @@ impl Service {
         self.write_database(move |connection| accounts::delete_tokens(connection, &user, Some(&device)).map(drop)).await
     }
 
-    /// Returns the settings that the user's clients have stored, as pairs of a type and its content.
-    pub async fn list_account_data(self: &Arc<Self>, session: &Session) -> Result<Vec<(String, String)>> {
+    /// Returns the settings that the user's clients have stored, by type.
+    pub async fn list_account_data(self: &Arc<Self>, session: &Session) -> Result<BTreeMap<String, Value>> {
         let user = session.get_user()?.clone();
-        self.read_database(move |_, connection| accounts::list_account_data(connection, &user)).await
+        let rows = self.read_database(move |_, connection| accounts::list_account_data(connection, &user)).await?;
+        Ok(rows.into_iter().filter_map(|(data_type, content)| Some((data_type, content.parse().ok()?))).collect())
     }
 
     pub async fn put_account_data(
         self: &Arc<Self>,
         session: &Session,
         data_type: String,
-        content: String,
+        content: &Value,
     ) -> Result<()> {
         let user = session.get_user()?.clone();
+        let (content, notice) = (content.to_string(), Notice::AccountData { user: user.clone() });
         let byte_count = self.write_database(move |connection| {
             let others =
                 accounts::list_account_data(connection, &user)?.into_iter().filter(|entry| entry.0 != data_type);
@@ -147,7 +150,10 @@ impl Service {
             Ok(byte_count)
         });
         match byte_count.await? {
-            ..=MAX_ACCOUNT_DATA_BYTES => Ok(()),
+            ..=MAX_ACCOUNT_DATA_BYTES => {
+                self.publish_notice(notice);
+                Ok(())
+            }
             byte_count => Err(Error::TooLarge(format!(
                 "the account data would have {byte_count} bytes, but the limit is {MAX_ACCOUNT_DATA_BYTES}"
             ))),

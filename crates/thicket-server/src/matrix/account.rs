@@ -1,0 +1,129 @@
+//! Logins, profiles, presence, and the settings that clients request at their start.
+
+use std::net::SocketAddr;
+
+use axum::Json;
+use axum::extract::{ConnectInfo, State};
+use axum::routing::{get, post};
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+use thicket_core::Presence;
+
+use super::events::{ROOM_VERSION, format_display_name, format_presence};
+use super::ids::{check_own_user_id, format_address, format_user_id, parse_address};
+use super::{Client, Reply, Routes, ServiceState, build_empty_reply};
+use crate::http::extract::{JsonBody, Path};
+use crate::service::Error;
+
+const PASSWORD_LOGIN: &str = "m.login.password";
+
+pub(super) fn list_routes() -> Routes {
+    let disabled = json!({"enabled": false});
+    let capabilities = json!({"capabilities": {
+        "m.change_password": disabled, "m.set_displayname": disabled, "m.set_avatar_url": disabled,
+        "m.3pid_changes": disabled, "m.room_versions": {"default": ROOM_VERSION, "available": {ROOM_VERSION: "stable"}},
+    }});
+    let message_rule = json!({
+        "rule_id": ".m.rule.message", "default": true, "enabled": true, "actions": ["notify"],
+        "conditions": [{"kind": "event_match", "key": "type", "pattern": "m.room.message"}],
+    });
+    let push_rules = json!({"override": [], "content": [], "room": [], "sender": [], "underride": [message_rule]});
+    Routes::new()
+        .route("/login", get(Json(json!({"flows": [{"type": PASSWORD_LOGIN}]}))).post(log_in))
+        .route("/logout", post(log_out))
+        .route("/account/whoami", get(get_identity))
+        .route("/capabilities", get(Json(capabilities)))
+        .route("/pushrules/", get(Json(json!({"global": push_rules}))))
+        // Some clients cannot log in unless this succeeds. The keys are never needed, as no room can be encrypted.
+        .route("/keys/upload", post(async |_: Client| Json(json!({"one_time_key_counts": {"signed_curve25519": 50}}))))
+        .route("/profile/{user}", get(get_profile))
+        .route("/profile/{user}/displayname", get(get_profile))
+        .route("/presence/{user}/status", get(get_presence).put(set_presence))
+        .route("/user/{user}/account_data/{type}", get(get_account_data).put(put_account_data))
+}
+
+#[derive(Deserialize)]
+struct LoginRequest {
+    r#type: String,
+    identifier: Option<Identifier>,
+    /// The form that preceded `identifier`.
+    #[serde(default)]
+    user: String,
+    #[serde(default)]
+    password: String,
+    device_id: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Identifier {
+    user: String,
+}
+
+async fn log_in(
+    State(service): ServiceState,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    JsonBody(request): JsonBody<LoginRequest>,
+) -> Reply {
+    if request.r#type != PASSWORD_LOGIN {
+        return Err(Error::Invalid(format!("type is {:?}, but must be {PASSWORD_LOGIN:?}", request.r#type)));
+    }
+    let name = request.identifier.map_or(request.user, |identifier| identifier.user);
+    // The server part is ignored, because clients ask the user to put the server's network address there.
+    let user = parse_address(&name).map_or(name, |address| address.user).to_ascii_lowercase();
+    let user_id = format_user_id(&user, &service.context.config.name);
+    let device = request.device_id.filter(|device| !device.is_empty());
+    let credentials = service.log_in(peer.ip(), user, request.password, device).await?;
+    Ok(Json(json!({"user_id": user_id, "access_token": credentials.token, "device_id": credentials.device})))
+}
+
+async fn log_out(State(service): ServiceState, Client(session): Client) -> Reply {
+    service.log_out(&session).await.map(build_empty_reply)
+}
+
+async fn get_identity(State(service): ServiceState, Client(session): Client) -> Reply {
+    Ok(Json(json!({"user_id": format_address(&service.get_own_address(&session)?), "device_id": session.device})))
+}
+
+async fn get_profile(_: Client, Path(user_id): Path<String>) -> Reply {
+    Ok(Json(json!({"displayname": format_display_name(&parse_address(&user_id)?)})))
+}
+
+async fn get_presence(State(service): ServiceState, _: Client, Path(user_id): Path<String>) -> Reply {
+    let presence = service.find_presence(&parse_address(&user_id)?);
+    Ok(Json(format_presence(presence.map_or(Presence::Offline, |(status, _)| status))))
+}
+
+#[derive(Deserialize)]
+struct PresenceRequest {
+    presence: Presence,
+}
+
+async fn set_presence(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path(user_id): Path<String>,
+    JsonBody(request): JsonBody<PresenceRequest>,
+) -> Reply {
+    check_own_user_id(&service, &session, &user_id)?;
+    service.set_presence(&session, request.presence).await.map(build_empty_reply)
+}
+
+async fn get_account_data(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path((user_id, data_type)): Path<(String, String)>,
+) -> Reply {
+    check_own_user_id(&service, &session, &user_id)?;
+    let content = service.list_account_data(&session).await?.remove(&data_type);
+    content.map(Json).ok_or_else(|| Error::NotFound(format!("there is no account data of type {data_type:?}")))
+}
+
+async fn put_account_data(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path((user_id, data_type)): Path<(String, String)>,
+    JsonBody(content): JsonBody<Map<String, Value>>,
+) -> Reply {
+    check_own_user_id(&service, &session, &user_id)?;
+    service.put_account_data(&session, data_type, &content.into()).await.map(build_empty_reply)
+}

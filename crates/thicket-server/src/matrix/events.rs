@@ -1,0 +1,145 @@
+//! Presents messages and rooms as Matrix events. State events are derived, and never stored or sent.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use thicket_core::directory::{Access, Membership};
+use thicket_core::{Presence, Priority, RoomId};
+
+use super::ids::{format_address, format_room_id, format_user_id};
+use crate::service::{Entry, Item, MemberView, MessageView, RoomView, Session, UserAddress};
+
+/// The sender of derived events.
+const SYSTEM_USER_ID: &str = "@thicket:thicket";
+pub const ROOM_VERSION: &str = "9";
+pub const PRIORITY_KEY: &str = "thicket.priority";
+
+pub fn compute_hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+/// A transaction ID is unique for one device and room.
+pub fn get_key_scope(session: &Session, room: RoomId) -> String {
+    format!("{:x}/{}", room.0, session.device.as_deref().unwrap_or_default())
+}
+
+pub fn format_entry(session: &Session, room: RoomId, entry: &Entry) -> Value {
+    match &entry.item {
+        Item::Message(message) => format_message(session, message),
+        Item::Gap(gap) => {
+            let body =
+                format!("Server {} lost messages that may have been in this room: {}", gap.origin, gap.message_count);
+            json!({
+                "type": "m.room.message",
+                "event_id": format!("$gap-{}-{:x}", gap.first_message_id, room.0),
+                "room_id": format_room_id(room),
+                "sender": SYSTEM_USER_ID,
+                "origin_server_ts": gap.shown_at_ms,
+                "content": {"msgtype": "m.notice", "body": body},
+            })
+        }
+    }
+}
+
+pub fn format_message(session: &Session, message: &MessageView) -> Value {
+    // The send time has a resolution of one minute, which the arrival time refines.
+    let timestamp_ms = message.shown_at_ms.unwrap_or(0).clamp(message.sent_at_ms, message.sent_at_ms + 59_999);
+    let mut event = json!({
+        "type": "m.room.message",
+        "event_id": format!("${}", message.message_id),
+        "room_id": format_room_id(message.room_id),
+        "sender": format_user_id(&message.user, &message.origin),
+        "origin_server_ts": timestamp_ms,
+        "content": {"msgtype": if message.undecodable { "m.notice" } else { "m.text" }, "body": message.body},
+    });
+    let (content, is_urgent) = (&mut event["content"], message.priority == Priority::Urgent);
+    if is_urgent {
+        content[PRIORITY_KEY] = json!(message.priority);
+        content["m.mentions"] = json!({"room": true});
+    }
+    let marks = [(is_urgent, "URGENT"), (message.recovered, "Recovered"), (message.history, "Earlier")];
+    if marks.iter().any(|(is_set, _)| *is_set) {
+        let markup = maud::html! {
+            @for (is_set, label) in marks { @if is_set { strong { "[" (label) "]" } " " } }
+            @for (index, line) in message.body.lines().enumerate() { @if index > 0 { br; } (line) }
+        };
+        content["format"] = json!("org.matrix.custom.html");
+        content["formatted_body"] = json!(markup.into_string());
+    }
+    if let Some(sent) = &message.sent_message
+        && session.get_user().is_ok_and(|user| **user == sent.user)
+        && sent.key_scope == get_key_scope(session, message.room_id)
+    {
+        event["unsigned"] = json!({"transaction_id": sent.idempotency_key});
+    }
+    event
+}
+
+fn format_state_event(room: RoomId, event_type: &str, state_key: &str, sender: &str, content: Value) -> Value {
+    json!({
+        "type": event_type,
+        "event_id": format!("$state-{:x}", compute_hash((room, event_type, state_key, &content))),
+        "room_id": format_room_id(room),
+        "state_key": state_key,
+        "sender": sender,
+        "origin_server_ts": 0,
+        "content": content,
+    })
+}
+
+pub fn format_display_name(address: &UserAddress) -> String {
+    format!("{} ({})", address.user, address.server)
+}
+
+pub fn format_member(room: RoomId, address: &UserAddress, membership: Membership) -> Value {
+    let user_id = format_address(address);
+    let (membership, sender) = match membership {
+        Membership::Invited => ("invite", SYSTEM_USER_ID),
+        Membership::Joined => ("join", &*user_id),
+        Membership::Left => ("leave", &*user_id),
+    };
+    let content = json!({"membership": membership, "displayname": format_display_name(address)});
+    format_state_event(room, "m.room.member", &user_id, sender, content)
+}
+
+/// Returns the senders of `entries`. An open room's remote members are known only through what they send.
+pub fn list_senders(entries: &[Arc<Entry>]) -> BTreeSet<UserAddress> {
+    let get_sender = |entry: &Arc<Entry>| match &entry.item {
+        Item::Message(message) => Some(UserAddress { user: message.user.clone(), server: message.origin.clone() }),
+        Item::Gap(_) => None,
+    };
+    entries.iter().filter_map(get_sender).collect()
+}
+
+/// Returns member events for `users` if `room` is open, and otherwise none, since its member list is exact.
+pub fn format_inferred_members(room: &RoomView, users: BTreeSet<UserAddress>) -> Vec<Value> {
+    let users = users.iter().filter(|_| room.access == Access::Open);
+    users.map(|user| format_member(room.id, user, Membership::Joined)).collect()
+}
+
+pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Value> {
+    let invite_level = if room.access == Access::InviteOnly { 0 } else { 100 };
+    let power_levels = json!({
+        "users": {SYSTEM_USER_ID: 100}, "users_default": 0, "events": {"m.room.message": 0}, "events_default": 100,
+        "state_default": 100, "ban": 100, "kick": 100, "redact": 100, "invite": invite_level,
+        "notifications": {"room": 0},
+    });
+    let settings = [
+        ("m.room.create", json!({"creator": SYSTEM_USER_ID, "room_version": ROOM_VERSION})),
+        ("m.room.power_levels", power_levels),
+        ("m.room.join_rules", json!({"join_rule": if room.access == Access::Open { "public" } else { "invite" }})),
+        ("m.room.history_visibility", json!({"history_visibility": "shared"})),
+        ("m.room.name", json!({"name": room.name})),
+    ];
+    let topic = room.urgent.then(|| ("m.room.topic", json!({"topic": "Every message in this room is urgent."})));
+    let settings = settings.into_iter().chain(topic);
+    let settings =
+        settings.map(|(event_type, content)| format_state_event(room.id, event_type, "", SYSTEM_USER_ID, content));
+    settings.chain(members.iter().map(|member| format_member(room.id, &member.address, member.membership))).collect()
+}
+
+pub fn format_presence(status: Presence) -> Value {
+    json!({"presence": status, "currently_active": status == Presence::Online})
+}

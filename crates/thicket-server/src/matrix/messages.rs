@@ -1,0 +1,159 @@
+//! Sending messages, reading history, typing and read markers.
+
+use axum::Json;
+use axum::extract::State;
+use axum::routing::{get, post, put};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use thicket_core::Priority;
+
+use super::events::{PRIORITY_KEY, format_entry, format_inferred_members, format_message, get_key_scope, list_senders};
+use super::ids::{check_own_user_id, parse_room_id};
+use super::sync::parse_token_cursor;
+use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature};
+use crate::http::extract::{JsonBody, Path, Query};
+use crate::service::{Error, PageQuery, Result, SendRequest};
+
+pub(super) const DEFAULT_PAGE_LIMIT: usize = 10;
+pub(super) const MAX_PAGE_LIMIT: usize = 200;
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new()
+        .route("/rooms/{room}/send/{event_type}/{transaction}", put(send_message))
+        .route("/rooms/{room}/messages", get(list_messages))
+        .route("/rooms/{room}/event/{event}", get(get_event))
+        .route("/rooms/{room}/typing/{user}", put(set_typing))
+        .route("/rooms/{room}/receipt/{receipt_type}/{event}", post(post_receipt))
+        .route("/rooms/{room}/read_markers", post(post_read_markers))
+}
+
+/// Returns the text and the priority of an `m.room.message`.
+fn parse_content(content: &Value) -> Result<(String, Priority)> {
+    let get_string = |field: &str| {
+        content[field]
+            .as_str()
+            .ok_or_else(|| Error::Invalid(format!("{field} is {}, but must be a string", content[field])))
+    };
+    if content["m.relates_to"].as_object().is_some_and(|relation| !relation.is_empty()) {
+        return Err(refuse_feature("m.relates_to (an edit, a reply or a thread)"));
+    }
+    let body = match get_string("msgtype")? {
+        "m.text" | "m.notice" => get_string("body")?.to_owned(),
+        "m.emote" => format!("/me {}", get_string("body")?),
+        message_type => return Err(refuse_feature(format_args!("msgtype {message_type:?}"))),
+    };
+    let mentions_room = content["m.mentions"]["room"] == true || body.split_whitespace().next() == Some("@room");
+    let priority = Option::deserialize(&content[PRIORITY_KEY])
+        .map_err(|error| Error::Invalid(format!("{PRIORITY_KEY}: {error}")))?;
+    Ok((body, priority.unwrap_or(if mentions_room { Priority::Urgent } else { Priority::Normal })))
+}
+
+async fn send_message(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path((room_id, event_type, transaction_id)): Path<(String, String, String)>,
+    JsonBody(content): JsonBody<Value>,
+) -> Reply {
+    if event_type != "m.room.message" {
+        return Err(refuse_feature(format_args!("event type {event_type:?}")));
+    }
+    let (room, (body, priority)) = (parse_room_id(&service, &session, &room_id)?, parse_content(&content)?);
+    let request = SendRequest {
+        room,
+        body,
+        priority,
+        key_scope: get_key_scope(&session, room),
+        idempotency_key: Some(transaction_id),
+    };
+    Ok(Json(json!({"event_id": format!("${}", service.send_message(&session, request).await?)})))
+}
+
+#[derive(Deserialize)]
+struct PageParameters {
+    from: Option<String>,
+    to: Option<String>,
+    #[serde(rename = "dir")]
+    direction: Direction,
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize, PartialEq)]
+enum Direction {
+    #[serde(rename = "b")]
+    Backward,
+    #[serde(rename = "f")]
+    Forward,
+}
+
+async fn list_messages(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path(room_id): Path<String>,
+    Query(parameters): Query<PageParameters>,
+) -> Reply {
+    let room = service.describe_joined_room(&session, parse_room_id(&service, &session, &room_id)?)?;
+    let parse_token =
+        |token: Option<String>| token.filter(|token| !token.is_empty()).as_deref().map(parse_token_cursor).transpose();
+    let (from, to) = (parse_token(parameters.from)?, parse_token(parameters.to)?);
+    let is_backward = parameters.direction == Direction::Backward;
+    let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT).clamp(1, MAX_PAGE_LIMIT);
+    let mut page = service.read_room_page(&session, room.id, PageQuery::new(from, is_backward, limit)).await?;
+    page.entries.retain(|entry| to.is_none_or(|to| (entry.cursor.position > to.position) == is_backward));
+    let mut reply = json!({"start": page.start.to_string()});
+    reply["chunk"] = page.entries.iter().map(|entry| format_entry(&session, room.id, entry)).collect();
+    reply["state"] = format_inferred_members(&room, list_senders(&page.entries)).into();
+    if !page.entries.is_empty() {
+        let end = to.filter(|to| (page.end.position < to.position) == is_backward).unwrap_or(page.end);
+        reply["end"] = end.to_string().into();
+    }
+    Ok(Json(reply))
+}
+
+async fn get_event(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path((room_id, event_id)): Path<(String, String)>,
+) -> Reply {
+    let room = parse_room_id(&service, &session, &room_id)?;
+    let (message, _) = service.find_message(&session, room, event_id.trim_start_matches('$')).await?;
+    Ok(Json(format_message(&session, &message)))
+}
+
+#[derive(Deserialize)]
+struct TypingRequest {
+    typing: bool,
+}
+
+async fn set_typing(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path((room_id, user_id)): Path<(String, String)>,
+    JsonBody(request): JsonBody<TypingRequest>,
+) -> Reply {
+    check_own_user_id(&service, &session, &user_id)?;
+    let room = parse_room_id(&service, &session, &room_id)?;
+    service.set_typing(&session, room, request.typing).await.map(build_empty_reply)
+}
+
+/// A receipt only clears the user's own unread count. It is not shown to others.
+async fn post_receipt(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path((room_id, _, event_id)): Path<(String, String, String)>,
+) -> Reply {
+    let room = parse_room_id(&service, &session, &room_id)?;
+    service.mark_read(&session, room, event_id.trim_start_matches('$')).await.map(build_empty_reply)
+}
+
+async fn post_read_markers(
+    state: ServiceState,
+    client: Client,
+    Path(room_id): Path<String>,
+    JsonBody(markers): JsonBody<Value>,
+) -> Reply {
+    let find_marker = |receipt_type: &str| Some((receipt_type.to_owned(), markers[receipt_type].as_str()?.to_owned()));
+    match ["m.read", "m.read.private", "m.fully_read"].into_iter().find_map(find_marker) {
+        Some((receipt_type, event_id)) => post_receipt(state, client, Path((room_id, receipt_type, event_id))).await,
+        None => Ok(build_empty_reply(())),
+    }
+}

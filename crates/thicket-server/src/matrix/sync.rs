@@ -1,0 +1,304 @@
+//! `/sync` and its filters.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::routing::{get, post};
+use axum::{Extension, Json};
+use lru::LruCache;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use thicket_core::directory::Access;
+use thicket_core::{Presence, RoomId};
+use thicket_store::timeline::Cursor;
+
+use super::events::{self, compute_hash};
+use super::ids::{format_address, format_room_id};
+use super::messages::{DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT};
+use super::{Client, Reply, Routes, ServiceState};
+use crate::http::extract::{JsonBody, Path, Query};
+use crate::service::{
+    Error, FeedPosition, MemberView, Notice, PageQuery, PresenceView, Result, RoomView, Service, Session, Updates,
+    lock_mutex,
+};
+
+const MAX_TIMEOUT: Duration = Duration::from_secs(120);
+const SNAPSHOT_CAPACITY: NonZeroUsize = NonZeroUsize::new(2048).unwrap();
+
+/// A hash of the state of each room that a client knows.
+type Snapshot = BTreeMap<RoomId, u64>;
+
+struct SyncState {
+    /// Distinguishes this process, whose counters start at 0, in sync tokens.
+    process_tag: u64,
+    /// By their hash. A client whose snapshot is absent gets the state of all its rooms again.
+    snapshots: Mutex<LruCache<u64, Snapshot>>,
+}
+
+pub(super) fn list_routes() -> Routes {
+    let process_tag = getrandom::u32().expect("the operating system has a random number generator").into();
+    let state = Arc::new(SyncState { process_tag, snapshots: Mutex::new(LruCache::new(SNAPSHOT_CAPACITY)) });
+    Routes::new()
+        .route("/sync", get(synchronize_client).layer(Extension(state)))
+        .route("/user/{user}/filter", post(create_filter))
+        .route("/user/{user}/filter/{filter}", get(get_filter))
+}
+
+/// Only a filter's timeline limit is applied, so the limit serves as the filter's ID.
+fn get_timeline_limit(filter: &Value) -> usize {
+    let limit = filter.as_u64().or(filter["room"]["timeline"]["limit"].as_u64());
+    limit.map_or(DEFAULT_PAGE_LIMIT, |limit| limit.clamp(1, MAX_PAGE_LIMIT as u64) as usize)
+}
+
+async fn create_filter(_: Client, JsonBody(filter): JsonBody<Value>) -> Json<Value> {
+    Json(json!({"filter_id": get_timeline_limit(&filter).to_string()}))
+}
+
+async fn get_filter(_: Client, Path((_, limit)): Path<(String, u64)>) -> Json<Value> {
+    Json(json!({"room": {"timeline": {"limit": limit}}}))
+}
+
+/// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots.
+#[derive(Clone, Copy)]
+struct SyncToken {
+    position: FeedPosition,
+    process_tag: u64,
+    /// The hash of the session's access version when the snapshot was made.
+    version_hash: u64,
+    snapshot_hash: u64,
+}
+
+impl SyncToken {
+    fn parse(text: &str) -> Result<Self> {
+        let fields: Result<Vec<_>, _> = text.split('.').skip(1).map(|field| u64::from_str_radix(field, 16)).collect();
+        let Ok(&[notice_count, process_tag, version_hash, snapshot_hash]) = fields.as_deref() else {
+            return Err(Error::Invalid(format!("since is {text:?}, but must be a next_batch token")));
+        };
+        let position = FeedPosition { cursor: parse_token_cursor(text)?, notice_count };
+        Ok(Self { position, process_tag, version_hash, snapshot_hash })
+    }
+}
+
+impl std::fmt::Display for SyncToken {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { position: FeedPosition { cursor, notice_count }, process_tag, version_hash, snapshot_hash } = self;
+        write!(formatter, "{cursor}.{notice_count:x}.{process_tag:x}.{version_hash:x}.{snapshot_hash:x}")
+    }
+}
+
+/// Returns the cursor of a sync token or a pagination token.
+pub(super) fn parse_token_cursor(token: &str) -> Result<Cursor> {
+    let cursor = token.split_once('.').map_or(token, |(cursor, _)| cursor);
+    cursor.parse::<Cursor>().map_err(|error| Error::Invalid(error.to_string()))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct SyncParameters {
+    since: String,
+    filter: String,
+    #[serde(rename = "timeout")]
+    timeout_ms: u64,
+    full_state: bool,
+    set_presence: Option<Presence>,
+}
+
+async fn synchronize_client(
+    State(service): ServiceState,
+    Extension(state): Extension<Arc<SyncState>>,
+    Client(mut session): Client,
+    Query(parameters): Query<SyncParameters>,
+) -> Reply {
+    if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
+        service.report_activity(&session, status).await?;
+    }
+    let mut increment = None;
+    if !parameters.since.is_empty() {
+        let since = SyncToken::parse(&parameters.since)?;
+        let is_same_process = since.process_tag == state.process_tag;
+        let is_current = is_same_process && since.version_hash == compute_hash(session.access_version);
+        let mut position =
+            if is_same_process { since.position } else { FeedPosition { notice_count: 0, ..since.position } };
+        let mut updates = service.read_updates(&mut session, &mut position).await;
+        if is_current && !parameters.full_state && updates.as_ref().is_ok_and(Updates::is_empty) {
+            let timeout = Duration::from_millis(parameters.timeout_ms).min(MAX_TIMEOUT);
+            updates = tokio::time::timeout(timeout, service.wait_for_updates(&mut session, &mut position))
+                .await
+                .unwrap_or(updates);
+        }
+        // After a lost disk the client gets an initial sync, whose `limited` timelines replace those that it has.
+        if !matches!(updates, Err(Error::StaleCursor(_))) {
+            increment = Some((Some(since), position, updates?));
+        }
+    }
+    let (since, position, updates) = match increment {
+        Some(increment) => increment,
+        None => (None, service.open_feed(None).await?, Updates::default()),
+    };
+    let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
+    let builder = ResponseBuilder { service, session, since, position, updates, timeline_limit };
+    // Boxed, so that a waiting request does not hold the memory of this future.
+    Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
+}
+
+struct ResponseBuilder {
+    service: Arc<Service>,
+    session: Session,
+    /// `None` for an initial sync.
+    since: Option<SyncToken>,
+    position: FeedPosition,
+    updates: Updates,
+    timeline_limit: usize,
+}
+
+/// How the client's rooms differ from its snapshot.
+#[derive(Default)]
+struct RoomChanges {
+    /// The members of each room whose state is to be sent.
+    members: BTreeMap<RoomId, Vec<MemberView>>,
+    newly_joined: BTreeSet<RoomId>,
+    left: Vec<RoomId>,
+    /// The content of `m.direct`, if it was recomputed.
+    direct_rooms: Option<BTreeMap<String, Vec<String>>>,
+    snapshot_hash: u64,
+}
+
+impl ResponseBuilder {
+    /// The value in a [`Snapshot`] for a room to which the user is invited.
+    const INVITED: u64 = 0;
+
+    async fn build_response(&self, state: &SyncState, is_full_state: bool) -> Result<Value> {
+        let (process_tag, version_hash) = (state.process_tag, compute_hash(self.session.access_version));
+        let changes = match self.since {
+            Some(since) if !is_full_state && (since.process_tag, since.version_hash) == (process_tag, version_hash) => {
+                RoomChanges { snapshot_hash: since.snapshot_hash, ..RoomChanges::default() }
+            }
+            _ => self.find_room_changes(state, is_full_state).await?,
+        };
+        let token =
+            SyncToken { position: self.position, process_tag, version_hash, snapshot_hash: changes.snapshot_hash };
+        let mut response = json!({
+            "next_batch": token.to_string(),
+            "rooms": {"join": {}, "invite": {}, "leave": {}},
+            // Without this count, clients upload new keys after every sync.
+            "device_one_time_keys_count": {"signed_curve25519": 50},
+        });
+        for &id in self.session.rooms.keys().filter(|id| changes.members.contains_key(id) || self.has_updates(**id)) {
+            let Ok(room) = self.service.describe_room(&self.session, id) else { continue };
+            let state_events =
+                changes.members.get(&id).map_or_else(Vec::new, |members| events::format_room_state(&room, members));
+            if self.session.has_joined(id) {
+                let is_new = changes.newly_joined.contains(&id);
+                response["rooms"]["join"][format_room_id(id)] =
+                    self.format_joined_room(&room, state_events, is_new).await?;
+            } else if !state_events.is_empty() {
+                response["rooms"]["invite"][format_room_id(id)]["invite_state"]["events"] = state_events.into();
+            }
+        }
+        for &id in &changes.left {
+            let event = events::format_member(
+                id,
+                &self.service.get_own_address(&self.session)?,
+                thicket_core::directory::Membership::Left,
+            );
+            response["rooms"]["leave"][format_room_id(id)] =
+                json!({"state": {"events": [event]}, "timeline": {"events": []}});
+        }
+        response["presence"]["events"] = self.format_presence_events();
+        response["account_data"]["events"] = self.format_account_data(changes).await?;
+        Ok(response)
+    }
+
+    fn has_updates(&self, id: RoomId) -> bool {
+        let concerns_room =
+            |notice: &Notice| matches!(notice, Notice::Typing(room) | Notice::Read { room, .. } if *room == id);
+        self.updates.notices.iter().any(concerns_room)
+            || self.updates.entries.iter().any(|entry| self.service.is_entry_in_room(entry, id))
+    }
+
+    async fn find_room_changes(&self, state: &SyncState, is_full_state: bool) -> Result<RoomChanges> {
+        let previous = match self.since {
+            Some(since) => lock_mutex(&state.snapshots).get(&since.snapshot_hash).cloned(),
+            None => Some(Snapshot::new()),
+        };
+        let own_address = self.service.get_own_address(&self.session)?;
+        let (mut changes, mut snapshot) = (RoomChanges::default(), Snapshot::new());
+        let direct_rooms = changes.direct_rooms.insert(BTreeMap::new());
+        for &id in self.session.rooms.keys() {
+            let Ok(room) = self.service.describe_room(&self.session, id) else { continue };
+            let members = self.service.list_members(&room).await?;
+            for peer in members.iter().filter(|member| room.access == Access::Direct && member.address != own_address) {
+                direct_rooms.entry(format_address(&peer.address)).or_default().push(format_room_id(id));
+            }
+            let hash = if self.session.has_joined(id) { compute_hash(&members) } else { Self::INVITED };
+            let previous_hash = previous.as_ref().map(|previous| previous.get(&id).copied());
+            if matches!(previous_hash, Some(None | Some(Self::INVITED))) {
+                changes.newly_joined.insert(id);
+            }
+            if is_full_state || previous_hash.flatten() != Some(hash) {
+                changes.members.insert(id, members);
+            }
+            snapshot.insert(id, hash);
+        }
+        changes.left = previous.unwrap_or_default().into_keys().filter(|id| !snapshot.contains_key(id)).collect();
+        changes.snapshot_hash = compute_hash(&snapshot);
+        lock_mutex(&state.snapshots).put(changes.snapshot_hash, snapshot);
+        Ok(changes)
+    }
+
+    async fn format_joined_room(&self, room: &RoomView, mut state_events: Vec<Value>, is_new: bool) -> Result<Value> {
+        let Self { service, session, .. } = self;
+        let (entries, previous_cursor): (Vec<_>, _) = match self.since.filter(|_| !is_new) {
+            Some(since) => {
+                let entries = self.updates.entries.iter().filter(|entry| service.is_entry_in_room(entry, room.id));
+                (entries.cloned().collect(), since.position.cursor)
+            }
+            None => {
+                let query = PageQuery::new(Some(self.position.cursor), true, self.timeline_limit);
+                let page = service.read_room_page(session, room.id, query).await?;
+                (page.entries.into_iter().rev().collect(), page.end)
+            }
+        };
+        let (unread_count, urgent_count) = service.count_unread(session, vec![room.id]).await?[0];
+        let typing_users = service.list_typing_users(room.id);
+        let typing_ids: Value = typing_users.iter().map(format_address).collect();
+        let mut active_users = events::list_senders(&entries);
+        active_users.extend(typing_users);
+        active_users.retain(|user| user.server != service.context.config.name);
+        state_events.extend(events::format_inferred_members(room, active_users));
+
+        let mut joined_room = json!({
+            "timeline": {"limited": is_new, "prev_batch": previous_cursor.to_string()},
+            "ephemeral": {"events": [{"type": "m.typing", "content": {"user_ids": typing_ids}}]},
+            "unread_notifications": {"notification_count": unread_count, "highlight_count": urgent_count},
+        });
+        joined_room["state"]["events"] = state_events.into();
+        joined_room["timeline"]["events"] =
+            entries.iter().map(|entry| events::format_entry(session, room.id, entry)).collect();
+        Ok(joined_room)
+    }
+
+    fn format_presence_events(&self) -> Value {
+        let format_event = |view: &PresenceView| json!({"type": "m.presence", "sender": format_address(&view.address), "content": events::format_presence(view.status)});
+        if self.since.is_none() {
+            return self.service.list_presence().iter().map(format_event).collect();
+        }
+        let format_notice =
+            |notice: &Notice| if let Notice::Presence(view) = notice { Some(format_event(view)) } else { None };
+        self.updates.notices.iter().filter_map(format_notice).collect()
+    }
+
+    async fn format_account_data(&self, changes: RoomChanges) -> Result<Value> {
+        let has_changed = self.updates.notices.iter().any(|notice| matches!(notice, Notice::AccountData { .. }));
+        let mut contents = if has_changed || self.since.is_none() {
+            self.service.list_account_data(&self.session).await?
+        } else {
+            BTreeMap::new()
+        };
+        contents.extend(changes.direct_rooms.map(|rooms| ("m.direct".to_owned(), json!(rooms))));
+        Ok(contents.iter().map(|(data_type, content)| json!({"type": data_type, "content": content})).collect())
+    }
+}
