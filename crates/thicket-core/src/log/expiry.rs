@@ -1,6 +1,6 @@
 //! Deletes old text, and shows a gap where a supplier has deleted text that this node lacks.
 //!
-//! Below a log's `expired_end`, coverage is a complete statement only about the federation room's records, which never
+//! Below a log's `expired_end`, coverage is a complete statement only about records, such as room changes, which never
 //! expire. So expired ranges are still requested and answered as usual, after an `Expired` record.
 
 use std::sync::Arc;
@@ -41,10 +41,11 @@ impl Logs {
     }
 
     /// A deleted message no longer proves which room its sequence number belongs to, so coverage takes its place.
+    /// Only the origin holds the records of every room; a relay passes on the requests that it cannot answer.
     pub(super) fn cover_expired_range(&mut self, index: LogIndex) {
         let log = &mut self.logs[index];
         let end = log.state.expired_end.min(log.state.shown_end);
-        if end > 0 {
+        if end > 0 && log.id.origin == self.server {
             log.coverage.insert(0..end, &Arc::new(RoomSet::new_universal()));
         }
     }
