@@ -32,9 +32,12 @@ impl TokenBucket {
         self.empty_at = self.empty_at.add_seconds(overflow_s.max(0.0) + bytes / self.bytes_per_s);
     }
 
-    fn get_ready_time(&self) -> Instant {
+    /// Waits for more tokens than the last frame took. Otherwise a busy link, which sends slightly faster than the
+    /// bucket fills, would drain it and then send only frames of the smallest size.
+    fn get_ready_time(&self, last_frame_bytes: f64) -> Instant {
+        let threshold_bytes = (1.25 * last_frame_bytes).min(0.9 * self.capacity_bytes).max(self.threshold_bytes);
         // The added microsecond keeps rounding from leaving the bucket just under its threshold.
-        self.empty_at.add_seconds(self.threshold_bytes / self.bytes_per_s + 1e-6)
+        self.empty_at.add_seconds(threshold_bytes / self.bytes_per_s + 1e-6)
     }
 }
 
@@ -110,7 +113,7 @@ impl Pacer {
         self.busy_until = self.busy_until.max(now).add_seconds(airtime_s);
         for bucket in &mut self.buckets {
             bucket.spend_tokens(now, wire_bytes as f64);
-            self.ready_at = self.ready_at.max(bucket.get_ready_time());
+            self.ready_at = self.ready_at.max(bucket.get_ready_time(wire_bytes as f64));
         }
     }
 }
@@ -120,6 +123,18 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn allows_full_frames_on_saturated_link() {
+        let (mut now, mut bytes) = (Instant::default(), 0);
+        let mut pacer = Pacer::new(now, 600.0, None, 54, 246);
+        for _ in 0..2000 {
+            now = pacer.get_ready_time().max(pacer.busy_until);
+            bytes = pacer.get_available_bytes(now).min(246);
+            pacer.record_offer(now, bytes, bytes as f64 / 75.0);
+        }
+        assert_eq!(bytes, 246);
+    }
 
     #[test]
     fn stays_within_budget_across_restarts() {
