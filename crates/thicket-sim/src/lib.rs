@@ -2,6 +2,8 @@
 
 pub mod analysis;
 pub mod checker;
+pub mod cluster;
+pub mod demo;
 pub mod emulator;
 pub mod fault_schedule;
 pub mod fuzz;

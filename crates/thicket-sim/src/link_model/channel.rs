@@ -35,6 +35,24 @@ pub struct LinkCounters {
     pub budget_violations: u64,
 }
 
+impl LinkCounters {
+    pub fn add_counters(&mut self, other: &Self) {
+        self.offered_frames += other.offered_frames;
+        self.offered_datagram_bytes += other.offered_datagram_bytes;
+        self.offered_wire_bytes += other.offered_wire_bytes;
+        self.airtime_us += other.airtime_us;
+        self.delivered_frames += other.delivered_frames;
+        self.lost_frames += other.lost_frames;
+        self.cut_frames += other.cut_frames;
+        self.overflow_frames += other.overflow_frames;
+        self.duplicated_frames += other.duplicated_frames;
+        self.corrupted_frames += other.corrupted_frames;
+        self.mtu_violations += other.mtu_violations;
+        self.line_rate_violations += other.line_rate_violations;
+        self.budget_violations += other.budget_violations;
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Direction {
     pub(super) counters: LinkCounters,

@@ -18,6 +18,7 @@ use serde::Serialize;
 
 use crate::analysis::{Bounds, MessageSize, Resilience};
 use crate::checker::{CheckResult, Promise};
+use crate::cluster::ClusterFigures;
 use crate::input::FileError;
 use crate::link_model::LinkCounters;
 use crate::scenario::Scenario;
@@ -62,6 +63,8 @@ pub struct ProtocolDetails {
     pub counters: BTreeMap<String, u64>,
     #[serde(flatten)]
     pub simulator: Option<SimulatorFigures>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<ClusterFigures>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]

@@ -10,6 +10,7 @@ use super::map::render_map;
 use super::plots::{render_distribution, render_timeline};
 use super::{NamedAmount, Report, Verdict};
 use crate::analysis::FailurePoint;
+use crate::cluster::ClusterFigures;
 
 /// `report.json` has the complete lists.
 const MAX_TABLE_ROWS: usize = 10;
@@ -31,6 +32,7 @@ pub(super) fn render_page(report: &Report) -> Markup {
                 @if !report.check.windows.is_empty() { section { h2 { "Over time" } (render_timeline(report)) } }
                 (render_federation(report))
                 (render_traffic(report))
+                @if let Some(figures) = &report.protocol.cluster { (render_processes(figures)) }
                 (render_planning(report))
             }
         }
@@ -149,6 +151,15 @@ fn render_federation(report: &Report) -> Markup {
                     }
                 }
             }
+        }
+    }
+}
+
+fn render_processes(figures: &ClusterFigures) -> Markup {
+    html! {
+        section {
+            h2 { "Processes" }
+            table { @for (label, text) in figures.list_rows() { tr { td { (label) } td { (text) } } } }
         }
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::fmt;
 
 use serde::Serialize;
-use thicket_core::BitClass;
+use thicket_core::{BitClass, Status};
 
 use super::delay::{CAUSE_NAMES, DelaySum};
 use super::utilization::AirtimeSample;
@@ -69,17 +69,16 @@ impl Simulator<'_> {
 
         let get_mean_bits = |class, count: u64| totals.sent_bits.get(class) as f64 / count.max(1) as f64;
         let frame_classes = [BitClass::FrameHeader, BitClass::Acknowledgement].into_iter();
-        let modem_overhead_name = BitClass::NAMES[BitClass::ModemOverhead as usize];
-        let datagram_bits = totals.sent_bits.iter().filter(|&(name, _)| name != modem_overhead_name);
         let get_tail_delay =
             |link: &TailLink| NamedAmount::new(&link.name, link.tail_share * sum_amounts(&link.delay_s));
         ProtocolDetails {
             trees: self.list_trees(),
-            datagram_bits: datagram_bits.map(|(name, bit_count)| NamedAmount::new(name, bit_count as f64)).collect(),
+            datagram_bits: totals.list_datagram_bits(),
             tail_delay_by_cause_s: list_mean_delays(&tail),
             tail_delay_by_link_s: tail_links.iter().map(get_tail_delay).collect(),
             healthy_path_check_count: self.healthy_paths.check_count,
             counters: totals.list_counters(),
+            cluster: None,
             simulator: Some(SimulatorFigures {
                 totals,
                 header_bits_per_crossing: get_mean_bits(BitClass::MessageHeader, totals.sent_messages),
@@ -97,14 +96,19 @@ impl Simulator<'_> {
     pub fn list_trees(&self) -> Vec<Tree> {
         let mut trees = vec![Tree::default(); self.options.tree_count];
         for (node, host) in self.hosts.iter().enumerate() {
-            for (tree, status) in trees.iter_mut().zip(self.get_status(node).unwrap_or_default().trees) {
-                match status.parent {
-                    Some(link) => tree.links.push(host.link_indexes[link.0]),
-                    None => tree.roots.push(node),
-                }
-            }
+            add_to_trees(&mut trees, node, &host.link_indexes, &self.get_status(node).unwrap_or_default());
         }
         trees
+    }
+}
+
+/// Adds `node` or its parent link to each tree. `link_indexes` has the scenario's index of each of its links.
+pub(crate) fn add_to_trees(trees: &mut [Tree], node: usize, link_indexes: &[usize], status: &Status) {
+    for (tree, tree_status) in trees.iter_mut().zip(&status.trees) {
+        match tree_status.parent {
+            Some(link) => tree.links.push(link_indexes[link.0]),
+            None => tree.roots.push(node),
+        }
     }
 }
 

@@ -31,6 +31,7 @@ use crate::report::{Driver, Report, RunInfo};
 use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario, ValidationError};
 use delay::DelayTracer;
 pub use disk::Disk;
+pub(crate) use figures::add_to_trees;
 pub use figures::{SimulatorFigures, TailLink};
 use healthy_path::HealthyPathChecker;
 use text::TextCache;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use thicket_core::{BitCounts, Status};
+use thicket_core::{BitClass, BitCounts, Status};
+
+use crate::report::NamedAmount;
 
 /// The fields are those of [`thicket_core::LinkCounters`] and [`thicket_core::NodeCounters`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -27,6 +29,13 @@ impl ProtocolTotals {
     /// Returns every field except `sent_bits`, by name.
     pub fn list_counters(&self) -> BTreeMap<String, u64> {
         serde_json::to_value(self).and_then(serde_json::from_value).expect("every serialized field is an integer")
+    }
+
+    /// Returns `sent_bits` without the modem's overhead, which a report takes from the link model.
+    pub fn list_datagram_bits(&self) -> Vec<NamedAmount> {
+        let modem_overhead_name = BitClass::NAMES[BitClass::ModemOverhead as usize];
+        let datagram_bits = self.sent_bits.iter().filter(|&(name, _)| name != modem_overhead_name);
+        datagram_bits.map(|(name, bit_count)| NamedAmount::new(name, bit_count as f64)).collect()
     }
 
     pub fn add_status(&mut self, status: &Status) {

@@ -1,7 +1,9 @@
 //! One module for each subcommand.
 
 mod backup;
+mod cluster;
 mod config;
+mod demo;
 mod emulate;
 mod key;
 mod link;
@@ -19,12 +21,17 @@ mod user;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a small federation on this machine, over emulated radio links
+    Demo(demo::Command),
     /// Generate a scenario, compute its physical limits, or check a run of it
     #[command(subcommand)]
     Scenario(scenario::Command),
     /// Run the protocol in virtual time
     #[command(subcommand)]
     Sim(sim::Command),
+    /// Run a scenario as real processes behind the link emulator
+    #[command(subcommand)]
+    Cluster(cluster::Command),
     /// Run the link emulator between any UDP programs
     Emulate(emulate::Command),
     /// List, cut, heal or change the links of a running demo or emulator
@@ -58,8 +65,10 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo(command) => command.run(),
             Self::Scenario(command) => command.run(),
             Self::Sim(command) => command.run(),
+            Self::Cluster(command) => command.run(),
             Self::Emulate(command) => command.run(),
             Self::Link(command) => command.run(),
             Self::Serve(command) => command.run(),

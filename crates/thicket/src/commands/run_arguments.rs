@@ -47,6 +47,9 @@ impl RunArguments {
         if let Some(figures) = &report.protocol.simulator {
             println!("{figures}");
         }
+        if let Some(figures) = &report.protocol.cluster {
+            println!("{figures}");
+        }
         println!("report: {}", self.output_directory.join(HTML_FILE_NAME).display());
         anyhow::ensure!(report.check.violations.is_empty(), "the run violated a promise");
         Ok(())

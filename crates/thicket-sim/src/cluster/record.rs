@@ -1,0 +1,140 @@
+//! What a host observes during a run, and the queue that orders it by time.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use thicket_core::Status;
+
+use super::ClusterFigures;
+use crate::history::{Delivery, FrameEvent, FrameRecord, HistoryEvent};
+use crate::link_model::LinkCounters;
+use crate::recorder::{HintOutcome, Recorder};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub time_us: u64,
+    pub event: Event,
+}
+
+/// The owned form of [`HistoryEvent`] and [`FrameEvent`], and the events of the host itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Event {
+    Ack { node: usize, line: usize, message_id: String },
+    Busy { node: usize, line: usize },
+    Error { node: usize, line: usize },
+    Deliver(ShownMessage),
+    Held { node: usize, message_id: String },
+    Shedding { node: usize, active: bool },
+    HintDropped { node: usize, count: u64 },
+    HintShown { node: usize },
+    Fault { index: usize, node: Option<usize> },
+    Offer { link: usize, from: usize, bytes: usize },
+    Arrive { link: usize, to: usize, messages: Vec<String> },
+    Host(HostEvent),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct ShownMessage {
+    pub node: usize,
+    pub message_id: String,
+    pub origin: usize,
+    pub room: usize,
+    pub user: String,
+    pub body_crc32: u32,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub recovered: bool,
+    /// Resumes the node's event stream after this message.
+    pub cursor: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum HostEvent {
+    /// The host was running, and its records are complete up to this time.
+    Alive,
+    /// Datagrams from another host stopped or resumed at `since_us`, which is before the detection.
+    Reachability {
+        host: usize,
+        is_reachable: bool,
+        since_us: u64,
+    },
+    Totals(Box<Totals>),
+    /// The final status of a running node.
+    Status {
+        node: usize,
+        status: Box<Status>,
+    },
+    /// The host stopped its nodes after the end of the workload.
+    Finished,
+}
+
+/// Totals since the host's command started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Totals {
+    pub figures: ClusterFigures,
+    /// (link, direction, counters) for each used direction whose receiver is on this host.
+    pub link_counters: Vec<(usize, usize, LinkCounters)>,
+}
+
+impl Record {
+    /// Passes the record to the checker and the result files. Ignores a [`HostEvent`].
+    pub fn write_to(&self, recorder: &mut Recorder) {
+        let time_us = self.time_us;
+        let event = match self.event {
+            Event::Ack { node, line, ref message_id } => HistoryEvent::Ack { node, line, message_id },
+            Event::Busy { node, line } => HistoryEvent::Busy { node, line },
+            Event::Error { node, line } => HistoryEvent::Error { node, line },
+            Event::Deliver(ShownMessage {
+                node,
+                ref message_id,
+                origin,
+                room,
+                ref user,
+                body_crc32,
+                recovered,
+                ..
+            }) => HistoryEvent::Deliver(Delivery { node, message_id, origin, room, user, body_crc32, recovered }),
+            Event::Held { node, ref message_id } => HistoryEvent::Held { node, message_id },
+            Event::Shedding { node, active } => HistoryEvent::Shedding { node, active },
+            Event::Fault { index, node } => HistoryEvent::Fault { index, node },
+            Event::HintDropped { node, count } => {
+                return recorder.record_hints(time_us, node, HintOutcome::Dropped, count);
+            }
+            Event::HintShown { node } => return recorder.record_hints(time_us, node, HintOutcome::Shown, 1),
+            Event::Offer { link, from, bytes } => {
+                return recorder.record_frame(&FrameRecord { time_us, link, event: FrameEvent::Offer { from, bytes } });
+            }
+            Event::Arrive { link, to, ref messages } => {
+                let messages: Vec<_> = messages.iter().map(String::as_str).collect();
+                let event = FrameEvent::Arrive { to, messages: &messages, offered_us: None };
+                return recorder.record_frame(&FrameRecord { time_us, link, event });
+            }
+            Event::Host(_) => return,
+        };
+        recorder.record_history(time_us, event);
+    }
+}
+
+/// Sorts the records of the clients, the emulator and the nodes' traces, which are collected at different times.
+#[derive(Default)]
+pub(super) struct RecordQueue {
+    /// By time, and then by order of insertion.
+    events: BTreeMap<(u64, u64), Event>,
+    inserted_count: u64,
+    last_released_us: u64,
+}
+
+impl RecordQueue {
+    pub fn push_event(&mut self, time_us: u64, event: Event) {
+        self.events.insert((time_us, self.inserted_count), event);
+        self.inserted_count += 1;
+    }
+
+    /// Returns the earliest record up to `limit_us`. A record that was pushed too late takes its predecessor's time.
+    pub fn pop_record(&mut self, limit_us: u64) -> Option<Record> {
+        let ((time_us, _), event) = self.events.first_entry().filter(|entry| entry.key().0 <= limit_us)?.remove_entry();
+        self.last_released_us = self.last_released_us.max(time_us);
+        Some(Record { time_us: self.last_released_us, event })
+    }
+}
