@@ -30,7 +30,7 @@ fn log_differences(previous: &StatusReport, current: &StatusReport) {
     }
     let has_same_links = previous.links == current.links;
     for (index, (config, status)) in current.list_links().enumerate() {
-        if has_same_links && previous.node.links[index].state == status.state {
+        if has_same_links && previous.node.links.get(index).is_some_and(|link| link.state == status.state) {
             continue;
         }
         let (link, peer, state) = (&config.name, &config.peer, describe_link_state(&status.state));

@@ -19,7 +19,7 @@ pub struct StatusReport {
     /// The name of each server in the roster, by server ID.
     pub server_names: Vec<String>,
     pub retired_servers: Vec<String>,
-    /// The configuration of each of `node.links`.
+    /// The enabled links, in the order of `node.links`, which is empty while storage fails.
     pub links: Vec<LinkConfig>,
     pub modems: Vec<ModemConfig>,
     pub adapters: Vec<AdapterStatus>,

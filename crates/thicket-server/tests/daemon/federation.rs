@@ -1,9 +1,10 @@
-//! Several servers: mixed adapters, re-keying, retirement and incompatible settings.
+//! Several servers: mixed adapters, a full disk, re-keying, retirement and incompatible settings.
 
 use thicket_core::LinkState;
 use thicket_server::Server;
 use thicket_server::keys::ServerKey;
 use thicket_server::roster::Roster;
+use thicket_server::testing::InjectedFaults;
 use tokio_serial::{SerialPort, SerialStream};
 
 use crate::support::*;
@@ -119,4 +120,29 @@ async fn different_federation_settings_are_reported() {
     for server in &[deployment.start_server("hq").await, deployment.start_server("relay").await] {
         wait_until("the report", async || get_report(server).await.to_string().contains("incompatible: ")).await;
     }
+}
+
+#[tokio::test]
+async fn relay_with_full_disk_fails_clearly_and_then_catches_up() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = start_chain(&deployment).await;
+    inject_faults(&relay, InjectedFaults { disk_full: true, ..InjectedFaults::default() }).await;
+    for _ in 0..3 {
+        assert_contains(send_text(&relay, "refused").await.unwrap_err(), &["storage failed"]);
+    }
+    assert_eq!(request_operator(&relay, "localhost", "GET /health", "").await.0, 503);
+    assert_contains(get_report(&relay).await, &["sends fail until storage recovers"]);
+    send_text(&hq, "second").await.unwrap();
+    // Long enough for the periodic tasks to observe the failure, and then the recovery.
+    wait_for_hours(&relay, 0.04).await;
+    assert_eq!(read_texts(&relay), ["first"]);
+
+    inject_faults(&relay, InjectedFaults::default()).await;
+    wait_for_texts(&field, &["first", "second"]).await;
+    wait_for_hours(&relay, 0.04).await;
+    assert_eq!(request_operator(&relay, "localhost", "GET /health", "").await.0, 200);
+    send_text(&relay, "third").await.unwrap();
+    wait_for_texts(&field, &["first", "second", "third"]).await;
+    // Returns the error of any task that has failed.
+    relay.run_until(tokio::task::yield_now()).await.unwrap();
 }

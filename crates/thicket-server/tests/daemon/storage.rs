@@ -1,4 +1,4 @@
-//! A server's behaviour with a full disk, a wrong clock, retention and unknown text models.
+//! A server's behaviour with a second process, a wrong clock, retention and unknown text models.
 
 use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId, Storage};
 use thicket_server::Server;
@@ -10,43 +10,8 @@ use crate::support::*;
 async fn start_single_server(edit_config: impl FnOnce(&mut ServerConfig)) -> (Deployment, Server) {
     let deployment = Deployment::new(SINGLE_CAMP);
     let mut config = deployment.load_config("hq");
-    config.testing.fault_file = Some(deployment.get_path("faults.json"));
     edit_config(&mut config);
     (deployment, Server::start(config).await.unwrap())
-}
-
-/// Returns once the server has read `faults`.
-async fn inject_faults(server: &Server, faults: InjectedFaults) {
-    faults.save(server.get_context().config.testing.fault_file.as_ref().unwrap()).unwrap();
-    get_report(server).await;
-}
-
-/// Waits for this many hours of the server's accelerated clock.
-async fn wait_for_hours(server: &Server, hours: f64) {
-    let deadline_s = get_report(server).await.uptime_s + hours * 3600.0;
-    wait_until("the uptime", async || get_report(server).await.uptime_s > deadline_s).await;
-}
-
-#[tokio::test]
-async fn full_disk_fails_sends_and_health_until_it_has_space() {
-    let (_deployment, server) = start_single_server(|_| {}).await;
-    send_text(&server, "before").await.unwrap();
-    inject_faults(&server, InjectedFaults { disk_full: true, ..InjectedFaults::default() }).await;
-    for _ in 0..3 {
-        assert_contains(send_text(&server, "refused").await.unwrap_err(), &["storage failed"]);
-    }
-    assert_eq!(request_operator(&server, "localhost", "GET /health", "").await.0, 503);
-    assert_contains(get_report(&server).await, &["sends fail until storage recovers"]);
-    assert_eq!(read_texts(&server), ["before"]);
-    // Long enough for every background task to meet the failure, and then the recovery.
-    wait_for_hours(&server, 0.04).await;
-
-    inject_faults(&server, InjectedFaults::default()).await;
-    wait_until("recovery", async || request_operator(&server, "localhost", "GET /health", "").await.0 == 200).await;
-    wait_for_hours(&server, 0.04).await;
-    send_text(&server, "after").await.unwrap();
-    wait_for_texts(&server, &["before", "after"]).await;
-    server.run_until(tokio::task::yield_now()).await.unwrap();
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ use thicket_server::config::ServerConfig;
 use thicket_server::keys::generate_secret;
 use thicket_server::operator::{StatusReport, find_operator_address};
 use thicket_server::provision::{FederationFile, ProvisionSummary, provision_federation};
+use thicket_server::testing::InjectedFaults;
 use thicket_store::timeline::{TimelineItem, TimelineQuery, read_rows};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -49,6 +50,7 @@ impl Deployment {
         let mut config = ServerConfig::load(&self.get_path(&format!("camps/{camp}/thicket.toml"))).unwrap();
         config.listen.set_port(0);
         config.testing.time_scale = 50.0;
+        config.testing.fault_file = Some(self.get_path(&format!("camps/{camp}/faults.json")));
         config
     }
 
@@ -102,6 +104,18 @@ pub async fn wait_for_texts(server: &Server, expected: &[&str]) {
 
 pub async fn get_report(server: &Server) -> StatusReport {
     server.get_context().node.get_status_report().await.unwrap()
+}
+
+/// Returns once the server has read `faults`.
+pub async fn inject_faults(server: &Server, faults: InjectedFaults) {
+    faults.save(server.get_context().config.testing.fault_file.as_ref().unwrap()).unwrap();
+    get_report(server).await;
+}
+
+/// Waits for this many hours of the server's accelerated clock.
+pub async fn wait_for_hours(server: &Server, hours: f64) {
+    let deadline_s = get_report(server).await.uptime_s + hours * 3600.0;
+    wait_until("the uptime", async || get_report(server).await.uptime_s > deadline_s).await;
 }
 
 /// `request_line` is a method and a path. Returns the status code and the body.
