@@ -6,6 +6,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
 use crate::admission::Admission;
+use crate::catch_up::CatchUp;
 use crate::config::Config;
 use crate::event::{Event, SendError};
 use crate::hints::Hints;
@@ -37,6 +38,7 @@ pub(crate) struct Engine {
     forest: Forest,
     replicator: Replicator,
     hints: Hints,
+    catch_up: CatchUp,
     pub admission: Admission,
     started_at: Instant,
     /// When the first neighbour said what it knows of this node's earlier logs.
@@ -50,6 +52,7 @@ pub(crate) struct Engine {
 struct Services<'a> {
     replicator: &'a mut Replicator,
     hints: &'a mut Hints,
+    catch_up: &'a mut CatchUp,
     admission: &'a mut Admission,
 }
 
@@ -67,6 +70,7 @@ impl Engine {
         Ok(Self {
             replicator: Replicator::new(config.links.len()),
             admission: Admission::load(now, config.federation.tree_count, &logs, store),
+            catch_up: CatchUp::default(),
             hints: Hints::new(&config),
             config,
             rng,
@@ -87,8 +91,8 @@ impl Engine {
     }
 
     fn split_services<'a>(&'a mut self, now: Instant, store: &'a mut Store) -> (Services<'a>, Context<'a>) {
-        let Self { config, links, logs, forest, replicator, hints, admission, .. } = self;
-        (Services { replicator, hints, admission }, Context { now, config, links, logs, forest, store })
+        let Self { config, links, logs, forest, replicator, hints, admission, catch_up, .. } = self;
+        (Services { replicator, hints, admission, catch_up }, Context { now, config, links, logs, forest, store })
     }
 
     pub fn handle_datagram(
@@ -218,7 +222,7 @@ impl Engine {
         draft: Draft,
         minute: u32,
     ) -> Result<MessageId, SendError> {
-        self.update_shedding();
+        self.update_shedding(now);
         self.admission.admit_draft(now, &draft)?;
         let message = self.logs.append_message(store, draft, minute);
         self.admission.backlog.add_message(self.logs.get_current(), &message);
@@ -226,8 +230,8 @@ impl Engine {
         Ok(message.id)
     }
 
-    fn update_shedding(&mut self) {
-        let is_overloaded = self.admission.is_overloaded();
+    fn update_shedding(&mut self, now: Instant) {
+        let is_overloaded = self.admission.is_overloaded(now);
         if std::mem::replace(&mut self.hints.is_shedding, is_overloaded) != is_overloaded {
             self.logs.events.push(Event::Shedding(is_overloaded));
         }
@@ -264,7 +268,7 @@ impl Engine {
         let (Services { replicator, admission, .. }, mut context) = self.split_services(now, store);
         replicator.apply_changes(&mut context);
         admission.apply_changes(&mut context, replicator);
-        self.update_shedding();
+        self.update_shedding(now);
         self.logs.events.extend(self.hints.take_drop_event());
         self.logs.save(store);
     }
@@ -305,6 +309,8 @@ impl Engine {
             is_connected |= self.links.is_responsive(link) && self.forest.has_neighbor(link);
         }
         self.forest.rebalance(now, &mut self.links, |link| self.replicator.get_queue_delay_s(now, link));
+        let (Services { catch_up, .. }, mut context) = self.split_services(now, store);
+        catch_up.update_progress(&mut context);
         self.forest.apply_changes(now, &mut self.links);
         self.logs.age_logs(now);
         self.logs.close_retired_gaps(now, store, is_connected);
@@ -373,9 +379,9 @@ impl Engine {
         Status {
             links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
             trees: self.forest.get_status(),
-            is_catching_up: !self.logs.is_sealed() || missing_count > 100,
+            is_catching_up: !self.logs.is_sealed() || self.catch_up.is_active(),
             missing_count,
-            catch_up_remaining_s: None,
+            catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
             unsent_count: self.admission.backlog.count_messages(),
             is_shedding: self.hints.is_shedding,
             storage_error: None,

@@ -35,6 +35,8 @@ pub struct Admission {
     limiter: RateLimiter,
     next_update_at: Instant,
     next_save_at: Instant,
+    /// Keeps hints shed until the last refusal has been reported to its client.
+    overloaded_until: Instant,
     pub refused_count: u64,
 }
 
@@ -47,6 +49,7 @@ impl Admission {
             limiter: RateLimiter::default(),
             next_update_at: now,
             next_save_at: now,
+            overloaded_until: now,
             refused_count: 0,
         }
     }
@@ -68,8 +71,8 @@ impl Admission {
     }
 
     /// Returns whether any send could be refused.
-    pub fn is_overloaded(&self) -> bool {
-        self.backlog.is_half_full() || self.prices.get_highest_price_s() >= MIN_PRICE_S
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overloaded_until || self.backlog.is_half_full() || self.prices.get_highest_price_s() >= MIN_PRICE_S
     }
 
     pub fn admit_draft(&mut self, now: Instant, draft: &Draft) -> Result<(), SendError> {
@@ -85,6 +88,7 @@ impl Admission {
             return Ok(());
         };
         self.refused_count += 1;
+        self.overloaded_until = now.add_seconds(UPDATE_INTERVAL_S);
         Err(SendError::Busy { reason, retry_after: Duration::from_secs(wait_s.ceil() as u64) })
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use super::signal::BEHIND_DELAY_S;
 use crate::federation::Federation;
 use crate::message::{RoomId, ServerId};
 use crate::room_set::RoomSet;
@@ -20,6 +21,10 @@ const ONSET_MARGIN_S: f64 = 400.0;
 const CONGESTION_TIMEOUT_S: f64 = 3600.0;
 /// The price is the sum of the members' squared delays, divided by this and by the square root of their number.
 const PRICE_SCALE_S: f64 = 300.0;
+/// A price below this is reduced by its ratio to this, which gives fine steps where only the noisiest origins are refused.
+const LOW_PRICE_S: f64 = 30.0;
+/// Members that have fallen behind are ignored while they are less than this share of the room.
+const MAX_BEHIND_SHARE: f64 = 0.35;
 /// In a room of this size, the slowest member is ignored.
 const LARGE_ROOM_SIZE: usize = 8;
 /// The price of all rooms rises to its maximum as the delay toward the root passes through this range.
@@ -84,6 +89,11 @@ impl Prices {
         {
             delays.swap_remove(slowest);
         }
+        if (delays.iter().filter(|&&delay_s| delay_s >= BEHIND_DELAY_S).count() as f64)
+            < MAX_BEHIND_SHARE * member_count as f64
+        {
+            delays.retain(|&delay_s| delay_s < BEHIND_DELAY_S);
+        }
         let onset_count = ONSET_SHARE * member_count as f64;
         if delays.iter().filter(|&&delay_s| delay_s >= ONSET_DELAY_S).count() as f64 >= onset_count
             && delays.iter().sum::<f64>() >= onset_count * ONSET_DELAY_S + ONSET_MARGIN_S
@@ -92,7 +102,8 @@ impl Prices {
         }
         if let Some((price_s, _)) = self.congested_rooms.get_mut(&room) {
             let square_sum: f64 = delays.iter().map(|delay_s| delay_s * delay_s).sum();
-            *price_s = (square_sum / (PRICE_SCALE_S * (member_count as f64).sqrt())).min(MAX_PRICE_S);
+            let full_price_s = square_sum / (PRICE_SCALE_S * (member_count as f64).sqrt());
+            *price_s = (full_price_s * (full_price_s / LOW_PRICE_S).min(1.0)).min(MAX_PRICE_S);
         }
     }
 

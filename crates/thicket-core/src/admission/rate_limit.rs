@@ -14,9 +14,10 @@ use crate::time::Instant;
 
 /// Prices are for a message of this size, and scale with the size.
 const PRICED_MESSAGE_BITS: f64 = 150.0;
-/// A send is accepted while the debt is at most this, halved for each of the recent sends that its user made.
+/// A send is accepted while the debt is at most this, halved for each sixth of the recent sends that its user made.
 const MAX_DEBT_S: f64 = MAX_PRICE_S;
-const RECENT_SEND_COUNT: usize = 6;
+const MAX_HALVING_COUNT: usize = 6;
+const RECENT_SEND_COUNT: usize = 64;
 const RECENT_SEND_TIMEOUT_S: f64 = 600.0;
 
 /// A rate at which urgent messages are exempt from the price. Beyond it they are treated as normal ones.
@@ -85,7 +86,8 @@ impl RateLimiter {
     fn charge_debt(&mut self, now: Instant, user: &Arc<str>, cost_s: f64) -> Result<(), f64> {
         self.recent_sends.retain(|(sent_at, _)| now.get_seconds_since(*sent_at) < RECENT_SEND_TIMEOUT_S);
         let own_count = self.recent_sends.iter().filter(|(_, sender)| sender == user).count();
-        let wait_s = self.debt.get_wait_s(now, MAX_DEBT_S / f64::from(1 << own_count));
+        let halving_count = MAX_HALVING_COUNT * own_count / self.recent_sends.len().max(MAX_HALVING_COUNT);
+        let wait_s = self.debt.get_wait_s(now, MAX_DEBT_S / f64::from(1 << halving_count));
         if wait_s > 0.0 {
             return Err(wait_s);
         }

@@ -14,8 +14,9 @@ use crate::wire::control::Record;
 const SIGNAL_TREE: usize = 0;
 /// The delay of level 1. Each further level multiplies it by the square root of 2.
 const FIRST_LEVEL_S: f64 = 30.0;
-/// A path at this level has fallen behind, and no longer slows any origin.
+/// A path at this level has fallen behind. So has a server with such a path.
 const BEHIND_LEVEL: u8 = LEVEL_COUNT - 1;
+pub const BEHIND_DELAY_S: f64 = get_delay_s(BEHIND_LEVEL);
 /// The share of a link that the records may take.
 const AIRTIME_SHARE: f64 = 0.03;
 /// The typical size of a record apart from its changes, and of one change.
@@ -24,9 +25,9 @@ const CHANGE_BITS: f64 = 9.0;
 /// However slow the link, changes wait no longer than this.
 const MAX_RECORD_INTERVAL_S: f64 = 240.0;
 
-fn get_delay_s(level: u8) -> f64 {
+const fn get_delay_s(level: u8) -> f64 {
     let factor = if level.is_multiple_of(2) { std::f64::consts::FRAC_1_SQRT_2 } else { 1.0 };
-    if level == 0 { 0.0 } else { FIRST_LEVEL_S * factor * f64::from(1 << (level / 2)) }
+    if level == 0 { 0.0 } else { FIRST_LEVEL_S * factor * (1 << (level / 2)) as f64 }
 }
 
 /// Moves `level` only when `delay_s` reaches a neighbouring level, so that a steady queue causes no records.
@@ -148,9 +149,9 @@ impl Signal {
     /// A level counts only if it comes from the server's direction in the tree, so it cannot circle, and it disappears
     /// when the server does.
     fn collect_reports(&self, context: &Context) -> Vec<(usize, u8, Option<LinkId>)> {
-        let levels = (0..self.tree_count).map(|tree| self.get_parent_level(context, tree, tree));
+        let delays = (0..self.tree_count).map(|tree| get_delay_s(self.get_parent_level(context, tree, tree)));
         let square_sum: f64 =
-            levels.filter(|&level| level < BEHIND_LEVEL).map(|level| get_delay_s(level).powi(2)).sum();
+            delays.map(|delay_s| if delay_s < BEHIND_DELAY_S { delay_s * delay_s } else { f64::INFINITY }).sum();
         let own_index = usize::from(context.config.server.0);
         let own_level =
             update_level(self.server_levels.get_level(own_index), (square_sum / self.tree_count as f64).sqrt());

@@ -24,6 +24,8 @@ pub struct Subscription {
     is_open: bool,
     /// Every server that was ever in the room. Empty if this server is not in it.
     origins: BTreeSet<ServerId>,
+    /// The servers that are in the room now. Empty if this server is not.
+    members: Vec<ServerId>,
     scope: HistoryScope,
 }
 
@@ -33,7 +35,14 @@ impl Directory {
         let origins = state
             .iter()
             .flat_map(|state| state.servers.keys().copied().chain(state.users.keys().map(|user| user.server)));
-        Subscription { room, is_open: state.is_some_and(|state| state.is_open), origins: origins.collect(), scope }
+        let members = state.iter().flat_map(|state| state.list_servers()).collect();
+        Subscription {
+            room,
+            members,
+            is_open: state.is_some_and(|state| state.is_open),
+            origins: origins.collect(),
+            scope,
+        }
     }
 }
 
@@ -48,6 +57,7 @@ impl Subscription {
         now: Instant,
         fetched_origins: &mut BTreeSet<ServerId>,
     ) {
+        node.set_room_members(self.room, self.members);
         if self.origins.is_empty() {
             fetched_origins.clear();
             return node.leave_room(now, self.room);

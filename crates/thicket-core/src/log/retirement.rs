@@ -52,7 +52,7 @@ impl Logs {
     }
 
     /// Returns the existing sequence numbers that the timeline waits for.
-    fn find_blocking_sequences(&self, index: LogIndex) -> RangeSet {
+    pub fn find_blocking_sequences(&self, index: LogIndex) -> RangeSet {
         let state = &self[index].state;
         let mut sequences = self.find_own_needs(index).get_intersection(&(state.shown_end..state.known_end).into());
         state.gaps.iter().for_each(|gap| sequences.remove(gap.clone()));

@@ -186,6 +186,7 @@ impl Decompressor {
             StartCode::Adjacent => base,
             StartCode::Near(low_bits) => expand_number(low_bits.into(), NEAR_START_BITS, base),
             StartCode::Absolute(start) => start.into(),
+            StartCode::Continued => self.recent_items.last().map_or(0, |item| item.2.into()),
         };
         let last = check_below("sequence", start + u64::from(skipped_count), OPEN_END as usize - 2)?;
         self.recent_items.push((frame, flow, last + 1));

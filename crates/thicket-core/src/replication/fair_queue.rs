@@ -69,7 +69,16 @@ impl FairQueue {
     }
 
     pub fn pop_front(&mut self) -> Option<QueuedMessage> {
-        self.messages.pop_front().inspect(|queued| self.bit_count -= queued.message.payload.estimate_item_bits())
+        self.remove_at(0)
+    }
+
+    pub fn remove_at(&mut self, index: usize) -> Option<QueuedMessage> {
+        self.messages.remove(index).inspect(|queued| self.bit_count -= queued.message.payload.estimate_item_bits())
+    }
+
+    /// Returns the index of message `sequence` of `lane`.
+    pub fn find_message(&self, lane: LaneKey, sequence: u32) -> Option<usize> {
+        self.messages.iter().position(|queued| queued.lane == lane && queued.message.id.sequence == sequence)
     }
 
     /// Undoes [`Self::pop_front`].

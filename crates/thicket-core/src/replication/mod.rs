@@ -117,6 +117,8 @@ pub struct Replicator {
     reassemblers: FxHashMap<LinkId, Reassembler>,
     searches: BTreeMap<LogIndex, recovery::LogSearch>,
     all_rooms: Arc<RoomSet>,
+    /// The wall clock when the last frame was built.
+    minute: u32,
     pub duplicate_count: u64,
 }
 
@@ -128,6 +130,7 @@ impl Replicator {
             reassemblers: FxHashMap::default(),
             searches: BTreeMap::new(),
             all_rooms: Arc::new(RoomSet::new_universal()),
+            minute: 0,
             duplicate_count: 0,
         }
     }

@@ -24,7 +24,9 @@ impl Replicator {
     ) -> DecodeResult<()> {
         let Some(code) = ContextCode::decode(reader)? else { return Ok(()) };
         let frame_context = self.peers.get_mut(link).decompressor.decode_context(frame_number, code)?;
-        while let Some(item) = Item::decode(reader, frame_context.flow_count, frame_context.minute)? {
+        let mut run = None;
+        while let Some(item) = Item::decode(reader, frame_context.flow_count, frame_context.minute, run)? {
+            run = item.get_run();
             let decompressor = &mut self.peers.get_mut(link).decompressor;
             let target = decompressor.get_target(item.get_flow());
             let ((start, last), body, is_live) = match item {

@@ -12,6 +12,7 @@ use super::{Context, Replicator};
 use crate::link::{FrameBuilder, Links};
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageKind, Priority};
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::time::Instant;
 
 /// A lane that is at most this far behind is repaired ahead of live traffic, which would be held without it.
@@ -22,14 +23,24 @@ const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
 const MAX_URGENT_LEAD_S: f64 = 60.0;
 /// The share of a link's rate that is typically left for live messages.
 const LIVE_EFFICIENCY: f64 = 0.8;
+/// See [`Replicator::enqueue_recent_messages`]. A wrong wall clock only changes the priority of a few messages.
+const RECENT_MINUTES: u32 = 4;
 /// Catch-up is guaranteed one bit for this many bits of other data.
-const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 9;
-const MAX_CREDIT_BITS: i64 = 4096;
+const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 19;
+/// The guarantee starts after live messages have had this many bits, so it does not interrupt a short burst.
+const INITIAL_DEBT_BITS: i64 = 8192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LaneKey {
     pub log: LogIndex,
     pub replica: usize,
+}
+
+#[derive(PartialEq)]
+enum ScanOutcome {
+    Written,
+    FrameFull,
+    Exhausted,
 }
 
 #[derive(Default)]
@@ -111,6 +122,36 @@ impl Replicator {
         modem_s.max(bit_count as f64 / links[link].path.get_sustained_bps()) / LIVE_EFFICIENCY
     }
 
+    /// Queues the newest of the messages that a peer lacks as live, although its backlog is long. A peer that changes its
+    /// supplier during catch-up would otherwise get the messages of that moment last of all.
+    pub(super) fn enqueue_recent_messages(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        lane: LaneKey,
+        missing: &RangeSet,
+    ) {
+        let (id, known_end) = (context.logs[lane.log].id, context.logs[lane.log].state.known_end);
+        let pending = &self.channels.find_or_add(context, link, lane.log).lanes[lane.replica].pending;
+        let was_cut_off = missing
+            .get_first()
+            .is_some_and(|first| first.end == OPEN_END && first.start + MAX_REPAIR_BACKLOG < known_end);
+        if was_cut_off || pending.count_below(known_end) <= MAX_REPAIR_BACKLOG {
+            return;
+        }
+        for message in
+            context.store.read_messages(id, known_end - MAX_REPAIR_BACKLOG..known_end, MAX_REPAIR_BACKLOG as usize)
+        {
+            let rooms = context.forest.get_child_rooms(context.get_tree(lane.log, lane.replica), link);
+            if missing.contains(message.id.sequence)
+                && rooms.is_none_or(|rooms| rooms.contains(message.room))
+                && message.sent_minute.abs_diff(self.minute) <= RECENT_MINUTES
+            {
+                self.peers.get_mut(link).queues.enqueue_message(context, link, lane, &message);
+            }
+        }
+    }
+
     /// Appends the data section to `frame`, and returns the messages in it.
     pub fn fill_frame(
         &mut self,
@@ -119,6 +160,7 @@ impl Replicator {
         frame: &mut FrameBuilder,
         minute: u32,
     ) -> Vec<Arc<Message>> {
+        self.minute = minute;
         if self.get_waiting_time(link) == Instant::NEVER || frame.limit_bits == 0 {
             return Vec::new();
         }
@@ -139,8 +181,13 @@ impl Replicator {
 
         let queues = &mut self.peers.get_mut(link).queues;
         let has_lanes = !queues.repair.is_empty() || !queues.catch_up.is_empty();
-        queues.catch_up_credit =
-            if has_lanes { (queues.catch_up_credit + writer.get_bit_count() as i64).min(MAX_CREDIT_BITS) } else { 0 };
+        // Only frames that leave both kinds waiting count, so that the use of spare capacity is free.
+        let is_contended = has_lanes && queues.live.get_bit_count() > 0;
+        queues.catch_up_credit = if is_contended {
+            queues.catch_up_credit.min(0) + writer.get_bit_count() as i64
+        } else {
+            -INITIAL_DEBT_BITS
+        };
         if is_drained && !has_lanes {
             queues.waiting_since = None;
         }
@@ -161,36 +208,56 @@ impl Replicator {
         true
     }
 
-    /// Writes up to `answer_count` answers, taking the lanes in turn. Returns `false` if the frame filled up first.
+    /// Gives up to `turn_count` lanes a turn: one answer for a repair, and up to the rest of the frame for catch-up,
+    /// whose headers are shorter in a run. Returns `false` if the frame filled up first.
     fn write_lanes(
         &mut self,
         context: &mut Context,
         writer: &mut DataWriter,
         is_repair: bool,
-        mut answer_count: usize,
+        turn_count: usize,
     ) -> bool {
         let link = writer.link;
-        while answer_count > 0
-            && let Some(lane) = self.peers.get_mut(link).queues.get_lane_queue(is_repair).pop_front()
-        {
-            let Some(answer) = self.scan_lane(context, link, lane) else {
-                self.channels.find_or_add(context, link, lane.log).lanes[lane.replica].is_scheduled = false;
-                continue;
-            };
+        for _ in 0..turn_count {
+            let Some(lane) = self.peers.get_mut(link).queues.get_lane_queue(is_repair).pop_front() else { break };
             let start_bits = writer.get_bit_count();
-            let is_written = self.write_answer(context, writer, answer, is_repair, false);
-            let queues = &mut self.peers.get_mut(link).queues;
-            if !is_written {
+            let mut outcome = self.write_next_answer(context, writer, lane, is_repair);
+            while !is_repair && outcome == ScanOutcome::Written {
+                outcome = self.write_next_answer(context, writer, lane, false);
+            }
+            let (queues, channel) =
+                (&mut self.peers.get_mut(link).queues, self.channels.find_or_add(context, link, lane.log));
+            let written_bits = writer.get_bit_count() - start_bits;
+            if outcome == ScanOutcome::FrameFull && written_bits == 0 {
                 queues.get_lane_queue(is_repair).push_front(lane);
                 return false;
             }
-            let spent_credit = (writer.get_bit_count() - start_bits) as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
-            queues.catch_up_credit = (queues.catch_up_credit - spent_credit).max(-spent_credit.max(MAX_CREDIT_BITS));
-            let channel = self.channels.find_or_add(context, link, lane.log);
+            queues.catch_up_credit -= written_bits as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
             channel.lanes[lane.replica].is_scheduled = false;
-            queues.schedule_lane(context, channel, lane, is_repair);
-            answer_count -= 1;
+            if outcome != ScanOutcome::Exhausted {
+                queues.schedule_lane(context, channel, lane, is_repair);
+            }
+            if outcome == ScanOutcome::FrameFull {
+                return false;
+            }
         }
         true
+    }
+
+    fn write_next_answer(
+        &mut self,
+        context: &mut Context,
+        writer: &mut DataWriter,
+        lane: LaneKey,
+        is_repair: bool,
+    ) -> ScanOutcome {
+        let Some(answer) = self.scan_lane(context, writer.link, lane) else { return ScanOutcome::Exhausted };
+        // A live message that the scan reaches first stays live, or the next hop would send it after its backlog.
+        let live_index = self.peers.get_mut(writer.link).queues.live.find_message(lane, answer.sequences.end - 1);
+        if !self.write_answer(context, writer, answer, is_repair || live_index.is_some(), false) {
+            return ScanOutcome::FrameFull;
+        }
+        live_index.and_then(|index| self.peers.get_mut(writer.link).queues.live.remove_at(index));
+        ScanOutcome::Written
     }
 }

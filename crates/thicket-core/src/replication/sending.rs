@@ -14,7 +14,7 @@ use crate::link::FrameBuilder;
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageKind, RoomId};
 use crate::status::BitClass;
-use crate::wire::item::{Body, ContextCode, Envelope, Item, RoomCode, UserCode};
+use crate::wire::item::{Body, ContextCode, Envelope, Item, RoomCode, Run, StartCode, UserCode};
 
 pub enum SentItem {
     Answer { answer: Answer, is_live: bool, defined_user: Option<u32> },
@@ -44,6 +44,7 @@ pub struct DataWriter<'a> {
     start_bits: usize,
     context_code: ContextCode,
     data: SentData,
+    run: Option<Run>,
 }
 
 impl DataWriter<'_> {
@@ -60,6 +61,12 @@ impl DataWriter<'_> {
         self.frame.target_bits.saturating_sub(self.frame.body.get_bit_count())
     }
 
+    /// Returns whether the previous item is a catch-up message of `flow` that ends at `start`.
+    fn can_continue_run(&self, flow: u32, start: u32) -> bool {
+        self.run.is_some_and(|run| run.flow == flow)
+            && matches!(self.data.items.last(), Some(SentItem::Answer { answer, .. }) if answer.sequences.end == start)
+    }
+
     /// Writes `item`, or returns by how many bits the frame's limit is too small for it.
     pub fn write_item(&mut self, item: &Item, sent: SentItem, is_resend: bool) -> Result<(), usize> {
         let FrameBuilder { body, bit_counts, limit_bits, .. } = &mut *self.frame;
@@ -68,7 +75,7 @@ impl DataWriter<'_> {
             self.context_code.encode(body);
         }
         let item_start = body.get_bit_count();
-        let text_bits = item.encode(self.data.frame_context.flow_count, self.data.frame_context.minute, body);
+        let text_bits = item.encode(self.data.frame_context.flow_count, self.data.frame_context.minute, self.run, body);
         let end = body.get_bit_count();
         if end > *limit_bits {
             body.truncate(context_start);
@@ -84,6 +91,7 @@ impl DataWriter<'_> {
         bit_counts.add_bits(text_class, text_bits);
         bit_counts.add_bits(header_class, end - item_start - text_bits);
         self.data.items.push(sent);
+        self.run = item.get_run();
         Ok(())
     }
 }
@@ -121,7 +129,7 @@ impl Replicator {
     pub(super) fn begin_data<'a>(&mut self, link: LinkId, frame: &'a mut FrameBuilder, minute: u32) -> DataWriter<'a> {
         let (frame_context, context_code) = self.peers.get_mut(link).compressor.encode_context(minute);
         let data = SentData { frame_number: frame.number, frame_context, items: SmallVec::new() };
-        DataWriter { link, start_bits: frame.body.get_bit_count(), frame, context_code, data }
+        DataWriter { link, start_bits: frame.body.get_bit_count(), frame, context_code, data, run: None }
     }
 
     pub(super) fn finish_data(&mut self, writer: DataWriter) -> Vec<Arc<Message>> {
@@ -167,6 +175,8 @@ impl Replicator {
                 |room| context.forest.find_peer_room_index(link, room),
                 encode_user,
             );
+            let start =
+                if !is_live && writer.can_continue_run(flow, sequences.start) { StartCode::Continued } else { start };
             Item::Message { flow, start, skipped_count, is_live, body }
         });
         let answer = Answer { lane, flow, sequences: sequences.clone(), message: message.clone() };

@@ -163,6 +163,7 @@ impl Forest {
         let queueing_s: f64 = resources.iter().map(|resource| resource.compute_queueing_s(demand.bps)).sum();
         let delay_s =
             DELAY_SCALE.decode(summary.delay) + transit_s * (1.0 + 0.0 * self.neighbors[&link].loss) + queueing_s;
+        let delay_s = delay_s + self.compute_backlog_delay_s(index, link, &resources[0]);
 
         // The parent has to fetch the rooms that it would not carry otherwise.
         let (novelty, upstream_price) = (f64::from(summary.novelty) / 7.0, PRICE_SCALE.decode(summary.price));

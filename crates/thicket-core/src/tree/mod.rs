@@ -4,6 +4,7 @@
 
 mod advertising;
 mod attachment;
+mod backlog;
 mod balance;
 mod cost;
 mod interest;
@@ -87,6 +88,8 @@ struct Tree {
     rooms: Arc<RoomSet>,
     /// The estimated traffic of `rooms`.
     bps: f64,
+    /// The estimated size of the messages that the parent owes.
+    backlog_bits: f64,
     /// The interest that each parent has been sent.
     subscriptions: BTreeMap<LinkId, Interest>,
     attachment: attachment::Attachment,

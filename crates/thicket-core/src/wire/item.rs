@@ -71,6 +71,15 @@ pub enum StartCode {
     /// The low [`NEAR_START_BITS`] of a number that is not less than that end.
     Near(u32),
     Absolute(u32),
+    /// The end of the previous item of the frame, which is a catch-up message of the same flow, as this item is.
+    Continued,
+}
+
+/// What a catch-up message with [`StartCode::Continued`] takes from the previous item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub flow: u32,
+    sent_minute: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,14 +133,26 @@ impl Item {
         *flow
     }
 
-    /// Returns the number of bits that the text and its length took.
-    pub fn encode(&self, flow_count: u32, base_minute: u32, writer: &mut BitWriter) -> usize {
+    /// Returns the run that the next item may continue.
+    pub fn get_run(&self) -> Option<Run> {
+        let Self::Message { flow, is_live: false, body, .. } = self else { return None };
+        Some(Run { flow: *flow, sent_minute: body.envelope.as_ref()?.sent_minute })
+    }
+
+    /// Returns the number of bits that the text and its length took. `run` is that of the previous item of the frame.
+    pub fn encode(&self, flow_count: u32, base_minute: u32, run: Option<Run>, writer: &mut BitWriter) -> usize {
         writer.write_unary(match self {
             Self::Message { is_live: true, .. } => 0,
             Self::Message { is_live: false, .. } => 1,
             Self::Silence { .. } => 2,
             Self::Fragment { .. } => 3,
         });
+        if let (Self::Message { start, skipped_count, is_live: false, body, .. }, Some(run)) = (self, run)
+            && writer.write_flag(*start == StartCode::Continued)
+        {
+            write_range(*start, *skipped_count, writer);
+            return body.encode(run.sent_minute, writer);
+        }
         writer.write_bounded(self.get_flow(), flow_count);
         match self {
             Self::Message { start, skipped_count, body, .. } => {
@@ -155,8 +176,19 @@ impl Item {
     }
 
     /// Returns `None` at the end of the frame.
-    pub fn decode(reader: &mut BitReader, flow_count: u32, base_minute: u32) -> DecodeResult<Option<Self>> {
+    pub fn decode(
+        reader: &mut BitReader,
+        flow_count: u32,
+        base_minute: u32,
+        run: Option<Run>,
+    ) -> DecodeResult<Option<Self>> {
         let Some(type_code) = read_type_code(reader, 4)? else { return Ok(None) };
+        if let (1, Some(Run { flow, sent_minute })) = (type_code, run)
+            && reader.read_flag()?
+        {
+            let (skipped_count, body) = (reader.read_golomb(0)?, Body::decode(reader, sent_minute)?);
+            return Ok(Some(Self::Message { flow, start: StartCode::Continued, skipped_count, is_live: false, body }));
+        }
         let flow = reader.read_bounded(flow_count)?;
         if type_code == 3 {
             let (sequence, is_live) = (read_sequence(reader, 6, 0)?, reader.read_flag()?);
@@ -184,6 +216,7 @@ impl Item {
 
 fn write_range(start: StartCode, skipped_count: u32, writer: &mut BitWriter) {
     match start {
+        StartCode::Continued => {}
         StartCode::Adjacent => writer.write_bits(1u8, 1),
         StartCode::Near(start) => {
             writer.write_bits(1u8, 2);
