@@ -23,6 +23,8 @@ const CONFIRMATION_LIFETIME_S: f64 = 20.0;
 const LOOP_TIMEOUT_S: f64 = 45.0;
 /// A root keeps its majority for this long after its tree has shrunk, while orphaned subtrees return.
 const MAJORITY_TIMEOUT_S: f64 = 120.0;
+/// Without traffic the estimates stop changing, so moves that undo each other would continue for ever.
+const MAX_IDLE_MOVES: u32 = 4;
 const CHECK_INTERVAL_S: f64 = 2.0;
 /// The class of 8,192 bps. More capacity does not make a better root.
 const MAX_CAPACITY_CLASS: u8 = 26;
@@ -61,6 +63,8 @@ pub struct Attachment {
     lost_roots: SmallVec<[ServerId; 4]>,
     in_own_subtree_since: Option<Instant>,
     had_majority_at: Instant,
+    /// The time of a live message, and the number of voluntary moves between it and the next one.
+    idle_moves: (Option<Instant>, u32),
     /// The links whose `Verify` is unanswered, and the parent to which it was passed on.
     verifying_peers: LinkList,
     forwarded_to: Option<LinkId>,
@@ -76,6 +80,15 @@ impl Attachment {
 
     pub fn is_loop_suspected(&self) -> bool {
         self.in_own_subtree_since.is_some()
+    }
+
+    /// `traffic_at` is when the node last saw a live message.
+    pub fn may_move(&self, traffic_at: Option<Instant>) -> bool {
+        self.idle_moves != (traffic_at, MAX_IDLE_MOVES)
+    }
+
+    pub fn record_move(&mut self, traffic_at: Option<Instant>) {
+        self.idle_moves = (traffic_at, if self.idle_moves.0 == traffic_at { self.idle_moves.1 + 1 } else { 1 });
     }
 
     pub fn record_verify(&mut self, link: LinkId) {

@@ -37,6 +37,7 @@ impl Forest {
             tree.move_penalty += 1.0;
             self.stale_trees |= 1 << index;
             self.move_count += 1;
+            self.trees[index].attachment.record_move(self.traffic.last_message_at);
         }
     }
 
@@ -47,6 +48,7 @@ impl Forest {
             .iter()
             .enumerate()
             .filter(|(_, tree)| now >= tree.hold_until && !tree.attachment.is_loop_suspected())
+            .filter(|(_, tree)| tree.attachment.may_move(self.get_traffic_time()))
         {
             let Some(parent) = tree.parent else { continue };
             let cost = self.appraise_parent(links, loads, index, parent).cost;
