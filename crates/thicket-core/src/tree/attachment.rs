@@ -71,6 +71,8 @@ pub struct Attachment {
     /// When this node sent its own `Verify` on a link, and when a link answered with a `Confirm`.
     verifications: SmallVec<[(LinkId, Instant); 2]>,
     confirmations: SmallVec<[(LinkId, Instant); 2]>,
+    /// The links that sent a `Confirm` since `answer_verifications` last ran, which may be at a later `now`.
+    new_confirmations: LinkList,
 }
 
 impl Attachment {
@@ -101,6 +103,7 @@ impl Attachment {
         self.verifications.retain(|(other, _)| *other != link);
         self.confirmations.retain(|(other, _)| *other != link);
         self.confirmations.push((link, now));
+        self.new_confirmations.push(link);
         self.forwarded_to.take_if(|parent| *parent == link);
     }
 
@@ -111,6 +114,7 @@ impl Attachment {
         self.lost_roots.insert(0, root.server);
         self.detached_at = now;
         self.confirmations.clear();
+        self.new_confirmations.clear();
     }
 }
 
@@ -287,10 +291,11 @@ impl Forest {
         (tree.root, tree.parent, tree.previous_parent, tree.depth) = (Some(claim), None, None, 0);
     }
 
-    pub(super) fn answer_verifications(&mut self, now: Instant, links: &mut Links, index: usize) {
+    pub(super) fn answer_verifications(&mut self, links: &mut Links, index: usize) {
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let attachment = &mut tree.attachment;
-        if is_root || attachment.confirmations.iter().any(|&(link, time)| Some(link) == tree.parent && time == now) {
+        let new_confirmations = std::mem::take(&mut attachment.new_confirmations);
+        if is_root || tree.parent.is_some_and(|parent| new_confirmations.contains(&parent)) {
             attachment.forwarded_to = None;
             for link in attachment.verifying_peers.drain(..).filter(|link| self.neighbors.contains_key(link)) {
                 links.enqueue_record(link, Record::Tree(index, TreeRecord::Confirm));

@@ -265,7 +265,7 @@ impl Forest {
                 self.update_attachment(now, links, index);
                 self.update_subscriptions(links, index);
                 self.advertise_root(links, index);
-                self.answer_verifications(now, links, index);
+                self.answer_verifications(links, index);
             }
         }
     }
