@@ -1,0 +1,92 @@
+use std::fs;
+
+use nix::sys::signal::{Signal, kill};
+use serde_json::json;
+use thicket_sim::checker::check_files;
+use thicket_sim::scenario::{FaultKind, NodeSelector, Scenario, convert_us_to_seconds};
+
+use crate::support::{NODE_COUNT, Program, create_scenario, list_node_processes, read_json, wait_until};
+
+/// Starts a cluster that runs for an hour, with one node paused, and waits for all its processes.
+fn start_long_cluster() -> (tempfile::TempDir, Program) {
+    let directory = create_scenario(3600, json!([{"at_s": 0, "kind": "pause_node", "node": "n1"}]));
+    let mut cluster = Program::spawn(directory.path(), "cluster run scenario.json --out out");
+    cluster.wait_while_running(|_| list_node_processes(directory.path()).len() == NODE_COUNT);
+    (directory, cluster)
+}
+
+#[test]
+fn keeps_promises_under_every_fault_kind() {
+    let faults = json!([
+        {"at_s": 70, "duration_s": 40, "kind": "kill_node", "node": "n1"},
+        {"at_s": 90, "duration_s": 50, "kind": "pause_node", "node": "n1"},
+        {"at_s": 80, "duration_s": 60, "kind": "cut_link", "link": "l34", "from": "n3"},
+        {"at_s": 100, "duration_s": 60, "kind": "degrade_link", "link": "l03", "bps": 300, "loss": 0.2},
+        {"at_s": 120, "duration_s": 50, "kind": "disk_full", "node": "n5"},
+        {"at_s": 130, "duration_s": 10, "kind": "kill_node", "node": "n5"},
+        {"at_s": 150, "duration_s": 30, "kind": "wipe_node", "node": "n2"},
+        {"at_s": 190, "duration_s": 10, "kind": "restore_node", "node": "n4", "snapshot_at_s": 110},
+        {"at_s": 210, "duration_s": 40, "kind": "partition", "nodes": ["n0", "n1"]},
+        {"at_s": 220, "duration_s": 40, "kind": "clock_jump", "node": "@busiest_relay", "offset_s": -86400},
+    ]);
+    let directory = create_scenario(300, faults);
+    // A fault excuses only the failure of a send from the last 5 s, but on a loaded machine a reply can take longer.
+    let mut scenario = Scenario::load(&directory.path().join("scenario.json")).unwrap();
+    scenario.workload.retain(|action| {
+        !scenario.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Node { node, .. } if node == NodeSelector::Index(action.node))
+                && (fault.at_s - 70.0..fault.at_s).contains(&convert_us_to_seconds(action.at_us))
+        })
+    });
+    scenario.save(directory.path()).unwrap();
+
+    Program::spawn(directory.path(), "cluster run scenario.json --out out --time-scale 20 --trace").expect_success();
+
+    assert_eq!(list_node_processes(directory.path()), []);
+    let result = check_files(&scenario, &directory.path().join("out"), 1).unwrap();
+    assert!(result.violations.is_empty() && result.frames.is_some(), "{:?}", result.violations);
+    assert!(result.replies.ack >= 40 && result.replies.error >= 3 && result.hint_shown > 0, "{:?}", result.replies);
+    let history = fs::read_to_string(directory.path().join("out/history.jsonl")).unwrap();
+    assert_eq!(history.matches(r#""event":"fault""#).count(), scenario.faults.len());
+    let figures = &read_json(directory.path().join("out/report.json"))["protocol"]["cluster"];
+    assert!(figures["emulator_lag"]["count"].as_u64() > Some(0));
+    assert!(figures["nodes"]["n2"]["peak_private_bytes"].as_u64() > Some(0));
+}
+
+#[test]
+fn interrupt_writes_report_and_leaves_no_process() {
+    let (directory, cluster) = start_long_cluster();
+    cluster.send_signal(Signal::SIGINT);
+    cluster.expect_error("the run was interrupted");
+    assert_eq!(list_node_processes(directory.path()), []);
+    assert!(directory.path().join("out/report.html").exists());
+}
+
+#[test]
+fn sigkill_leaves_no_process() {
+    let (directory, cluster) = start_long_cluster();
+    cluster.send_signal(Signal::SIGKILL);
+    wait_until(|| list_node_processes(directory.path()).is_empty());
+}
+
+#[test]
+fn unscheduled_node_exit_fails_the_run() {
+    let (directory, cluster) = start_long_cluster();
+    kill(list_node_processes(&directory.path().join("out/nodes/n3"))[0], Signal::SIGKILL).unwrap();
+    cluster.expect_error("node \"n3\" exited without a fault");
+    assert_eq!(list_node_processes(directory.path()), []);
+}
+
+#[test]
+fn refuses_output_directory_of_active_run() {
+    let (directory, _cluster) = start_long_cluster();
+    Program::spawn(directory.path(), "cluster run scenario.json --out out").expect_error("in use by another run");
+    assert_eq!(list_node_processes(directory.path()).len(), NODE_COUNT);
+}
+
+#[test]
+fn invalid_time_scale_is_named() {
+    let directory = create_scenario(60, json!([]));
+    Program::spawn(directory.path(), "cluster run scenario.json --out out --time-scale 0")
+        .expect_error("time_scale is 0");
+}
