@@ -56,6 +56,8 @@ pub struct Link {
     handshaker: Handshaker,
     dial_at: Instant,
     pub dial_count: u32,
+    /// The peer's shared modem needs data to wait this long after a frame that was not full.
+    pub frame_interval_s: f64,
 }
 
 impl Link {
@@ -79,6 +81,7 @@ impl Link {
             last_fill: FrameFill::default(),
             dial_at: now,
             dial_count: 0,
+            frame_interval_s: 0.0,
         }
     }
 
@@ -176,6 +179,11 @@ impl Link {
     pub(super) fn get_due_times(&self, data_at: Instant) -> (Instant, Instant) {
         // A link that has just sent is behind the others on its modem, however old its backlog is.
         let served_at = if self.last_fill.is_full { self.medium.offered_at } else { self.medium.busy_until };
+        let data_at = if self.last_fill.is_full {
+            data_at
+        } else {
+            data_at.max(self.medium.offered_at.add_seconds(self.frame_interval_s))
+        };
         match &self.session {
             _ if self.handshaker.has_response() => (served_at, Instant::NEVER),
             None => (self.dial_at, Instant::NEVER),

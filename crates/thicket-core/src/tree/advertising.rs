@@ -1,18 +1,22 @@
 //! Tells the neighbours about this node's routes: changes of root at once, and changes of cost within a byte budget.
 
 use super::cost::Loads;
-use super::metric::{DELAY_SCALE, FRAME_COUNT_SCALE, PRICE_SCALE, RATE_SCALE, TRAFFIC_SCALE, Usage, WEIGHT_SCALE};
+use super::metric::{
+    DELAY_SCALE, FRAME_COUNT_SCALE, INTERVAL_SCALE, PRICE_SCALE, RATE_SCALE, TRAFFIC_SCALE, Usage, WEIGHT_SCALE,
+};
 use super::{Forest, LinkList, Route};
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::time::Instant;
 use crate::wire::control::{Load, Record, Summary, TreeRecord};
 
+/// The share of a link's rate that changes of cost may use.
+const SUMMARY_BUDGET: f64 = 0.04;
 const SUMMARY_BITS: f64 = 34.0;
 
 fn is_summary_outdated(old: Summary, new: Summary) -> bool {
-    old.delay.abs_diff(new.delay) >= 2.0 as u8
-        || old.price.abs_diff(new.price) >= 4.0 as u8
+    old.delay.abs_diff(new.delay) >= 2
+        || old.price.abs_diff(new.price) >= 4
         || old.traffic.abs_diff(new.traffic) >= 4
         || old.novelty.abs_diff(new.novelty) >= 2
         || new.depth > old.depth
@@ -20,8 +24,9 @@ fn is_summary_outdated(old: Summary, new: Summary) -> bool {
 
 fn is_load_outdated(old: Load, new: Load) -> bool {
     old.link_rate != new.link_rate
-        || old.modem_traffic.abs_diff(new.modem_traffic) >= 2.0 as u8
+        || old.modem_traffic.abs_diff(new.modem_traffic) >= 2
         || old.modem_frames.abs_diff(new.modem_frames) >= 2
+        || old.frame_interval.abs_diff(new.frame_interval) >= 2
         || old.modem_weight.abs_diff(new.modem_weight) >= 3
 }
 
@@ -75,6 +80,7 @@ impl Forest {
             modem_rate: links.get_modem_bps(link).map_or(0, |bps| RATE_SCALE.encode(bps).max(1)),
             modem_traffic: RATE_SCALE.encode(demand.bps),
             modem_frames: FRAME_COUNT_SCALE.encode(frame_count),
+            frame_interval: INTERVAL_SCALE.encode(loads.compute_frame_interval_s(links, link)),
             modem_weight: WEIGHT_SCALE.encode(demand.weight),
         }
     }
@@ -107,7 +113,7 @@ impl Forest {
                 let path = &links[link].path;
                 let bits = records.len() as f64 * SUMMARY_BITS + path.get_frame_overhead_bits() / 2.0;
                 neighbor.next_summary_at =
-                    now.add_seconds(bits * path.sharing_count as f64 / (0.02 * path.get_sustained_bps()));
+                    now.add_seconds(bits * path.sharing_count as f64 / (SUMMARY_BUDGET * path.get_sustained_bps()));
             }
             for record in records {
                 links.enqueue_record(link, record);

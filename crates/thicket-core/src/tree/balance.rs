@@ -1,12 +1,31 @@
 //! Moves to a cheaper parent when the gain is worth the bytes that a move costs.
 
 use super::Forest;
+use super::attachment::Candidate;
 use super::cost::Loads;
 use super::metric::{DELAY_SCALE, RATE_SCALE};
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::time::Instant;
 use crate::wire::control::{Record, TreeRecord};
+
+/// A move must save this share of the present cost, plus the time that `MOVE_BITS` take on the new link.
+const MIN_RELATIVE_GAIN: f64 = 0.18;
+const MOVE_BITS: f64 = 300.0;
+/// The factor by which the memory of earlier moves fades at each call of `rebalance`.
+const MOVE_PENALTY_DECAY: f64 = 0.98;
+/// The least time between two moves in one tree.
+const HOLD_S: f64 = 35.0;
+/// The old parent keeps supplying for this long, while the subscription spreads above the new one.
+const OVERLAP_S: f64 = 20.0;
+/// A link counts as congested when messages wait this long, plus the time that a full frame takes.
+const CONGESTED_QUEUE_S: f64 = 15.0;
+/// The factors by which the advertised rate of a link changes at each call of `rebalance`.
+const RATE_SHARE_DECREASE: f64 = 0.95;
+const RATE_SHARE_INCREASE: f64 = 1.004;
+/// A modem above this utilization refuses a graft, if it is `REFUSAL_MARGIN` above what the child was told.
+const REFUSAL_UTILIZATION: f64 = 0.35;
+const REFUSAL_MARGIN: f64 = 0.08;
 
 impl Forest {
     /// Updates the estimates, makes the most useful move if there is one, and sends the summaries that are due.
@@ -17,9 +36,11 @@ impl Forest {
             self.update_traffic(index);
         }
         for (&link, neighbor) in &mut self.neighbors {
-            let is_congested = get_queue_delay_s(link) > 15.0 + 2000.0 / links[link].path.get_sustained_bps();
-            neighbor.rate_share = (neighbor.rate_share * if is_congested { 0.95 } else { 1.004 }).clamp(0.5, 1.0);
-            neighbor.loss += (links[link].path.loss - neighbor.loss) / 30.0;
+            let is_congested =
+                get_queue_delay_s(link) > CONGESTED_QUEUE_S + 2000.0 / links[link].path.get_sustained_bps();
+            neighbor.rate_share = (neighbor.rate_share
+                * if is_congested { RATE_SHARE_DECREASE } else { RATE_SHARE_INCREASE })
+            .clamp(0.5, 1.0);
         }
         let loads = self.compute_loads(links);
         for index in 0..self.trees.len() {
@@ -27,13 +48,13 @@ impl Forest {
                 .parent
                 .map_or(0.0, |parent| self.appraise_parent(links, &loads, index, parent).delay_s);
             let tree = &mut self.trees[index];
-            (tree.delay_s, tree.move_penalty) = (delay_s, tree.move_penalty * 0.98);
+            (tree.delay_s, tree.move_penalty) = (delay_s, tree.move_penalty * MOVE_PENALTY_DECAY);
         }
         self.advertise_metrics(now, links, &loads);
         if let Some((index, link)) = self.find_best_move(now, links, &loads) {
             let tree = &mut self.trees[index];
-            tree.previous_parent = tree.parent.replace(link).map(|previous| (previous, now.add_seconds(20.0)));
-            tree.hold_until = now.add_seconds(60.0);
+            tree.previous_parent = tree.parent.replace(link).map(|previous| (previous, now.add_seconds(OVERLAP_S)));
+            tree.hold_until = now.add_seconds(HOLD_S);
             tree.move_penalty += 1.0;
             self.stale_trees |= 1 << index;
             self.move_count += 1;
@@ -52,18 +73,19 @@ impl Forest {
         {
             let Some(parent) = tree.parent else { continue };
             let cost = self.appraise_parent(links, loads, index, parent).cost;
-            let threshold = (0.2 * cost + 1.0) * (1.0 + 1.0 * tree.move_penalty);
-            for candidate in self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root) {
-                if loads.trees[index].weight
-                    * (DELAY_SCALE.decode(self.get_summary(index, candidate.link).delay)
-                        + links[candidate.link].path.get_config().latency.as_secs_f64())
-                    > cost - threshold - best_gain
-                {
-                    continue;
-                }
-                let gain = cost - self.appraise_parent(links, loads, index, candidate.link).cost - threshold;
+            for Candidate { link, .. } in
+                self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root)
+            {
+                let move_cost = MIN_RELATIVE_GAIN * cost + MOVE_BITS / links[link].path.get_sustained_bps();
+                let max_cost = cost - move_cost * (1.0 + tree.move_penalty);
+                let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
+                let gain = if min_cost < max_cost {
+                    max_cost - self.appraise_parent(links, loads, index, link).cost
+                } else {
+                    0.0
+                };
                 if gain > best_gain {
-                    (best_gain, best_move) = (gain, Some((index, candidate.link)));
+                    (best_gain, best_move) = (gain, Some((index, link)));
                 }
             }
         }
@@ -76,8 +98,8 @@ impl Forest {
         let Some(modem_bps) = links.get_modem_bps(link) else { return };
         let ([_, actual], advertised) =
             (self.compute_loads(links).get_modem_usage(links, link), self.neighbors[&link].advertised_load);
-        let expected_bps = RATE_SCALE.decode(advertised.modem_traffic) + 0.1 * modem_bps;
-        if actual.demand.bps > (0.4 * modem_bps).max(expected_bps) {
+        let expected_bps = RATE_SCALE.decode(advertised.modem_traffic) + REFUSAL_MARGIN * modem_bps;
+        if actual.demand.bps > (REFUSAL_UTILIZATION * modem_bps).max(expected_bps) {
             links.enqueue_record(link, Record::Tree(index, TreeRecord::Refuse));
         }
     }

@@ -6,12 +6,28 @@ use smallvec::SmallVec;
 
 use super::Forest;
 use super::metric::{
-    DELAY_SCALE, Demand, FRAME_COUNT_SCALE, MESSAGE_BITS, PRICE_SCALE, RATE_SCALE, Resource, TRAFFIC_SCALE, Usage,
-    WEIGHT_SCALE, estimate_frame_count,
+    DELAY_SCALE, Demand, FRAME_COUNT_SCALE, INTERVAL_SCALE, MESSAGE_BITS, PRICE_SCALE, RATE_SCALE, Resource,
+    TRAFFIC_SCALE, Usage, WEIGHT_SCALE, estimate_frame_count,
 };
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::wire::control::Summary;
+
+/// A server's weight grows with this power of its delay, because the aim is the 99th percentile and not the mean.
+const TAIL_EXPONENT: f64 = 0.6;
+/// How much the queueing time counts on a link, on this node's modem and on the parent's modem.
+const LINK_QUEUEING_FACTOR: f64 = 2.6;
+const RECEIVER_QUEUEING_FACTOR: f64 = 2.0;
+const SENDER_QUEUEING_FACTOR: f64 = 0.8;
+/// The slowest messages see jitter and resends, and are longer than average.
+const LATENCY_FACTOR: f64 = 2.0;
+const SERIALIZATION_FACTOR: f64 = 1.6;
+/// The price of added traffic above the parent is a stale, linear estimate. At full weight it causes oscillation.
+const UPSTREAM_PRICE_FACTOR: f64 = 0.35;
+/// Frame overhead may take this share of the rate that messages leave free on a receiving modem.
+const RECEIVER_OVERHEAD_SHARE: f64 = 0.5;
+const TYPICAL_DELAY_S: f64 = 20.0;
+const MAX_DELAY_RATIO: f64 = 3.0;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct LinkDemand {
@@ -29,6 +45,30 @@ pub(super) struct Loads {
 }
 
 impl Loads {
+    /// Returns the interval between the frames of each link at which the shared modem of `link` can receive them all.
+    ///
+    /// A sender with spare airtime puts each message in a frame of its own. Several such senders overload a receiver
+    /// with frame overhead alone.
+    pub fn compute_frame_interval_s(&self, links: &Links, link: LinkId) -> f64 {
+        let (Some(modem_bps), modem) = (links.get_modem_bps(link), links[link].path.get_config().modem) else {
+            return 0.0;
+        };
+        let payload_bps = self.get_modem_usage(links, link)[0].demand.bps;
+        let spare_bps = (RECEIVER_OVERHEAD_SHARE * (modem_bps - payload_bps)).max(0.1 * modem_bps);
+        let sum_overhead_bps = |interval_s: f64| {
+            let sharing = self.links.iter().filter(|(other, _)| links[**other].path.get_config().modem == modem);
+            sharing
+                .map(|(&other, demand)| {
+                    links[other].path.get_frame_overhead_bits() / interval_s.hypot(MESSAGE_BITS / demand.inbound.bps)
+                })
+                .sum::<f64>()
+        };
+        (0..20)
+            .map(|code| INTERVAL_SCALE.decode(code))
+            .find(|&interval_s| sum_overhead_bps(interval_s) <= spare_bps)
+            .unwrap_or(INTERVAL_SCALE.decode(20))
+    }
+
     /// Returns the inbound and the outbound usage of the shared modem of `link`, or none if it has no such modem.
     pub fn get_modem_usage(&self, links: &Links, link: LinkId) -> [Usage; 2] {
         links[link].path.get_config().modem.and_then(|modem| self.modems.get(&modem)).copied().unwrap_or_default()
@@ -65,12 +105,12 @@ impl Forest {
     pub(super) fn compute_loads(&self, links: &Links) -> Loads {
         let mut loads = Loads::default();
         for (index, tree) in self.trees.iter().enumerate() {
-            let urgency = (tree.delay_s.max(12.0) / 20.0).min(3.0).powf(1.0);
+            let urgency = (tree.delay_s / TYPICAL_DELAY_S).clamp(0.6, MAX_DELAY_RATIO).powf(TAIL_EXPONENT);
             // Returns the traffic into a subtree, and the traffic of the subtree's own origins toward the root.
             let get_demands = |bps, server_count: usize| {
-                let down = Demand { bps, weight: (server_count as f64).powf(0.8) * urgency };
+                let down = Demand { bps, weight: server_count as f64 * urgency };
                 let share = (server_count as f64 / self.federation.get_founder_count().max(2) as f64).min(1.0);
-                (down, Demand { bps: down.bps * share, weight: down.weight * 1.0 })
+                (down, Demand { bps: down.bps * share, weight: down.weight })
             };
             let (down, up) = get_demands(tree.bps, tree.interest.count_servers());
             loads.trees.push(down);
@@ -125,7 +165,7 @@ impl Forest {
         resources.push(make_resource(
             bps,
             Usage { demand: reverse, frame_count: estimate_frame_count(reverse.bps, frame_overhead_bits, bps) },
-            3.0,
+            LINK_QUEUEING_FACTOR,
         ));
         if let Some(modem_bps) = links.get_modem_bps(link) {
             let [mut total, _] = loads.get_modem_usage(links, link);
@@ -139,13 +179,13 @@ impl Forest {
                     count_frames(parent_demand.bps) - count_frames(parent_demand.add_scaled(own, -1.0).bps);
                 total.demand = total.demand.add_scaled(own, -1.0);
             }
-            resources.push(make_modem_resource(modem_bps, total, 1.5));
+            resources.push(make_modem_resource(modem_bps, total, RECEIVER_QUEUEING_FACTOR));
         }
         if load.modem_rate > 0 {
             let demand =
                 Demand { bps: RATE_SCALE.decode(load.modem_traffic), weight: WEIGHT_SCALE.decode(load.modem_weight) };
             let total = Usage { demand, frame_count: FRAME_COUNT_SCALE.decode(load.modem_frames) };
-            resources.push(make_modem_resource(RATE_SCALE.decode(load.modem_rate), total, 2.0));
+            resources.push(make_modem_resource(RATE_SCALE.decode(load.modem_rate), total, SENDER_QUEUEING_FACTOR));
         }
         resources
     }
@@ -159,10 +199,10 @@ impl Forest {
             (self.list_resources(links, loads, index, link), loads.trees[index], self.get_summary(index, link));
         let path = &links[link].path;
         let serialization_s = (resources[0].frame_overhead_bits + MESSAGE_BITS) / resources[0].bps;
-        let transit_s = 1.5 * path.get_config().latency.as_secs_f64() + 2.0 * serialization_s;
+        let transit_s =
+            LATENCY_FACTOR * path.get_config().latency.as_secs_f64() + SERIALIZATION_FACTOR * serialization_s;
         let queueing_s: f64 = resources.iter().map(|resource| resource.compute_queueing_s(demand.bps)).sum();
-        let delay_s =
-            DELAY_SCALE.decode(summary.delay) + transit_s * (1.0 + 0.0 * self.neighbors[&link].loss) + queueing_s;
+        let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s + queueing_s;
         let delay_s = delay_s + self.compute_backlog_delay_s(index, link, &resources[0]);
 
         // The parent has to fetch the rooms that it would not carry otherwise.
@@ -177,7 +217,7 @@ impl Forest {
         };
         Appraisal {
             delay_s,
-            cost: demand.weight * delay_s + 1.0 * (external_cost + 0.3 * novel_bps * upstream_price),
+            cost: demand.weight * delay_s + external_cost + UPSTREAM_PRICE_FACTOR * novel_bps * upstream_price,
             price: resources.iter().map(get_price).sum::<f64>() + novelty.max(0.1) * upstream_price,
         }
     }

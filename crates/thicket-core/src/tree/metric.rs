@@ -1,5 +1,13 @@
 //! The delay model of a link or modem, and the logarithmic codes in which its results are advertised.
 
+/// The length of a typical round, in units of the time that one frame's overhead takes.
+const TYPICAL_ROUND_FRAMES: f64 = 14.0;
+/// The share of a rate that full frames, resends and control records leave for messages.
+const USABLE_SHARE: f64 = 0.8;
+/// Above this utilization the delay is continued as a straight line, so that overloads remain comparable.
+const MAX_UTILIZATION: f64 = 0.8;
+/// The share of a round that a message waits for its frame.
+const ROUND_SHARE: f64 = 0.43;
 /// The assumed size of a message with its header.
 pub const MESSAGE_BITS: f64 = 160.0;
 
@@ -19,6 +27,8 @@ pub const RATE_SCALE: LogScale = LogScale { unit: 50.0, steps_per_doubling: 8.0 
 /// Servers, summed over trees.
 pub const WEIGHT_SCALE: LogScale = LogScale { unit: 2.0, steps_per_doubling: 4.0 };
 pub const FRAME_COUNT_SCALE: LogScale = LogScale { unit: 2.0, steps_per_doubling: 12.0 };
+/// Seconds.
+pub const INTERVAL_SCALE: LogScale = LogScale { unit: 1.0, steps_per_doubling: 5.0 };
 
 impl LogScale {
     pub fn encode(&self, value: f64) -> u8 {
@@ -59,6 +69,7 @@ pub struct Resource {
     /// The traffic on the link in question, and all other traffic. The weight of both is in `other`.
     pub link_bps: f64,
     pub other: Usage,
+    /// How much this resource's queueing time counts.
     pub factor: f64,
 }
 
@@ -66,7 +77,7 @@ pub struct Resource {
 ///
 /// The result is concave, so a shared modem is best used for few links with many messages each.
 pub fn estimate_frame_count(payload_bps: f64, frame_overhead_bits: f64, line_bps: f64) -> f64 {
-    let message_count = payload_bps / MESSAGE_BITS * 14.0 * frame_overhead_bits / line_bps;
+    let message_count = payload_bps / MESSAGE_BITS * TYPICAL_ROUND_FRAMES * frame_overhead_bits / line_bps;
     message_count / (1.0 + message_count)
 }
 
@@ -77,11 +88,13 @@ impl Resource {
     /// the overhead of its frames divided by the rate that the messages leave free.
     pub fn compute_queueing_s(&self, added_bps: f64) -> f64 {
         let link_bps = self.link_bps + added_bps;
-        let utilization = (self.other.demand.bps + link_bps) / (self.bps * 0.85);
-        let idle = 1.0 - utilization.min(0.85);
-        let slowdown = 1.0 / idle + (utilization - 0.85).max(0.0) / (idle * idle);
+        let utilization = (self.other.demand.bps + link_bps) / (self.bps * USABLE_SHARE);
+        let idle = 1.0 - utilization.min(MAX_UTILIZATION);
+        let slowdown = 1.0 / idle + (utilization - MAX_UTILIZATION).max(0.0) / (idle * idle);
         let frame_count = self.other.frame_count + estimate_frame_count(link_bps, self.frame_overhead_bits, self.bps);
-        self.factor * slowdown * (0.7 * frame_count * self.frame_overhead_bits + utilization.min(1.5) * MESSAGE_BITS)
+        self.factor
+            * slowdown
+            * (ROUND_SHARE * frame_count * self.frame_overhead_bits + utilization.min(1.5) * MESSAGE_BITS)
             / self.bps
     }
 

@@ -57,8 +57,6 @@ struct Neighbor {
     next_summary_at: Instant,
     /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
     rate_share: f64,
-    /// The loss rate, averaged over minutes so that its noise causes no moves.
-    loss: f64,
     /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
     own_rooms: IndexSet<RoomId, FxBuildHasher>,
     peer_rooms: IndexSet<RoomId, FxBuildHasher>,
@@ -165,7 +163,7 @@ impl Forest {
             next_summary_at: now,
             rate_share: 1.0,
             novelties: vec![0.0; self.trees.len()],
-            loss: 0.0,
+
             own_rooms: IndexSet::default(),
             peer_rooms: IndexSet::default(),
         };
@@ -194,7 +192,8 @@ impl Forest {
         }
     }
 
-    pub fn handle_load(&mut self, link: LinkId, load: Load) {
+    pub fn handle_load(&mut self, links: &mut Links, link: LinkId, load: Load) {
+        links[link].frame_interval_s = metric::INTERVAL_SCALE.decode(load.frame_interval);
         self.neighbors.entry(link).and_modify(|neighbor| neighbor.load = load);
     }
 

@@ -11,8 +11,12 @@ use crate::message::{Message, RoomId};
 use crate::room_set::RoomSet;
 use crate::time::Instant;
 
+/// The time constant with which observations fade.
+const MEMORY_S: f64 = 900.0;
+/// The assumption that a tree is average counts as much as this many observed messages.
+const TREE_PRIOR_MESSAGES: f64 = 40.0;
 /// The assumed send rate of a server before anything is observed.
-const PRIOR_MESSAGES_PER_S: f64 = 1.0 / 60.0;
+const PRIOR_MESSAGES_PER_S: f64 = 0.022;
 /// The guess counts as much as an observation of this length.
 const PRIOR_WEIGHT_S: f32 = 20.0;
 const QUIET_TIMEOUT_S: f64 = 60.0;
@@ -53,7 +57,7 @@ pub struct TrafficEstimate {
 impl TrafficEstimate {
     pub fn new(federation: &Federation) -> Self {
         let weights = federation.get_rooms().iter().map(|members| (members.len() as f64).powf(1.5));
-        let total_bps = federation.get_founder_count() as f64 * PRIOR_MESSAGES_PER_S * 1.0 * MESSAGE_BITS;
+        let total_bps = federation.get_founder_count() as f64 * PRIOR_MESSAGES_PER_S * MESSAGE_BITS;
         let bps_per_weight = total_bps / weights.clone().sum::<f64>().max(1.0);
         let configured = weights.map(|weight| RoomRate {
             bits: (weight * bps_per_weight) as f32 * PRIOR_WEIGHT_S,
@@ -90,7 +94,7 @@ impl TrafficEstimate {
         let busy_s = self.get_busy_s(now);
         let elapsed_s = busy_s - std::mem::replace(&mut self.trees[tree].observed_until_s, busy_s);
         let share_s = elapsed_s / self.trees.len() as f64;
-        let (room_decay, tree_decay) = ((-share_s / 900.0).exp() as f32, (-elapsed_s / 900.0).exp());
+        let (room_decay, tree_decay) = ((-share_s / MEMORY_S).exp() as f32, (-elapsed_s / MEMORY_S).exp());
         for (room, bit_count) in std::mem::take(&mut self.trees[tree].new_messages) {
             self.get_rate_mut(room).bits += bit_count as f32;
             self.trees[tree].carried_bits += bit_count as f64;
@@ -108,7 +112,7 @@ impl TrafficEstimate {
     /// Returns how much busier the origins of `tree` are than those of an average tree.
     pub fn get_tree_factor(&self, tree: usize) -> f64 {
         let TreeRate { carried_bits: carried, expected_bits: expected, .. } = self.trees[tree];
-        (carried + 30.0 * MESSAGE_BITS) / (expected + 30.0 * MESSAGE_BITS)
+        (carried + TREE_PRIOR_MESSAGES * MESSAGE_BITS) / (expected + TREE_PRIOR_MESSAGES * MESSAGE_BITS)
     }
 
     /// Returns the traffic of `rooms`, over all trees.

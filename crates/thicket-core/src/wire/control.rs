@@ -86,6 +86,8 @@ pub struct Load {
     pub modem_traffic: u8,
     pub modem_frames: u8,
     pub modem_weight: u8,
+    /// The least interval between frames that are not full, at which the sender's modem can receive all its links.
+    pub frame_interval: u8,
 }
 
 /// An index in the list of `Name` records of one end of the session.
@@ -186,7 +188,9 @@ impl BatchCoder {
             Record::Load(load) => {
                 writer.write_bits(load.link_rate, 6);
                 if writer.write_flag(load.modem_rate > 0) {
-                    for code in [load.modem_rate, load.modem_traffic, load.modem_frames, load.modem_weight] {
+                    for code in
+                        [load.modem_rate, load.modem_traffic, load.modem_frames, load.modem_weight, load.frame_interval]
+                    {
                         writer.write_bits(code, 6);
                     }
                 }
@@ -377,7 +381,13 @@ fn decode_tree_record(type_code: u32, reader: &mut BitReader) -> DecodeResult<Tr
 fn decode_load(reader: &mut BitReader) -> DecodeResult<Load> {
     let mut load = Load { link_rate: reader.read_bits(6)? as u8, ..Load::default() };
     if reader.read_flag()? {
-        for code in [&mut load.modem_rate, &mut load.modem_traffic, &mut load.modem_frames, &mut load.modem_weight] {
+        for code in [
+            &mut load.modem_rate,
+            &mut load.modem_traffic,
+            &mut load.modem_frames,
+            &mut load.modem_weight,
+            &mut load.frame_interval,
+        ] {
             *code = reader.read_bits(6)? as u8;
         }
     }
