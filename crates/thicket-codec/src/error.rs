@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use crate::{MAX_CODED_BITS, MAX_TEXT_BYTES};
+use crate::{MAX_ARCHIVE_BYTES, MAX_CODED_BITS, MAX_TEXT_BYTES, MIN_ARCHIVE_MESSAGES};
 
 /// The reason why a text was not encoded.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -40,8 +40,22 @@ pub enum ModelError {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum FormatError {
-    #[error("the file does not start with the signature of a Thicket text model")]
-    BadSignature,
-    #[error("the contents do not match the hash in the header; the file is truncated or corrupt")]
+    #[error("the file does not start with the header of a version 1 Thicket text model")]
+    MissingHeader,
+    #[error("the file has {actual_bytes} bytes, but its header declares {expected_bytes}")]
+    LengthMismatch { expected_bytes: u64, actual_bytes: u64 },
+    #[error("the file is corrupt: its contents do not match the hash in its header")]
     HashMismatch,
+    #[error("the {section} section is invalid: {defect}")]
+    InvalidSection { section: &'static str, defect: &'static str },
+}
+
+/// The reason why a model was not trained.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum TrainError {
+    #[error("the archive has {message_count} messages, and training needs at least {MIN_ARCHIVE_MESSAGES}")]
+    TooFewMessages { message_count: usize },
+    #[error("the archive has {byte_count} bytes of text, over the limit of {MAX_ARCHIVE_BYTES}; use its latest part")]
+    ArchiveTooLarge { byte_count: usize },
 }

@@ -11,11 +11,25 @@
 //! ```
 
 mod arithmetic;
+mod counts;
 mod error;
+mod file_format;
+mod fixed_point;
+mod kernel;
+mod length_code;
+mod mixer;
 mod model;
+mod network;
+mod normalization;
+mod predictor;
+mod trainer;
+mod vocabulary;
 
-pub use error::{DecodeError, EncodeError, FormatError, ModelError};
-pub use model::{CodedText, Model, ModelId};
+pub use error::{DecodeError, EncodeError, FormatError, ModelError, TrainError};
+pub use file_format::ModelId;
+pub use length_code::{decode_bit_count, encode_bit_count};
+pub use model::{CodedText, Model};
+pub use trainer::{MAX_ARCHIVE_BYTES, MIN_ARCHIVE_MESSAGES, TrainOptions, train_model};
 
 /// The longest text that can be coded, in bytes of UTF-8.
 pub const MAX_TEXT_BYTES: usize = 8192;

@@ -1,12 +1,24 @@
-//! A frozen byte n-gram model, and the coding of a text with it.
+//! Loading of a model, and the coding of a text with it.
 
-use std::{borrow::Cow, fmt, path::Path};
+use std::{fmt, fs::File, io, path::Path};
+
+use memmap2::Mmap;
 
 use crate::arithmetic::{Decoder, Encoder, PROBABILITY_ONE};
+use crate::file_format::{ModelId, Sections, read_model_id, validate_file};
+use crate::normalization::{MAX_NORMALIZED_BYTES, normalize_text, restore_text};
+use crate::predictor::Predictor;
 use crate::{DecodeError, EncodeError, FormatError, MAX_CODED_BITS, MAX_TEXT_BYTES, ModelError};
 
-const SIGNATURE: &[u8] = b"THKTXT0";
+/// The first decision of a code selects raw bytes (zero) or modelled tokens (one).
 const RAW_PROBABILITY: u32 = PROBABILITY_ONE >> 12;
+
+/// Aligns the weights to cache lines.
+#[repr(align(64))]
+struct Aligned<Bytes: ?Sized>(Bytes);
+
+const BUILTIN_FILE: &Aligned<[u8]> = &Aligned(*include_bytes!("../model/builtin.model"));
+static BUILTIN_MODEL: Model = Model { storage: Storage::Static(&BUILTIN_FILE.0) };
 
 /// A coded text: `bit_count` bits, most significant bit first, padded with zeros to whole bytes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -15,71 +27,75 @@ pub struct CodedText {
     pub bit_count: usize,
 }
 
-/// The hash that names a model. It is displayed in hexadecimal.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ModelId([u8; 32]);
-
-impl ModelId {
-    /// Returns the first 8 hexadecimal digits as a number.
-    pub fn to_u32(self) -> u32 {
-        u32::from_be_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
-    }
+enum Storage {
+    Static(&'static [u8]),
+    Mapped(Mmap),
+    Owned(Vec<u8>),
 }
 
-impl fmt::Display for ModelId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
-    }
-}
-
-/// A frozen text model.
+/// A frozen text model. Its file is used in place, so processes that use the same model share its memory.
 pub struct Model {
-    /// The signature, then sorted records: 4 context bytes, the next byte and a 16-bit count.
-    bytes: Cow<'static, [u8]>,
-    id: ModelId,
+    storage: Storage,
 }
 
 impl fmt::Debug for Model {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Model({})", self.id)
+        write!(formatter, "Model({})", self.get_id())
     }
 }
 
 impl Model {
-    fn new(bytes: Cow<'static, [u8]>) -> Self {
-        Self { id: ModelId(blake3::hash(&bytes).into()), bytes }
-    }
-
-    /// Returns the model that is built into the binary.
+    /// Returns the model that is built into the binary. A test validates it, so this call does no work.
     pub fn get_builtin() -> &'static Model {
-        static MODEL: std::sync::OnceLock<Model> = std::sync::OnceLock::new();
-        MODEL.get_or_init(|| Model::new(Cow::Borrowed(include_bytes!("../model/ngram.bin"))))
+        &BUILTIN_MODEL
     }
 
-    /// Loads the model file at `path`.
+    /// Maps and validates the model file at `path`.
+    ///
+    /// While the model is in use, the file may be renamed, replaced by a rename or deleted, but not overwritten.
     pub fn open(path: &Path) -> Result<Model, ModelError> {
-        let bytes = std::fs::read(path).map_err(|cause| ModelError::Read { path: path.into(), cause })?;
-        if !bytes.starts_with(SIGNATURE) {
-            return Err(ModelError::Format { path: path.into(), cause: FormatError::BadSignature });
+        let mapping = map_file(path).map_err(|cause| ModelError::Read { path: path.into(), cause })?;
+        validate_file(&mapping).map_err(|cause| ModelError::Format { path: path.into(), cause })?;
+        Ok(Model { storage: Storage::Mapped(mapping) })
+    }
+
+    /// Validates the contents of a model file.
+    pub fn from_bytes(bytes: Vec<u8>) -> Result<Model, FormatError> {
+        validate_file(&bytes)?;
+        Ok(Model { storage: Storage::Owned(bytes) })
+    }
+
+    /// Returns the contents of the model file.
+    pub fn as_bytes(&self) -> &[u8] {
+        match &self.storage {
+            Storage::Static(bytes) => bytes,
+            Storage::Mapped(mapping) => mapping,
+            Storage::Owned(bytes) => bytes,
         }
-        Ok(Model::new(bytes.into()))
     }
 
-    /// Returns the hash that names this model.
+    /// Returns the hash that names this model. A code is meaningful only to the model that produced it.
     pub fn get_id(&self) -> ModelId {
-        self.id
+        read_model_id(self.as_bytes())
     }
 
-    /// Encodes `text`, which is at most [`MAX_TEXT_BYTES`] long.
+    pub(crate) fn get_sections(&self) -> Sections<'_> {
+        Sections::parse(self.as_bytes()).expect("the model file was validated")
+    }
+
+    /// Encodes `text`, which is at most [`MAX_TEXT_BYTES`] long, in at most `8 * text.len() + 16` bits.
     pub fn encode(&self, text: &str) -> Result<CodedText, EncodeError> {
         if text.len() > MAX_TEXT_BYTES {
             return Err(EncodeError::TextTooLong { byte_count: text.len() });
         }
-        let coded = self.encode_bytes(text.as_bytes(), true);
-        Ok(if coded.bit_count > text.len() * 8 + 14 { self.encode_bytes(text.as_bytes(), false) } else { coded })
+        let (modelled, raw) = (self.encode_tokens(text).encode_end(), encode_raw_bytes(text).encode_end());
+        let (bytes, bit_count) = std::cmp::min_by_key(modelled, raw, |&(_, bit_count)| bit_count);
+        Ok(CodedText { bytes, bit_count })
     }
 
-    /// Decodes the first `bit_count` bits of `bytes`.
+    /// Decodes the first `bit_count` bits of `bytes`, and ignores any later bits.
+    ///
+    /// The code has no redundancy: with another model or `bit_count`, the usual result is a wrong text, not an error.
     pub fn decode(&self, bytes: &[u8], bit_count: usize) -> Result<String, DecodeError> {
         if bit_count > MAX_CODED_BITS {
             return Err(DecodeError::CodeTooLong { bit_count });
@@ -89,65 +105,68 @@ impl Model {
         }
         let mut decoder = Decoder::new(bytes, bit_count);
         let is_modelled = decoder.decode_bit(RAW_PROBABILITY);
-        let mut text = Vec::new();
-        while !decoder.check_end() {
-            if text.len() == MAX_TEXT_BYTES {
-                return Err(DecodeError::TextTooLong);
-            }
-            text.push(self.code_byte(&text, is_modelled, |_, probability| decoder.decode_bit(probability)));
+        let text = if is_modelled { self.decode_tokens(decoder)? } else { decode_raw_bytes(decoder)? };
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(DecodeError::TextTooLong);
         }
         String::from_utf8(text).map_err(|error| DecodeError::InvalidUtf8 { offset: error.utf8_error().valid_up_to() })
     }
 
-    fn encode_bytes(&self, text: &[u8], is_modelled: bool) -> CodedText {
+    fn encode_tokens(&self, text: &str) -> Encoder {
+        let sections = self.get_sections();
+        let mut predictor = Predictor::new(sections);
         let mut encoder = Encoder::new();
-        encoder.encode_bit(is_modelled, RAW_PROBABILITY);
-        for (index, byte) in text.iter().enumerate() {
+        encoder.encode_bit(true, RAW_PROBABILITY);
+        for token in sections.get_vocabulary().tokenize_text(&normalize_text(text)) {
             encoder.skip_end();
-            self.code_byte(&text[..index], is_modelled, |mask, probability| {
-                encoder.encode_bit(byte & mask != 0, probability);
-                byte & mask != 0
+            predictor.code_token(|mask, evidence| {
+                let bit = token & mask != 0;
+                encoder.encode_bit(bit, evidence.compute_probability(sections.mixer_weights));
+                bit
             });
         }
-        let (bytes, bit_count) = encoder.encode_end();
-        CodedText { bytes, bit_count }
+        encoder
     }
 
-    /// Calls `code_bit(mask, zero_probability)` for each bit of the byte after `history`, and returns that byte.
-    fn code_byte(&self, history: &[u8], is_modelled: bool, mut code_bit: impl FnMut(u8, u32) -> bool) -> u8 {
-        let weights = if is_modelled { self.predict_byte(history) } else { [1; 256] };
-        let mut start = 0;
-        for half in (0..8).rev().map(|shift| 1usize << shift) {
-            let zero_weight: u64 = weights[start..start + half].iter().sum();
-            let total_weight: u64 = weights[start..start + 2 * half].iter().sum();
-            let probability = (zero_weight * u64::from(PROBABILITY_ONE) / total_weight) as u32;
-            if code_bit(half as u8, probability.clamp(1, PROBABILITY_ONE - 1)) {
-                start += half;
+    fn decode_tokens(&self, mut decoder: Decoder) -> Result<Vec<u8>, DecodeError> {
+        let sections = self.get_sections();
+        let mut predictor = Predictor::new(sections);
+        while !decoder.check_end() {
+            predictor
+                .code_token(|_, evidence| decoder.decode_bit(evidence.compute_probability(sections.mixer_weights)));
+            if predictor.get_text().len() > MAX_NORMALIZED_BYTES {
+                return Err(DecodeError::TextTooLong);
             }
         }
-        start as u8
+        Ok(restore_text(predictor.get_text()))
     }
+}
 
-    /// Interpolates orders 0 to 4. A context is padded with 0xff, and 0xff as the next byte is the escape count.
-    fn predict_byte(&self, history: &[u8]) -> [u64; 256] {
-        let records = self.bytes[SIGNATURE.len()..].as_chunks::<7>().0;
-        let get_count = |record: &[u8; 7]| u64::from(u16::from_le_bytes([record[5], record[6]]));
-        let mut weights = [1 << 22; 256];
-        let mut context = [0xff; 4];
-        for order in 0..=4 {
-            if order > 0 {
-                context[order - 1] = history.len().checked_sub(order).map_or(b'\n', |index| history[index]);
-            }
-            let matches = &records[records.partition_point(|record| record[..4] < context[..])..];
-            let matches = &matches[..matches.partition_point(|record| record[..4] == context)];
-            let Some((escape, symbols)) = matches.split_last() else { continue };
-            let total = matches.iter().map(get_count).sum::<u64>().max(1);
-            let escape_scale = (get_count(escape) << 16) / total;
-            weights.iter_mut().for_each(|weight| *weight = ((*weight * escape_scale) >> 16) + 1);
-            for record in symbols {
-                weights[usize::from(record[4])] += (get_count(record) << 30) / total;
-            }
-        }
-        weights
+fn map_file(path: &Path) -> io::Result<Mmap> {
+    if !path.metadata()?.is_file() {
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file"));
     }
+    // SAFETY: model files are immutable. `Model::open` documents this, and the trainer never overwrites one.
+    unsafe { Mmap::map(&File::open(path)?) }
+}
+
+fn encode_raw_bytes(text: &str) -> Encoder {
+    let mut encoder = Encoder::new();
+    encoder.encode_bit(false, RAW_PROBABILITY);
+    for byte in text.bytes() {
+        encoder.skip_end();
+        (0..8).rev().for_each(|shift| encoder.encode_bit(byte >> shift & 1 != 0, PROBABILITY_ONE / 2));
+    }
+    encoder
+}
+
+fn decode_raw_bytes(mut decoder: Decoder) -> Result<Vec<u8>, DecodeError> {
+    let mut text = Vec::new();
+    while !decoder.check_end() {
+        if text.len() == MAX_TEXT_BYTES {
+            return Err(DecodeError::TextTooLong);
+        }
+        text.push((0..8).fold(0, |byte, _| byte << 1 | u8::from(decoder.decode_bit(PROBABILITY_ONE / 2))));
+    }
+    Ok(text)
 }

@@ -2,6 +2,7 @@
 
 mod backup;
 mod cluster;
+mod codec;
 mod config;
 mod demo;
 mod emulate;
@@ -60,11 +61,15 @@ pub enum Command {
     Backup(backup::Arguments),
     /// Replace a stopped server's database with a backup
     Restore(backup::Arguments),
+    /// Measure or train a text model
+    #[command(subcommand)]
+    Codec(codec::Command),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Codec(command) => command.run(),
             Self::Demo(command) => command.run(),
             Self::Scenario(command) => command.run(),
             Self::Sim(command) => command.run(),

@@ -1,0 +1,108 @@
+//! The product of a 4-bit matrix block and a 16-bit vector, with one implementation for each instruction set.
+//!
+//! A block has [`BLOCK_ROWS`] rows of unsigned levels, and 64 bytes for each pair of columns. These are 32
+//! little-endian 16-bit lanes: nibble `n` of lane `2 * r + c` is the level of row `16 * n + r` in column `c` of the
+//! pair. With at most [`MAX_COLUMNS`] columns no sum overflows, so all implementations agree exactly.
+
+use bytemuck::must_cast;
+use wide::{i16x8, i32x4};
+
+pub(crate) const BLOCK_ROWS: usize = 64;
+pub(crate) const MAX_COLUMNS: usize = 2048;
+
+type ColumnPair = [u8; BLOCK_ROWS];
+
+/// Returns the product of `block` and `inputs`, whose length is a multiple of 4, with the widest instructions available.
+pub(crate) fn multiply_block(block: &[u8], inputs: &[i16]) -> [i32; BLOCK_ROWS] {
+    let (levels, inputs) = (block.as_chunks().0, inputs.as_chunks().0);
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vnni") {
+        // SAFETY: the processor supports AVX-512 BW and VNNI.
+        return unsafe { x86::multiply_avx512(levels, inputs) };
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor supports AVX2.
+        return unsafe { x86::multiply_avx2(levels, inputs) };
+    }
+    multiply_portable(levels, inputs)
+}
+
+fn multiply_portable(levels: &[ColumnPair], inputs: &[[i16; 2]]) -> [i32; BLOCK_ROWS] {
+    let mut sums = [i32x4::ZERO; 16];
+    for (pair, &input) in levels.iter().zip(inputs) {
+        let input: i16x8 = must_cast([input; 4]);
+        let lanes: [i16x8; 4] = must_cast(must_cast::<_, [i16; 32]>(*pair).map(i16::from_le));
+        for (index, sum) in sums.iter_mut().enumerate() {
+            *sum += ((lanes[index % 4] >> (index as u32 / 4 * 4)) & i16x8::splat(15)).dot(input);
+        }
+    }
+    must_cast(sums)
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+
+    use bytemuck::must_cast;
+
+    use super::{BLOCK_ROWS, ColumnPair};
+
+    #[target_feature(enable = "avx512bw,avx512vnni")]
+    pub(super) fn multiply_avx512(levels: &[ColumnPair], inputs: &[[i16; 2]]) -> [i32; BLOCK_ROWS] {
+        // Two sets of accumulators hide the latency of the multiply-add instruction.
+        let mut sums = [[_mm512_setzero_si512(); 4]; 2];
+        for (pairs, inputs) in levels.as_chunks::<2>().0.iter().zip(inputs.as_chunks::<2>().0) {
+            for ((sums, &pair), &input) in sums.iter_mut().zip(pairs).zip(inputs) {
+                let (mut lanes, input) = (must_cast(pair), _mm512_set1_epi32(must_cast(input)));
+                for sum in sums {
+                    *sum = _mm512_dpwssd_epi32(*sum, _mm512_and_si512(lanes, _mm512_set1_epi16(15)), input);
+                    lanes = _mm512_srli_epi16::<4>(lanes);
+                }
+            }
+        }
+        must_cast([0, 1, 2, 3].map(|index| _mm512_add_epi32(sums[0][index], sums[1][index])))
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub(super) fn multiply_avx2(levels: &[ColumnPair], inputs: &[[i16; 2]]) -> [i32; BLOCK_ROWS] {
+        let mut sums = [[_mm256_setzero_si256(); 2]; 4];
+        for (&pair, &input) in levels.iter().zip(inputs) {
+            let input = _mm256_set1_epi32(must_cast(input));
+            for (half, mut lanes) in must_cast::<_, [__m256i; 2]>(pair).into_iter().enumerate() {
+                for sum in &mut sums {
+                    let products = _mm256_madd_epi16(_mm256_and_si256(lanes, _mm256_set1_epi16(15)), input);
+                    sum[half] = _mm256_add_epi32(sum[half], products);
+                    lanes = _mm256_srli_epi16::<4>(lanes);
+                }
+            }
+        }
+        must_cast(sums)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn all_implementations_match_the_definition(
+            block in vec(any::<u8>(), BLOCK_ROWS * 32),
+            inputs in vec(prop_oneof![any::<i16>(), Just(i16::MIN), Just(i16::MAX)], 64),
+        ) {
+            let expected: [i32; BLOCK_ROWS] = std::array::from_fn(|row| {
+                let get_lane = |column: usize| block.as_chunks().0[column / 2 * 32 + row % 16 * 2 + column % 2];
+                let get_level = |column| u16::from_le_bytes(get_lane(column)) >> (row / 16 * 4) & 15;
+                (0..64).map(|column| i32::from(get_level(column)) * i32::from(inputs[column])).sum()
+            });
+            prop_assert_eq!(multiply_block(&block, &inputs), expected);
+            prop_assert_eq!(multiply_portable(block.as_chunks().0, inputs.as_chunks().0), expected);
+            #[cfg(target_arch = "x86_64")]
+            if is_x86_feature_detected!("avx2") {
+                // SAFETY: the processor supports AVX2.
+                prop_assert_eq!(unsafe { x86::multiply_avx2(block.as_chunks().0, inputs.as_chunks().0) }, expected);
+            }
+        }
+    }
+}
