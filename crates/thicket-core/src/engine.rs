@@ -14,6 +14,7 @@ use crate::link::Links;
 use crate::log::Logs;
 use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, Payload, RoomId};
 use crate::node::Transmit;
+use crate::receipts::ReceiptQueries;
 use crate::replication::{Context, Replicator};
 use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
 use crate::storage::{StorageError, Store};
@@ -39,6 +40,7 @@ pub(crate) struct Engine {
     replicator: Replicator,
     hints: Hints,
     catch_up: CatchUp,
+    pub receipts: ReceiptQueries,
     pub admission: Admission,
     started_at: Instant,
     /// When the first neighbour said what it knows of this node's earlier logs.
@@ -53,6 +55,7 @@ struct Services<'a> {
     replicator: &'a mut Replicator,
     hints: &'a mut Hints,
     catch_up: &'a mut CatchUp,
+    receipts: &'a mut ReceiptQueries,
     admission: &'a mut Admission,
 }
 
@@ -72,6 +75,7 @@ impl Engine {
             admission: Admission::load(now, config.federation.tree_count, &logs, store),
             catch_up: CatchUp::default(),
             hints: Hints::new(&config),
+            receipts: ReceiptQueries::default(),
             config,
             rng,
             links,
@@ -91,8 +95,11 @@ impl Engine {
     }
 
     fn split_services<'a>(&'a mut self, now: Instant, store: &'a mut Store) -> (Services<'a>, Context<'a>) {
-        let Self { config, links, logs, forest, replicator, hints, admission, catch_up, .. } = self;
-        (Services { replicator, hints, admission, catch_up }, Context { now, config, links, logs, forest, store })
+        let Self { config, links, logs, forest, replicator, hints, receipts, admission, catch_up, .. } = self;
+        (
+            Services { replicator, hints, receipts, admission, catch_up },
+            Context { now, config, links, logs, forest, store },
+        )
     }
 
     pub fn handle_datagram(
@@ -172,6 +179,10 @@ impl Engine {
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
             (Record::Load(load), _) => self.forest.handle_load(&mut self.links, link, load),
             (Record::Tree(tree, record), _) => self.forest.handle_record(now, &mut self.links, link, tree, record)?,
+            (Record::Receipt(id, record), _) => {
+                let (Services { receipts, .. }, mut context) = self.split_services(now, store);
+                receipts.handle_record(&mut context, link, id, record);
+            }
             (Record::Log(record), _) => {
                 let (replicator, mut context) = self.split_context(now, store);
                 replicator.handle_record(&mut context, link, record)?;
@@ -249,10 +260,9 @@ impl Engine {
         hints.send_hint(&context, hint);
     }
 
-    pub fn set_membership(&mut self, store: &mut Store, room: RoomId, is_member: bool) {
-        if self.logs.set_membership(store, room, is_member) {
-            self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
-        }
+    pub fn request_receipts(&mut self, now: Instant, store: &mut Store, id: MessageId, room: RoomId) -> bool {
+        let (Services { receipts, .. }, mut context) = self.split_services(now, store);
+        receipts.start_query(&mut context, None, id, room)
     }
 
     /// Derives from the inputs since the last call what to request, send and save.
@@ -264,8 +274,12 @@ impl Engine {
             let message = self.logs.seal_log(store, self.logs.get_current());
             self.publish_message(now, store, &message);
         }
+        if std::mem::take(&mut self.logs.have_rooms_changed) {
+            self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
+        }
         self.forest.apply_changes(now, &mut self.links);
-        let (Services { replicator, admission, .. }, mut context) = self.split_services(now, store);
+        let (Services { replicator, admission, receipts, .. }, mut context) = self.split_services(now, store);
+        receipts.apply_changes(&mut context);
         replicator.apply_changes(&mut context);
         admission.apply_changes(&mut context, replicator);
         self.update_shedding(now);

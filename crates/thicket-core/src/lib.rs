@@ -13,6 +13,7 @@ mod log;
 mod message;
 mod node;
 mod range_set;
+mod receipts;
 mod replication;
 mod room_set;
 mod status;
@@ -28,6 +29,7 @@ pub use federation::{DEFAULT_TREE_COUNT, Federation, MAX_REDUNDANCY, MAX_TREE_CO
 pub use link::derive_public_key;
 pub use message::*;
 pub use node::{Node, Transmit};
+pub use receipts::Receipts;
 pub use status::*;
 pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry};
 pub use time::Instant;

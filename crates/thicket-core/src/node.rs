@@ -13,6 +13,7 @@ use crate::message::{
     Draft, Hint, HintKind, LinkId, LogId, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind,
     RoomId, ServerId,
 };
+use crate::receipts::Receipts;
 use crate::status::Status;
 use crate::storage::{Storage, StorageError, Store};
 use crate::time::Instant;
@@ -126,12 +127,12 @@ impl<S: Storage + 'static> Node<S> {
 
     /// Starts to receive and show the messages of `room`. The membership is durable once committed.
     pub fn join_room(&mut self, _now: Instant, room: RoomId) {
-        self.apply_input(|engine, store| engine.set_membership(store, room, true)).ok();
+        self.apply_input(|engine, store| engine.logs.set_membership(store, room, true)).ok();
     }
 
     /// Undoes [`Self::join_room`]. A server stays in its configured rooms.
     pub fn leave_room(&mut self, _now: Instant, room: RoomId) {
-        self.apply_input(|engine, store| engine.set_membership(store, room, false)).ok();
+        self.apply_input(|engine, store| engine.logs.set_membership(store, room, false)).ok();
     }
 
     /// Lists the servers of a room that was created at run time, so that only their congestion makes it busy. The list
@@ -214,6 +215,17 @@ impl<S: Storage + 'static> Node<S> {
     /// Returns up to `limit` messages of this server's rooms that wait for earlier messages of their origin.
     pub fn list_held_messages(&mut self, limit: usize) -> Vec<Arc<Message>> {
         self.apply_input(|engine, store| engine.logs.list_held_messages(store, limit)).unwrap_or_default()
+    }
+
+    /// Asks the servers of `room` whether they have this server's message `id`. Returns `false` if that query is in
+    /// progress already, or if there were too many of late.
+    pub fn request_receipts(&mut self, now: Instant, id: MessageId, room: RoomId) -> bool {
+        self.apply_input(|engine, store| engine.request_receipts(now, store, id, room)).unwrap_or(false)
+    }
+
+    /// Returns the answers so far to [`Self::request_receipts`]. They are kept in memory for an hour.
+    pub fn get_receipts(&self, id: MessageId) -> Option<&Receipts> {
+        self.engine.as_ref().ok()?.receipts.get_receipts(id)
     }
 
     pub fn get_status(&self, now: Instant) -> Status {

@@ -37,6 +37,15 @@ pub fn get_creator(room: RoomId) -> ServerId {
     ServerId((room.0 >> 32).wrapping_sub(1) as u16)
 }
 
+/// Returns the room to which `message` invites `server`, if it does.
+pub(crate) fn find_invitation(message: &Message, server: ServerId) -> Option<RoomId> {
+    let is_global_record = message.kind == MessageKind::Directory && message.room == RoomId::FEDERATION;
+    match is_global_record.then(|| Record::decode(&message.payload.bytes))?? {
+        Record::InviteServer { room, server: invited } if invited == server => Some(room),
+        _ => None,
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct UserId {
     pub server: ServerId,

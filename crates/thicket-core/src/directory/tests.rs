@@ -1,1 +1,160 @@
+use proptest::prelude::*;
 
+use super::*;
+use crate::message::{Draft, LogId, Priority};
+
+const SERVER_COUNT: usize = 3;
+const ROOM: RoomId = RoomId::from_creator(ServerId(0), 7);
+
+fn build_user(server: usize, name: &str) -> UserId {
+    UserId { server: ServerId(server as u16), name: name.into() }
+}
+
+/// Servers that see each other's records only when they synchronize.
+struct Servers {
+    directories: Vec<Directory>,
+    records: Vec<Message>,
+}
+
+impl Servers {
+    /// User `a` of server 0 creates the room, and invites user `a` of server 1 to a private one.
+    fn with_room(access: Access) -> Self {
+        let directories = (0..SERVER_COUNT).map(|server| Directory::new(ServerId(server as u16))).collect();
+        let mut servers = Self { directories, records: Vec::new() };
+        let description = Description { name: "water".to_owned(), access, is_urgent: false };
+        let invitees = Vec::from_iter((access != Access::Open).then(|| build_user(1, "a")));
+        servers.apply_change(0, "a", Change::Create { description, invitees }).unwrap();
+        servers.synchronize_all();
+        servers
+    }
+
+    fn apply_change(&mut self, server: usize, user: &str, change: Change) -> Result<(), ChangeError> {
+        let plan = self.directories[server].plan_change(ROOM, &user.into(), change)?;
+        plan.drafts.into_iter().for_each(|draft| self.send_draft(server, draft));
+        Ok(())
+    }
+
+    fn send_draft(&mut self, server: usize, draft: Draft) {
+        let log = LogId { origin: ServerId(server as u16), incarnation: 0 };
+        let record = draft.into_message(MessageId { log, sequence: self.records.len() as u32 }, 0, 0);
+        self.directories[server].apply_message(&record);
+        self.records.push(record);
+    }
+
+    /// Delivers the federation's records, and then the room's if the server is subscribed.
+    fn synchronize_server(&mut self, server: usize) {
+        let directory = &mut self.directories[server];
+        for room in [RoomId::FEDERATION, ROOM] {
+            if room == RoomId::FEDERATION || directory.is_subscribed(room) {
+                for record in self.records.iter().filter(|record| record.room == room) {
+                    directory.apply_message(record);
+                }
+            }
+        }
+    }
+
+    fn synchronize_all(&mut self) {
+        (0..SERVER_COUNT).for_each(|server| self.synchronize_server(server));
+    }
+
+    fn list_global_sizes(&self) -> Vec<usize> {
+        self.records
+            .iter()
+            .filter(|record| record.room == RoomId::FEDERATION)
+            .map(|record| record.payload.bytes.len())
+            .collect()
+    }
+}
+
+#[test]
+fn open_room_costs_one_record_for_each_server_and_none_for_further_users() {
+    let mut servers = Servers::with_room(Access::Open);
+    servers.apply_change(1, "a", Change::Join).unwrap();
+    servers.apply_change(1, "b", Change::Join).unwrap();
+    assert_eq!((servers.list_global_sizes(), servers.records.len()), (vec![10, 7], 2));
+}
+
+#[test]
+fn direct_room_is_joined_without_accepting_and_unknown_to_other_servers() {
+    let mut servers = Servers::with_room(Access::Direct);
+    assert_eq!(servers.list_global_sizes(), [7]);
+    assert_eq!(servers.directories[1].get_local_membership(ROOM, &"a".into()), Membership::Joined);
+    assert_eq!(servers.directories[2].list_rooms().count(), 0);
+    assert_eq!(servers.apply_change(1, "a", Change::Invite(build_user(2, "a"))), Err(ChangeError::DirectRoom));
+}
+
+#[test]
+fn invitation_admits_only_its_user_and_only_once() {
+    let mut servers = Servers::with_room(Access::InviteOnly);
+    assert_eq!(servers.apply_change(1, "b", Change::Join), Err(ChangeError::NotInvited("b".into())));
+    assert_eq!(
+        servers.apply_change(1, "a", Change::Invite(build_user(1, "b"))),
+        Err(ChangeError::NotMember("a".into()))
+    );
+    servers.apply_change(1, "a", Change::Join).unwrap();
+    servers.apply_change(1, "a", Change::Leave).unwrap();
+    assert!(!servers.directories[1].is_subscribed(ROOM));
+    assert_eq!(servers.apply_change(1, "a", Change::Join), Err(ChangeError::NotInvited("a".into())));
+}
+
+#[test]
+fn invitation_reaches_server_that_leaves_concurrently() {
+    for has_seen_server_record in [false, true] {
+        let mut servers = Servers::with_room(Access::InviteOnly);
+        servers.apply_change(0, "a", Change::Invite(build_user(1, "b"))).unwrap();
+        if has_seen_server_record {
+            servers.directories[1].apply_message(&servers.records[servers.records.len() - 2]);
+        }
+        servers.apply_change(1, "a", Change::Leave).unwrap();
+        servers.synchronize_all();
+        assert_eq!(servers.directories[1].get_local_membership(ROOM, &"b".into()), Membership::Invited);
+    }
+}
+
+proptest! {
+    #[test]
+    fn servers_converge_whatever_the_order_of_records(
+        access in prop_oneof![Just(Access::Open), Just(Access::InviteOnly), Just(Access::Direct)],
+        steps in prop::collection::vec((0..5, 0..SERVER_COUNT, "[ab]", 0..SERVER_COUNT, "[ab]"), 0..60),
+        reordering in prop::collection::vec(any::<prop::sample::Index>(), 0..100),
+    ) {
+        let mut servers = Servers::with_room(access);
+        for (kind, server, user, invitee_server, invitee) in steps {
+            match kind {
+                0 => drop(servers.apply_change(server, &user, Change::Invite(build_user(invitee_server, &invitee)))),
+                1 => drop(servers.apply_change(server, &user, Change::Join)),
+                2 => drop(servers.apply_change(server, &user, Change::Leave)),
+                _ => servers.synchronize_server(server),
+            }
+        }
+        servers.synchronize_all();
+        for directory in &servers.directories {
+            let mut reordered = Directory::new(directory.server);
+            for record in reordering.iter().map(|index| index.get(&servers.records)).chain(servers.records.iter().rev()) {
+                reordered.apply_message(record);
+            }
+            let expected_room = reordered.get_room(ROOM).unwrap();
+            let member_servers = expected_room.list_servers();
+            prop_assert_eq!(directory.is_subscribed(ROOM), member_servers.contains(&directory.server));
+            for server in member_servers.iter().map(|server| usize::from(server.0)) {
+                let room = servers.directories[server].get_room(ROOM).unwrap();
+                prop_assert!(room.list_users().eq(expected_room.list_users()));
+                prop_assert_eq!(&room.list_servers(), &member_servers);
+            }
+        }
+    }
+
+    #[test]
+    fn arbitrary_payload_is_ignored_or_round_trips(header in 0..64u8, rest in prop::collection::vec(any::<u8>(), 0..12), is_global: bool) {
+        let payload = [vec![header], rest].concat();
+        if let Some(record) = Record::decode(&payload) {
+            prop_assert_eq!(Record::decode(&record.encode()), Some(record));
+        }
+        let mut servers = Servers::with_room(Access::InviteOnly);
+        let room = if is_global { RoomId::FEDERATION } else { ROOM };
+        servers.send_draft(2, Draft { room, kind: MessageKind::Directory, priority: Priority::Normal, user: "a".into(), payload: payload.into() });
+        servers.synchronize_all();
+        prop_assert_eq!(servers.directories[0].get_local_membership(ROOM, &"a".into()), Membership::Joined);
+        prop_assert_eq!(&servers.directories[0].get_room(ROOM).unwrap().get_description().unwrap().name, "water");
+    }
+}

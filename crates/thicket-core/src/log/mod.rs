@@ -83,6 +83,8 @@ pub struct Logs {
     current: LogIndex,
     configured_rooms: Arc<RoomSet>,
     joined_rooms: BTreeSet<RoomId>,
+    /// Set until the trees are told of a change to `joined_rooms`.
+    pub have_rooms_changed: bool,
     /// The configured and the joined rooms.
     own_rooms: Arc<RoomSet>,
     /// The number of this server's own messages that were missing, and since when it has not changed.

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{LogIndex, Logs};
+use crate::directory::find_invitation;
 use crate::event::Event;
 use crate::message::{Delivery, Gap, Message, MessageKind, ServerId};
 use crate::storage::Store;
@@ -58,6 +59,11 @@ impl Logs {
                 self.edit_state(index).shown_end = message.id.sequence;
                 if !self.pass_message(store, index, message) {
                     break 'runs;
+                }
+                // Joining before the log advances keeps the messages that follow an invitation in send order.
+                if find_invitation(message, self.server).is_some_and(|room| self.store_membership(store, room, true)) {
+                    self.edit_state(index).shown_end += 1;
+                    continue 'runs;
                 }
             }
             let Some(end) = Some(end).filter(|&end| end > start).or_else(|| self.pass_gap(store, index)) else { break };

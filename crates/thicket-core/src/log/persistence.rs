@@ -54,6 +54,7 @@ impl Logs {
             own_rooms: configured_rooms.clone(),
             configured_rooms,
             joined_rooms: Default::default(),
+            have_rooms_changed: false,
             recovery_progress: (0, now),
             aged_at: now,
             retirement: Default::default(),
@@ -101,17 +102,22 @@ impl Logs {
         }
     }
 
-    /// Joins or leaves a room that was created at run time. Returns whether that changed anything.
-    pub fn set_membership(&mut self, store: &mut Store, room: RoomId, is_member: bool) -> bool {
+    /// Joins or leaves a room that was created at run time.
+    pub fn set_membership(&mut self, store: &mut Store, room: RoomId, is_member: bool) {
+        if self.store_membership(store, room, is_member) {
+            (0..self.logs.len()).for_each(|index| self.show_messages(store, index, None));
+        }
+    }
+
+    /// Returns whether the membership changed.
+    pub(super) fn store_membership(&mut self, store: &mut Store, room: RoomId, is_member: bool) -> bool {
         let is_changed = room.is_created()
             && if is_member { self.joined_rooms.insert(room) } else { self.joined_rooms.remove(&room) };
         if is_changed {
             put_value(store, &StateKey::JoinedRooms, &self.joined_rooms);
             self.rebuild_own_rooms();
-            for index in 0..self.logs.len() {
-                self.mark_changed(index);
-                self.show_messages(store, index, None);
-            }
+            self.have_rooms_changed = true;
+            (0..self.logs.len()).for_each(|index| self.mark_changed(index));
         }
         is_changed
     }

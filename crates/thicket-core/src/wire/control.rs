@@ -3,7 +3,8 @@
 use super::WIRE_VERSION;
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
 use super::congestion::{LevelChanges, read_level_changes, write_level_changes};
-use crate::message::{LogId, RoomId, ServerId};
+use super::receipt::{ReceiptRecord, read_receipt_record, write_receipt_record};
+use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -20,6 +21,7 @@ pub enum Record {
     Load(Load),
     Log(LogRecord),
     Congestion(LevelChanges),
+    Receipt(MessageId, ReceiptRecord),
 }
 
 impl Record {
@@ -196,6 +198,7 @@ impl BatchCoder {
                 }
             }
             Record::Congestion(changes) => write_level_changes(changes, writer),
+            Record::Receipt(id, record) => write_receipt_record(*id, record, writer),
             Record::Log(record) => self.encode_log_record(record, writer),
         }
     }
@@ -269,6 +272,7 @@ impl BatchCoder {
             16 => LogRecord::Seek { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             17 => LogRecord::Have { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             18 => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
+            40 => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
             19 => return Ok(Record::LateFrame),
             28 => return read_level_changes(reader).map(Record::Congestion),
             27 => {
@@ -322,6 +326,7 @@ fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Have { .. }) => 17,
         Record::Log(LogRecord::Fetch { .. }) => 18,
         Record::LateFrame => 19,
+        Record::Receipt(..) => 40,
         Record::Modem(_) => 27,
     }
 }

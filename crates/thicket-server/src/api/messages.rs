@@ -10,7 +10,7 @@ use utoipa_axum::routes;
 
 use super::{ErrorBody, RoomPath, Routes, ServiceState, parse_cursor};
 use crate::http::extract::{JsonBody, Path, Query};
-use crate::service::{Error, GapView, Item, MessageView, PageQuery, Result, SendRequest, Session};
+use crate::service::{DeliveryView, Error, GapView, Item, MessageView, PageQuery, Result, SendRequest, Session};
 
 const DEFAULT_PAGE_LIMIT: usize = 100;
 const MAX_PAGE_LIMIT: usize = 1000;
@@ -19,6 +19,7 @@ pub(super) fn list_routes() -> Routes {
     Routes::new()
         .routes(routes!(list_messages, send_message))
         .routes(routes!(get_message))
+        .routes(routes!(get_delivery, request_delivery))
         .routes(routes!(mark_read))
         .routes(routes!(list_held_messages))
 }
@@ -148,6 +149,29 @@ async fn get_message(
 ) -> Result<Json<MessageView>> {
     let room = service.resolve_room(&session, &path.room)?;
     Ok(Json(service.find_message(&session, room, &path.message_id).await?.0))
+}
+
+/// Get what is known of the delivery of one's own message
+#[utoipa::path(get, path = "/v1/rooms/{room}/messages/{message_id}/delivery", params(MessagePath),
+    responses((status = OK, body = DeliveryView)))]
+async fn get_delivery(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<MessagePath>,
+) -> Result<Json<DeliveryView>> {
+    service.get_delivery(&session, service.resolve_room(&session, &path.room)?, &path.message_id).await.map(Json)
+}
+
+/// Ask the room's servers whether they have one's own urgent message
+#[utoipa::path(post, path = "/v1/rooms/{room}/messages/{message_id}/delivery", params(MessagePath),
+    responses((status = OK, body = DeliveryView)))]
+async fn request_delivery(
+    service: ServiceState,
+    session: Session,
+    path: Path<MessagePath>,
+) -> Result<Json<DeliveryView>> {
+    service.request_receipts(&session, service.resolve_room(&session, &path.0.room)?, &path.0.message_id).await?;
+    get_delivery(service, session, path).await
 }
 
 /// Mark a room as read up to a message

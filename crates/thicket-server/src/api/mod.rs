@@ -84,7 +84,7 @@ fn format_error(error: &Error) -> ErrorBody {
         Error::TooLarge(_) => "too_large",
         Error::MissingToken | Error::UnknownToken => "unauthorized",
         Error::IncorrectPassword | Error::Forbidden(_) => "forbidden",
-        Error::TooManyLogins(_) => "rate_limited",
+        Error::RateLimited { .. } => "rate_limited",
         Error::NotFound(_) => "not_found",
         Error::Conflict(_) => "conflict",
         Error::StaleCursor(_) => "stale_cursor",

@@ -14,6 +14,12 @@ use crate::problems::Problems;
 
 const MIN_SERVICE_TOKEN_BYTES: usize = 32;
 
+/// Returns the cryptography for TLS, on the server and in the command line.
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds far faster than aws-lc")]
+pub fn create_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
 /// Settings of the client APIs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -64,7 +70,6 @@ impl ClientConfig {
         Ok(tokens)
     }
 
-    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds far faster than aws-lc")]
     pub(crate) fn load_tls(&self) -> Result<Option<Arc<rustls::ServerConfig>>> {
         let Some(TlsConfig { certificate_file, key_file }) = &self.tls else { return Ok(None) };
         let certificates = CertificateDer::pem_file_iter(certificate_file)
@@ -72,7 +77,7 @@ impl ClientConfig {
             .with_context(|| format!("cannot read certificate_file {}", certificate_file.display()))?;
         let key = PrivateKeyDer::from_pem_file(key_file)
             .with_context(|| format!("cannot read key_file {}", key_file.display()))?;
-        let builder = rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let builder = rustls::ServerConfig::builder_with_provider(create_crypto_provider());
         let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
         Ok(Some(builder.with_single_cert(certificates, key)?.into()))
     }

@@ -59,7 +59,7 @@ fn format_error(error: &Error) -> Value {
         Error::MissingToken => "M_MISSING_TOKEN",
         Error::UnknownToken => "M_UNKNOWN_TOKEN",
         Error::IncorrectPassword | Error::Forbidden(_) => "M_FORBIDDEN",
-        Error::TooManyLogins(_) | Error::Busy { .. } => "M_LIMIT_EXCEEDED",
+        Error::RateLimited { .. } | Error::Busy { .. } => "M_LIMIT_EXCEEDED",
         Error::NotFound(_) => "M_NOT_FOUND",
         Error::Conflict(_) | Error::Unavailable(_) => "M_UNKNOWN",
     };

@@ -23,8 +23,8 @@ pub enum Error {
     UnknownToken,
     #[error("the user name or the password is incorrect")]
     IncorrectPassword,
-    #[error("too many login attempts; retry in {} s", .0.as_secs() + 1)]
-    TooManyLogins(Duration),
+    #[error("too many {requests}; retry in {} s", retry_after.as_secs_f64().ceil())]
+    RateLimited { requests: &'static str, retry_after: Duration },
     #[error("{0}")]
     Forbidden(String),
     #[error("{0}")]
@@ -49,14 +49,14 @@ impl Error {
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::Conflict(_) => StatusCode::CONFLICT,
             Self::StaleCursor(_) => StatusCode::GONE,
-            Self::TooManyLogins(_) | Self::Busy { .. } => StatusCode::TOO_MANY_REQUESTS,
+            Self::RateLimited { .. } | Self::Busy { .. } => StatusCode::TOO_MANY_REQUESTS,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 
     /// Returns the value of the `Retry-After` header, which is at least 1.
     pub fn get_retry_after_s(&self) -> Option<u64> {
-        let (Self::TooManyLogins(retry_after) | Self::Busy { retry_after, .. }) = self else { return None };
+        let (Self::RateLimited { retry_after, .. } | Self::Busy { retry_after, .. }) = self else { return None };
         Some((retry_after.as_secs_f64().ceil() as u64).max(1))
     }
 }

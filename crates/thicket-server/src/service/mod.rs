@@ -1,5 +1,6 @@
 //! The chat service, over which the native API and the Matrix API are thin layers.
 
+mod delivery;
 mod error;
 mod feed;
 mod follower;

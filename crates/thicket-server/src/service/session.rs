@@ -98,12 +98,13 @@ impl Service {
     ) -> Result<Credentials> {
         check_name("user", &user)?;
         device.as_deref().map(|device| check_name("device", device)).transpose()?;
-        lock_mutex(&self.login_limiter).begin_attempt(Instant::now(), &user, address).map_err(Error::TooManyLogins)?;
+        let refuse_attempt = |retry_after| Error::RateLimited { requests: "login attempts", retry_after };
+        lock_mutex(&self.login_limiter).begin_attempt(Instant::now(), &user, address).map_err(refuse_attempt)?;
         let name = user.clone();
         let row = self.read_database(move |_, connection| accounts::find_user(connection, &name)).await?;
         let hash = row.as_ref().filter(|row| !row.is_disabled).and_then(|row| row.password_hash.clone());
         let is_correct = self.password_verifier.verify_password(password, hash).await;
-        if !is_correct.ok_or(Error::TooManyLogins(Duration::from_secs(5)))? {
+        if !is_correct.ok_or(refuse_attempt(Duration::from_secs(5)))? {
             return Err(Error::IncorrectPassword);
         }
         lock_mutex(&self.login_limiter).record_success(&user, address);

@@ -106,6 +106,20 @@ pub struct PresenceView {
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Delivery)]
+pub struct DeliveryView {
+    /// Whether the message has left this server.
+    pub forwarded: bool,
+    /// The room's servers that have the message.
+    pub confirmed: Vec<String>,
+    /// The room's servers that lacked it when they answered.
+    pub missing: Vec<String>,
+    pub unanswered: Vec<String>,
+    /// Whether more answers may come.
+    pub in_progress: bool,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Status)]
 pub struct StatusView {
     pub server: String,

@@ -4,12 +4,12 @@ use thicket_core::{BitClass, TimelineEntry};
 
 use super::FuzzFailure;
 use crate::checker::CheckResult;
-use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector};
+use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, Scenario};
 use crate::simulator::{SimulationError, Simulator};
 
-const POLL_INTERVAL_US: u64 = 60 * MICROSECONDS_PER_SECOND;
+pub(super) const POLL_INTERVAL_US: u64 = 60 * MICROSECONDS_PER_SECOND;
 /// After the faults, a run that is incomplete fails if no node shows anything for this long.
-const PROGRESS_TIMEOUT_US: u64 = 2 * 86_400 * MICROSECONDS_PER_SECOND;
+pub(super) const PROGRESS_TIMEOUT_US: u64 = 2 * 86_400 * MICROSECONDS_PER_SECOND;
 const IDLE_WINDOW_US: u64 = 1800 * MICROSECONDS_PER_SECOND;
 /// Counts from the last message that a relay sent, since relays may still be catching up after the last delivery.
 const IDLE_TIMEOUT_US: u64 = 12 * IDLE_WINDOW_US;
@@ -138,16 +138,10 @@ fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
 /// Checks that no timeline has a gap in the log of an origin that never lost its disk.
 fn check_gaps(simulator: &Simulator) -> Result<(), FuzzFailure> {
     let scenario = simulator.get_scenario();
-    let has_disk_loss = |origin: usize| {
-        scenario.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::Node { node, fault: NodeFault::Wipe | NodeFault::Restore { .. } }
-                if [NodeSelector::Index(origin), NodeSelector::BusiestRelay].contains(&node))
-        })
-    };
     for (index, node) in scenario.nodes.iter().enumerate() {
         for entry in simulator.get_disk(index).contents.get_timeline() {
             if let TimelineEntry::Gap(gap) = entry
-                && !has_disk_loss(gap.log.origin.0.into())
+                && !has_disk_loss(scenario, gap.log.origin.0.into())
             {
                 return Err(FuzzFailure::NotSettled(format!("node={} shows {gap:?} without a disk loss", node.name)));
             }
@@ -156,7 +150,14 @@ fn check_gaps(simulator: &Simulator) -> Result<(), FuzzFailure> {
     Ok(())
 }
 
-fn has_permanent_outage(simulator: &Simulator) -> bool {
+pub(super) fn has_disk_loss(scenario: &Scenario, origin: usize) -> bool {
+    scenario.faults.iter().any(|fault| {
+        matches!(fault.kind, FaultKind::Node { node, fault: NodeFault::Wipe | NodeFault::Restore { .. } }
+            if [NodeSelector::Index(origin), NodeSelector::BusiestRelay].contains(&node))
+    })
+}
+
+pub(super) fn has_permanent_outage(simulator: &Simulator) -> bool {
     let mut permanent_faults = simulator.get_scenario().faults.iter().filter(|fault| fault.duration_s.is_none());
     permanent_faults.any(|fault| !matches!(fault.kind, FaultKind::Node { fault: NodeFault::ClockJump { .. }, .. }))
 }

@@ -5,6 +5,7 @@ mod campaign;
 mod convergence;
 mod faults;
 mod random;
+mod rooms;
 mod shrink;
 mod topology;
 mod workload;
@@ -23,6 +24,8 @@ pub use convergence::run_to_convergence;
 use random::{FuzzRng, choose_value};
 
 const MAX_NODE_COUNT: usize = 60;
+/// One in this many seeds also changes rooms at run time.
+const ROOM_CHANGE_PERIOD: u64 = 4;
 /// The time allowed for convergence. A 100 bps modem with a 20% budget may have to send 40 kB to each of 59 peers.
 const DRAIN_S: f64 = 30.0 * 86_400.0;
 
@@ -37,6 +40,8 @@ pub enum FuzzFailure {
     NotIdle(String),
     #[error("nodes could not parse {0} authentic frames")]
     MalformedFrames(u64),
+    #[error("run-time rooms: {0}")]
+    Rooms(String),
     #[error("panic: {0}")]
     Panic(String),
     #[error(transparent)]
@@ -74,6 +79,9 @@ impl FuzzCase {
             let mut simulator = Simulator::new(&self.scenario, self.options)?;
             if let Some(directory) = output_directory {
                 simulator.create_files(directory, true).map_err(SimulationError::from)?;
+            }
+            if self.options.seed % ROOM_CHANGE_PERIOD == ROOM_CHANGE_PERIOD - 1 {
+                rooms::run_room_changes(&mut simulator, self.options.seed)?;
             }
             run_to_convergence(simulator).map(drop)
         };

@@ -198,6 +198,8 @@ impl Simulator<'_> {
 
     fn record_event(&mut self, node: usize, event: Event) {
         match event {
+            // The history has only the scenario's rooms. `fuzz::rooms` checks those created at run time.
+            Event::Shown(message, _) | Event::Held(message) if message.room.is_created() => {}
             Event::Shown(message, delivery) if message.kind == MessageKind::Text => {
                 self.record_delivery(node, &message, delivery);
             }

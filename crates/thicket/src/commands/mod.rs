@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+mod api_client;
 mod backup;
 mod cluster;
 mod codec;
@@ -14,10 +15,12 @@ mod provision;
 mod roster;
 mod run_arguments;
 mod scenario;
+mod send;
 mod serve;
 mod sim;
 mod sim_fuzz;
 mod status;
+mod tail;
 mod user;
 
 #[derive(clap::Subcommand)]
@@ -41,6 +44,10 @@ pub enum Command {
     Serve(serve::Command),
     /// Show a running server's links, trees, backlog and catch-up progress
     Status(status::Command),
+    /// Post a message
+    Send(send::Command),
+    /// Print messages as they arrive
+    Tail(tail::Command),
     /// Add, disable and reset users, and manage their tokens
     #[command(subcommand)]
     User(user::Command),
@@ -78,6 +85,8 @@ impl Command {
             Self::Link(command) => command.run(),
             Self::Serve(command) => command.run(),
             Self::Status(command) => command.run(),
+            Self::Send(command) => command.run(),
+            Self::Tail(command) => command.run(),
             Self::User(command) => command.run(),
             Self::Plan(command) => command.run(),
             Self::Provision(command) => command.run(),

@@ -78,12 +78,14 @@ async function followDelivery(message) {
   const requestNumber = ++deliveryRequestCount;
   getElement("delivery").replaceChildren();
   for (let method = "POST"; deliveryDialog.open; method = "GET") {
-    const { confirmed, unconfirmed, in_progress: isInProgress } = await callApi(method, path);
+    const { confirmed, missing, unanswered, in_progress: isInProgress } = await callApi(method, path);
     if (requestNumber !== deliveryRequestCount) return;
+    const total = formatCount(confirmed.length + missing.length + unanswered.length, "camp");
     getElement("delivery").replaceChildren(
-      createElement("h2", {}, `Confirmed at ${confirmed.length} of ${formatCount(confirmed.length + unconfirmed.length, "camp")}`),
+      createElement("h2", {}, `Confirmed at ${confirmed.length} of ${total}`),
       createElement("p", { className: "muted" }, isInProgress ? "Asking the other camps. This can take minutes." : ""),
-      ...createNameSection("Not confirmed", unconfirmed),
+      ...createNameSection("Not there yet", missing),
+...createNameSection("No answer", unanswered),
       ...createNameSection("Confirmed", confirmed),
     );
     if (!isInProgress) return;

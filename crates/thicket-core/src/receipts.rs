@@ -1,0 +1,122 @@
+//! Finds out, on demand, which of a room's servers have a message.
+//!
+//! A query travels down the origin's first tree, and each relay merges the answers on their way back. Nothing is
+//! stored or repeated: a server that cannot be reached is in neither set of the result, and the user may ask again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::message::{LinkId, MessageId, RoomId, ServerId};
+use crate::replication::Context;
+use crate::time::Instant;
+use crate::wire::control::Record;
+use crate::wire::receipt::ReceiptRecord;
+
+/// A relay passes on the answers so far at this interval, so that one slow branch does not hide the others.
+const REPORT_INTERVAL_S: f64 = 45.0;
+const QUERY_TIMEOUT_S: f64 = 300.0;
+const RESULT_LIFETIME_S: f64 = 3600.0;
+/// Each node passes on one query in this interval on average, which bounds the cost on every link.
+const QUERY_INTERVAL_S: f64 = 30.0;
+const QUERY_BURST_COUNT: f64 = 10.0;
+
+/// The answers to a query. A server in neither set has not answered.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Receipts {
+    /// The room's servers that have stored the message, whether it is shown or held.
+    pub stored: BTreeSet<ServerId>,
+    /// The room's servers that lacked the message when they answered.
+    pub missing: BTreeSet<ServerId>,
+    /// Whether no more answers will come.
+    pub is_final: bool,
+}
+
+struct Query {
+    /// `None` on the server that asked.
+    source: Option<LinkId>,
+    pending_links: Vec<LinkId>,
+    /// On a relay, only the answers that are not yet reported.
+    receipts: Receipts,
+    started_at: Instant,
+    reported_at: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct ReceiptQueries {
+    queries: BTreeMap<MessageId, Query>,
+    /// When the queries so far would have been allowed without a burst.
+    allowance_spent_until: Instant,
+}
+
+fn send_report(context: &mut Context, link: LinkId, id: MessageId, receipts: Receipts) {
+    if context.forest.has_neighbor(link) {
+        context.links.enqueue_record(link, Record::Receipt(id, ReceiptRecord::Report(Box::new(receipts))));
+    }
+}
+
+impl ReceiptQueries {
+    pub fn get_receipts(&self, id: MessageId) -> Option<&Receipts> {
+        self.queries.get(&id).filter(|query| query.source.is_none()).map(|query| &query.receipts)
+    }
+
+    /// Returns `false` if a query for `id` is in progress, as after a loop, or if there were too many of late.
+    pub fn start_query(&mut self, context: &mut Context, source: Option<LinkId>, id: MessageId, room: RoomId) -> bool {
+        let now = context.now;
+        if self.queries.get(&id).is_some_and(|query| !query.receipts.is_final)
+            || self.allowance_spent_until.get_seconds_since(now) >= QUERY_INTERVAL_S * QUERY_BURST_COUNT
+        {
+            return false;
+        }
+        self.allowance_spent_until = self.allowance_spent_until.max(now).add_seconds(QUERY_INTERVAL_S);
+
+        let mut receipts = Receipts::default();
+        if context.logs.get_own_rooms().contains(room) {
+            let is_missing =
+                context.store.read_messages(id.log, id.sequence..id.sequence.saturating_add(1), 1).is_empty();
+            (if is_missing { &mut receipts.missing } else { &mut receipts.stored }).insert(context.config.server);
+        }
+        let tree = context.config.federation.get_tree(id.log.origin, 0);
+        let mut pending_links = context.forest.list_tree_links(tree).to_vec();
+        pending_links.retain(|&link| {
+            Some(link) != source && context.forest.get_child_rooms(tree, link).is_none_or(|rooms| rooms.contains(room))
+        });
+        for &link in &pending_links {
+            context.links.enqueue_record(link, Record::Receipt(id, ReceiptRecord::Query(room)));
+        }
+        self.queries.insert(id, Query { source, pending_links, receipts, started_at: now, reported_at: now });
+        true
+    }
+
+    pub fn handle_record(&mut self, context: &mut Context, link: LinkId, id: MessageId, record: ReceiptRecord) {
+        match record {
+            ReceiptRecord::Query(room) if self.start_query(context, Some(link), id, room) => {}
+            ReceiptRecord::Query(_) => {
+                send_report(context, link, id, Receipts { is_final: true, ..Receipts::default() })
+            }
+            ReceiptRecord::Report(report) => {
+                let Some(query) = self.queries.get_mut(&id).filter(|query| query.pending_links.contains(&link)) else {
+                    return;
+                };
+                query.pending_links.retain(|&pending| pending != link || !report.is_final);
+                query.receipts.stored.extend(report.stored);
+                query.receipts.missing = &(&query.receipts.missing | &report.missing) - &query.receipts.stored;
+            }
+        }
+    }
+
+    /// Sends the reports that are due, and discards old results.
+    pub fn apply_changes(&mut self, context: &mut Context) {
+        self.queries.retain(|&id, query| {
+            let age_s = context.now.get_seconds_since(query.started_at);
+            query.pending_links.retain(|&link| age_s < QUERY_TIMEOUT_S && context.links.is_responsive(link));
+            let is_final = query.pending_links.is_empty();
+            query.receipts.is_final = is_final;
+            let Some(source) = query.source else { return age_s < RESULT_LIFETIME_S };
+            let is_due = context.now.get_seconds_since(query.reported_at) >= REPORT_INTERVAL_S;
+            if is_final || is_due && query.receipts != Receipts::default() {
+                query.reported_at = context.now;
+                send_report(context, source, id, std::mem::take(&mut query.receipts));
+            }
+            !is_final
+        });
+    }
+}

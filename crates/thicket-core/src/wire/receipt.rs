@@ -1,0 +1,47 @@
+//! The records that ask which servers have a message.
+
+use super::bits::{BitReader, BitWriter, DecodeResult};
+use super::control::{
+    read_created_room, read_sequence, read_server, read_servers, write_created_room, write_server, write_servers,
+};
+use crate::message::{LogId, MessageId, RoomId};
+use crate::receipts::Receipts;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ReceiptRecord {
+    /// Asks the receiver, and the servers of this room beyond it.
+    Query(RoomId),
+    /// The answers since the sender's previous `Report`.
+    Report(Box<Receipts>),
+}
+
+pub fn write_receipt_record(id: MessageId, record: &ReceiptRecord, writer: &mut BitWriter) {
+    write_server(id.log.origin, writer);
+    writer.write_bits(id.log.incarnation, 32);
+    writer.write_golomb(id.sequence, 8);
+    writer.write_flag(matches!(record, ReceiptRecord::Query(_)));
+    match record {
+        ReceiptRecord::Query(room) if writer.write_flag(room.is_created()) => write_created_room(*room, writer),
+        ReceiptRecord::Query(room) => writer.write_golomb(room.0 as u32, 4),
+        ReceiptRecord::Report(receipts) => {
+            writer.write_flag(receipts.is_final);
+            for servers in [&receipts.stored, &receipts.missing] {
+                write_servers(&Vec::from_iter(servers.iter().copied()), writer);
+            }
+        }
+    }
+}
+
+pub fn read_receipt_record(reader: &mut BitReader) -> DecodeResult<(MessageId, ReceiptRecord)> {
+    let log = LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? };
+    let id = MessageId { log, sequence: read_sequence(reader, 8, 0)? };
+    let record = match (reader.read_flag()?, reader.read_flag()?) {
+        (true, true) => ReceiptRecord::Query(read_created_room(reader)?),
+        (true, false) => ReceiptRecord::Query(RoomId(reader.read_golomb(4)?.into())),
+        (false, is_final) => {
+            let mut read_set = || read_servers(reader).map(FromIterator::from_iter);
+            ReceiptRecord::Report(Box::new(Receipts { stored: read_set()?, missing: read_set()?, is_final }))
+        }
+    };
+    Ok((id, record))
+}

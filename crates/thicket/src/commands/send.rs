@@ -1,0 +1,48 @@
+//! `thicket send`: posts one message.
+
+use std::io::Read;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use thicket_codec::MAX_TEXT_BYTES;
+
+use super::api_client::{ApiArguments, format_field};
+
+#[derive(clap::Args)]
+pub struct Command {
+    #[command(flatten)]
+    api: ApiArguments,
+    /// The room's name or identifier
+    room: String,
+    /// The text [default: standard input]
+    body: Option<String>,
+    /// Send ahead of normal messages
+    #[arg(long)]
+    urgent: bool,
+    /// Makes it safe to repeat the command: the same key gives the same message
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let Self { api, room, body, urgent, idempotency_key } = self;
+        let mut request = api.authorize_request(api.create_agent()?.post(api.build_url(&["rooms", &room, "messages"])));
+        if let Some(key) = idempotency_key {
+            request = request.header("Idempotency-Key", key);
+        }
+        let body = body.map_or_else(read_standard_input, Ok)?;
+        let message = json!({"body": body, "priority": if urgent { "urgent" } else { "normal" }});
+        let reply = api.read_json(request.content_type("application/json").send(message.to_string()))?;
+        println!("{}", format_field(&reply, "message_id"));
+        Ok(())
+    }
+}
+
+fn read_standard_input() -> Result<String> {
+    let mut bytes = Vec::new();
+    std::io::stdin().take(MAX_TEXT_BYTES as u64 + 2).read_to_end(&mut bytes)?;
+    bytes.pop_if(|byte| *byte == b'\n');
+    ensure!(bytes.len() <= MAX_TEXT_BYTES, "standard input exceeds the limit of {MAX_TEXT_BYTES} bytes");
+    String::from_utf8(bytes).context("standard input is not UTF-8")
+}

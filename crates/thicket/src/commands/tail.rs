@@ -1,0 +1,135 @@
+//! `thicket tail`: prints messages as they are shown.
+
+use std::io::{self, BufRead, BufReader, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::Value;
+use ureq::Agent;
+
+use super::api_client::{ApiArguments, format_field};
+
+const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Command {
+    #[command(flatten)]
+    api: ApiArguments,
+    /// The room's name or identifier [default: new messages of all joined rooms]
+    room: Option<String>,
+    /// How many of the room's earlier messages to print first
+    #[arg(short = 'n', long = "lines", value_name = "N", default_value_t = 10, requires = "room",
+        value_parser = clap::value_parser!(u16).range(1..=1000))]
+    line_count: u16,
+    /// Exit after the earlier messages
+    #[arg(long, requires = "room")]
+    no_follow: bool,
+    /// Print each message or gap as a line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let mut tail =
+            Tail { agent: self.api.create_agent()?, command: self, room_id: None, rooms: Vec::new(), cursor: None };
+        match tail.print_messages() {
+            Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => Ok(()),
+            result => result,
+        }
+    }
+}
+
+struct Tail {
+    command: Command,
+    agent: Agent,
+    room_id: Option<Value>,
+    /// The last result of `GET /v1/rooms`, for the rooms' names.
+    rooms: Vec<Value>,
+    cursor: Option<String>,
+}
+
+impl Tail {
+    fn fetch_json(&self, segments: &[&str], query: &[(&str, &str)]) -> Result<Value> {
+        let api = &self.command.api;
+        api.read_json(api.authorize_request(self.agent.get(api.build_url(segments))).query_pairs(query.to_vec()).call())
+    }
+
+    fn print_messages(&mut self) -> Result<()> {
+        if let Some(room) = &self.command.room {
+            self.room_id = Some(self.fetch_json(&["rooms", room], &[])?["room"].clone());
+            let query = [("before", "end"), ("limit", &self.command.line_count.to_string())];
+            let page = self.fetch_json(&["rooms", room, "messages"], &query)?;
+            for entry in ["gaps", "messages"].iter().filter_map(|field| page[field].as_array()).flatten() {
+                self.print_entry(entry)?;
+            }
+            self.cursor = Some(format_field(&page, "next"));
+        }
+        if self.command.no_follow { Ok(()) } else { self.follow_stream() }
+    }
+
+    /// Reconnects after each request timeout too, which also detects a connection that died silently.
+    fn follow_stream(&mut self) -> Result<()> {
+        let mut is_connected = true;
+        loop {
+            let api = &self.command.api;
+            let request = api.authorize_request(self.agent.get(api.build_url(&["events"])));
+            let response = request.query_pairs(self.cursor.as_deref().map(|cursor| ("after", cursor))).call();
+            let was_connected = std::mem::replace(&mut is_connected, response.is_ok());
+            if let (Err(error), Some(_)) = (&response, &self.cursor) {
+                if was_connected {
+                    eprintln!("reconnecting: {error}");
+                }
+                std::thread::sleep(RECONNECT_INTERVAL);
+                continue;
+            }
+            let (mut id, mut data) = (None, None);
+            for line in BufReader::new(api.check_response(response)?.into_reader()).lines().map_while(Result::ok) {
+                match line.split_once(": ") {
+                    Some(("id", value)) => id = Some(value.to_owned()),
+                    Some(("data", value)) => data = Some(value.to_owned()),
+                    None if line.is_empty() => {
+                        data.take().map(|data| self.print_entry(&data.parse()?)).transpose()?;
+                        self.cursor = id.take().or(self.cursor.take());
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// `entry` is a message or a gap.
+    fn print_entry(&mut self, entry: &Value) -> Result<()> {
+        let origin = format_field(entry, "origin");
+        let line = match entry.get("room") {
+            Some(room_id) if self.room_id.as_ref().is_some_and(|selected| selected != room_id) => return Ok(()),
+            _ if self.command.json => entry.to_string(),
+            None => format!("-- messages lost by {origin}: {}", entry["message_count"]),
+            Some(room_id) => {
+                let marks = [
+                    (entry["priority"] == "urgent", " URGENT"),
+                    (entry["recovered"] == true, " (recovered)"),
+                    (entry["history"] == true, " (history)"),
+                    (entry["undecodable"] == true, " (undecodable)"),
+                ];
+                let marks: String = marks.into_iter().filter_map(|(is_set, mark)| is_set.then_some(mark)).collect();
+                let (user, body) = (format_field(entry, "user"), format_field(entry, "body"));
+                format!("[{}] {user}@{origin}{marks}: {body}", self.find_room_name(room_id))
+            }
+        };
+        Ok(writeln!(io::stdout(), "{line}")?)
+    }
+
+    /// Falls back to the identifier if the server does not answer.
+    fn find_room_name(&mut self, room_id: &Value) -> String {
+        if self.rooms.iter().all(|room| room["room"] != *room_id) {
+            self.rooms = self
+                .fetch_json(&["rooms"], &[])
+                .ok()
+                .and_then(|list| list["rooms"].as_array().cloned())
+                .unwrap_or_default();
+        }
+        let room = self.rooms.iter().find(|room| room["room"] == *room_id);
+        room.map_or_else(|| room_id.to_string(), |room| format_field(room, "name"))
+    }
+}
