@@ -116,6 +116,8 @@ impl Directory {
         for invitee in invitees {
             records.extend(self.build_invitation(id, invitee)?);
         }
+        // The invited servers then receive the description before any text, and not later as history.
+        records.sort_by_key(|record| !record.is_global());
         Ok(records)
     }
 

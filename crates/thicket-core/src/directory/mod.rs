@@ -72,12 +72,6 @@ pub struct Description {
     pub is_urgent: bool,
 }
 
-impl Description {
-    pub fn new_direct() -> Self {
-        Self { name: String::new(), access: Access::Direct, is_urgent: false }
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Membership {

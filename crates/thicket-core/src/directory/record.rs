@@ -58,8 +58,9 @@ impl Record {
                 (2, [false, false])
             }
             Self::Describe(description) => {
-                bytes.extend(description.name.bytes());
-                (3, [description.is_urgent, description.access == Access::Direct])
+                let is_direct = description.access == Access::Direct;
+                bytes.extend(description.name.bytes().filter(|_| !is_direct));
+                (3, [description.is_urgent, is_direct])
             }
             Self::InviteUser(user) => {
                 write_integer(&mut bytes, user.server.0.into());
@@ -87,7 +88,9 @@ impl Record {
                 declaration: reader.read_declaration(flags[0])?,
             },
             2 => Self::InviteServer { room: reader.read_room()?, server: reader.read_server()? },
-            3 if flags[1] => Self::Describe(Description::new_direct()),
+            3 if flags[1] => {
+                Self::Describe(Description { name: String::new(), access: Access::Direct, is_urgent: flags[0] })
+            }
             3 => Self::Describe(Description {
                 name: reader.read_name()?,
                 access: Access::InviteOnly,

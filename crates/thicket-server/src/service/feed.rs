@@ -115,6 +115,7 @@ impl Service {
 
     /// Brings the feed up to date with the database.
     pub(super) async fn publish_timeline(self: &Arc<Self>) -> Result<()> {
+        let _guard = self.publishing_lock.lock().await;
         loop {
             let end = self.feed.borrow().end;
             let page = self.read_page(PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT)).await?;
@@ -123,12 +124,8 @@ impl Service {
             let directory_version = self.get_directory_version();
             self.feed.send_if_modified(|feed| {
                 let previous = (feed.end, feed.access_version);
-                feed.access_version = (account_version.max(previous.1.0), directory_version.max(previous.1.1));
-                if feed.end.position < page.end.position {
-                    feed.entries
-                        .extend(page.entries.into_iter().filter(|entry| entry.cursor.position > previous.0.position));
-                    feed.end = page.end;
-                }
+                (feed.end, feed.access_version) = (page.end, (account_version, directory_version));
+                feed.entries.extend(page.entries);
                 let excess_count = feed.entries.len().saturating_sub(ENTRY_CAPACITY);
                 feed.start = feed.entries.drain(..excess_count).next_back().map_or(feed.start, |entry| entry.cursor);
                 previous != (feed.end, feed.access_version)
@@ -159,10 +156,14 @@ impl Service {
             None => {
                 let query = PageQuery::new(Some(position.cursor), false, BATCH_MESSAGE_COUNT);
                 let page = self.read_page(PageQuery { rooms: Some(rooms.clone()), ..query }).await?;
-                (page.entries, page.end)
+                // Beyond the feed's end there may be messages of a room that `session` does not have yet.
+                let last = std::cmp::max_by_key(feed_end, position.cursor, |cursor| cursor.position);
+                (page.entries, std::cmp::min_by_key(page.end, last, |cursor| cursor.position))
             }
         };
-        entries.retain(|entry| rooms.iter().any(|&room| self.is_entry_in_room(entry, room)));
+        entries.retain(|entry| {
+            entry.cursor.position <= cursor.position && rooms.iter().any(|&room| self.is_entry_in_room(entry, room))
+        });
 
         let feed = self.feed.borrow();
         let unread_count = feed.notice_count.saturating_sub(position.notice_count) as usize;

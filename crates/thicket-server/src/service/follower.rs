@@ -1,4 +1,5 @@
-//! The task that passes the node's events to the directory and the feed.
+//! The task that keeps the feed and the directory up to date. Events only wake it and become notices, so a missed
+//! event loses no message.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,10 +8,10 @@ use std::time::Duration;
 use thicket_core::{Event, MessageId, MessageKind};
 use thicket_store::client::messages;
 use tokio::sync::broadcast::Receiver;
-use tokio::sync::broadcast::error::{RecvError, TryRecvError};
+use tokio::sync::broadcast::error::RecvError;
 use tokio::time::MissedTickBehavior;
 
-use super::{Item, Notice, Result, Service, lock_mutex};
+use super::{Item, Notice, Result, Service};
 
 /// How often hints expire, failed steps are retried, and changes by other processes are noticed.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,7 +20,6 @@ const BODY_BATCH_COUNT: usize = 32;
 
 struct Follower {
     service: Arc<Service>,
-    has_missed_events: bool,
     /// Reported as forwarded, but not yet marked so in the database.
     forwarded_ids: BTreeSet<MessageId>,
     /// The position of the last body that was written to the cache.
@@ -28,8 +28,7 @@ struct Follower {
 
 pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Event>) {
     let shutdown = service.context.shutdown.clone();
-    let mut follower =
-        Follower { service, has_missed_events: false, forwarded_ids: BTreeSet::new(), cached_position: 0 };
+    let mut follower = Follower { service, forwarded_ids: BTreeSet::new(), cached_position: 0 };
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut was_failing = false;
@@ -40,17 +39,15 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
             event = events.recv() => {
                 match event {
                     Ok(event) => follower.handle_event(event),
-                    Err(RecvError::Lagged(_)) => follower.has_missed_events = true,
+                    Err(RecvError::Lagged(_)) => {}
                     Err(RecvError::Closed) => break,
                 }
                 false
             }
         };
         for _ in 0..events.len() {
-            match events.try_recv() {
-                Ok(event) => follower.handle_event(event),
-                Err(TryRecvError::Lagged(_)) => follower.has_missed_events = true,
-                Err(_) => break,
+            if let Ok(event) = events.try_recv() {
+                follower.handle_event(event);
             }
         }
         let mut result = follower.publish_changes().await;
@@ -68,9 +65,6 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
 impl Follower {
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Shown(message, _) if message.kind == MessageKind::Directory => {
-                lock_mutex(&self.service.directory).apply_message(&message);
-            }
             Event::Shown(message, _) => self.service.clear_typing(&message),
             Event::Held(message) if message.kind == MessageKind::Text => {
                 self.service.publish_notice(Notice::Held { room: message.room, id: message.id });
@@ -82,12 +76,8 @@ impl Follower {
     }
 
     async fn publish_changes(&mut self) -> Result<()> {
-        if self.has_missed_events {
-            self.service.load_directory().await?;
-            self.has_missed_events = false;
-        }
-        let subscription_result = self.service.update_changed_subscriptions().await;
-        self.service.publish_timeline().await.and(subscription_result)?;
+        self.service.publish_timeline().await?;
+        self.service.update_changed_subscriptions().await?;
         self.write_pending_rows(BODY_BATCH_COUNT).await
     }
 

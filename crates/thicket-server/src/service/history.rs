@@ -7,7 +7,7 @@ use thicket_store::client::{messages, rooms};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
 
-use super::{Entry, Error, GapView, Item, MessageView, Result, Service, Session};
+use super::{Entry, Error, GapView, Item, MessageView, Result, Service, Session, lock_mutex};
 
 /// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
 const MAX_PAGE_BYTES: usize = 256 * 1024;
@@ -18,7 +18,8 @@ const MAX_HELD_COUNT: usize = 100;
 
 #[derive(Clone, Debug)]
 pub struct PageQuery {
-    /// `None` selects all rooms.
+    /// `None` is for the feed. It selects all rooms, and applies the directory records among the rows, so that the
+    /// feed never holds a message of a room that the directory lacks.
     pub(super) rooms: Option<Vec<RoomId>>,
     /// `None` is the start of the timeline, or its end if `is_backward`.
     pub from: Option<Cursor>,
@@ -83,6 +84,9 @@ impl Service {
             for row in rows {
                 let next_position = row.position - u64::from(query.is_backward);
                 *(if query.is_backward { &mut positions.end } else { &mut positions.start }) = next_position + 1;
+                if let (None, TimelineItem::Message(message, _)) = (&query.rooms, &row.item) {
+                    lock_mutex(&self.directory).apply_message(message);
+                }
                 let Some(entry) = self.build_entry(connection, row)? else { continue };
                 if let Item::Message(message) = &entry.item {
                     (message_count, byte_count) = (message_count + 1, byte_count + message.body.len());

@@ -36,6 +36,7 @@ pub(crate) struct Service {
     room_change_lock: tokio::sync::Mutex<()>,
     hints: Mutex<hints::Hints>,
     feed: watch::Sender<feed::Feed>,
+    publishing_lock: tokio::sync::Mutex<()>,
 }
 
 impl Service {
@@ -56,6 +57,7 @@ impl Service {
             room_change_lock: tokio::sync::Mutex::default(),
             hints: Mutex::default(),
             feed: watch::Sender::new(feed::Feed::new(context.readers.read(history::get_end_cursor)?)),
+            publishing_lock: tokio::sync::Mutex::default(),
             context,
         });
         service.load_directory().await?;

@@ -83,6 +83,8 @@ impl Service {
                 sent.id
             )));
         }
+        // Lets the sender's next read see the message. It is saved whether or not this succeeds.
+        self.publish_timeline().await.ok();
         Ok(sent.id)
     }
 }

@@ -12,7 +12,7 @@ use crate::support::*;
 const LINK_FIELDS: &str = "bps = 2000, latency_ms = 1000, jitter = 1.0";
 
 /// Returns a federation file in which `relay` is the only path between `hq` and `field`.
-fn build_chain(field_link_adapters: &str) -> String {
+pub fn build_chain(field_link_adapters: &str) -> String {
     let [hq, relay, field] = [(); 3].map(|()| allocate_udp_address());
     format!(
         "rooms = [{{ name = 'operations' }}]

@@ -1,8 +1,13 @@
 //! Tests of whole servers in this process, with real sockets and databases.
 
+mod accounts;
+mod client;
 mod configuration;
 mod federation;
+mod matrix;
+mod messages;
 mod operator;
 mod provisioning;
+mod rooms;
 mod storage;
 mod support;

@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// The first room of the federation file.
 const ROOM: RoomId = RoomId::from_configured_index(0);
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 pub const SINGLE_CAMP: &str = "rooms = [{ name = 'operations' }]\ncamps = [{ name = 'hq' }]";
 
 pub struct Deployment(tempfile::TempDir);

@@ -1,0 +1,118 @@
+//! Rooms created at run time, between the ends of a chain of three servers.
+
+use serde_json::{Value, json};
+use thicket_server::Server;
+
+use crate::client::*;
+use crate::federation::build_chain;
+use crate::support::*;
+
+/// Returns the servers `hq`, `relay` and `field`, and their users `amina`, `kofi` and `jean`.
+async fn start_camps(deployment: &Deployment) -> ([Server; 3], [Client; 3]) {
+    let servers = [
+        deployment.start_server("hq").await,
+        deployment.start_server("relay").await,
+        deployment.start_server("field").await,
+    ];
+    let clients = std::array::from_fn(|index| Client::add_user(&servers[index], ["amina", "kofi", "jean"][index]));
+    (servers, clients)
+}
+
+async fn create_room(client: &Client, settings: Value) -> String {
+    get_string(&client.call_api("POST /v1/rooms", settings).await, "room")
+}
+
+async fn wait_for_membership(client: &Client, room: &str, expected: &str) {
+    let is_expected = |entry: &Value| entry["room"] == room && entry["membership"] == expected;
+    client.wait_for_reply("/v1/rooms", |list| list["rooms"].as_array().unwrap().iter().any(is_expected)).await;
+}
+
+#[tokio::test]
+async fn server_joins_an_open_room_with_its_first_user_and_leaves_with_its_last() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (servers, [amina, _, jean]) = start_camps(&deployment).await;
+    let room = create_room(&amina, json!({"name": "water", "access": "open"})).await;
+    amina.send_text("water", "before the join").await;
+    amina.send_text("operations", "marker").await;
+    jean.wait_for_bodies("operations", &["marker"]).await;
+    wait_for_membership(&jean, &room, "left").await;
+    assert_eq!(jean.fetch_status_code("GET /v1/rooms/water/messages").await, 403);
+
+    let lucia = Client::add_user(&servers[2], "lucia");
+    for client in [&jean, &lucia] {
+        assert_eq!(client.fetch_status_code("POST /v1/rooms/water/join").await, 204);
+    }
+    assert_eq!(jean.wait_for_bodies(&room, &["before the join"]).await["messages"][0]["history"], true);
+    assert_eq!(jean.fetch_status_code("POST /v1/rooms/water/leave").await, 204);
+    assert_eq!(jean.send_request("POST /v1/rooms/water/messages", json!({"body": "refused"})).await.0, 403);
+    lucia.send_text("water", "still here").await;
+    amina.wait_for_bodies(&room, &["before the join", "still here"]).await;
+    amina.wait_for_reply("/v1/rooms/water", |details| details["servers"] == json!(["hq", "field"])).await;
+    assert_eq!(lucia.fetch_status_code("POST /v1/rooms/water/leave").await, 204);
+    amina.wait_for_reply("/v1/rooms/water", |details| details["servers"] == json!(["hq"])).await;
+}
+
+#[tokio::test]
+async fn direct_messages_sent_before_the_peer_runs_arrive_in_order() {
+    let deployment = Deployment::new(&build_chain(""));
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::add_user(&hq, "amina");
+    let room = create_room(&amina, json!({"access": "direct", "invite": ["jean@field"]})).await;
+    for (room, body) in [(&*room, "first"), ("operations", "second"), (&room, "third")] {
+        amina.send_text(room, body).await;
+    }
+    let servers = [deployment.start_server("relay").await, deployment.start_server("field").await];
+    let jean = Client::add_user(&servers[1], "jean");
+    let mut stream = jean.open_stream("after=0", "").await;
+    for expected in ["first", "second", "third"] {
+        let (_, message) = stream.read_event("message").await.unwrap();
+        assert_eq!(json!([message["body"], message["history"]]), json!([expected, false]));
+    }
+    assert_eq!(create_room(&jean, json!({"access": "direct", "invite": ["amina@hq"]})).await, room);
+    for server in &servers {
+        assert_eq!(
+            Client::add_user(server, "kofi").fetch_status_code(&format!("GET /v1/rooms/{room}/messages")).await,
+            404
+        );
+    }
+}
+
+#[tokio::test]
+async fn invite_only_room_is_recovered_after_a_lost_disk() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([_hq, _relay, field], [amina, kofi, jean]) = start_camps(&deployment).await;
+    let room = create_room(&amina, json!({"name": "medical"})).await;
+    amina.send_text(&room, "before the invitation").await;
+    amina.call_api("POST /v1/rooms/medical/invite", json!({"user": "jean@field"})).await;
+    wait_for_membership(&jean, &room, "invited").await;
+    assert_eq!(jean.fetch_status_code("GET /v1/rooms/medical/messages").await, 403);
+    assert_eq!(kofi.fetch_status_code(&format!("POST /v1/rooms/{room}/join")).await, 404);
+    assert_eq!(jean.fetch_status_code("POST /v1/rooms/medical/join").await, 204);
+    jean.wait_for_bodies(&room, &["before the invitation"]).await;
+    jean.send_text(&room, "reply").await;
+    amina.wait_for_bodies(&room, &["before the invitation", "reply"]).await;
+
+    field.stop().await.unwrap();
+    std::fs::remove_dir_all(deployment.load_config("field").data_directory).unwrap();
+    let field = deployment.start_server("field").await;
+    let has_both = |page: &Value| list_strings(&page["messages"], "/body").len() == 2;
+    Client::add_user(&field, "jean").wait_for_reply("/v1/rooms/medical/messages", has_both).await;
+}
+
+#[tokio::test]
+async fn sender_in_an_urgent_room_learns_which_servers_have_the_message() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (_servers, [amina, _, jean]) = start_camps(&deployment).await;
+    let room = create_room(&amina, json!({"name": "orders", "urgent": true, "invite": ["jean@field"]})).await;
+    wait_for_membership(&jean, &room, "invited").await;
+    assert_eq!(jean.fetch_status_code("POST /v1/rooms/orders/join").await, 204);
+    let path = format!("/v1/rooms/orders/messages/{}/delivery", amina.send_text(&room, "evacuate").await);
+    assert_eq!(jean.wait_for_bodies(&room, &["evacuate"]).await["messages"][0]["priority"], "urgent");
+
+    let delivery = amina.wait_for_reply(&path, |delivery| delivery["forwarded"] == true).await;
+    assert_eq!(delivery["unanswered"], json!(["field"]));
+    assert_eq!(jean.fetch_status_code(&format!("POST {path}")).await, 403);
+    amina.call_api(&format!("POST {path}"), json!({})).await;
+    let delivery = amina.wait_for_reply(&path, |delivery| delivery["in_progress"] == false).await;
+    assert_eq!(delivery["confirmed"], json!(["hq", "field"]));
+}

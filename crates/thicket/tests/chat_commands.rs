@@ -1,0 +1,72 @@
+//! `thicket user`, `send` and `tail` against a server that uses TLS.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use thicket_server::Server;
+use thicket_server::config::{ServerConfig, TlsConfig};
+
+const CONFIG_PATH: &str = "camps/hq/thicket.toml";
+
+/// Returns standard output if the command succeeds, and standard error otherwise.
+fn run_command(command: &mut Command) -> Result<String, String> {
+    let output = command.output().unwrap();
+    let decode_text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim().to_owned();
+    if output.status.success() { Ok(decode_text(&output.stdout)) } else { Err(decode_text(&output.stderr)) }
+}
+
+fn provision_server(directory: &Path) -> ServerConfig {
+    use thicket_server::provision::{FederationFile, provision_federation};
+    let path = directory.join("federation.toml");
+    std::fs::write(&path, "rooms = [{ name = 'field ops' }]\ncamps = [{ name = 'hq' }]").unwrap();
+    provision_federation(&FederationFile::load(&path).unwrap(), directory, &directory.join("coalition.key")).unwrap();
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let tls = TlsConfig { certificate_file: directory.join("certificate.pem"), key_file: directory.join("key.pem") };
+    std::fs::write(&tls.certificate_file, identity.cert.pem()).unwrap();
+    std::fs::write(&tls.key_file, identity.signing_key.serialize_pem()).unwrap();
+    let mut config = ServerConfig::load(&directory.join(CONFIG_PATH)).unwrap();
+    config.listen.set_port(0);
+    config.client.tls = Some(tls);
+    config
+}
+
+#[test]
+fn user_sends_and_tails_over_tls_until_the_token_is_revoked() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = provision_server(directory.path());
+    let build_command = |arguments: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_thicket"));
+        command.args(arguments).current_dir(directory.path());
+        command
+    };
+    let edit_user =
+        |arguments: &[&str]| run_command(build_command(&["user"]).args(arguments).args(["--config", CONFIG_PATH]));
+    edit_user(&["add", "amina", "--room", "field ops"]).unwrap();
+    assert!(edit_user(&["add", "amina"]).unwrap_err().contains("\"amina\" already exists"));
+    assert!(edit_user(&["join", "amina", "absent"]).unwrap_err().contains("room \"absent\""));
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let server = runtime.block_on(Server::start(config)).unwrap();
+    let (url, token) = (format!("https://{}", server.get_client_address()), edit_user(&["token", "amina"]).unwrap());
+    let variables = [("THICKET_URL", &*url), ("THICKET_TOKEN", &token), ("THICKET_CA_FILE", "certificate.pem")];
+    let send_text = |body: &str| run_command(build_command(&["send", "--urgent", "field ops", body]).envs(variables));
+    send_text("clear\u{1b}[2J\nscreen").unwrap();
+    let untrusted =
+        run_command(build_command(&["send", "field ops", "a"]).envs(variables).env_remove("THICKET_CA_FILE"));
+    assert!(untrusted.unwrap_err().contains("certificate"));
+
+    let mut tail = build_command(&["tail", "field ops"])
+        .envs(variables)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().unwrap(), r"[field ops] amina@hq URGENT: clear\u{1b}[2J\nscreen");
+    send_text("live").unwrap();
+    assert_eq!(lines.next().unwrap(), "[field ops] amina@hq URGENT: live");
+    edit_user(&["revoke", "amina"]).unwrap();
+    assert!(send_text("refused").unwrap_err().contains("HTTP 401"));
+    assert!(!tail.wait().unwrap().success());
+}
