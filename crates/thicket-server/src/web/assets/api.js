@@ -52,7 +52,12 @@ export async function callApi(method, path, body, headers) {
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), TIMEOUT_MS);
   try {
-    const response = await sendRequest(path, { method, headers, body: JSON.stringify(body), signal: controller.signal });
+    const response = await sendRequest(path, {
+      method,
+      headers,
+      body: JSON.stringify(body),
+      signal: controller.signal,
+    });
     return response.status === 204 ? null : await response.json();
   } finally {
     clearTimeout(timer);
@@ -83,7 +88,9 @@ export async function readEvents(handleOpen, handlers) {
     const events = (buffer + decoder.decode(chunk.value, { stream: true })).split("\n\n");
     buffer = events.pop() ?? "";
     for (const lines of events.map((event) => event.split("\n"))) {
-      const [type, data] = ["event: ", "data: "].map((prefix) => lines.find((line) => line.startsWith(prefix))?.slice(prefix.length));
+      const [type, data] = ["event: ", "data: "].map((prefix) =>
+        lines.find((line) => line.startsWith(prefix))?.slice(prefix.length),
+      );
       if (type && data) handlers[type]?.(JSON.parse(data));
     }
   }

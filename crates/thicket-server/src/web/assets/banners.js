@@ -8,7 +8,9 @@ import { createMessageRow } from "./timeline.js";
 async function listWarnings() {
   const status = await callApi("GET", "status");
   const missing = status.missing_count > 0 ? `up to ${formatCount(status.missing_count, "message")}` : "messages";
-  const remaining = status.catch_up_remaining_s ? ` About ${Math.ceil(status.catch_up_remaining_s / 60)} min left.` : "";
+  const remaining = status.catch_up_remaining_s
+    ? ` About ${Math.ceil(status.catch_up_remaining_s / 60)} min left.`
+    : "";
   return [
     status.storage_error && "The server cannot save messages. Tell your administrator.",
     !status.connected && "No link to other camps. Your messages are saved here and leave when a link returns.",
@@ -20,7 +22,8 @@ async function listWarnings() {
 export const refreshStatus = coalesceCalls(500, async () => {
   const warnings = await listWarnings().catch(() => ["No connection to the camp's server. Reconnecting…"]);
   const banner = getElement("status");
-  if (banner.textContent !== warnings.join("")) banner.replaceChildren(...warnings.map((text) => createElement("p", {}, text)));
+  if (banner.textContent !== warnings.join(""))
+    banner.replaceChildren(...warnings.map((text) => createElement("p", {}, text)));
 });
 
 export const refreshHeldMessages = coalesceCalls(1000, async () => {

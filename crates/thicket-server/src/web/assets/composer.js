@@ -52,7 +52,8 @@ export function openComposer(room) {
 export function renderTypingUsers() {
   const users = state.typingUsers.get(getSelectedRoom()?.room ?? "") ?? [];
   const names = users.filter((address) => !isOwnAddress(address)).map((address) => address.user);
-  getElement("typing").textContent = names.length > 0 ? `${names.join(", ")} ${names.length > 1 ? "are" : "is"} typing…` : "";
+  getElement("typing").textContent =
+    names.length > 0 ? `${names.join(", ")} ${names.length > 1 ? "are" : "is"} typing…` : "";
 }
 
 handleSubmit(form, async () => {
@@ -64,7 +65,9 @@ handleSubmit(form, async () => {
     await callApi("POST", `${getRoomPath(room.room)}/messages`, message, { "Idempotency-Key": sentKey });
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "busy")) throw error;
-    throw new Error(`Not sent, ${error.message}. Your draft is kept. Try again in ${error.retryAfterS} s.`, { cause: error });
+    throw new Error(`Not sent, ${error.message}. Your draft is kept. Try again in ${error.retryAfterS} s.`, {
+      cause: error,
+    });
   } finally {
     input.readOnly = false;
   }

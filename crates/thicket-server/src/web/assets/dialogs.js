@@ -7,11 +7,13 @@ import { createUserLabel, formatAddress, getRoomLink, getSelectedRoom, state } f
 
 const DELIVERY_POLL_INTERVAL_MS = 2000;
 
-const [createDialog, userDialog, detailsDialog, deliveryDialog] = ["create", "user", "details", "delivery"].map((name) => {
-  const dialog = getTypedElement(`${name}-dialog`, HTMLDialogElement);
-  dialog.querySelector(".close")?.addEventListener("click", () => dialog.close());
-  return dialog;
-});
+const [createDialog, userDialog, detailsDialog, deliveryDialog] = ["create", "user", "details", "delivery"].map(
+  (name) => {
+    const dialog = getTypedElement(`${name}-dialog`, HTMLDialogElement);
+    dialog.querySelector(".close")?.addEventListener("click", () => dialog.close());
+    return dialog;
+  },
+);
 let deliveryRequestCount = 0;
 
 /**
@@ -63,7 +65,9 @@ async function loadRoomDetails() {
   /** @type {Room & {servers: string[], members: (UserAddress & {membership: string})[]}} */
   const room = await callApi("GET", getRoomPath(getSelectedRoom()?.room ?? ""));
   const members = room.members.filter((member) => member.membership !== "left");
-  const rows = members.map((member) => createElement("li", {}, createUserLabel(member), member.membership === "invited" && " (invited)"));
+  const rows = members.map((member) =>
+    createElement("li", {}, createUserLabel(member), member.membership === "invited" && " (invited)"),
+  );
   getElement("details").replaceChildren(
     createElement("h2", { dir: "auto" }, room.name),
     createElement("h3", {}, room.access === "open" ? "Members in this camp" : "Members"),
@@ -85,7 +89,7 @@ async function followDelivery(message) {
       createElement("h2", {}, `Confirmed at ${confirmed.length} of ${total}`),
       createElement("p", { className: "muted" }, isInProgress ? "Asking the other camps. This can take minutes." : ""),
       ...createNameSection("Not there yet", missing),
-...createNameSection("No answer", unanswered),
+      ...createNameSection("No answer", unanswered),
       ...createNameSection("Confirmed", confirmed),
     );
     if (!isInProgress) return;
@@ -98,7 +102,8 @@ handleSubmit(createDialog, async ({ name, access, urgent }) => {
   createDialog.close();
 });
 getElement("new-room").onclick = () => openDialog(createDialog);
-getElement("new-direct").onclick = () => promptForUser("Direct message", (user) => createRoom({ access: "direct", invite: [user] }));
+getElement("new-direct").onclick = () =>
+  promptForUser("Direct message", (user) => createRoom({ access: "direct", invite: [user] }));
 getElement("show-details").onclick = () => openDialog(detailsDialog, loadRoomDetails);
 getElement("invite").onclick = () => {
   const path = `${getRoomPath(getSelectedRoom()?.room ?? "")}/invite`;
@@ -106,7 +111,8 @@ getElement("invite").onclick = () => {
   promptForUser("Invite to this room", (user) => callApi("POST", path, { user }));
 };
 getElement("leave").onclick = () => {
-  if (getSelectedRoom()?.access !== "open" && !confirm("Leave this room? You will need an invitation to return.")) return;
+  if (getSelectedRoom()?.access !== "open" && !confirm("Leave this room? You will need an invitation to return."))
+    return;
   reportErrors(detailsDialog, () => changeMembership("leave").then(() => detailsDialog.close()));
 };
 addEventListener("show-delivery", (event) => {

@@ -13,7 +13,9 @@ const RECONNECT_INTERVAL_MS = 2000;
 const STATUS_INTERVAL_MS = 10_000;
 const PRESENCE_INTERVAL_MS = 300_000;
 
-const reportPresence = coalesceCalls(0, () => callApi("PUT", "presence", { status: document.hidden ? "unavailable" : "online" }));
+const reportPresence = coalesceCalls(0, () =>
+  callApi("PUT", "presence", { status: document.hidden ? "unavailable" : "online" }),
+);
 
 const loadPresence = coalesceCalls(0, async () => {
   state.presence.clear();
@@ -24,7 +26,15 @@ const loadPresence = coalesceCalls(0, async () => {
 function refreshViews() {
   state.typingUsers.clear();
   renderTypingUsers();
-  for (const refresh of [refreshRooms, loadNewMessages, refreshHeldMessages, refreshStatus, loadPresence, reportPresence]) refresh();
+  for (const refresh of [
+    refreshRooms,
+    loadNewMessages,
+    refreshHeldMessages,
+    refreshStatus,
+    loadPresence,
+    reportPresence,
+  ])
+    refresh();
 }
 
 /** @type {Record<string, (data: any) => void>} */

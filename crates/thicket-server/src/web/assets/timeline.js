@@ -31,7 +31,10 @@ export function createMessageRow(message) {
   const footer = createElement("small", {}, notes.filter(Boolean).join(" · "));
   if (isOwn && message.forwarded !== undefined && message.shown_at_ms !== null) {
     const isForwarded = message.forwarded || forwardedIds.has(message.message_id);
-    footer.append(" · ", createElement("span", { id: `state-${message.message_id}` }, isForwarded ? FORWARDED_LABEL : "✓ saved"));
+    footer.append(
+      " · ",
+      createElement("span", { id: `state-${message.message_id}` }, isForwarded ? FORWARDED_LABEL : "✓ saved"),
+    );
     const onclick = () => dispatchEvent(new CustomEvent("show-delivery", { detail: message }));
     if (isUrgent) footer.append(" · ", createElement("button", { className: "link", onclick }, "Who has it?"));
   }

@@ -1,0 +1,92 @@
+#!/usr/bin/env python3
+"""Use Thicket as the transport of another chat server, through a service token.
+
+The "chat server" here reads `USER: TEXT` lines from standard input and prints what other camps send:
+
+    THICKET_URL=http://127.0.0.1:8008 THICKET_TOKEN=$(cat service.token) examples/bridge.py operations
+
+A real one would use its own message IDs as idempotency keys, and store the cursor with each message that it receives.
+"""
+
+import argparse
+import json
+import os
+import sys
+import threading
+import time
+import uuid
+from http.client import HTTPException
+from urllib.error import HTTPError
+from urllib.parse import quote
+from urllib.request import Request, urlopen
+
+TIMEOUT_S = 40
+RETRY_INTERVAL_S = 2
+
+
+def open_request(path, headers, data=None):
+    headers = {"Authorization": f"Bearer {os.environ['THICKET_TOKEN']}", **headers}
+    return urlopen(Request(f"{os.environ['THICKET_URL']}/v1/{path}", data, headers), timeout=TIMEOUT_S)
+
+
+def wait_before_retry(error):
+    """Sleep as long as the server asks, or raise `error` if a retry cannot succeed."""
+    if not isinstance(error, HTTPError):
+        time.sleep(RETRY_INTERVAL_S)
+    elif error.code in (429, 503):
+        time.sleep(int(error.headers.get("Retry-After", RETRY_INTERVAL_S)))
+    else:
+        raise error
+
+
+def send_message(room_id, user, body, idempotency_key):
+    """Return the message's ID once it is saved. `idempotency_key` makes every retry safe."""
+    path = f"rooms/{quote(room_id, safe='')}/messages?user={quote(user)}"
+    while True:
+        try:
+            with open_request(path, {"Idempotency-Key": idempotency_key}, json.dumps({"body": body}).encode()) as reply:
+                return json.load(reply)["message_id"]
+        except (OSError, HTTPException) as error:
+            wait_before_retry(error)
+
+
+def receive_messages(cursor):
+    """Yield each message after `cursor` once, with its own cursor, across reconnections."""
+    while True:
+        try:
+            with open_request("events", {"Last-Event-ID": cursor}) as stream:
+                fields = {}
+                for line in stream:
+                    name, _, value = line.decode().removesuffix("\n").partition(": ")
+                    fields[name] = value
+                    if line == b"\n":
+                        cursor = fields.get("id", cursor)
+                        if fields.get("event") == "message":
+                            yield json.loads(fields["data"]), cursor
+                        fields = {}
+        except (OSError, HTTPException) as error:
+            wait_before_retry(error)
+
+
+def send_input_lines(room_id):
+    for line in sys.stdin:
+        user, _, body = line.strip().partition(": ")
+        try:
+            send_message(room_id, user, body, str(uuid.uuid4()))
+        except HTTPError as error:
+            print(f"not sent: {json.load(error)['message']}", file=sys.stderr)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("room", help="the room's name or identifier")
+    room_id = json.load(open_request(f"rooms/{quote(parser.parse_args().room, safe='')}", {}))["room"]
+    own_server = json.load(open_request("status", {}))["server"]
+    threading.Thread(target=send_input_lines, args=[room_id], daemon=True).start()
+    for message, _cursor in receive_messages("0"):
+        if message["room"] == room_id and message["origin"] != own_server:
+            print(json.dumps({field: message[field] for field in ("origin", "user", "body")}), flush=True)
+
+
+if __name__ == "__main__":
+    main()
