@@ -17,7 +17,7 @@ use thicket_core::BusyReason;
 use thicket_store::timeline::Cursor;
 use utoipa::openapi::path::ParameterIn;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 
@@ -48,7 +48,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         .with_state(service)
 }
 
-/// Adds the token scheme, and to every operation the error response and the parameter `user`.
+/// Adds the token scheme, and to every operation a default description, the error response and the parameter `user`.
 fn add_shared_definitions(document: &mut utoipa::openapi::OpenApi) {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
@@ -56,6 +56,13 @@ fn add_shared_definitions(document: &mut utoipa::openapi::OpenApi) {
     let error = ResponseBuilder::new().description("An error").content("application/json", content).build();
     for item in document.paths.paths.values_mut() {
         for operation in [&mut item.get, &mut item.post, &mut item.put].into_iter().flatten() {
+            for response in operation.responses.responses.values_mut() {
+                if let RefOr::T(response) = response
+                    && response.description.is_empty()
+                {
+                    response.description = "Success".to_owned();
+                }
+            }
             operation.responses.responses.insert("default".to_owned(), error.clone().into());
             let parameters = ActingUser::into_params(|| Some(ParameterIn::Query));
             operation.parameters.get_or_insert_default().extend(parameters.into_iter().map(Into::into));
