@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
-use thicket_core::{Delivery, Event, MessageKind};
+use thicket_core::{Event, MessageKind};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -68,10 +68,6 @@ pub enum TraceEvent {
         link: String,
         messages: Vec<String>,
     },
-    Shown {
-        message_id: String,
-        delivery: Delivery,
-    },
     Held {
         message_id: String,
     },
@@ -87,9 +83,6 @@ pub enum TraceEvent {
 impl TraceEvent {
     pub(crate) fn from_event(event: &Event) -> Option<Self> {
         match event {
-            Event::Shown(message, delivery) if message.kind == MessageKind::Text => {
-                Some(Self::Shown { message_id: message.id.to_string(), delivery: *delivery })
-            }
             Event::Held(message) if message.kind == MessageKind::Text => {
                 Some(Self::Held { message_id: message.id.to_string() })
             }

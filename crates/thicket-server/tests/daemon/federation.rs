@@ -2,6 +2,7 @@
 
 use thicket_core::LinkState;
 use thicket_server::Server;
+use thicket_server::config::{ServerConfig, TextConfig};
 use thicket_server::keys::ServerKey;
 use thicket_server::roster::Roster;
 use thicket_server::testing::InjectedFaults;
@@ -145,4 +146,29 @@ async fn relay_with_full_disk_fails_clearly_and_then_catches_up() {
     wait_for_texts(&field, &["first", "second", "third"]).await;
     // Returns the error of any task that has failed.
     relay.run_until(tokio::task::yield_now()).await.unwrap();
+}
+
+#[tokio::test]
+async fn text_in_unknown_model_is_relayed_and_readable_once_model_is_loaded() {
+    let deployment = Deployment::new(&build_chain(""));
+    let model = thicket_codec::train_model(&["convoy delayed"; 100], &Default::default()).unwrap();
+    let model_path = deployment.get_path("convoy.model");
+    std::fs::write(&model_path, model.as_bytes()).unwrap();
+    let start_server =
+        async |camp, text| Server::start(ServerConfig { text, ..deployment.load_config(camp) }).await.unwrap();
+    let decoding_only = TextConfig { model: None, additional_models: vec![model_path.clone()] };
+
+    let hq = start_server("hq", TextConfig { model: Some(model_path), ..TextConfig::default() }).await;
+    let relay = start_server("relay", TextConfig::default()).await;
+    let field = start_server("field", decoding_only.clone()).await;
+    send_text(&hq, "trained model").await.unwrap();
+    wait_for_texts(&field, &["trained model"]).await;
+    send_text(&field, "built-in model").await.unwrap();
+    wait_for_texts(&hq, &["trained model", "built-in model"]).await;
+
+    let model_name = format!("text model {:08x}", model.get_id().to_u32());
+    assert_contains(&read_texts(&relay)[0], &[&model_name, "text.additional_models"]);
+    assert_contains(get_report(&relay).await, &[&model_name]);
+    relay.stop().await.unwrap();
+    assert_eq!(read_texts(&start_server("relay", decoding_only).await), ["trained model", "built-in model"]);
 }

@@ -4,6 +4,7 @@ mod accounts;
 mod client;
 mod configuration;
 mod federation;
+mod fixture;
 mod matrix;
 mod messages;
 mod operator;

@@ -1,6 +1,5 @@
-//! A server's behaviour with a second process, a wrong clock, retention and unknown text models.
+//! A server's behaviour with a second process, a wrong clock and retention.
 
-use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId, Storage};
 use thicket_server::Server;
 use thicket_server::config::{RetentionConfig, ServerConfig};
 use thicket_server::testing::InjectedFaults;
@@ -58,25 +57,4 @@ async fn size_limit_alone_warns_and_deletes_nothing() {
     wait_for_hours(&server, 2.0).await;
     assert_eq!(read_texts(&server), ["recent"]);
     assert_contains(get_report(&server).await, &["exceeds retention.max_bytes 1"]);
-}
-
-#[tokio::test]
-async fn message_in_unknown_model_has_reason_instead_of_text() {
-    let (_deployment, server) = start_single_server(|_| {}).await;
-    let message = std::sync::Arc::new(Message {
-        id: MessageId { log: LogId { origin: ServerId(1), incarnation: 1 }, sequence: 1 },
-        room: RoomId::from_configured_index(0),
-        kind: MessageKind::Text,
-        priority: Priority::Normal,
-        user: "jean".into(),
-        sent_minute: 0,
-        text_model: 0x1234_abcd,
-        payload: server.get_context().codec.encode_text("valid in the built-in model").unwrap(),
-    });
-    let insertion = server.get_context().node.call(move |node, _| {
-        node.get_storage_mut().insert_message(&message)?;
-        node.get_storage_mut().show_message(&message, Delivery::InOrder)
-    });
-    insertion.await.unwrap().unwrap();
-    assert_contains(&read_texts(&server)[0], &["text model 1234abcd", "text.additional_models"]);
 }

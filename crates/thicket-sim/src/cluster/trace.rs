@@ -47,7 +47,6 @@ impl TraceReader {
                 TraceEvent::HintDropped { count } => Event::HintDropped { node, count: count.into() },
                 TraceEvent::HintShown => Event::HintShown { node },
                 // A delivery counts only once a client has read it through the API.
-                TraceEvent::Shown { .. } => continue,
             };
             let time_us = clock.convert_wall_time(UNIX_EPOCH + Duration::from_micros(record.unix_time_us));
             return Ok(Some(Record { time_us, event }));
