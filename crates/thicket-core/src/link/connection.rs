@@ -22,8 +22,6 @@ const MAX_DATAGRAM_BYTES: usize = 1400;
 const TYPICAL_MESSAGE_BITS: usize = 160;
 /// A link or modem that spends more of its time on frames with content has none to spare for parity.
 const MAX_PARITY_UTILIZATION: f64 = 0.7;
-/// The share of a turnaround in which a shared modem is idle, because no frame of another link fits into it.
-const MODEM_TURNAROUND_SHARE: f64 = 0.5;
 
 /// What an authentic datagram contained.
 pub struct Reception {
@@ -53,6 +51,8 @@ pub struct Link {
     pub(super) pacer: Pacer,
     medium: Medium,
     last_fill: FrameFill,
+    /// Whether the peer has reported a loss since the last frame.
+    pub(super) has_resend: bool,
     handshaker: Handshaker,
     dial_at: Instant,
     pub dial_count: u32,
@@ -79,6 +79,7 @@ impl Link {
             pacer,
             medium: Medium::new(now),
             last_fill: FrameFill::default(),
+            has_resend: false,
             dial_at: now,
             dial_count: 0,
             frame_interval_s: 0.0,
@@ -122,6 +123,7 @@ impl Link {
 
     fn start_session(&mut self, now: Instant, cipher: FrameCipher) -> &mut Session {
         self.counters.established_sessions += 1;
+        self.path.reset_rate();
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
         self.session.insert(Box::new(Session::new(now, cipher)))
     }
@@ -151,7 +153,9 @@ impl Link {
         let session = self.session.as_mut().expect("a frame was decrypted by this session");
         let summary = session.read_frame(&mut self.path, now, number, plaintext)?;
         self.counters.received_frames += 1;
-        self.counters.lost_frames += summary.outcomes.iter().filter(|(_, is_lost)| *is_lost).count() as u64;
+        let lost_count = summary.outcomes.iter().filter(|(_, is_lost)| *is_lost).count() as u64;
+        self.counters.lost_frames += lost_count;
+        self.has_resend |= lost_count > 0;
         self.set_traffic_time(self.traffic_at);
         Ok(summary)
     }
@@ -188,8 +192,15 @@ impl Link {
             _ if self.handshaker.has_response() => (served_at, Instant::NEVER),
             None => (self.dial_at, Instant::NEVER),
             Some(session) => {
-                let content_at = if session.control.can_send() { served_at } else { data_at };
-                let content_at = if session.can_send_content() { content_at } else { Instant::NEVER };
+                let control_at = match session.control.can_send() {
+                    false => Instant::NEVER,
+                    true if session.control.can_defer() => {
+                        self.medium.offered_at.add_seconds(self.path.get_advisory_delay_s())
+                    }
+                    true => served_at,
+                };
+                let content_at = control_at.min(data_at);
+                let content_at = if session.can_send_content(&self.path) { content_at } else { Instant::NEVER };
                 let required_at = content_at.min(self.request_at).min(session.get_acknowledgement_time());
                 (required_at.max(served_at), session.get_optional_frame_time().max(served_at))
             }
@@ -205,15 +216,8 @@ impl Link {
     }
 
     pub fn get_ready_time(&self, modem: Option<&Modem>) -> Instant {
-        let ready_at = self.pacer.get_ready_time().max(self.medium.get_ready_time());
-        let Some(modem) = modem else { return ready_at };
-        let ready_at = ready_at.max(modem.pacer.get_ready_time());
-        // A frame of another link ends the burst.
-        if modem.pacer.offered_at == self.medium.offered_at {
-            ready_at
-        } else {
-            ready_at.max(modem.pacer.busy_until).max(self.medium.busy_until)
-        }
+        let ready_at = self.pacer.get_ready_time().max(self.medium.busy_until);
+        modem.map_or(ready_at, |modem| modem.pacer.get_ready_time().max(ready_at))
     }
 
     /// Returns the handshake message that is due, if any. `has_traffic` shortens the interval to the next attempt.
@@ -259,6 +263,7 @@ impl Link {
             session.finish_frame(&self.path, self.medium.get_start_time(&self.path, now), frame, is_request);
         self.counters.sent_bits.add_counts(&bit_counts);
         self.counters.sent_frames += 1;
+        self.has_resend = false;
         self.set_traffic_time(self.traffic_at);
         Some(datagram)
     }
@@ -267,19 +272,13 @@ impl Link {
     pub fn record_offer(&mut self, now: Instant, datagram_bytes: usize, modem: Option<&mut Modem>) {
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram_bytes);
         self.counters.sent_bits.add_bits(BitClass::ModemOverhead, (wire_bytes - datagram_bytes) * 8);
-        let FrameFill { has_content, is_full } = self.last_fill;
-        let key_up_s = if now < self.medium.busy_until { 0.0 } else { self.path.get_preamble_s() };
-        let modem_s = modem.as_ref().map_or(0.0, |modem| key_up_s + modem.get_airtime_s(wire_bytes));
-        let wait_s = MODEM_TURNAROUND_SHARE * self.medium.get_turnaround_s(&self.path);
-        self.medium.record_offer(&self.path, now, datagram_bytes, modem_s, is_full);
-        self.pacer.record_offer(now, wire_bytes, 0.0);
-        if has_content {
-            self.pacer.record_content(now, self.medium.busy_until.get_seconds_since(now));
-        }
-        if let Some(modem) = modem {
-            modem.pacer.record_offer(now, wire_bytes, wait_s + modem_s);
-            if has_content {
-                modem.pacer.record_content(now, modem_s);
+        self.medium.record_offer(&self.path, now, datagram_bytes);
+        let link_s = self.medium.busy_until.get_seconds_since(now);
+        let modem = modem.map(|modem| (self.path.get_preamble_s() + modem.get_airtime_s(wire_bytes), &mut modem.pacer));
+        for (airtime_s, pacer) in std::iter::once((link_s, &mut self.pacer)).chain(modem) {
+            pacer.record_offer(now, wire_bytes, airtime_s);
+            if self.last_fill.has_content {
+                pacer.record_content(now, airtime_s);
             }
         }
     }

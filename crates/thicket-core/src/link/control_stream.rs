@@ -57,6 +57,11 @@ impl ControlSender {
         next_index.is_some_and(|index| index - self.first_index < 1 << SEGMENT_INDEX_BITS)
     }
 
+    /// Returns whether only advisory records are waiting.
+    pub fn can_defer(&self) -> bool {
+        self.unsent_indexes.is_empty() && self.records.iter().all(Record::is_advisory)
+    }
+
     /// Writes segments while `writer` stays within `limit_bits`, and returns their indexes.
     pub fn write_segments(&mut self, writer: &mut BitWriter, limit_bits: usize, tree_count: usize) -> SegmentIndexes {
         let mut indexes = SegmentIndexes::new();

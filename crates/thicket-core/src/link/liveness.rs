@@ -73,7 +73,7 @@ impl Liveness {
         let interval_s = if series.request_count == 1 {
             timeout_s
         } else if series.request_count < series.length {
-            let fade_s = if path.get_config().turnaround.is_some() { FADE_TIMEOUT_S } else { 0.0 };
+            let fade_s = if path.is_half_duplex() { FADE_TIMEOUT_S } else { 0.0 };
             path.get_probe_interval_s().max(fade_s / f64::from(series.length - 2))
         } else if series.request_count == series.length {
             // A peer that is still heard is more likely behind a queue than behind a one-way cut.

@@ -16,6 +16,8 @@ mod receive_window;
 mod send_window;
 mod session;
 mod tail_probe;
+#[cfg(test)]
+mod tests;
 
 use std::ops::{Index, IndexMut};
 
@@ -33,6 +35,8 @@ use crate::wire::control::Record;
 
 /// On a shared modem, a frame that only speeds up loss recovery gives way to others for this long.
 const OPTIONAL_FRAME_TIMEOUT_S: f64 = 10.0;
+/// On a shared modem, a link with a resend goes ahead of those that have waited up to this much longer.
+const RESEND_LEAD_S: f64 = 20.0;
 
 /// All links and shared modems of a node.
 pub struct Links {
@@ -75,9 +79,9 @@ impl Links {
         self[link].path.get_config().modem.map(|index| &self.modems[index])
     }
 
-    /// Returns the rate that the budget of the shared modem of `link` allows.
+    /// Returns the rate that the shared modem of `link` sustains, given its budget, preambles and turnarounds.
     pub fn get_modem_bps(&self, link: LinkId) -> Option<f64> {
-        self.get_modem(link).map(|modem| modem.pacer.get_sustained_bps())
+        self.get_modem(link).map(Modem::get_sustained_bps)
     }
 
     /// Returns the longest frame body after which no message would wait for the budget of `link` or its modem.
@@ -106,7 +110,8 @@ impl Links {
             let (required_at, optional_at) = self[link].get_due_times(get_data_time(link));
             let required_at = required_at.min(self[link].get_hole_deadline(self.get_modem(link)));
             let send_at = self[link].get_ready_time(self.get_modem(link)).max(required_at.min(optional_at)).max(now);
-            (send_at, required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S)), link)
+            let due_at = required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S));
+            (send_at, if self[link].has_resend { due_at } else { due_at.add_seconds(RESEND_LEAD_S) }, link)
         });
         candidates.min().map(|(send_at, _, link)| (send_at, link))
     }

@@ -44,9 +44,6 @@ impl TokenBucket {
 pub struct Pacer {
     buckets: SmallVec<[TokenBucket; 1]>,
     ready_at: Instant,
-    /// When the airtime of the offered frames ends.
-    pub busy_until: Instant,
-    pub offered_at: Instant,
     /// The recent share of time spent on frames with content, as of `utilization_at`.
     utilization: f64,
     utilization_at: Instant,
@@ -68,13 +65,12 @@ impl Pacer {
             let threshold = (burst.min(maximum) / 2.0).max(minimum);
             buckets.push(make_bucket((bytes as f64 - burst) / window.as_secs_f64(), burst, threshold));
         }
-        let mut pacer =
-            Self { buckets, ready_at: now, busy_until: now, offered_at: now, utilization: 0.0, utilization_at: now };
+        let mut pacer = Self { buckets, ready_at: now, utilization: 0.0, utilization_at: now };
         pacer.record_offer(now, 0, 0.0);
         pacer
     }
 
-    /// Returns when the line rate and the budget allow at least a frame of the smallest MTU.
+    /// Returns when the previous frame has left and the budget allows at least a frame of the smallest MTU.
     pub fn get_ready_time(&self) -> Instant {
         self.ready_at
     }
@@ -109,8 +105,7 @@ impl Pacer {
     }
 
     pub fn record_offer(&mut self, now: Instant, wire_bytes: usize, airtime_s: f64) {
-        (self.ready_at, self.offered_at) = (now, now);
-        self.busy_until = self.busy_until.max(now).add_seconds(airtime_s);
+        self.ready_at = now.add_seconds(airtime_s);
         for bucket in &mut self.buckets {
             bucket.spend_tokens(now, wire_bytes as f64);
             self.ready_at = self.ready_at.max(bucket.get_ready_time(wire_bytes as f64));
@@ -129,7 +124,7 @@ mod tests {
         let (mut now, mut bytes) = (Instant::default(), 0);
         let mut pacer = Pacer::new(now, 600.0, None, 54, 246);
         for _ in 0..2000 {
-            now = pacer.get_ready_time().max(pacer.busy_until);
+            now = pacer.get_ready_time();
             bytes = pacer.get_available_bytes(now).min(246);
             pacer.record_offer(now, bytes, bytes as f64 / 75.0);
         }

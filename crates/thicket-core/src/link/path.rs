@@ -15,19 +15,23 @@ const ORDINARY_MTU_BYTES: usize = 200;
 /// The loss estimate is the mean over about this many frames.
 const LOSS_MEMORY_FRAMES: f64 = 512.0;
 /// The target length of a frame, as airtime.
-const TARGET_FRAME_S: f64 = 3.0;
+pub const TARGET_FRAME_S: f64 = 3.0;
 /// The least target length of a frame, as a multiple of an empty frame.
 const TARGET_OVERHEAD_RATIO: f64 = 6.0;
 /// The scheduling delay of a real process, between reading its clock and reading or writing a datagram.
 const SCHEDULING_LAG_S: f64 = 0.1;
 /// In saturation intervals: the least idle time before a tail probe or a repeated loss report.
-const OPTIONAL_FRAME_INTERVALS: f64 = 3.0;
+const OPTIONAL_FRAME_INTERVALS: f64 = 2.0;
 /// In saturation intervals: how long content waits for an acknowledgement, beyond the response timeout.
-const ACKNOWLEDGEMENT_INTERVALS: f64 = 8.0;
+const ACKNOWLEDGEMENT_INTERVALS: f64 = 16.0;
 /// In saturation intervals: how long a peer that should have traffic may be silent.
 const KEEP_ALIVE_INTERVALS: f64 = 12.0;
 /// A link with less loss than this sends no parity.
 const MIN_PARITY_LOSS: f64 = 0.002;
+/// In saturation intervals: how long after a frame advisory records wait for the next one.
+const ADVISORY_INTERVALS: f64 = 10.0;
+/// On a half-duplex link an optional frame also blocks the peer, so it waits this many times longer.
+const HALF_DUPLEX_DELAY_FACTOR: f64 = 2.0;
 
 pub struct PathEstimate {
     config: LinkConfig,
@@ -40,7 +44,7 @@ pub struct PathEstimate {
     /// The number of active links on the same modem, this one included.
     pub sharing_count: usize,
     pub peer_modem: Option<ModemSharing>,
-    rate: RateEstimator,
+    pub(super) rate: RateEstimator,
     /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a queue.
     pub bps: f64,
     pub round_trip_s: Option<f64>,
@@ -92,6 +96,10 @@ impl PathEstimate {
     pub fn get_frame_overhead_bits(&self) -> f64 {
         let key_up_s = self.get_preamble_s() + self.get_turnaround_s() / 2.0;
         self.get_wire_bits(EMPTY_FRAME_BYTES) + key_up_s * self.nominal_bps
+    }
+
+    pub fn is_half_duplex(&self) -> bool {
+        self.config.turnaround.is_some()
     }
 
     pub fn get_preamble_s(&self) -> f64 {
@@ -158,11 +166,6 @@ impl PathEstimate {
         self.get_reordering_s() + SCHEDULING_LAG_S
     }
 
-    /// Adds to [`Self::get_reordering_s`] how much later than estimated the first frame may have ended.
-    pub fn get_exposure_delay_s(&self) -> f64 {
-        self.get_reordering_s() + self.get_peer_turn_s() + SCHEDULING_LAG_S
-    }
-
     fn get_nominal_timeout_s(&self) -> f64 {
         let latency_s = self.config.latency.as_secs_f64() * (1.0 + self.config.jitter);
         let peer_frame_s = self.get_wire_bits(self.get_target_frame_bytes()) / self.budget_bps;
@@ -177,7 +180,8 @@ impl PathEstimate {
 
     /// Returns the least idle time before an empty frame that only speeds up loss recovery.
     pub fn get_optional_frame_delay_s(&self) -> f64 {
-        OPTIONAL_FRAME_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
+        let factor = if self.is_half_duplex() { HALF_DUPLEX_DELAY_FACTOR } else { 1.0 };
+        factor * OPTIONAL_FRAME_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
     }
 
     /// Returns the time from the end of a frame to the start of the empty frame that exposes it.
@@ -189,18 +193,24 @@ impl PathEstimate {
     /// Returns whether parity for a frame of `datagram_bytes` saves more time than it takes from other frames.
     pub fn is_parity_useful(&self, datagram_bytes: usize) -> bool {
         self.loss > MIN_PARITY_LOSS
+            && !self.is_half_duplex()
             && self.bps == self.nominal_bps
             && self.get_saturation_interval_s(datagram_bytes) < self.get_latency_s()
     }
 
     /// Returns how long a frame on a busy link waits for parity, before a resend would be faster.
     pub fn get_parity_timeout_s(&self) -> f64 {
-        self.get_exposure_delay_s() + self.get_latency_s()
+        self.get_hole_timeout_s() + self.get_latency_s()
     }
 
     /// Returns how long content waits for an acknowledgement on the peer's own traffic before one is requested.
     pub fn get_acknowledgement_delay_s(&self) -> f64 {
         self.get_response_timeout_s() + ACKNOWLEDGEMENT_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
+    }
+
+    /// Returns for how long after a frame advisory records wait for the next one, before they get their own.
+    pub fn get_advisory_delay_s(&self) -> f64 {
+        ADVISORY_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
     }
 
     pub fn get_probe_interval_s(&self) -> f64 {
@@ -241,10 +251,10 @@ impl PathEstimate {
     }
 
     /// `round_trip_s` is the age of the newest frame covered by a requested acknowledgement.
-    pub fn record_round_trip(&mut self, now: Instant, round_trip_s: f64) {
+    pub fn record_round_trip(&mut self, now: Instant, round_trip_s: f64, is_drained: bool) {
         let smoothed_s = self.round_trip_s.get_or_insert(round_trip_s);
         *smoothed_s += (round_trip_s - *smoothed_s) / 8.0;
-        self.rate.record_round_trip(now, round_trip_s, self.get_nominal_timeout_s());
+        self.rate.record_round_trip(now, round_trip_s, self.get_nominal_timeout_s(), is_drained);
         self.bps = self.rate.bps;
     }
 }

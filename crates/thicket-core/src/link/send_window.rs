@@ -24,9 +24,10 @@ pub struct FrameEnd {
 }
 
 impl FrameEnd {
+    /// On a half-duplex link `earlier` may have waited for any number of the peer's frames, so its time proves nothing.
     fn can_overtake(self, earlier: Self, path: &PathEstimate) -> bool {
         self.airtime_s - earlier.airtime_s < path.get_reordering_s()
-            && self.time.get_seconds_since(earlier.time) < path.get_exposure_delay_s()
+            && (path.is_half_duplex() || self.time.get_seconds_since(earlier.time) < path.get_hole_timeout_s())
     }
 }
 
@@ -143,11 +144,6 @@ impl SendWindow {
                         || end.time.get_seconds_since(frame.end.time) < path.get_parity_timeout_s())
         };
         self.list_unexposed().find(is_reorderable).map_or(0, |index| (self.frames.len() - index) as u32)
-    }
-
-    /// Excludes all frames from parity, because an empty frame has started the peer's hole timer for them.
-    pub fn abandon_parity(&mut self) {
-        self.frames.range_mut(self.list_unexposed()).for_each(|frame| frame.body = None);
     }
 
     pub fn push_frame(&mut self, frame: SentFrame, reorder_count: u32) {

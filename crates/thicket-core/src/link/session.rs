@@ -1,5 +1,7 @@
 //! The frames of one session: numbering, acknowledgements, and the control stream that rides on them.
 
+use std::collections::VecDeque;
+
 use smallvec::SmallVec;
 
 use super::cipher::{ENVELOPE_BYTES, FrameCipher};
@@ -85,14 +87,19 @@ pub struct Session {
     acknowledge_at: Instant,
     /// The first of the peer's requests that an acknowledgement cannot cover yet, because it overtook another frame.
     unanswered_request: Option<u64>,
-    /// When the frames that are missing below the given number can no longer arrive.
-    hole_timer: Option<(Instant, u64)>,
+    /// When the frames that are missing below the given number can no longer arrive, earliest first.
+    hole_timers: VecDeque<(Instant, u64)>,
     has_unreported_loss: bool,
     /// When to report the newest loss a second time, in case the first report is lost.
     repeat_report_at: Instant,
     /// The cached result of [`SendWindow::needs_parity`].
     needs_parity: bool,
     tail_probe: Option<TailProbe>,
+}
+
+/// Returns whether no parity is still to come for the frames before this one, so that the receiver may time them out.
+fn starts_hole_timer(path: &PathEstimate, header: &FrameHeader) -> bool {
+    header.parity_mask != 0 || path.is_half_duplex()
 }
 
 impl Session {
@@ -108,7 +115,7 @@ impl Session {
             liveness: Liveness::new(now),
             acknowledge_at: Instant::NEVER,
             unanswered_request: None,
-            hole_timer: None,
+            hole_timers: VecDeque::new(),
             has_unreported_loss: false,
             repeat_report_at: Instant::NEVER,
             needs_parity: false,
@@ -131,12 +138,14 @@ impl Session {
         self.window.get_first_unresolved()
     }
 
-    pub fn can_send_content(&self) -> bool {
-        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive()
+    pub fn can_send_content(&self, path: &PathEstimate) -> bool {
+        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive() && !path.rate.is_draining()
     }
 
     pub fn get_request_time(&self, path: &PathEstimate, traffic_at: Option<Instant>) -> Instant {
-        self.liveness.get_request_time(path, self.sent.get_request_time(), traffic_at)
+        let content_request_at =
+            if path.rate.needs_sample() { Instant::default() } else { self.sent.get_request_time() };
+        self.liveness.get_request_time(path, content_request_at, traffic_at)
     }
 
     pub fn get_acknowledgement_time(&self) -> Instant {
@@ -175,7 +184,6 @@ impl Session {
             summary.outcomes = self.handle_acknowledgement(path, now, &header)?;
         }
         let body = reader.read_payload(reader.get_remaining_bits())?;
-        let ends_burst = header.parity_mask != 0 || body.bit_count <= 8;
         if header.parity_mask == 0 {
             summary.bodies.push(self.accept_body(number, body)?);
         } else {
@@ -191,8 +199,8 @@ impl Session {
             self.unanswered_request.get_or_insert(number);
         }
         self.resolve_frames(now, number.saturating_sub(header.reorder_count.into()));
-        if ends_burst && self.window.get_first_unresolved() < number {
-            self.hole_timer.get_or_insert((now.add_seconds(path.get_hole_timeout_s()), number));
+        if starts_hole_timer(path, &header) && self.window.get_first_unresolved() < number {
+            self.hole_timers.push_back((now.add_seconds(path.get_hole_timeout_s()), number));
         }
         Ok(summary)
     }
@@ -204,16 +212,16 @@ impl Session {
         if self.unanswered_request.take_if(|number| *number < first_unresolved).is_some() || self.has_unreported_loss {
             self.acknowledge_at = self.acknowledge_at.min(now);
         }
-        self.hole_timer.take_if(|(_, number)| *number < first_unresolved);
+        self.hole_timers.retain(|&(_, number)| number > first_unresolved);
         self.parity_decoder.discard_obsolete(first_unresolved);
     }
 
     pub fn get_hole_deadline(&self) -> Instant {
-        self.hole_timer.map_or(Instant::NEVER, |(deadline, _)| deadline)
+        self.hole_timers.front().map_or(Instant::NEVER, |&(deadline, _)| deadline)
     }
 
     pub fn expire_holes(&mut self, now: Instant) {
-        self.resolve_frames(now, self.hole_timer.map_or(0, |(_, number)| number));
+        self.resolve_frames(now, self.hole_timers.front().map_or(0, |&(_, number)| number));
     }
 
     fn accept_body(&mut self, number: u64, body: Payload) -> DecodeResult<ReceivedBody> {
@@ -258,7 +266,7 @@ impl Session {
             && self.liveness.record_acknowledgement(path, now, acknowledgement)
             && let Some(ends_at) = newest_ends_at
         {
-            path.record_round_trip(now, now.get_seconds_since(ends_at));
+            path.record_round_trip(now, now.get_seconds_since(ends_at), self.sent.get_request_time() == Instant::NEVER);
         }
         Ok(outcomes)
     }
@@ -281,7 +289,7 @@ impl Session {
         let fixed_bits = ENVELOPE_BYTES * 8 + body.get_bit_count();
         body.truncate(0);
 
-        let limit_bits = if self.can_send_content() { (limit_bytes * 8).saturating_sub(fixed_bits) } else { 0 };
+        let limit_bits = if self.can_send_content(path) { (limit_bytes * 8).saturating_sub(fixed_bits) } else { 0 };
         let target_bits = (path.get_target_frame_bytes() * 8).saturating_sub(fixed_bits).min(limit_bits);
         let segments = self.control.write_segments(&mut body, target_bits, tree_count);
         let mut bit_counts = BitCounts::default();
@@ -360,7 +368,6 @@ impl Session {
         let end = self.sent.compute_frame_end(path, starts_at, datagram.len());
         let delay_s = path.get_acknowledgement_delay_s() * if is_time_critical { 1.0 } else { ADVISORY_DELAY_FACTOR };
         let request_at = if has_content { end.time.add_seconds(delay_s) } else { Instant::NEVER };
-        let is_empty = body.get_bit_count() == 1;
         let body = is_protected.then_some(body).map(|mut body| {
             body.write_bits(0u8, plaintext.get_bit_count().wrapping_neg() as u32 % 8);
             body.into_payload()
@@ -368,11 +375,6 @@ impl Session {
         let wire_bytes = path.get_config().get_wire_bytes(datagram.len());
         let sent = SentFrame { end, wire_bytes, request_at, acknowledgement, segments, body, parity_end: None };
         self.sent.push_frame(sent, header.reorder_count);
-        if is_empty {
-            self.sent.abandon_parity();
-        }
-        let first_undetectable = if is_empty { number } else { self.sent.get_first_unexposed() };
-        self.tail_probe.take_if(|probe| probe.record_frame(path, first_undetectable, end.time));
         self.update_timers(path, &header, number, end.time, is_time_critical);
         (datagram, bit_counts)
     }
@@ -387,6 +389,10 @@ impl Session {
     ) {
         if header.requests_acknowledgement {
             self.liveness.record_request(path, number, ends_at);
+        }
+        let first_undetectable = if starts_hole_timer(path, header) { number } else { self.sent.get_first_unexposed() };
+        if header.parity_mask == 0 {
+            self.tail_probe.take_if(|probe| probe.record_frame(path, first_undetectable, ends_at));
         }
         if is_time_critical {
             self.tail_probe = Some(TailProbe::new(path, number, ends_at));

@@ -1,0 +1,152 @@
+//! The behaviour of two links on an imperfect channel.
+
+mod pair;
+
+use std::time::Duration;
+
+use pair::{Pair, make_config};
+
+use crate::config::{Budget, LinkConfig};
+use crate::status::BitClass;
+
+fn make_radio_config() -> LinkConfig {
+    LinkConfig {
+        preamble: Duration::from_millis(600),
+        turnaround: Some(Duration::from_secs(1)),
+        ..make_config(300.0, 4)
+    }
+}
+
+/// Returns the pair after an hour in which end 0 has sent a message every `interval_s`.
+fn run_traffic(config: LinkConfig, loss: f64, interval_s: f64) -> Pair {
+    let mut pair = Pair::connect(config);
+    (pair.loss, pair.lag_s, pair.ends[0].interval_s) = (loss, 0.08, interval_s);
+    pair.run_for(3600.0);
+    pair
+}
+
+fn count_parity_bits(pair: &Pair) -> u64 {
+    pair.ends[0].link.counters.sent_bits.get(BitClass::Parity)
+}
+
+#[test]
+fn jitter_and_scheduling_lag_cause_no_loss_and_no_parity() {
+    for config in [make_config(2000.0, 4), make_config(2000.0, 0), make_config(100.0, 4), make_radio_config()] {
+        for interval_s in [0.1, 1.3, 3.3, 20.0] {
+            let pair = run_traffic(config.clone(), 0.0, interval_s);
+            assert!(pair.ends.iter().all(|end| end.link.counters.lost_frames == 0 && end.unresponsive_at.is_none()));
+            assert_eq!((count_parity_bits(&pair), pair.ends[0].link.path.bps), (0, config.bps));
+        }
+    }
+}
+
+#[test]
+fn parity_replaces_most_resends_on_link_with_spare_airtime() {
+    let mut pair = run_traffic(make_config(1200.0, 4), 0.05, 1.0);
+    pair.drain_messages();
+    let expected_loss_count = pair.ends[1].delays_s.len() / 20;
+    assert!(pair.ends[0].resend_count < expected_loss_count / 5, "resend_count={}", pair.ends[0].resend_count);
+}
+
+#[test]
+fn sends_no_parity_for_isolated_frames_or_under_budget() {
+    let budget = Some(Budget { bytes: 8000, window: Duration::from_secs(60) });
+    for (budget, interval_s) in [(None, 60.0), (budget, 1.0)] {
+        let mut pair = run_traffic(LinkConfig { budget, ..make_config(1200.0, 4) }, 0.1, interval_s);
+        pair.drain_messages();
+        assert!(pair.ends[0].resend_count > 0);
+        assert_eq!(count_parity_bits(&pair), 0);
+    }
+}
+
+#[test]
+fn tail_probe_recovers_isolated_frame_in_about_four_latencies() {
+    let pair = run_traffic(make_config(1200.0, 4), 0.1, 20.0);
+    let count_delays = |minimum_s: f64| pair.ends[1].delays_s.values().filter(|&&delay_s| delay_s > minimum_s).count();
+    assert!(count_delays(6.0) > 4 * count_delays(22.0));
+}
+
+#[test]
+fn delivers_each_message_once_at_high_loss() {
+    for (config, interval_s) in [(make_config(2000.0, 4), 0.4), (make_radio_config(), 5.0)] {
+        let mut pair = run_traffic(config, 0.25, interval_s);
+        pair.drain_messages();
+        assert!(pair.ends[1].delays_s.len() as f64 >= 3600.0 / interval_s);
+        assert!(pair.ends.iter().all(|end| end.link.counters.established_sessions == 1));
+    }
+}
+
+#[test]
+fn saturated_half_duplex_link_is_shared_with_bounded_queue() {
+    let mut pair = Pair::connect(make_radio_config());
+    (pair.loss, pair.ends[0].interval_s, pair.ends[1].interval_s) = (0.05, 0.5, 0.5);
+    pair.run_for(3600.0);
+    let counts = pair.ends.each_ref().map(|end| end.delays_s.len());
+    // Strict alternation of full frames would deliver 1,800 messages in each direction.
+    assert!(counts.iter().all(|&count| count > 1200), "counts={counts:?}");
+    // Each end offers three frames of 5 s before it can hear that the other has started.
+    assert!(pair.max_queue_s < 30.0, "max_queue_s={}", pair.max_queue_s);
+}
+
+#[test]
+fn follows_unannounced_rate_drop_and_recovery() {
+    for loss in [0.0, 0.25] {
+        let mut pair = run_traffic(make_config(1200.0, 2), 0.0, 0.2);
+        (pair.channel.bps, pair.loss) = (300.0, loss);
+        pair.run_for(600.0);
+        let initial_count = pair.ends[1].delays_s.len();
+        pair.max_queue_s = 0.0;
+        pair.run_for(1800.0);
+        let (count, capacity) = (pair.ends[1].delays_s.len() - initial_count, 1800.0 * 1.6 * (1.0 - loss));
+        assert!(count as f64 > 0.7 * capacity, "count={count} loss={loss}");
+        assert!(pair.max_queue_s < 30.0, "max_queue_s={} loss={loss}", pair.max_queue_s);
+
+        (pair.channel.bps, pair.loss) = (1200.0, 0.0);
+        pair.run_for(400.0);
+        assert_eq!((pair.ends[0].link.path.bps, pair.ends[0].link.counters.established_sessions), (1200.0, 1));
+    }
+}
+
+#[test]
+fn regains_rate_after_unannounced_latency_increase() {
+    let mut pair = run_traffic(make_config(1200.0, 1), 0.0, 0.5);
+    pair.channel.latency = Duration::from_secs(6);
+    pair.run_for(1200.0);
+    let initial_resend_count = pair.ends[0].resend_count;
+    pair.ends[1].delays_s.clear();
+    pair.run_for(1200.0);
+    let slow_count = pair.ends[1].delays_s.values().filter(|&&delay_s| delay_s > 10.0).count();
+    assert!(slow_count < 120, "slow_count={slow_count}");
+    assert!(pair.ends[0].resend_count - initial_resend_count < 24);
+}
+
+#[test]
+fn detects_cut_and_finds_healed_link_within_about_a_minute() {
+    let mut pair = run_traffic(make_config(600.0, 2), 0.03, 1.0);
+    assert_eq!(pair.ends[0].unresponsive_at, None);
+    pair.loss = 1.0;
+    pair.run_for(40.0);
+    assert!(pair.ends[0].link.session.as_ref().is_some_and(|session| !session.is_responsive()));
+
+    pair.run_for(7200.0);
+    pair.loss = 0.0;
+    pair.run_for(70.0);
+    assert!(pair.ends.iter().all(|end| end.link.counters.established_sessions == 2));
+}
+
+#[test]
+fn radio_stays_responsive_through_long_fade() {
+    let mut pair = run_traffic(make_radio_config(), 0.0, 5.0);
+    pair.loss = 1.0;
+    pair.run_for(60.0);
+    pair.loss = 0.0;
+    pair.drain_messages();
+    assert!(pair.ends.iter().all(|end| end.unresponsive_at.is_none()));
+}
+
+#[test]
+fn idle_session_uses_under_one_percent_of_slow_link() {
+    let mut pair = Pair::connect(LinkConfig { frame_overhead_bytes: 28, ..make_config(100.0, 4) });
+    pair.run_for(36_000.0);
+    assert!(pair.ends.iter().all(|end| end.link.counters.sent_bits.get_total() < 36_000));
+}
