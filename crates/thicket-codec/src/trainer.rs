@@ -14,7 +14,7 @@ use crate::{Model, TrainError};
 
 /// The fewest messages that an archive can have.
 pub const MIN_ARCHIVE_MESSAGES: usize = 100;
-/// The most bytes of text that an archive can have. Counting takes 20 to 60 bytes of memory for each.
+/// The most bytes of text that an archive can have. Training takes about 15 bytes of memory for each.
 pub const MAX_ARCHIVE_BYTES: usize = 32_000_000;
 
 /// One message in this many is withheld from the counts while the mixer is fitted.
