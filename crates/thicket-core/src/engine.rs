@@ -34,7 +34,7 @@ const TRAFFIC_TIMEOUT_S: f64 = 300.0;
 pub(crate) struct Engine {
     config: Arc<Config>,
     rng: ChaCha12Rng,
-    links: Links,
+    pub links: Links,
     pub logs: Logs,
     forest: Forest,
     replicator: Replicator,
@@ -341,7 +341,7 @@ impl Engine {
             self.next_audit_at = now.add_seconds(AUDIT_INTERVAL_S);
         }
         if now >= self.next_expiry_at {
-            self.next_expiry_at = now.add_seconds(EXPIRY_INTERVAL_S);
+            self.next_expiry_at = now.add_seconds(EXPIRY_INTERVAL_S * self.rng.random_range(0.5..1.5));
             self.replicator.send_barriers(&mut self.links);
             self.logs.compact_coverage();
         }

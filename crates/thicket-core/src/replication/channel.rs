@@ -114,11 +114,11 @@ impl Channel {
         }
     }
 
-    /// Marks the entries of `peer_holds` for expiry, and returns whether there are any.
+    /// Marks the entries of `peer_holds` for expiry, and returns whether expiry would free memory.
     pub fn mark_holdings(&mut self) -> bool {
         self.expiring_holds = self.peer_holds.clone();
         self.lanes.iter().for_each(|lane| self.expiring_holds.subtract(&lane.pending));
-        !self.expiring_holds.is_empty()
+        self.expiring_holds.iter().len() > 1
     }
 
     /// Forgets the marked entries of `peer_holds`, except those that a request lists or that are in `unresolved` answers.

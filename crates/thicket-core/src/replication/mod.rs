@@ -34,6 +34,7 @@ use crate::config::Config;
 use crate::link::Links;
 use crate::log::{LogIndex, Logs};
 use crate::message::LinkId;
+use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
 use crate::storage::Store;
 use crate::time::Instant;
@@ -115,6 +116,8 @@ pub struct Replicator {
     channels: Channels,
     /// Outlives sessions, so that a long message resumes after a cut.
     reassemblers: FxHashMap<LinkId, Reassembler>,
+    /// This server's own messages that were unacknowledged when their session ended.
+    unconfirmed: FxHashMap<(LinkId, LogIndex), RangeSet>,
     searches: BTreeMap<LogIndex, recovery::LogSearch>,
     all_rooms: Arc<RoomSet>,
     /// The wall clock when the last frame was built.
@@ -128,6 +131,7 @@ impl Replicator {
             peers: Peers(std::iter::repeat_with(|| None).take(link_count).collect()),
             channels: Channels::default(),
             reassemblers: FxHashMap::default(),
+            unconfirmed: FxHashMap::default(),
             searches: BTreeMap::new(),
             all_rooms: Arc::new(RoomSet::new_universal()),
             minute: 0,
@@ -141,8 +145,11 @@ impl Replicator {
             return;
         }
         for (log, channels) in self.channels.0.iter_mut().enumerate() {
-            if channels.extract_if(.., |channel| channel.link == link).count() > 0 {
+            for channel in channels.extract_if(.., |channel| channel.link == link) {
                 logs.mark_changed(log);
+                if logs[log].id.origin == logs[logs.get_current()].id.origin && !channel.in_flight.is_empty() {
+                    self.unconfirmed.entry((link, log)).or_default().union_with(&channel.in_flight);
+                }
             }
         }
         if let Some(reassembler) = self.reassemblers.get_mut(&link) {

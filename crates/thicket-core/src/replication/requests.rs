@@ -97,8 +97,15 @@ impl Replicator {
 
     pub(super) fn update_requests(&mut self, context: &mut Context, log: LogIndex) {
         for replica in 0..context.config.federation.redundancy {
-            let (suppliers, is_unfiltered) =
+            let (mut suppliers, is_unfiltered) =
                 context.forest.find_suppliers(context.get_tree(log, replica), context.logs[log].id.origin);
+            // Two suppliers may overlap for live messages, but both would send the same part of a backlog.
+            let state = &context.logs[log].state;
+            let has_backlog = state.known_end - state.shown_end > MAX_REPAIR_BACKLOG;
+            if has_backlog && !is_unfiltered {
+                suppliers.truncate(1);
+            }
+            let mut awaits_cancel = false;
             for channel in self.channels.list_mut(log) {
                 let (link, lane) = (channel.link, &mut channel.lanes[replica]);
                 if let Some(flow) =
@@ -108,8 +115,11 @@ impl Replicator {
                     lane.cancel_ticket = context.send_record(link, LogRecord::Cancel { flow: flow.index });
                     self.peers.get_mut(link).cancelled_lanes.push_back((lane.cancel_ticket, LaneKey { log, replica }));
                 }
+                awaits_cancel |= has_backlog
+                    && context.links.is_responsive(link)
+                    && !context.links.is_processed(link, lane.cancel_ticket);
             }
-            for &link in &suppliers {
+            for &link in suppliers.iter().filter(|_| !awaits_cancel) {
                 self.request_needs(context, link, FlowTarget { log, replica, is_unfiltered });
             }
             if replica == 0 {
@@ -264,6 +274,7 @@ impl Replicator {
         let Some(last) = missing.iter().next_back() else { return };
         context.logs.raise_known_end(log, if last.end == OPEN_END { last.start } else { last.end });
         context.logs.mark_changed(log);
+        self.confirm_forwarding(context, link, log, missing);
 
         let (channel, span) = (self.channels.find_or_add(context, link, log), RangeSet::from(missing.get_span()));
         channel.peer_holds.union_with(&span.get_difference(missing));

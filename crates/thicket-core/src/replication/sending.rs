@@ -13,6 +13,7 @@ use crate::federation::Federation;
 use crate::link::FrameBuilder;
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageKind, RoomId};
+use crate::range_set::RangeSet;
 use crate::status::BitClass;
 use crate::wire::item::{Body, ContextCode, Envelope, Item, RoomCode, Run, StartCode, UserCode};
 
@@ -257,6 +258,24 @@ impl Replicator {
         }
         if message.id.log.origin == context.config.server && message.kind != MessageKind::Lineage {
             context.logs.events.push(Event::Forwarded(message.id));
+        }
+    }
+
+    /// Reports the messages whose acknowledgement was lost with an earlier session, and that a `Want` now omits.
+    pub(super) fn confirm_forwarding(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        log: LogIndex,
+        missing: &RangeSet,
+    ) {
+        let Some(unconfirmed) = self.unconfirmed.get_mut(&(link, log)) else { return };
+        let decided = unconfirmed.get_intersection(&(0..missing.get_span().end).into());
+        unconfirmed.subtract(&decided);
+        for sequences in decided.get_difference(missing).iter() {
+            let messages = context.store.read_messages(context.logs[log].id, sequences.clone(), sequences.len());
+            let reported = messages.iter().filter(|message| message.kind != MessageKind::Lineage);
+            context.logs.events.extend(reported.map(|message| Event::Forwarded(message.id)));
         }
     }
 
