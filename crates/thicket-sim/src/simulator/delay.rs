@@ -155,7 +155,7 @@ impl DelayTracer {
         let mut holder = Holder { hop: Some(Hop { link: arrival.link, from: arrival.from, delay }), ..sender };
         holder.path_delay.add_delay(&delay);
         holder.bound_us = sender.bound_us.and_then(|bound_us| {
-            Some(bound_us + paths.compute_hop_bound_us(trace.sent_us, available_us..now_us, arrival)?)
+            Some(bound_us + paths.compute_hop_bound_us(id, trace.sent_us, available_us..now_us, arrival)?)
         });
         trace.holders.insert(arrival.to, (holder, false));
     }

@@ -6,9 +6,10 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use thicket_core::{LinkId, MessageId};
+use thicket_core::{Federation, LinkId, MAX_TREE_COUNT, MessageId};
 
 use super::Simulator;
 use crate::checker::ViolationKind;
@@ -19,8 +20,9 @@ use crate::scenario::{Fault, Link, MICROSECONDS_PER_SECOND, Scenario};
 const PACING_SHARE: f64 = 0.995;
 /// Added to the airtime of each frame, for the rounding of timers.
 const TIMER_TOLERANCE_US: u64 = 1000;
-/// A path counts as healthy this long after the last change of a tree at any of its nodes.
+/// A path counts as healthy this long after the last change of its tree at any of its nodes.
 pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
+const OBSERVATION_INTERVAL_US: u64 = 30 * MICROSECONDS_PER_SECOND;
 const MAX_IDLE_INTERVALS: usize = 64;
 const MAX_TURNS: usize = 4096;
 /// A sender waits for a frame of the peer only once it has arrived, which is at most this long after its offer.
@@ -34,6 +36,8 @@ enum TransmitterId {
 
 #[derive(Default)]
 struct Transmitter {
+    /// When the offered bytes would end at the paced rate.
+    paced_until_us: u64,
     busy_until_us: u64,
     /// Newest first.
     idle_intervals: VecDeque<Range<u64>>,
@@ -44,25 +48,34 @@ pub(super) struct HealthyPathChecker<'a> {
     /// Nothing is checked from this time on: the start of the first fault, or 0 if no link is eligible.
     pub(super) end_us: u64,
     is_link_eligible: Vec<bool>,
+    /// Like [`Transmitter::paced_until_us`], by link and direction.
+    paced_until_us: Vec<[u64; 2]>,
     transmitters: FxHashMap<TransmitterId, Transmitter>,
     /// The offer time and the airtime of the latest frames on each half-duplex link, by link and sender, newest first.
     turns: FxHashMap<(usize, usize), VecDeque<(u64, u64)>>,
     /// Each node's parent and children in each tree, and when a change to them was last observed.
-    tree_links: Vec<(Vec<Vec<Option<LinkId>>>, u64)>,
+    tree_links: Vec<Vec<(Vec<Option<LinkId>>, u64)>>,
+    federation: Arc<Federation>,
+    redundancy: usize,
+    next_observation_us: u64,
     pub(super) check_count: u64,
 }
 
 impl<'a> HealthyPathChecker<'a> {
-    pub(super) fn new(scenario: &'a Scenario) -> Self {
+    pub(super) fn new(scenario: &'a Scenario, federation: Arc<Federation>, redundancy: usize) -> Self {
         let is_link_eligible: Vec<_> = scenario.links.iter().map(|link| is_eligible(scenario, link)).collect();
         let first_fault_us = scenario.faults.iter().map(Fault::get_start_us).fold(u64::MAX, u64::min);
         Self {
             scenario,
             end_us: if is_link_eligible.contains(&true) { first_fault_us } else { 0 },
             is_link_eligible,
+            paced_until_us: vec![[0; 2]; scenario.links.len()],
             transmitters: FxHashMap::default(),
             turns: FxHashMap::default(),
-            tree_links: vec![Default::default(); scenario.nodes.len()],
+            tree_links: vec![vec![Default::default(); MAX_TREE_COUNT]; scenario.nodes.len()],
+            federation,
+            redundancy,
+            next_observation_us: 0,
             check_count: 0,
         }
     }
@@ -72,29 +85,42 @@ impl<'a> HealthyPathChecker<'a> {
             return;
         }
         let (link, node) = (&self.scenario.links[link_index], &self.scenario.nodes[from]);
-        let bps = node.find_modem(link).map_or(link.bps, |modem| node.modems[modem].bps.min(link.bps));
-        let paced_us = (compute_serialization_us(wire_bytes, bps) as f64 / PACING_SHARE) as u64;
+        let transmitter_bps = node.find_modem(link).map_or(link.bps, |modem| node.modems[modem].bps);
+        let (bps, preamble_us) = (transmitter_bps.min(link.bps), u64::from(link.preamble_ms) * 1000);
+        // The margin accumulates over consecutive frames, and the sender may pause for all of it at once.
+        let compute_paced_us = |bps| (compute_serialization_us(wire_bytes, bps) as f64 / PACING_SHARE) as u64;
+        let link_paced_until_us = &mut self.paced_until_us[link_index][link.get_direction(from)];
+        *link_paced_until_us = now_us.max(*link_paced_until_us) + compute_paced_us(link.bps);
         let turnaround_us = link.half_duplex.map_or(0, |half_duplex| u64::from(half_duplex.turnaround_ms) * 1000);
-        let end_us = now_us + turnaround_us + u64::from(link.preamble_ms) * 1000 + paced_us + TIMER_TOLERANCE_US;
+        let airtime_us = turnaround_us + preamble_us + compute_paced_us(bps);
+        let end_us = (now_us + airtime_us).max(*link_paced_until_us);
         if link.half_duplex.is_some() {
             let turns = self.turns.entry((link_index, from)).or_default();
             turns.truncate(MAX_TURNS - 1);
-            turns.push_front((now_us, end_us - now_us + turnaround_us));
+            turns.push_front((now_us, airtime_us + turnaround_us + TIMER_TOLERANCE_US));
         }
         let transmitter = self.transmitters.entry(self.get_transmitter_id(link_index, from)).or_default();
         if transmitter.busy_until_us < now_us {
             transmitter.idle_intervals.push_front(transmitter.busy_until_us..now_us);
             transmitter.idle_intervals.truncate(MAX_IDLE_INTERVALS);
         }
+        transmitter.paced_until_us = now_us.max(transmitter.paced_until_us) + compute_paced_us(transmitter_bps);
+        let end_us = end_us.max(transmitter.paced_until_us) + TIMER_TOLERANCE_US;
         transmitter.busy_until_us = transmitter.busy_until_us.max(end_us);
     }
 
     /// Returns the time allowed for a hop that lasted for `hop_us` and ended with `arrival`, or `None` if the hop was
     /// not healthy for a message sent at `sent_us`.
-    pub(super) fn compute_hop_bound_us(&self, sent_us: u64, hop_us: Range<u64>, arrival: &Arrival) -> Option<u64> {
+    pub(super) fn compute_hop_bound_us(
+        &self,
+        id: MessageId,
+        sent_us: u64,
+        hop_us: Range<u64>,
+        arrival: &Arrival,
+    ) -> Option<u64> {
         let is_healthy = hop_us.end < self.end_us
             && self.is_link_eligible[arrival.link]
-            && [arrival.from, arrival.to].iter().all(|&node| self.is_settled(node, sent_us));
+            && [arrival.from, arrival.to].iter().all(|&node| self.is_settled(node, id, sent_us));
         let transmitter =
             is_healthy.then(|| &self.transmitters[&self.get_transmitter_id(arrival.link, arrival.from)])?;
         let get_overlap_us =
@@ -113,8 +139,9 @@ impl<'a> HealthyPathChecker<'a> {
         Some(airtime_us + peer_us.min(idle_us) + max_latency_us)
     }
 
-    fn is_settled(&self, node: usize, sent_us: u64) -> bool {
-        self.tree_links[node].1 + SETTLING_TIME_US <= sent_us
+    fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
+        let mut trees = (0..self.redundancy).map(|replica| self.federation.get_tree(id.log.origin, replica));
+        trees.all(|tree| self.tree_links[node][tree].1 + SETTLING_TIME_US <= sent_us)
     }
 
     fn get_transmitter_id(&self, link: usize, from: usize) -> TransmitterId {
@@ -143,17 +170,26 @@ pub(super) struct HealthyDelivery {
 }
 
 impl Simulator<'_> {
+    /// Observes the trees at a fixed interval, while a send remains whose path has to have settled.
+    pub(super) fn poll_trees(&mut self) {
+        if self.now_us >= self.healthy_paths.next_observation_us && !self.remaining_lines.is_empty() {
+            self.healthy_paths.next_observation_us = self.now_us + OBSERVATION_INTERVAL_US;
+            self.observe_trees(0..self.hosts.len());
+        }
+    }
+
     /// Records which of `nodes` have changed a parent or a child since the previous call.
-    pub(super) fn observe_trees(&mut self, nodes: impl Iterator<Item = usize>) {
+    fn observe_trees(&mut self, nodes: impl Iterator<Item = usize>) {
         if self.now_us >= self.healthy_paths.end_us {
             return;
         }
         for node in nodes {
             let trees = self.get_status(node).unwrap_or_default().trees.into_iter();
-            let links: Vec<Vec<_>> =
-                trees.map(|tree| tree.children.into_iter().map(Some).chain([tree.parent]).collect()).collect();
-            if links != self.healthy_paths.tree_links[node].0 {
-                self.healthy_paths.tree_links[node] = (links, self.now_us);
+            for (tree, observed) in trees.zip(&mut self.healthy_paths.tree_links[node]) {
+                let links: Vec<_> = tree.children.into_iter().map(Some).chain([tree.parent]).collect();
+                if links != observed.0 {
+                    *observed = (links, self.now_us);
+                }
             }
         }
     }
@@ -162,7 +198,7 @@ impl Simulator<'_> {
         let HealthyDelivery { sent_us, elapsed_us, bound_us, path } = delivery;
         self.observe_trees(path.iter().copied());
         let checker = &mut self.healthy_paths;
-        if self.now_us >= checker.end_us || !path.iter().all(|&node| checker.is_settled(node, sent_us)) {
+        if self.now_us >= checker.end_us || !path.iter().all(|&node| checker.is_settled(node, id, sent_us)) {
             return;
         }
         checker.check_count += 1;

@@ -146,6 +146,7 @@ impl<'a> Simulator<'a> {
         scenario.validate()?;
         let mut configs = build_node_configs(scenario, options.tree_count, options.redundancy, options.seed)?;
         configs.iter_mut().for_each(override_config);
+        let healthy_paths = HealthyPathChecker::new(scenario, configs[0].federation.clone(), options.redundancy);
         let empty_disk = Disk::default();
         let hosts = configs.into_iter().zip(scenario.list_links_by_node()).map(|(config, link_indexes)| Host {
             config,
@@ -173,7 +174,7 @@ impl<'a> Simulator<'a> {
             id_strings: FxHashMap::default(),
             recorder: Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true }),
             delays: DelayTracer::new(scenario),
-            healthy_paths: HealthyPathChecker::new(scenario),
+            healthy_paths,
             seed_rng: Xoshiro256PlusPlus::seed_from_u64(!options.seed),
             stopped_totals: ProtocolTotals::default(),
             arrival_filter: None,
@@ -220,6 +221,7 @@ impl<'a> Simulator<'a> {
                 return Ok(false);
             };
             self.now_us = time_us;
+            self.poll_trees();
             match source {
                 EventSource::Fault => self.process_fault_step()?,
                 EventSource::Arrival => self.process_arrival()?,
@@ -236,7 +238,6 @@ impl<'a> Simulator<'a> {
         let deadline_us = self.scenario.get_deadline_us();
         loop {
             self.run_until_time(deadline_us.min(self.now_us + COMPLETION_POLL_INTERVAL_US))?;
-            self.observe_trees(0..self.hosts.len());
             observe(self);
             if self.now_us >= deadline_us || self.is_complete() {
                 return Ok(());

@@ -1,0 +1,182 @@
+//! Builds small scenarios, and observes their runs.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use thicket_core::{Event, Gap, TimelineEntry};
+use thicket_sim::checker::CheckResult;
+use thicket_sim::fuzz::run_to_convergence;
+use thicket_sim::scenario::{
+    Action, ActionKind, Fault, FaultKind, Link, Node, NodeFault, NodeSelector, Priority, Room, Scenario,
+    convert_seconds_to_us, convert_us_to_seconds,
+};
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
+
+/// The trees of every test topology have settled by this time.
+pub const START_S: f64 = 1200.0;
+/// The room that has every node.
+pub const ALL_NODES_ROOM: usize = 0;
+/// The room that has the nodes with even indexes.
+pub const EVEN_NODES_ROOM: usize = 1;
+
+/// Returns lossless links of `bps` with 2 s latency and 40% jitter, and two rooms.
+pub fn build_network(bps: u32, edges: impl IntoIterator<Item = (usize, usize)>) -> Scenario {
+    let build_link = |(index, (a, b))| Link {
+        jitter: 0.4,
+        frame_overhead_bytes: 6,
+        ..Link::new(format!("l{index}"), a, b, bps, 2000)
+    };
+    let links: Vec<Link> = edges.into_iter().enumerate().map(build_link).collect();
+    let node_indexes = 0..=links.iter().flat_map(Link::get_ends).max().unwrap();
+    Scenario {
+        name: "test".to_owned(),
+        duration_s: START_S,
+        drain_s: 5.0 * 86_400.0,
+        nodes: node_indexes.clone().map(|index| Node::new(format!("n{index}"))).collect(),
+        links,
+        rooms: vec![
+            Room { name: "all".to_owned(), nodes: node_indexes.clone().collect() },
+            Room { name: "even".to_owned(), nodes: node_indexes.step_by(2).collect() },
+        ],
+        ..Scenario::default()
+    }
+}
+
+/// Link `i` joins nodes `i` and `i + 1`.
+pub fn build_chain(node_count: usize, bps: u32) -> Scenario {
+    build_network(bps, (1..node_count).map(|node| (node - 1, node)))
+}
+
+/// Returns a ring of 12 nodes with chords, which stays connected after the loss of any 3 nodes or links.
+pub fn build_mesh() -> Scenario {
+    build_network(1200, [1, 3].into_iter().flat_map(|step| (0..12).map(move |node| (node, (node + step) % 12))))
+}
+
+/// Returns [`build_mesh`] with a message every 3 s for 30 minutes.
+pub fn build_loaded_mesh() -> Scenario {
+    let mut scenario = build_mesh();
+    scenario.add_load(START_S..START_S + 1800.0, 3.0, 0..12);
+    scenario
+}
+
+pub trait ScenarioBuilder {
+    fn add_action(&mut self, at_s: f64, node: usize, user: &str, kind: ActionKind);
+    fn add_fault(&mut self, at_s: f64, duration_s: Option<f64>, kind: FaultKind);
+
+    fn add_message(&mut self, at_s: f64, node: usize, body: &str) {
+        self.add_room_message(at_s, node, ALL_NODES_ROOM, Priority::Normal, body);
+    }
+
+    fn add_room_message(&mut self, at_s: f64, node: usize, room: usize, priority: Priority, body: &str) {
+        self.add_action(at_s, node, "amina", ActionKind::Message { room, priority, body: body.to_owned() });
+    }
+
+    /// Adds a message every `interval_s`, from each of `origins` in turn, in both rooms and with both priorities.
+    fn add_load(&mut self, period_s: Range<f64>, interval_s: f64, origins: Range<usize>) {
+        let message_count = ((period_s.end - period_s.start) / interval_s) as usize;
+        for (index, node) in origins.cycle().take(message_count).enumerate() {
+            let room = if node % 2 == 0 && index % 5 < 2 { EVEN_NODES_ROOM } else { ALL_NODES_ROOM };
+            let priority = if index % 7 == 6 { Priority::Urgent } else { Priority::Normal };
+            let at_s = period_s.start + index as f64 * interval_s;
+            self.add_room_message(at_s, node, room, priority, &format!("report at {at_s:.1}"));
+        }
+    }
+
+    fn add_cut(&mut self, at_s: f64, duration_s: f64, link: usize) {
+        self.add_fault(at_s, Some(duration_s), FaultKind::CutLink { link, from: None });
+    }
+
+    fn add_node_fault(&mut self, at_s: f64, duration_s: Option<f64>, node: usize, fault: NodeFault) {
+        self.add_fault(at_s, duration_s, FaultKind::Node { node: NodeSelector::Index(node), fault });
+    }
+}
+
+impl ScenarioBuilder for Scenario {
+    fn add_action(&mut self, at_s: f64, node: usize, user: &str, kind: ActionKind) {
+        let at_us = convert_seconds_to_us(at_s);
+        let index = self.workload.partition_point(|action| action.at_us <= at_us);
+        self.workload.insert(index, Action { at_us, node, user: user.to_owned(), kind });
+        self.duration_s = self.duration_s.max(at_s);
+    }
+
+    fn add_fault(&mut self, at_s: f64, duration_s: Option<f64>, kind: FaultKind) {
+        self.faults.push(Fault { at_s, duration_s, kind });
+    }
+}
+
+/// Raw text lets a test find a message by its body.
+pub fn build_options() -> SimulatorOptions {
+    SimulatorOptions { raw_text: true, ..SimulatorOptions::default() }
+}
+
+pub fn start_simulator(scenario: &Scenario) -> Simulator<'_> {
+    Simulator::new(scenario, build_options()).unwrap()
+}
+
+pub fn run_until_second(simulator: &mut Simulator, time_s: f64) {
+    simulator.run_until_time(convert_seconds_to_us(time_s)).unwrap();
+}
+
+/// Requires that the run keeps every promise, delivers everything and returns to idle traffic.
+#[track_caller]
+pub fn assert_convergence(simulator: Simulator) -> CheckResult {
+    match run_to_convergence(simulator) {
+        Ok(result) => result,
+        Err(failure) => panic!("{failure}"),
+    }
+}
+
+/// Runs `scenario` under [`assert_convergence`].
+#[track_caller]
+pub fn run_scenario(scenario: &Scenario) -> (CheckResult, EventLog) {
+    let mut simulator = start_simulator(scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    (assert_convergence(simulator), events)
+}
+
+#[track_caller]
+pub fn assert_at_most(actual: impl Into<Option<f64>>, limit: f64) {
+    let actual = actual.into().unwrap_or(f64::INFINITY);
+    assert!(actual <= limit, "{actual} exceeds the limit {limit}");
+}
+
+pub fn list_gaps(simulator: &Simulator, node: usize) -> Vec<Gap> {
+    let entries = simulator.get_disk(node).contents.get_timeline().iter();
+    entries.filter_map(|entry| if let TimelineEntry::Gap(gap) = entry { Some(*gap) } else { None }).collect()
+}
+
+/// The time in seconds, the node and the value of every event.
+#[derive(Clone, Default)]
+pub struct EventLog(Rc<RefCell<Vec<(f64, usize, Event)>>>);
+
+impl EventLog {
+    pub fn attach_to(simulator: &mut Simulator) -> Self {
+        let log = Self::default();
+        let entries = log.0.clone();
+        simulator.set_event_filter(move |time_us, node, event| {
+            entries.borrow_mut().push((convert_us_to_seconds(time_us), node, event.clone()));
+            vec![event]
+        });
+        log
+    }
+
+    /// Returns the time of the first event of `node` that satisfies `predicate`.
+    pub fn find_time_s(&self, node: usize, predicate: impl Fn(&Event) -> bool) -> Option<f64> {
+        self.0.borrow().iter().find(|entry| entry.1 == node && predicate(&entry.2)).map(|entry| entry.0)
+    }
+
+    pub fn find_shown_time_s(&self, node: usize, body: &str) -> Option<f64> {
+        self.find_time_s(
+            node,
+            |event| matches!(event, Event::Shown(message, _) if message.payload.bytes == body.as_bytes()),
+        )
+    }
+
+    pub fn find_held_time_s(&self, node: usize, body: &str) -> Option<f64> {
+        self.find_time_s(
+            node,
+            |event| matches!(event, Event::Held(message) if message.payload.bytes == body.as_bytes()),
+        )
+    }
+}
