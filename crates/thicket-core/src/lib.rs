@@ -7,6 +7,8 @@ pub mod directory;
 mod engine;
 mod event;
 mod federation;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod hints;
 mod link;
 mod log;

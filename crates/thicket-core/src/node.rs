@@ -30,7 +30,7 @@ pub struct Transmit {
     pub messages: Vec<MessageId>,
 }
 
-struct Failure {
+pub(crate) struct Failure {
     error: StorageError,
     restart_at: Instant,
 }
@@ -47,7 +47,7 @@ struct Failure {
 pub struct Node<S> {
     config: Arc<Config>,
     rng: ChaCha12Rng,
-    engine: Result<Box<Engine>, Failure>,
+    pub(crate) engine: Result<Box<Engine>, Failure>,
     /// A monotonic time, and the Unix time in seconds at that moment.
     wall_clock: (Instant, u64),
     committed_at: Instant,

@@ -75,7 +75,7 @@ pub struct FrameSummary {
 }
 
 pub struct Session {
-    cipher: FrameCipher,
+    pub cipher: FrameCipher,
     window: ReceiveWindow,
     highest_received: Option<u64>,
     parity_decoder: ParityDecoder,

@@ -1,0 +1,229 @@
+//! Entry points for the `cargo fuzz` targets in `fuzz/`, and property tests of the same functions.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::link::Link;
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::control::{BatchCoder, Record};
+use crate::wire::frame::FrameHeader;
+use crate::wire::item::Item;
+use crate::wire::lineage::{decode_lineage, encode_lineage};
+use crate::*;
+
+const TREE_COUNT: usize = 2;
+const NODE_COUNT: usize = 3;
+const LATENCY: Duration = Duration::from_millis(500);
+/// More timeouts and datagrams than this in one operation of a script mean that a node is in a busy loop.
+const MAX_STEP_COUNT: usize = 200_000;
+
+fn decode_records(payload: &Payload) -> Vec<Record> {
+    let (mut reader, mut coder) = (BitReader::new(payload), BatchCoder::new(TREE_COUNT));
+    std::iter::from_fn(|| coder.decode(&mut reader).ok()).collect()
+}
+
+/// Decodes `input` as each part of the wire format, and asserts that a decoded value survives a round trip.
+pub fn check_wire_round_trips(input: &[u8]) {
+    let payload = Payload::from(input.to_vec());
+    let encode_records = |records: Vec<Record>| {
+        let (mut writer, mut coder) = (BitWriter::default(), BatchCoder::new(TREE_COUNT));
+        records.iter().for_each(|record| coder.encode(record, &mut writer));
+        (records.len(), writer.into_payload())
+    };
+    // The decoder accepts fields that the encoder omits as unused, so the comparison is between encodings.
+    let encoded = encode_records(decode_records(&payload));
+    assert_eq!(encode_records(decode_records(&encoded.1)), encoded);
+
+    if let Ok(entries) = decode_lineage(&payload) {
+        assert_eq!(decode_lineage(&encode_lineage(&entries)), Ok(entries));
+    }
+    if let Ok(header) = FrameHeader::decode(&mut BitReader::new(&payload)) {
+        let mut writer = BitWriter::default();
+        header.encode(&mut writer);
+        assert_eq!(FrameHeader::decode(&mut BitReader::new(writer.as_payload())), Ok(header));
+    }
+    let (flow_count, minute) = (5, 30_000_000);
+    if let Ok(Some(item)) = Item::decode(&mut BitReader::new(&payload), flow_count, minute, None) {
+        let mut writer = BitWriter::default();
+        item.encode(flow_count, minute, None, &mut writer);
+        assert_eq!(Item::decode(&mut BitReader::new(writer.as_payload()), flow_count, minute, None), Ok(Some(item)));
+    }
+}
+
+/// Runs three nodes in memory, of which node 0 has valid keys and misbehaves as `script` says. Each operation is a
+/// code, a parameter, a length and that many bytes.
+pub fn run_hostile_peer(mut script: &[u8]) {
+    let mut network = Network::new(1 + script.len() % 2);
+    network.advance_time(90);
+    while let [code, parameter, length, rest @ ..] = script {
+        let (bytes, parameter) = (&rest[..rest.len().min(usize::from(length % 32))], usize::from(*parameter));
+        script = &rest[bytes.len()..];
+        let (now, node, link) = (network.now, parameter % NODE_COUNT, LinkId(parameter % 2));
+        let room = RoomId::from_configured_index(bytes.len() % 2);
+        match code % 16 {
+            0..4 => {
+                let sessions = network.get_link(0, link).session.iter_mut();
+                for (session, records) in sessions.zip([decode_records(&bytes.to_vec().into())]) {
+                    records.into_iter().for_each(|record| _ = session.control.enqueue_record(record));
+                }
+            }
+            4..7 => network.edits.push_back(Edit::ReplaceTail { offset: parameter, bytes: bytes.to_vec() }),
+            7..9 => network.edits.push_back(Edit::FlipBit(parameter)),
+            9..12 => {
+                let payload = bytes.repeat(1 + parameter / 32).into();
+                let draft =
+                    Draft { room, kind: MessageKind::Text, priority: Priority::Normal, user: "amina".into(), payload };
+                _ = network.nodes[node].send_message(now, draft);
+            }
+            12 => network.nodes[node].send_hint(now, "amina".into(), HintKind::Typing(room)),
+            13 => _ = network.nodes[node].handle_datagram(now, link, &bytes.repeat(2)),
+            14 => network.restart_node(node),
+            _ => network.advance_time(parameter as u64 * 8),
+        }
+        network.advance_time(3);
+    }
+    network.advance_time(60);
+}
+
+/// A change to the plaintext of a frame.
+enum Edit {
+    FlipBit(usize),
+    ReplaceTail { offset: usize, bytes: Vec<u8> },
+}
+
+/// A ring in which link 0 of each node leads to link 1 of the next.
+struct Network {
+    now: Instant,
+    configs: Vec<Config>,
+    nodes: Vec<Node<MemoryStorage>>,
+    /// The arrival time, the receiver, its link and the datagram.
+    in_flight: VecDeque<(Instant, usize, LinkId, Vec<u8>)>,
+    /// Applied to the next frames of node 0.
+    edits: VecDeque<Edit>,
+}
+
+fn get_peer(node: usize, link: LinkId) -> (usize, LinkId) {
+    ((node + 1 + link.0) % NODE_COUNT, LinkId(1 - link.0))
+}
+
+fn build_config(node: usize, federation: &Arc<Federation>) -> Config {
+    let get_private_key = |node: usize| [node as u8 + 1; 32];
+    let build_link = |link| LinkConfig {
+        peer: ServerId(get_peer(node, link).0 as u16),
+        peer_public_key: derive_public_key(&get_private_key(get_peer(node, link).0)),
+        bps: 2000.0,
+        latency: LATENCY,
+        jitter: 0.4,
+        frame_overhead_bytes: 6,
+        mtu_bytes: 100,
+        block_bytes: 1,
+        preamble: Duration::ZERO,
+        turnaround: None,
+        budget: None,
+        modem: (node == 1).then_some(0),
+    };
+    Config {
+        server: ServerId(node as u16),
+        private_key: get_private_key(node),
+        previous_private_key: None,
+        federation: federation.clone(),
+        links: [LinkId(0), LinkId(1)].map(build_link).into(),
+        modems: vec![ModemConfig { bps: 2000.0, budget: None }],
+        text_model: 0,
+    }
+}
+
+impl Network {
+    fn new(redundancy: usize) -> Self {
+        let rooms = [&[0, 1, 2][..], &[0, 2]].map(|members| members.iter().copied().map(ServerId).collect());
+        let federation = Arc::new(Federation::new(rooms.into(), TREE_COUNT, redundancy).unwrap());
+        let configs = (0..NODE_COUNT).map(|node| build_config(node, &federation)).collect();
+        let (now, nodes, in_flight, edits) = Default::default();
+        let mut network = Self { now, configs, nodes, in_flight, edits };
+        (0..NODE_COUNT).for_each(|node| network.start_node(node, MemoryStorage::default()));
+        network
+    }
+
+    fn start_node(&mut self, node: usize, storage: MemoryStorage) {
+        let mut seed = [node as u8; 32];
+        seed[..8].copy_from_slice(&self.now.as_micros().to_le_bytes());
+        self.nodes.insert(node, Node::new(self.configs[node].clone(), storage, seed, self.now, 0).unwrap());
+    }
+
+    fn restart_node(&mut self, node: usize) {
+        let storage = self.nodes.remove(node).into_storage();
+        self.start_node(node, storage);
+    }
+
+    fn get_link(&mut self, node: usize, link: LinkId) -> &mut Link {
+        &mut self.nodes[node].engine.as_mut().ok().expect("the storage never fails").links[link]
+    }
+
+    fn advance_time(&mut self, seconds: u64) {
+        let deadline = self.now + Duration::from_secs(seconds);
+        (0..NODE_COUNT).for_each(|node| self.flush_node(node));
+        for _ in 0..MAX_STEP_COUNT {
+            let timeouts = self.nodes.iter().map(Node::poll_timeout).zip(0..);
+            let (time, node) = timeouts.chain(self.in_flight.front().map(|frame| (frame.0, frame.1))).min().unwrap();
+            self.now = time.clamp(self.now, deadline);
+            if time > deadline {
+                return self.nodes.iter().for_each(|node| assert_eq!(node.get_status(deadline).storage_error, None));
+            }
+            match self.in_flight.pop_front_if(|frame| (frame.0, frame.1) == (time, node)) {
+                Some((.., link, datagram)) => _ = self.nodes[node].handle_datagram(self.now, link, &datagram),
+                None => self.nodes[node].handle_timeout(self.now),
+            }
+            self.flush_node(node);
+        }
+        panic!("{MAX_STEP_COUNT} steps did not advance the time from {:?} to {deadline:?}", self.now);
+    }
+
+    fn flush_node(&mut self, node: usize) {
+        self.nodes[node].commit(self.now).unwrap();
+        while let Some(Transmit { link, datagram, .. }) = self.nodes[node].poll_transmit(self.now) {
+            assert!(datagram.len() <= self.configs[node].links[link.0].mtu_bytes);
+            let (peer, peer_link) = get_peer(node, link);
+            let datagram = if node == 0 { self.edit_frame(link, &datagram).unwrap_or(datagram) } else { datagram };
+            self.in_flight.push_back((self.now + LATENCY, peer, peer_link, datagram));
+        }
+        while self.nodes[node].poll_event().is_some() {}
+    }
+
+    /// Returns `None` if no edit is pending, or if `datagram` of node 0 is not a frame of the receiver's session.
+    fn edit_frame(&mut self, link: LinkId, datagram: &[u8]) -> Option<Vec<u8>> {
+        let (peer, peer_link) = get_peer(0, link);
+        let receiver = self.get_link(peer, peer_link).session.as_ref()?;
+        let (number, mut plaintext) =
+            receiver.cipher.decrypt_frame(receiver.get_first_unresolved_received(), datagram)?;
+        let length = plaintext.len();
+        match self.edits.pop_front()? {
+            Edit::FlipBit(index) => plaintext[index / 8 % length] ^= 0x80 >> (index % 8),
+            Edit::ReplaceTail { offset, bytes } => plaintext = [&plaintext[..offset % (length + 1)], &bytes].concat(),
+        }
+        Some(self.get_link(0, link).session.as_ref()?.cipher.encrypt_frame(number, &plaintext))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    /// Runs of zeros select the long codes, and so the rare record types and the large values.
+    fn generate_bytes(max_length: usize) -> impl Strategy<Value = Vec<u8>> {
+        vec(prop_oneof![6 => any::<u8>(), 1 => 0..16u8, 1 => Just(0)], 0..max_length)
+    }
+
+    proptest! {
+        #[test]
+        fn decoded_values_survive_round_trip(inputs in vec(generate_bytes(64), 50)) {
+            inputs.iter().for_each(|input| super::check_wire_round_trips(input));
+        }
+
+        #[test]
+        fn authenticated_peer_causes_no_panic_or_busy_loop(script in generate_bytes(600)) {
+            super::run_hostile_peer(&script);
+        }
+    }
+}

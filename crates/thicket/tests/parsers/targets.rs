@@ -1,0 +1,73 @@
+//! Passes arbitrary bytes to each parser outside the wire format. The `cargo fuzz` targets include this file too.
+
+use std::fs;
+
+use thicket_codec::{MAX_TEXT_BYTES, Model};
+use thicket_core::directory::Directory;
+use thicket_core::{LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
+use thicket_server::config::ServerConfig;
+use thicket_server::keys::{CoalitionKey, PublicKey, ServerKey};
+use thicket_server::provision::FederationFile;
+use thicket_server::roster::{Roster, parse_update_file};
+use thicket_sim::checker::check_files;
+use thicket_sim::scenario::Scenario;
+use thicket_store::timeline::Cursor;
+
+/// The file name and a valid content of each file of a run.
+pub const RUN_FILES: [(&str, &str); 4] = [
+    ("scenario.json", include_str!("samples/scenario.json")),
+    ("workload.jsonl", include_str!("samples/workload.jsonl")),
+    ("history.jsonl", include_str!("samples/history.jsonl")),
+    ("frames.jsonl", include_str!("samples/frames.jsonl")),
+];
+
+/// Decodes `input` as coded text, and checks its round trip as text.
+pub fn check_text_codec(input: &[u8]) {
+    let model = Model::get_builtin();
+    if let Ok(text) = model.decode(input, input.len() * 8 - input.len() % 8) {
+        assert!(text.len() <= MAX_TEXT_BYTES);
+    }
+    let text = String::from_utf8_lossy(input);
+    if let Ok(coded) = model.encode(&text) {
+        assert_eq!(model.decode(&coded.bytes, coded.bit_count).unwrap(), text);
+    }
+}
+
+/// Applies the records that `input` separates by 0xff, from alternating origins and rooms.
+pub fn apply_directory_records(input: &[u8]) {
+    let mut directory = Directory::new(ServerId(0));
+    for (bytes, sequence) in input.split(|&byte| byte == 0xff).zip(1..) {
+        directory.apply_message(&Message {
+            id: MessageId { log: LogId { origin: ServerId(sequence as u16 % 3), incarnation: 0 }, sequence },
+            room: if sequence % 2 == 0 { RoomId::FEDERATION } else { RoomId::from_creator(ServerId(1), 0) },
+            kind: MessageKind::Directory,
+            priority: Priority::Normal,
+            user: "amina".into(),
+            sent_minute: 0,
+            text_model: 0,
+            payload: bytes.to_vec().into(),
+        });
+    }
+}
+
+/// Parses `input` as each file and each identifier that an operator or a client supplies. Nothing is started.
+pub fn parse_operator_input(input: &[u8]) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, input).unwrap();
+    _ = (ServerConfig::load(file.path()), Roster::load(file.path()), FederationFile::load(file.path()));
+    _ = (ServerKey::load(file.path()), CoalitionKey::load(file.path()), Model::open(file.path()));
+    let text = String::from_utf8_lossy(input);
+    _ = (text.parse::<MessageId>(), text.parse::<Cursor>(), text.parse::<PublicKey>());
+    let roster = Roster { coalition_key: Some(PublicKey([9; 32])), ..Roster::default() };
+    assert!(roster.verify_update(input).is_err() && parse_update_file(&text, &roster).is_err());
+}
+
+/// Checks a run in which `input` replaces entry `file_index` of [`RUN_FILES`]. Returns whether every file parsed.
+pub fn parse_run_file(file_index: usize, input: &[u8]) -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    for (index, (name, content)) in RUN_FILES.into_iter().enumerate() {
+        fs::write(directory.path().join(name), if index == file_index { input } else { content.as_bytes() }).unwrap();
+    }
+    let scenario = Scenario::load(&directory.path().join(RUN_FILES[0].0));
+    scenario.and_then(|scenario| check_files(&scenario, directory.path(), 1)).is_ok()
+}
