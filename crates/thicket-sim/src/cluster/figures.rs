@@ -17,6 +17,8 @@ pub struct ClusterFigures {
     pub emulator_lag: LagSummary,
     /// From the time of a workload action until it was passed to its node's client, in scenario time.
     pub client_lag: LagSummary,
+    /// The scenario time that it took to launch all the processes of one host.
+    pub launch_duration_s: f64,
     pub unroutable_datagrams: u64,
     /// The number of failed sends and hints, by cause.
     pub request_errors: BTreeMap<String, u64>,
@@ -51,6 +53,7 @@ impl ClusterFigures {
         self.time_scale = other.time_scale;
         self.emulator_lag.merge_summary(&other.emulator_lag);
         self.client_lag.merge_summary(&other.client_lag);
+        self.launch_duration_s = self.launch_duration_s.max(other.launch_duration_s);
         self.unroutable_datagrams += other.unroutable_datagrams;
         for (cause, count) in &other.request_errors {
             *self.request_errors.entry(cause.clone()).or_default() += count;
@@ -68,6 +71,7 @@ impl ClusterFigures {
             ("CPU, whole run", self.summarize_nodes("% of a core", get_mean_cpu_percent)),
             ("CPU, busiest minute", self.summarize_nodes("% of a core", |usage| usage.peak_cpu_percent)),
             ("time scale", self.time_scale.to_string()),
+            ("launch duration", format!("{:.1} s", self.launch_duration_s)),
             ("emulator lag", self.emulator_lag.to_string()),
             ("client lag", self.client_lag.to_string()),
         ];

@@ -18,7 +18,9 @@ use crate::emulator::{Emulator, EmulatorOptions, LagHistogram, Offer, Reachabili
 use crate::fault_schedule::{FaultPhase, FaultSchedule, FaultStep};
 use crate::history::compute_body_crc32;
 use crate::progress::create_progress_bar;
-use crate::scenario::{ActionKind, FaultKind, MICROSECONDS_PER_SECOND, NodeFault, Scenario, ScenarioNames};
+use crate::scenario::{
+    ActionKind, FaultKind, MICROSECONDS_PER_SECOND, NodeFault, Scenario, ScenarioNames, convert_us_to_seconds,
+};
 
 /// The real time between two reads of the nodes' traces. A record is released one interval after its time.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(250);
@@ -157,8 +159,11 @@ impl<'a> Runner<'a> {
     }
 
     fn start_nodes(&mut self) -> Result<()> {
-        self.apply_faults(self.clock.get_now_us())?;
-        (0..self.scenario.nodes.len()).try_for_each(|node| self.apply_condition(node, self.clock.get_now_us()))
+        let start_us = self.clock.get_now_us();
+        self.apply_faults(start_us)?;
+        (0..self.scenario.nodes.len()).try_for_each(|node| self.apply_condition(node, self.clock.get_now_us()))?;
+        self.figures.launch_duration_s = convert_us_to_seconds(self.clock.get_now_us() - start_us);
+        Ok(())
     }
 
     /// Returns whether the workload and every step of the faults are at or before `time_us`.

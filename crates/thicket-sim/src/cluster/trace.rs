@@ -34,7 +34,8 @@ impl TraceReader {
             if !self.line.ends_with(b"\n") {
                 return Ok(None);
             }
-            let record: TraceRecord = serde_json::from_slice(&self.line).context("the trace has an invalid line")?;
+            let record: TraceRecord =
+                serde_json::from_slice(&self.line).context("a line is invalid, as after a write to a full disk")?;
             self.line.clear();
             let node = self.node;
             let event = match record.event {

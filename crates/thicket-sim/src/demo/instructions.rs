@@ -29,7 +29,7 @@ of {rates} bps with {latencies} s of latency.
 Open two of these URLs, sign in, and write in the room {room:?}. A message takes several seconds a hop.
 
 Or, from other terminals:
-  {thicket} tail --url {last_url} --token {last_token}
+  {thicket} tail --url {last_url} --token {last_token} {room}
   {thicket} send --url {first_url} --token {first_token} {room} 'Water arrives at 14:00'
 
 Cut a camp off, keep writing, then heal its links and watch it catch up:

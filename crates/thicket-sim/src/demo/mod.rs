@@ -7,10 +7,11 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
+use thicket_core::ServerId;
 use thicket_server::accounts::{Accounts, generate_password};
 use thicket_server::config::ServerConfig;
 use thicket_server::files::create_private_file;
@@ -122,16 +123,25 @@ impl Demo {
         })
     }
 
-    /// Waits until every server answers and the trees span the camps, and then writes `demo.json`.
-    pub async fn wait_until_ready(&mut self) -> Result<()> {
+    /// Waits until every server answers requests.
+    pub async fn wait_for_servers(&mut self) -> Result<()> {
         let (start_time, http_client) = (Instant::now(), create_http_client()?);
-        loop {
+        while let Err(error) = self.fetch_roots(&http_client).await {
             self.processes.iter_mut().flatten().try_for_each(ServerProcess::check_running)?;
-            match self.are_trees_formed(&http_client).await {
-                Ok(are_formed) if are_formed || start_time.elapsed() > TREE_FORMATION_TIMEOUT => break,
-                Err(error) if start_time.elapsed() > SERVER_START_TIMEOUT => return Err(error),
-                _ => tokio::time::sleep(POLL_INTERVAL).await,
-            }
+            ensure!(start_time.elapsed() < SERVER_START_TIMEOUT, error);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until all servers agree on the root of every tree, and then writes `demo.json`.
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        let (start_time, http_client) = (Instant::now(), create_http_client()?);
+        let are_agreed = |roots: Vec<Option<_>>| roots[0].is_some() && roots.iter().all_equal();
+        while !self.fetch_roots(&http_client).await.is_ok_and(are_agreed)
+            && start_time.elapsed() < TREE_FORMATION_TIMEOUT
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
         let temporary_path = self.manifest_path.with_added_extension("new");
         ignore_not_found(fs::remove_file(&temporary_path))?;
@@ -158,15 +168,15 @@ impl Demo {
         }
     }
 
-    /// Returns whether all servers agree on the root of every tree.
-    async fn are_trees_formed(&self, http_client: &reqwest::Client) -> Result<bool> {
+    /// Returns, for each server, the roots of its trees, or `None` if it lacks one.
+    async fn fetch_roots(&self, http_client: &reqwest::Client) -> Result<Vec<Option<Vec<ServerId>>>> {
         let mut roots_by_node = Vec::new();
         for node in &self.manifest.nodes {
             let status = fetch_status(http_client, &node.config).await;
             let status = status.with_context(|| format!("server {:?} does not answer", node.name))?;
             roots_by_node.push(status.trees.iter().map(|tree| tree.root).collect::<Option<Vec<_>>>());
         }
-        Ok(roots_by_node.iter().all(|roots| roots.is_some() && *roots == roots_by_node[0]))
+        Ok(roots_by_node)
     }
 }
 

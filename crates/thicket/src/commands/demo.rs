@@ -32,6 +32,7 @@ impl Command {
         let start_time = Instant::now();
         let program = std::env::args_os().next().map_or("thicket".into(), PathBuf::from);
         let mut demo = Demo::start(&std::env::current_exe()?, self.node_count, self.directory.as_deref())?;
+        demo.wait_for_servers().await?;
         writeln!(stdout(), "{}", demo.format_instructions(&program))?;
         writeln!(stdout(), "The camps are connecting. You can sign in already.")?;
         demo.wait_until_ready().await?;

@@ -5,13 +5,13 @@ use serde_json::json;
 use thicket_sim::checker::check_files;
 use thicket_sim::scenario::{FaultKind, NodeSelector, Scenario, convert_us_to_seconds};
 
-use crate::support::{NODE_COUNT, Program, create_scenario, list_node_processes, read_json, wait_until};
+use crate::support::{Program, RING_SIZE, create_scenario, list_node_processes, read_json, wait_until};
 
 /// Starts a cluster that runs for an hour, with one node paused, and waits for all its processes.
 fn start_long_cluster() -> (tempfile::TempDir, Program) {
     let directory = create_scenario(3600, json!([{"at_s": 0, "kind": "pause_node", "node": "n1"}]));
     let mut cluster = Program::spawn(directory.path(), "cluster run scenario.json --out out");
-    cluster.wait_while_running(|_| list_node_processes(directory.path()).len() == NODE_COUNT);
+    cluster.wait_while_running(|_| list_node_processes(directory.path()).len() == RING_SIZE);
     (directory, cluster)
 }
 
@@ -81,7 +81,7 @@ fn unscheduled_node_exit_fails_the_run() {
 fn refuses_output_directory_of_active_run() {
     let (directory, _cluster) = start_long_cluster();
     Program::spawn(directory.path(), "cluster run scenario.json --out out").expect_error("in use by another run");
-    assert_eq!(list_node_processes(directory.path()).len(), NODE_COUNT);
+    assert_eq!(list_node_processes(directory.path()).len(), RING_SIZE);
 }
 
 #[test]

@@ -1,5 +1,3 @@
-use std::path::Path;
-
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
@@ -7,11 +5,11 @@ use thicket_sim::demo::Manifest;
 
 use crate::support::{Program, list_node_processes, read_json, wait_until};
 
-fn start_demo(directory: &Path) -> (Program, Manifest) {
-    let mut demo = Program::spawn(directory, "demo --nodes 2 --dir demo");
-    let manifest_path = directory.join("demo/demo.json");
-    demo.wait_while_running(|_| manifest_path.exists());
-    (demo, serde_json::from_value(read_json(manifest_path)).unwrap())
+const DEMO_ARGUMENTS: &str = "demo --nodes 2 --dir demo";
+
+/// Returns the arguments of the first command in the demo's instructions that start with `prefix`.
+fn find_printed_arguments(demo: &Program, prefix: &str) -> String {
+    demo.read_output().lines().find_map(|line| Some(line[line.find(prefix)?..].to_owned())).unwrap()
 }
 
 /// Posts `body` to the room of `node`, or reads its messages. Returns `None` if the request fails.
@@ -33,7 +31,10 @@ fn request_messages(manifest: &Manifest, node: usize, body: Option<&str>) -> Opt
 #[test]
 fn delivers_to_manually_restarted_node_and_keeps_history() {
     let directory = tempfile::tempdir().unwrap();
-    let (mut demo, manifest) = start_demo(directory.path());
+    let mut demo = Program::spawn(directory.path(), DEMO_ARGUMENTS);
+    let manifest_path = directory.path().join("demo/demo.json");
+    demo.wait_while_running(|_| manifest_path.exists());
+    let manifest: Manifest = serde_json::from_value(read_json(manifest_path)).unwrap();
     let has_message =
         |manifest: &Manifest| request_messages(manifest, 1, None).is_some_and(|text| text.contains("Water"));
 
@@ -50,6 +51,10 @@ fn delivers_to_manually_restarted_node_and_keeps_history() {
     assert_eq!(list_node_processes(directory.path()), []);
 
     Program::spawn(directory.path(), "demo --nodes 3 --dir demo").expect_error("holds a demo of 2 nodes");
-    let (_demo, manifest) = start_demo(directory.path());
-    assert!(has_message(&manifest));
+    let mut demo = Program::spawn(directory.path(), DEMO_ARGUMENTS);
+    demo.wait_while_running(|demo| demo.read_output().contains("You can sign in"));
+    let tail_arguments = find_printed_arguments(&demo, "tail --url") + " --no-follow";
+    assert!(Program::spawn(directory.path(), &tail_arguments).expect_success().contains("Water at 14:00"));
+    let cut_arguments = find_printed_arguments(&demo, "link --socket");
+    assert!(Program::spawn(directory.path(), &cut_arguments).expect_success().contains(" cut "));
 }

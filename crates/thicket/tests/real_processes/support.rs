@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use thicket_sim::scenario::{Action, ActionKind, PresenceStatus, Priority, Scenario};
 
 const TIMEOUT: Duration = Duration::from_secs(240);
-pub const NODE_COUNT: usize = 6;
+pub const RING_SIZE: usize = 6;
 
 /// A `thicket` process. Dropping it kills the process.
 pub struct Program {
@@ -97,8 +97,8 @@ pub fn read_json(path: PathBuf) -> Value {
 
 /// Returns a directory with the scenario of a ring with one chord, whose nodes `n0` to `n5` send in turn every 4 s.
 pub fn create_scenario(duration_s: u64, faults: Value) -> tempfile::TempDir {
-    let names: Vec<_> = (0..NODE_COUNT).map(|node| format!("n{node}")).collect();
-    let ends = (0..NODE_COUNT).map(|node| (node, (node + 1) % NODE_COUNT)).chain([(0, 3)]);
+    let names: Vec<_> = (0..RING_SIZE).map(|node| format!("n{node}")).collect();
+    let ends = (0..RING_SIZE).map(|node| (node, (node + 1) % RING_SIZE)).chain([(0, 3)]);
     let links = ends.map(|(a, b)| {
         json!({"name": format!("l{a}{b}"), "a": names[a], "b": names[b],
                "bps": 1200, "latency_ms": 1500, "jitter": 0.4, "loss": 0.02})
@@ -118,7 +118,7 @@ pub fn create_scenario(duration_s: u64, faults: Value) -> tempfile::TempDir {
                 _ => ActionKind::Typing { room: 0 },
             },
         ];
-        let (at_us, node) = (at_s * 1_000_000, index % NODE_COUNT);
+        let (at_us, node) = (at_s * 1_000_000, index % RING_SIZE);
         scenario.workload.extend(kinds.map(|kind| Action { at_us, node, user: "amina".to_owned(), kind }));
     }
     let directory = tempfile::tempdir().unwrap();
