@@ -52,7 +52,7 @@ strings of different lengths are different codes. `bit_count` comes out 1.2 to 1
 tokens. Final punctuation would predict the end a second time, so normalization moves it to the front; I estimate one
 bit for that, but did not train without it.
 
-| Code for the length, on an early network | Bits |
+| Code for the length, on an early network; all but the table are computed from cross-entropies | Bits |
 | --- | ---: |
 | Exp-Golomb, order 6 | 8.86 |
 | Rice, 6 low bits | 8.48 |
