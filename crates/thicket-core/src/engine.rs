@@ -322,7 +322,12 @@ impl Engine {
             }
             is_connected |= self.links.is_responsive(link) && self.forest.has_neighbor(link);
         }
-        self.forest.rebalance(now, &mut self.links, |link| self.replicator.get_queue_delay_s(now, link));
+        if let Some(parent_move) =
+            self.forest.rebalance(now, &mut self.links, |link| self.replicator.get_queue_delay_s(now, link))
+        {
+            let (replicator, mut context) = self.split_context(now, store);
+            replicator.prepare_move(&mut context, parent_move);
+        }
         let (Services { catch_up, .. }, mut context) = self.split_services(now, store);
         catch_up.update_progress(&mut context);
         self.forest.apply_changes(now, &mut self.links);

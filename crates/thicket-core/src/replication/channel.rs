@@ -58,6 +58,8 @@ pub struct Channel {
     pub name: Option<LogName>,
     /// The highest `Extent` that either end has sent.
     pub shared_extent: u32,
+    /// Silence that starts below this is not deferred; see `handover`.
+    pub flush_end: u32,
     /// The highest `Expired` that this node has sent.
     pub shared_expiry: u32,
     /// Messages that the peer is known to hold. A request that was made before they arrived may still list them.
@@ -76,6 +78,7 @@ impl Channel {
             link,
             name: None,
             shared_extent: 0,
+            flush_end: 0,
             shared_expiry: 0,
             peer_holds: RangeSet::default(),
             expiring_holds: RangeSet::default(),

@@ -9,6 +9,7 @@ mod channel;
 mod compression;
 mod expiry;
 mod fair_queue;
+mod handover;
 mod progress;
 mod receiving;
 mod recovery;
@@ -56,6 +57,13 @@ impl Context<'_> {
         self.links.enqueue_record(link, Record::Log(record))
     }
 
+    /// Iterates over the logs that travel on any tree in the bit set `trees`.
+    fn list_tree_logs(&self, trees: u32) -> impl Iterator<Item = LogIndex> {
+        let redundancy = self.config.federation.redundancy;
+        (0..self.logs.count_logs())
+            .filter(move |&log| (0..redundancy).any(|replica| trees >> self.get_tree(log, replica) & 1 == 1))
+    }
+
     fn get_tree(&self, log: LogIndex, replica: usize) -> usize {
         self.config.federation.get_tree(self.logs[log].id.origin, replica)
     }
@@ -67,6 +75,8 @@ struct Peer {
     /// The logs in the order of this node's `Name` records, and of the peer's.
     own_names: Vec<LogIndex>,
     peer_names: Vec<LogIndex>,
+    /// The logs in each of this node's unanswered `NameDigest` records.
+    digested_logs: VecDeque<Vec<LogIndex>>,
     is_ready: bool,
     awaits_barrier_echo: bool,
     compressor: Compressor,
@@ -166,12 +176,9 @@ impl Replicator {
     pub fn apply_changes(&mut self, context: &mut Context) {
         let changed_trees = context.forest.take_changed_trees();
         if changed_trees != 0 {
-            for log in 0..context.logs.count_logs() {
-                let mut replicas = 0..context.config.federation.redundancy;
-                if replicas.any(|replica| changed_trees >> context.get_tree(log, replica) & 1 == 1) {
-                    context.logs.mark_changed(log);
-                    self.schedule_all_lanes(context, log);
-                }
+            for log in context.list_tree_logs(changed_trees).collect::<Vec<_>>() {
+                context.logs.mark_changed(log);
+                self.schedule_all_lanes(context, log);
             }
         }
         for log in context.logs.take_changed() {

@@ -202,6 +202,22 @@ impl Replicator {
         context.send_record(link, LogRecord::Want { flow: flow.index, missing });
     }
 
+    /// Appends `log` to this node's names or to the peer's, because of a record from the peer.
+    pub(super) fn add_name(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        log: LogIndex,
+        is_own: bool,
+    ) -> DecodeResult<()> {
+        let peer = self.peers.get_mut(link);
+        let names = if is_own { &mut peer.own_names } else { &mut peer.peer_names };
+        let index = check_below("name count", names.len() as u64, MAX_TABLE_LENGTH)?;
+        names.push(log);
+        self.channels.find_or_add(context, link, log).name.get_or_insert(LogName { is_own, index });
+        Ok(())
+    }
+
     fn resolve_name(&mut self, link: LinkId, name: LogName) -> DecodeResult<LogIndex> {
         let peer = self.peers.get_mut(link);
         let names = if name.is_own { &peer.peer_names } else { &peer.own_names };
@@ -212,11 +228,12 @@ impl Replicator {
         let peer = self.peers.get_mut(link);
         match record {
             LogRecord::Name { log, text_model } => {
-                let index = check_below("name count", peer.peer_names.len() as u64, MAX_TABLE_LENGTH)?;
                 let log = context.logs.find_or_add_log(log, text_model);
-                peer.peer_names.push(log);
-                self.channels.find_or_add(context, link, log).name.get_or_insert(LogName { is_own: false, index });
+                self.add_name(context, link, log, false)?;
             }
+            LogRecord::NameDigest { tree, digest } => self.handle_name_digest(context, link, tree, digest)?,
+            LogRecord::DigestReply { is_match } => self.handle_digest_reply(context, link, is_match)?,
+            LogRecord::Flush { tree } => self.handle_flush(context, link, tree),
             LogRecord::Extent { log, end } => {
                 let log = self.resolve_name(link, log)?;
                 let channel = self.channels.find_or_add(context, link, log);

@@ -21,6 +21,8 @@ pub const MAX_REPAIR_BACKLOG: u32 = 24;
 const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
 /// An origin's urgent messages are queued as normal ones while they exceed its share of the link by this much.
 const MAX_URGENT_LEAD_S: f64 = 60.0;
+/// When messages have waited this long, frames are filled to the MTU, since overhead then costs more than their length.
+const FULL_FRAME_WAIT_S: f64 = 20.0;
 /// The share of a link's rate that is typically left for live messages.
 const LIVE_EFFICIENCY: f64 = 0.8;
 /// See [`Replicator::enqueue_recent_messages`]. A wrong wall clock only changes the priority of a few messages.
@@ -163,6 +165,9 @@ impl Replicator {
         self.minute = minute;
         if self.get_waiting_time(link) == Instant::NEVER || frame.limit_bits == 0 {
             return Vec::new();
+        }
+        if self.get_queue_delay_s(context.now, link) > FULL_FRAME_WAIT_S {
+            frame.target_bits = frame.limit_bits;
         }
         let mut writer = self.begin_data(link, frame, minute);
         let peer = self.peers.get_mut(link);

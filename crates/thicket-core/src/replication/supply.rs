@@ -56,7 +56,7 @@ fn is_silence_due(context: &Context, channel: &Channel, lane: LaneKey, sequences
     !is_open
         || sequences.len() >= max_length
         || sequences.start < context.logs[lane.log].aged_end
-        || sequences.start < channel.shared_extent
+        || sequences.start < channel.shared_extent.max(channel.flush_end)
         || context.logs[lane.log].state.declared_end.is_some()
         || sequences.start < channel.peer_holds.get_span().end.max(channel.in_flight.get_span().end)
 }

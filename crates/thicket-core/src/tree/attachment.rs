@@ -184,7 +184,7 @@ impl Forest {
     }
 
     fn break_loop(&mut self, now: Instant, index: usize) {
-        let is_in_own_subtree = self.list_children(index).any(|(_, child)| child.interest.contains_server(self.server));
+        let is_in_own_subtree = self.is_in_own_subtree(index);
         let tree = &mut self.trees[index];
         if let Some((previous, _)) = tree.previous_parent.take_if(|_| is_in_own_subtree) {
             tree.parent = Some(previous);

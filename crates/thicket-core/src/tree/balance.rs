@@ -9,15 +9,15 @@ use crate::message::LinkId;
 use crate::time::Instant;
 use crate::wire::control::{Record, TreeRecord};
 
-/// A move must save this share of the present cost, plus the time that `MOVE_BITS` take on the new link.
+/// A move must save this share of the present cost, plus the time that its requests take on the new link.
 const MIN_RELATIVE_GAIN: f64 = 0.18;
-const MOVE_BITS: f64 = 300.0;
+const MOVE_BITS_PER_LOG: f64 = 20.0;
 /// The factor by which the memory of earlier moves fades at each call of `rebalance`.
 const MOVE_PENALTY_DECAY: f64 = 0.98;
 /// The least time between two moves in one tree.
 const HOLD_S: f64 = 35.0;
 /// The old parent keeps supplying for this long, while the subscription spreads above the new one.
-const OVERLAP_S: f64 = 20.0;
+const PREPARATION_S: f64 = 16.0;
 /// A link counts as congested when messages wait this long, plus the time that a full frame takes.
 const CONGESTED_QUEUE_S: f64 = 15.0;
 /// The factors by which the advertised rate of a link changes at each call of `rebalance`.
@@ -27,9 +27,22 @@ const RATE_SHARE_INCREASE: f64 = 1.004;
 const REFUSAL_UTILIZATION: f64 = 0.35;
 const REFUSAL_MARGIN: f64 = 0.08;
 
+/// A voluntary change of parent.
+#[derive(Clone, Copy)]
+pub struct Move {
+    pub tree: usize,
+    pub old_parent: LinkId,
+    pub new_parent: LinkId,
+}
+
 impl Forest {
     /// Updates the estimates, makes the most useful move if there is one, and sends the summaries that are due.
-    pub fn rebalance(&mut self, now: Instant, links: &mut Links, get_queue_delay_s: impl Fn(LinkId) -> f64) {
+    pub fn rebalance(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        get_queue_delay_s: impl Fn(LinkId) -> f64,
+    ) -> Option<Move> {
         self.rebalance_count += 1;
         for index in (self.rebalance_count % 3..self.trees.len()).step_by(3) {
             self.traffic.record_observation(now, index, &self.trees[index].rooms);
@@ -51,18 +64,21 @@ impl Forest {
             (tree.delay_s, tree.move_penalty) = (delay_s, tree.move_penalty * MOVE_PENALTY_DECAY);
         }
         self.advertise_metrics(now, links, &loads);
-        if let Some((index, link)) = self.find_best_move(now, links, &loads) {
-            let tree = &mut self.trees[index];
-            tree.previous_parent = tree.parent.replace(link).map(|previous| (previous, now.add_seconds(OVERLAP_S)));
-            tree.hold_until = now.add_seconds(HOLD_S);
-            tree.move_penalty += 1.0;
-            self.stale_trees |= 1 << index;
-            self.move_count += 1;
-            self.trees[index].attachment.record_move(self.traffic.last_message_at);
-        }
+        let (index, new_parent) = self.find_best_move(now, links, &loads)?;
+        let tree = &mut self.trees[index];
+        let old_parent = tree.parent.replace(new_parent)?;
+        tree.previous_parent = Some((old_parent, now.add_seconds(PREPARATION_S)));
+        tree.hold_until = now.add_seconds(HOLD_S);
+        tree.move_penalty += 1.0;
+        tree.attachment.record_move(self.traffic.last_message_at);
+        self.stale_trees |= 1 << index;
+        self.move_count += 1;
+        Some(Move { tree: index, old_parent, new_parent })
     }
 
     fn find_best_move(&self, now: Instant, links: &Links, loads: &Loads) -> Option<(usize, LinkId)> {
+        let move_bits =
+            MOVE_BITS_PER_LOG * self.federation.get_founder_count().div_ceil(self.trees.len()).max(8) as f64;
         let (mut best_gain, mut best_move) = (0.0, None);
         for (index, tree) in self
             .trees
@@ -76,7 +92,7 @@ impl Forest {
             for Candidate { link, .. } in
                 self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root)
             {
-                let move_cost = MIN_RELATIVE_GAIN * cost + MOVE_BITS / links[link].path.get_sustained_bps();
+                let move_cost = MIN_RELATIVE_GAIN * cost + move_bits / links[link].path.get_sustained_bps();
                 let max_cost = cost - move_cost * (1.0 + tree.move_penalty);
                 let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
                 let gain = if min_cost < max_cost {

@@ -14,6 +14,7 @@ mod traffic;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use balance::Move;
 use indexmap::IndexSet;
 use interest::{GraftHistory, Interest};
 use rustc_hash::FxBuildHasher;
@@ -344,19 +345,26 @@ impl Forest {
             let holders = self.list_children(index).filter(|(_, child)| child.interest.contains_server(origin));
             (holders.map(|(link, _)| link).collect(), true)
         } else {
-            (self.trees[index].list_parents(), false)
+            (self.get_supplying_parent(index).into_iter().collect(), false)
         }
-    }
-
-    /// Returns the links to the parents and the responsive children.
-    pub fn list_tree_links(&self, index: usize) -> LinkList {
-        let mut links = self.trees[index].list_parents();
-        links.extend(self.list_children(index).map(|(link, _)| link));
-        links
     }
 
     pub fn get_parent(&self, index: usize) -> Option<LinkId> {
         self.trees[index].parent
+    }
+
+    /// During a move, this is still the old parent.
+    pub fn get_supplying_parent(&self, index: usize) -> Option<LinkId> {
+        self.trees[index].previous_parent.map(|(link, _)| link).or(self.trees[index].parent)
+    }
+
+    /// Returns the links to the supplying parent and the responsive children.
+    pub fn list_tree_links(&self, index: usize) -> LinkList {
+        self.get_supplying_parent(index).into_iter().chain(self.list_children(index).map(|(link, _)| link)).collect()
+    }
+
+    fn is_in_own_subtree(&self, index: usize) -> bool {
+        self.list_children(index).any(|(_, child)| child.interest.contains_server(self.server))
     }
 
     pub fn is_parent(&self, link: LinkId) -> bool {

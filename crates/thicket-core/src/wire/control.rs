@@ -107,6 +107,19 @@ pub enum LogRecord {
         log: LogId,
         text_model: u32,
     },
+    /// Asks the receiver to name all its announced logs of `tree` at once, if they have this digest.
+    NameDigest {
+        tree: usize,
+        digest: u64,
+    },
+    /// Answers the oldest unanswered `NameDigest`. A match stands for a `Name` of each log, in the order of their IDs.
+    DigestReply {
+        is_match: bool,
+    },
+    /// Asks for the deferred silence of all logs of `tree`.
+    Flush {
+        tree: usize,
+    },
     /// The log has at least `end` messages.
     Extent {
         log: LogName,
@@ -215,6 +228,12 @@ impl BatchCoder {
                 writer.write_golomb(*end, 4);
             }
             LogRecord::Ready | LogRecord::Barrier | LogRecord::BarrierEcho => {}
+            LogRecord::NameDigest { tree, digest } => {
+                writer.write_bounded(*tree as u32, self.tree_count);
+                writer.write_bits(*digest, 64);
+            }
+            LogRecord::DigestReply { is_match } => writer.write_bits(*is_match, 1),
+            LogRecord::Flush { tree } => writer.write_bounded(*tree as u32, self.tree_count),
             LogRecord::Open { log, replica, is_unfiltered } => {
                 self.write_name(*log, writer);
                 writer.write_unary(*replica as u32 * 2 + u32::from(*is_unfiltered));
@@ -255,6 +274,12 @@ impl BatchCoder {
             }
             11 => return decode_load(reader).map(Record::Load),
             12 => LogRecord::Extent { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? },
+            20 => LogRecord::NameDigest {
+                tree: reader.read_bounded(self.tree_count)? as usize,
+                digest: u64::from(reader.read_bits(32)?) << 32 | u64::from(reader.read_bits(32)?),
+            },
+            21 => LogRecord::DigestReply { is_match: reader.read_flag()? },
+            22 => LogRecord::Flush { tree: reader.read_bounded(self.tree_count)? as usize },
             25 => LogRecord::Barrier,
             26 => LogRecord::BarrierEcho,
             29 => LogRecord::Expired { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? },
@@ -315,6 +340,9 @@ fn get_type_code(record: &Record) -> u32 {
         Record::Tree(_, TreeRecord::Confirm) => 10,
         Record::Load(_) => 11,
         Record::Log(LogRecord::Extent { .. }) => 12,
+        Record::Log(LogRecord::NameDigest { .. }) => 20,
+        Record::Log(LogRecord::DigestReply { .. }) => 21,
+        Record::Log(LogRecord::Flush { .. }) => 22,
         Record::Log(LogRecord::Barrier) => 25,
         Record::Log(LogRecord::BarrierEcho) => 26,
         Record::Log(LogRecord::Expired { .. }) => 29,
