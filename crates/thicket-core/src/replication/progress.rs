@@ -23,6 +23,10 @@ impl Replicator {
         let pending_start = lanes.map(|lane| get_start(&lane.pending)).max()?;
         // What is pending on an idle link is for rooms that the peer does not need.
         let is_idle = self.get_waiting_time(channel.link) == Instant::NEVER;
+        // `in_flight` also lists the transfers that the peer has stopped requesting.
+        if is_idle && self.peers.0[channel.link.0].as_ref().is_some_and(|peer| peer.sent_data.is_empty()) {
+            return Some(OPEN_END);
+        }
         Some(get_start(&channel.in_flight).min(if is_idle { OPEN_END } else { pending_start }))
     }
 

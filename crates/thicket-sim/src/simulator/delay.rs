@@ -91,8 +91,8 @@ struct SlowDelivery {
 
 pub(super) struct DelayTracer {
     traces: FxHashMap<MessageId, Trace>,
-    /// The time of the last send of each node.
-    last_send_us: Vec<u64>,
+    /// The time and the sequence number of the last send of each node.
+    last_sends: Vec<(u64, u32)>,
     pub(super) all_deliveries: DelaySum,
     /// At most `slow_capacity` of the slowest deliveries.
     slow_deliveries: BinaryHeap<Reverse<SlowDelivery>>,
@@ -108,7 +108,7 @@ impl DelayTracer {
         });
         Self {
             traces: FxHashMap::default(),
-            last_send_us: vec![0; scenario.nodes.len()],
+            last_sends: vec![(0, 0); scenario.nodes.len()],
             all_deliveries: DelaySum::default(),
             slow_deliveries: BinaryHeap::new(),
             slow_capacity: pair_counts.sum::<usize>().div_ceil(100),
@@ -117,8 +117,9 @@ impl DelayTracer {
 
     pub(super) fn record_send(&mut self, id: MessageId, sent_us: u64, saved_us: u64, member_count: usize) {
         let origin = usize::from(id.log.origin.0);
-        let has_recent_predecessor =
-            std::mem::replace(&mut self.last_send_us[origin], sent_us) + SETTLING_TIME_US > sent_us;
+        let (previous_us, previous_sequence) = std::mem::replace(&mut self.last_sends[origin], (sent_us, id.sequence));
+        // The send times of records, and of messages outside the workload, are unknown.
+        let has_recent_predecessor = previous_us + SETTLING_TIME_US > sent_us || previous_sequence + 1 != id.sequence;
         if member_count > 1 {
             let holder = Holder { hop: None, path_delay: Delay([0, 0, saved_us - sent_us, 0, 0]), bound_us: Some(0) };
             let holders = [(origin, (holder, true))].into_iter().collect();

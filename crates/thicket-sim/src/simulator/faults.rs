@@ -80,6 +80,7 @@ impl Simulator<'_> {
         let unix_time_s = self.get_unix_time_s(node);
         match &mut self.hosts[node].node {
             _ if condition.is_stopped => self.stop_node(node),
+            None if condition.is_paused => {}
             None => self.start_node(node)?,
             Some(core) => {
                 core.get_storage_mut().contents.is_full = condition.is_disk_full;

@@ -22,6 +22,8 @@ const PACING_SHARE: f64 = 0.995;
 const TIMER_TOLERANCE_US: u64 = 1000;
 /// A path counts as healthy this long after the last change of its tree at any of its nodes.
 pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
+/// The longest interval between frames that a receiver on a shared modem may request.
+const MAX_BATCHING_INTERVAL_US: u64 = 15 * MICROSECONDS_PER_SECOND;
 const OBSERVATION_INTERVAL_US: u64 = 30 * MICROSECONDS_PER_SECOND;
 const MAX_IDLE_INTERVALS: usize = 64;
 const MAX_TURNS: usize = 4096;
@@ -50,6 +52,8 @@ pub(super) struct HealthyPathChecker<'a> {
     is_link_eligible: Vec<bool>,
     /// Like [`Transmitter::paced_until_us`], by link and direction.
     paced_until_us: Vec<[u64; 2]>,
+    /// The same for the receiver of each shared modem, by node and modem.
+    receiving_until_us: FxHashMap<(usize, usize), u64>,
     transmitters: FxHashMap<TransmitterId, Transmitter>,
     /// The offer time and the airtime of the latest frames on each half-duplex link, by link and sender, newest first.
     turns: FxHashMap<(usize, usize), VecDeque<(u64, u64)>>,
@@ -70,6 +74,7 @@ impl<'a> HealthyPathChecker<'a> {
             end_us: if is_link_eligible.contains(&true) { first_fault_us } else { 0 },
             is_link_eligible,
             paced_until_us: vec![[0; 2]; scenario.links.len()],
+            receiving_until_us: FxHashMap::default(),
             transmitters: FxHashMap::default(),
             turns: FxHashMap::default(),
             tree_links: vec![vec![Default::default(); MAX_TREE_COUNT]; scenario.nodes.len()],
@@ -93,7 +98,13 @@ impl<'a> HealthyPathChecker<'a> {
         *link_paced_until_us = now_us.max(*link_paced_until_us) + compute_paced_us(link.bps);
         let turnaround_us = link.half_duplex.map_or(0, |half_duplex| u64::from(half_duplex.turnaround_ms) * 1000);
         let airtime_us = turnaround_us + preamble_us + compute_paced_us(bps);
-        let end_us = (now_us + airtime_us).max(*link_paced_until_us);
+        let mut end_us = (now_us + airtime_us).max(*link_paced_until_us);
+        let peer = link.get_peer(from);
+        if let Some(modem) = self.scenario.nodes[peer].find_modem(link) {
+            let received_us = self.receiving_until_us.entry((peer, modem)).or_default();
+            *received_us = now_us.max(*received_us) + compute_paced_us(self.scenario.nodes[peer].modems[modem].bps);
+            end_us = end_us.max(*received_us + MAX_BATCHING_INTERVAL_US);
+        }
         if link.half_duplex.is_some() {
             let turns = self.turns.entry((link_index, from)).or_default();
             turns.truncate(MAX_TURNS - 1);

@@ -36,6 +36,8 @@ fn message_whose_only_copy_was_unreachable_is_shown_as_recovered() {
     scenario.add_cut(START_S + 600.0, 7200.0, 0);
     scenario.add_node_fault(START_S + 650.0, Some(10.0), 1, NodeFault::Wipe);
     scenario.add_message(START_S + 1000.0, 1, "new");
+    // The log of "new" then has a successor, which says nothing about its order relative to the log of "old".
+    scenario.add_node_fault(START_S + 2000.0, Some(10.0), 1, NodeFault::Kill);
     let (result, events) = run_scenario(&scenario);
     assert!(events.find_shown_time_s(2, "new") < events.find_shown_time_s(2, "old"));
     assert_eq!(result.recovered_out_of_order, 2);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use thicket_sim::fuzz::run_seeds;
 use thicket_sim::generator::{GeneratorOptions, Preset, generate_scenario};
 use thicket_sim::report::Report;
-use thicket_sim::scenario::{Scenario, convert_seconds_to_us};
+use thicket_sim::scenario::{Priority, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
@@ -85,6 +85,14 @@ fn delay_of_single_message_is_propagation_and_serialization() {
     assert_eq!([propagation_s, recovery_s, order_s], [6.0, 0.0, 0.0]);
     assert!((3.0 * 4.8..3.0 * 8.0).contains(&serialization_s), "serialization_s is {serialization_s}");
     assert_at_most((amounts.iter().sum::<f64>() - report.check.latency.all.max.unwrap()).abs(), 0.1);
+}
+
+#[test]
+fn fragmented_message_after_message_for_other_room_meets_healthy_path_bound() {
+    let mut scenario = build_network(300, [(1, 0), (0, 2), (2, 3)]);
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "order");
+    scenario.add_message(START_S + 600.0, 0, &"x".repeat(600));
+    assert_eq!(run_to_report(&scenario).protocol.healthy_path_check_count, 4);
 }
 
 #[test]
