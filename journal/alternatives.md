@@ -40,6 +40,32 @@ Each cell is seeds 11 / 12 / 13. A capacity of 0 means that even 0.04 messages/s
 
 At 5 messages/s none has a p99: more than 1% of pairs are undelivered an hour after the last send.
 
+## Results with Thicket's text codec
+
+Measured at commit `bdac5ef`, whose codec takes 123 bits a message on this corpus, with
+`--text coded --systems full-mesh,flooding,plumtree-tuned,thicket`.
+
+| System | Mapping | Capacity, messages/s | Within 120 s at 5 messages/s, % | p99 at 5 messages/s, s |
+|---|---|---|---|---|
+| Full mesh | | 0 / 0 / 0 | 24.9 / 23.4 / 22.8 | undelivered |
+| Flooding | federation | 0.53 / 0.52 / 0.55 | 35.8 / 36.3 / 29.8 | undelivered |
+| Flooding | room mesh | 1.25 / 1.24 / 1.36 | 89.1 / 86.2 / 84.7 | 2,077 / 2,701 / 3,562 |
+| Flooding | room tree | 1.01 / 1.19 / 1.36 | 68.5 / 66.9 / 63.5 | undelivered |
+| Plumtree, tuned | federation | 0.15 / 0.15 / 0.15 | 4.0 / 4.3 / 3.9 | undelivered |
+| Plumtree, tuned | room mesh | 0.65 / 0.62 / 0.71 | 28.1 / 28.7 / 23.6 | undelivered |
+| Plumtree, tuned | room tree | 0.34 / 0.40 / 0.46 | 25.4 / 27.8 / 22.3 | undelivered |
+| **Thicket** | | **8.41 / 7.68 / 8.04** | 100.0 / 100.0 / 100.0 | 38.8 / 40.8 / 42.0 |
+
+Thicket has 6.7 / 6.2 / 5.9 times the capacity of the best alternative with the same codec, and 14 to 18 times that of
+the best with raw text. The codec about triples flooding's capacity. It helps Plumtree less, because the crate adds 41
+bytes to each payload and announces each message with a 32-byte hash.
+
+The gain is not from sending fewer bytes in total. At 5 messages/s Thicket offers 81 to 83 wire bytes a pair, hints and
+control included, and flooding on the room mesh offers 68 to 71, with the same p50 of 16 to 18 s. They differ in the tail.
+
+Thicket with one tree and with raw text can be selected, but was not measured on these seeds. The comparison has no
+variant of Thicket that ignores load.
+
 ## Other settings that were tried
 
 Seed 1, raw text, room mesh. Differences of 5% are within the resolution of the search.
