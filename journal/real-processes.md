@@ -1,0 +1,66 @@
+# Real processes: the emulator, the cluster and several hosts
+
+The simulator shares the protocol with the daemon, but not its threads, clocks, sockets, SQLite or HTTP API. The problem
+was to run the same scenarios on those, and to judge them with the same checker, without test equipment that invents
+violations or hides them. Options marked *not built* were rejected by reasoning, not by measurement.
+
+## Decisions
+
+**Emulator sockets.** A socket for each link direction (not built) needs 89,700 descriptors for a 300-node full mesh;
+the limit was 20,000. A link header in each datagram (not built) would exclude unmodified programs. One proxy socket for
+each node, with the sender identified by its source address, needs 300.
+
+**Offer times** are the kernel's receive timestamps. With the time of the read, a stalled emulator would see paced frames
+as a burst and report a budget violation. A test stalls it for 1 s and expects lag instead.
+
+**Ports.** A restarted node must get its port back, so port 0 is unusable, and "bind, close, pass the number" is a race.
+Each cluster holds the neighbouring UDP port as a lock. The first version took 20000 to 32767 as "below the ephemeral
+range". That guess was wrong: some virtual machines use 16384 to 32767. The range is now read from the kernel.
+
+**Cleanup.** A node that watches a pipe (not built) cannot exit while it is under SIGSTOP. `PR_SET_PDEATHSIG` with SIGKILL
+covers that, and a test kills the launcher while a node is paused.
+
+**Deliveries** are read through the event stream, not from the trace, so they include text decoding and cursors. A
+snapshot saves the client's cursor with the disk, and a restore resumes from it.
+
+**Several hosts.** A central emulator (not built) is exact, but its host cannot fail. Emulating at the sender (not built)
+loses frames in flight with that host. So the sender's host meters an offer and the receiver's host emulates it. The
+cost is that the wait for a sender's shared modem is underestimated.
+
+A replacement becomes `kill_node` from the last record and `wipe_node` at the restart. A wipe at the last record would
+restart the crossing counts while the host was still sending. Lost records get placeholders only inside an outage; a
+test removes a healthy host's `ack`, `deliver` and `arrive` records in turn, and each is still a violation.
+
+## Bugs that the simulator had not shown
+
+- **Split trees never merged.** A 6-node ring with overlapping faults left messages undelivered in 7 of 7 real runs and in
+  0 of 200 simulated seeds. A relay passed a `Confirm` on only if its time equalled `now`. The simulator handles a
+  datagram and commits at one instant; the daemon reads the clock again. That scenario is now a test.
+- **The operator's monitor panicked** at 1,748 s of the first 50-node run with faults. Commit 50a1986, for a crash after
+  recovery from a full disk, had landed meanwhile, and the next run did not panic.
+
+## Measurements
+
+Commit c4da4ae, seed 1, one run each, on a 32-core AMD EPYC virtual machine with a load average of 25 to 60. The scenarios
+and a second checker came from an independent tool. A first set of runs was lost when other work filled the disk.
+
+| Run | Real p50 / p99 | Simulator | Largest memory | Emulator lag p99 / max | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 300 nodes, 1 message/s, 1,200 s, real time | 15.1 / 36.2 s | 15.3 / 35.9 s | 7.6 MB | 1.8 / 27 ms | None |
+| 50 nodes, 85 faults, 1 message/s, time scale 5 | 12.8 / 767 s | 12.5 / 795 s | 6.0 MB | 7.1 / 142 ms | One, disputed |
+| 80 nodes on 10 hosts, 2 messages/s, time scale 4 | 14.6 / 250 s | Not run | 5.5 MB | 8.2 / 82 ms | None |
+| 1,000 nodes on 8 cores, 17 messages/s, real time | 24.9 s / undelivered | See below | 18.0 MB | 1.5 / 35 ms | Undelivered |
+| 300 nodes, 44,850 links, 5 messages/s, real time | 54.4 s / undelivered | Not run | 7.7 MB | 3.7 / 59 ms | Undelivered |
+
+- **The disputed violation.** A node offered a message at 1,357.8 s and was wiped at 1,360.0 s. The frame arrived at
+  1,360.4 s, and the node later fetched the message back over the same link. The independent checker dates a crossing by
+  its arrival and reports two after the wipe. Ours dates it by its offer and reports nothing.
+- **Ten hosts** were network namespaces on one machine. One was killed and lost 30 kB of its log, one was partitioned for
+  180 s, and one was replaced by an empty one 20 s after its log was copied. The merge derived exactly those failures, and
+  inserted 49 replies, 34 arrivals and 24 offers. SIGKILL keeps the page cache, so this did not test fsync.
+- **The last two runs** looked for limits of the equipment, with sends 200 s and 120 s after a cold start and a drain of
+  150 s and 200 s. They ended with 4,748 of 91,702 and 286 of 13,185 deliveries missing. At 412 s the simulator had made
+  88,034 deliveries and the 1,000 processes 87,952, so the cause is in the protocol. It was not diagnosed.
+- **Launch time is the first limit.** Starting 1,000 processes took 36 s on 6 contended cores, during which no action or
+  fault is applied. The report now gives the launch duration.
+- **CPU.** The busiest of 300 nodes used 0.49% of a core over the run and 1.27% in its busiest minute, tracing included.
