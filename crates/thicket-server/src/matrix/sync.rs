@@ -14,9 +14,11 @@ use serde_json::{Value, json};
 use thicket_core::directory::Access;
 use thicket_core::{Presence, RoomId};
 use thicket_store::timeline::Cursor;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 use super::events::{self, compute_hash};
-use super::ids::{format_address, format_room_id};
+use super::ids::{format_address, format_room_id, parse_address};
 use super::messages::{DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT};
 use super::{Client, Reply, Routes, ServiceState};
 use crate::http::extract::{JsonBody, Path, Query};
@@ -26,6 +28,11 @@ use crate::service::{
 };
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
+const PRESENCE_BATCHING_TIME: Duration = Duration::from_secs(1);
+/// Bounds the memory of responses under construction when many clients wake or connect at once.
+const MAX_CONCURRENT_RESPONSES: usize = 4;
+/// In an open room with more local users, a user appears in a sync only after writing. `/members` lists all.
+const MAX_SYNCED_MEMBER_COUNT: usize = 50;
 const SNAPSHOT_CAPACITY: NonZeroUsize = NonZeroUsize::new(2048).unwrap();
 
 /// A hash of the state of each room that a client knows.
@@ -36,11 +43,16 @@ struct SyncState {
     process_tag: u64,
     /// By their hash. A client whose snapshot is absent gets the state of all its rooms again.
     snapshots: Mutex<LruCache<u64, Snapshot>>,
+    response_permits: Semaphore,
 }
 
 pub(super) fn list_routes() -> Routes {
     let process_tag = getrandom::u32().expect("the operating system has a random number generator").into();
-    let state = Arc::new(SyncState { process_tag, snapshots: Mutex::new(LruCache::new(SNAPSHOT_CAPACITY)) });
+    let state = Arc::new(SyncState {
+        process_tag,
+        snapshots: Mutex::new(LruCache::new(SNAPSHOT_CAPACITY)),
+        response_permits: Semaphore::new(MAX_CONCURRENT_RESPONSES),
+    });
     Routes::new()
         .route("/sync", get(synchronize_client).layer(Extension(state)))
         .route("/user/{user}/filter", post(create_filter))
@@ -122,13 +134,9 @@ async fn synchronize_client(
         let is_current = is_same_process && since.version_hash == compute_hash(session.access_version);
         let mut position =
             if is_same_process { since.position } else { FeedPosition { notice_count: 0, ..since.position } };
-        let mut updates = service.read_updates(&mut session, &mut position).await;
-        if is_current && !parameters.full_state && updates.as_ref().is_ok_and(Updates::is_empty) {
-            let timeout = Duration::from_millis(parameters.timeout_ms).min(MAX_TIMEOUT);
-            updates = tokio::time::timeout(timeout, service.wait_for_updates(&mut session, &mut position))
-                .await
-                .unwrap_or(updates);
-        }
+        let timeout =
+            Duration::from_millis(if is_current && !parameters.full_state { parameters.timeout_ms } else { 0 });
+        let updates = collect_updates(&service, &mut session, &mut position, timeout.min(MAX_TIMEOUT)).await;
         // After a lost disk the client gets an initial sync, whose `limited` timelines replace those that it has.
         if !matches!(updates, Err(Error::StaleCursor(_))) {
             increment = Some((Some(since), position, updates?));
@@ -140,8 +148,32 @@ async fn synchronize_client(
     };
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     let builder = ResponseBuilder { service, session, since, position, updates, timeline_limit };
+    let _permit = state.response_permits.acquire().await;
     // Boxed, so that a waiting request does not hold the memory of this future.
     Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
+}
+
+/// Waits up to `timeout` for updates. Presence changes reach every client, so they are collected for a while.
+async fn collect_updates(
+    service: &Arc<Service>,
+    session: &mut Session,
+    position: &mut FeedPosition,
+    timeout: Duration,
+) -> Result<Updates> {
+    let mut deadline = Instant::now() + timeout;
+    let mut updates = service.read_updates(session, position).await?;
+    while updates.entries.is_empty()
+        && !updates.has_room_changes
+        && updates.notices.iter().all(|notice| matches!(notice, Notice::Presence(_)))
+    {
+        if !updates.notices.is_empty() {
+            deadline = deadline.min(Instant::now() + PRESENCE_BATCHING_TIME);
+        }
+        let Ok(later) = timeout_at(deadline, service.wait_for_updates(session, position)).await else { break };
+        let later = later?;
+        updates = Updates { notices: updates.notices.into_iter().chain(later.notices).collect(), ..later };
+    }
+    Ok(updates)
 }
 
 struct ResponseBuilder {
@@ -207,7 +239,7 @@ impl ResponseBuilder {
             response["rooms"]["leave"][format_room_id(id)] =
                 json!({"state": {"events": [event]}, "timeline": {"events": []}});
         }
-        response["presence"]["events"] = self.format_presence_events();
+        response["presence"]["events"] = self.format_presence_events(&response["rooms"]["join"]);
         response["account_data"]["events"] = self.format_account_data(changes).await?;
         Ok(response)
     }
@@ -229,7 +261,10 @@ impl ResponseBuilder {
         let direct_rooms = changes.direct_rooms.insert(BTreeMap::new());
         for &id in self.session.rooms.keys() {
             let Ok(room) = self.service.describe_room(&self.session, id) else { continue };
-            let members = self.service.list_members(&room).await?;
+            let mut members = self.service.list_members(&room).await?;
+            if room.access == Access::Open && members.len() > MAX_SYNCED_MEMBER_COUNT {
+                members.retain(|member| member.address == own_address);
+            }
             for peer in members.iter().filter(|member| room.access == Access::Direct && member.address != own_address) {
                 direct_rooms.entry(format_address(&peer.address)).or_default().push(format_room_id(id));
             }
@@ -267,7 +302,10 @@ impl ResponseBuilder {
         let typing_ids: Value = typing_users.iter().map(format_address).collect();
         let mut active_users = events::list_senders(&entries);
         active_users.extend(typing_users);
-        active_users.retain(|user| user.server != service.context.config.name);
+        active_users.retain(|user| {
+            let user_id = format_address(user);
+            state_events.iter().all(|event| event["state_key"] != user_id)
+        });
         state_events.extend(events::format_inferred_members(room, active_users));
 
         let mut joined_room = json!({
@@ -281,10 +319,16 @@ impl ResponseBuilder {
         Ok(joined_room)
     }
 
-    fn format_presence_events(&self) -> Value {
+    /// An initial sync has the presence of only the members that `joined_rooms` lists.
+    fn format_presence_events(&self, joined_rooms: &Value) -> Value {
         let format_event = |view: &PresenceView| json!({"type": "m.presence", "sender": format_address(&view.address), "content": events::format_presence(view.status)});
         if self.since.is_none() {
-            return self.service.list_presence().iter().map(format_event).collect();
+            let rooms = joined_rooms.as_object().into_iter().flatten();
+            let state_events = rooms.filter_map(|(_, room)| room["state"]["events"].as_array()).flatten();
+            let users: BTreeSet<_> =
+                state_events.filter_map(|event| parse_address(event["state_key"].as_str()?).ok()).collect();
+            let find_view = |address| Some(PresenceView { status: self.service.find_presence(&address)?.0, address });
+            return users.into_iter().filter_map(find_view).map(|view| format_event(&view)).collect();
         }
         let format_notice =
             |notice: &Notice| if let Notice::Presence(view) = notice { Some(format_event(view)) } else { None };

@@ -1,9 +1,9 @@
-//! Reads pages of the timeline, held messages and unread counts.
+//! Reads pages of the timeline and held messages.
 
 use std::sync::Arc;
 
 use thicket_core::{Delivery, Message, MessageId, MessageKind, RoomId};
-use thicket_store::client::{messages, rooms};
+use thicket_store::client::messages;
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
 
@@ -11,7 +11,6 @@ use super::{Entry, Error, GapView, Item, MessageView, Result, Service, Session, 
 
 /// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
 const MAX_PAGE_BYTES: usize = 256 * 1024;
-const MAX_UNREAD_COUNT: u32 = 100;
 /// How many held messages are examined, and how many of them are returned.
 const MAX_HELD_SCAN_COUNT: usize = 5000;
 const MAX_HELD_COUNT: usize = 100;
@@ -204,28 +203,5 @@ impl Service {
             held.iter().map(|message| service.build_message_view(connection, message, None)).collect()
         })
         .await
-    }
-
-    /// Returns for each of `room_ids` the number of unread messages, at most 100, and how many of those are urgent.
-    pub async fn count_unread(self: &Arc<Self>, session: &Session, room_ids: Vec<RoomId>) -> Result<Vec<(u32, u32)>> {
-        let session = session.clone();
-        self.read_database(move |service, connection| {
-            let count_room = |room| match session.user.as_ref().filter(|_| session.has_joined(room)) {
-                Some(user) => rooms::count_unread(connection, service.context.server_id, user, room, MAX_UNREAD_COUNT),
-                None => Ok((0, 0)),
-            };
-            room_ids.into_iter().map(count_room).collect()
-        })
-        .await
-    }
-
-    /// Marks the messages of `room` up to `message_id` as read.
-    pub async fn mark_read(self: &Arc<Self>, session: &Session, room: RoomId, message_id: &str) -> Result<()> {
-        let (user, (_, cursor)) = (session.get_user()?.clone(), self.find_message(session, room, message_id).await?);
-        let notice = super::Notice::Read { room, user: user.clone() };
-        self.write_database(move |connection| rooms::advance_read_position(connection, &user, room, cursor.position))
-            .await?;
-        self.publish_notice(notice);
-        Ok(())
     }
 }

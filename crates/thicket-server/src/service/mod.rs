@@ -10,6 +10,7 @@ mod membership;
 mod rooms;
 mod sending;
 mod session;
+mod unread;
 mod views;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -35,6 +36,7 @@ pub(crate) struct Service {
     /// Held from planning a room change until its records are applied.
     room_change_lock: tokio::sync::Mutex<()>,
     hints: Mutex<hints::Hints>,
+    recent_messages: Mutex<unread::RecentMessages>,
     feed: watch::Sender<feed::Feed>,
     publishing_lock: tokio::sync::Mutex<()>,
 }
@@ -56,6 +58,7 @@ impl Service {
             directory: Mutex::new(membership::DirectoryState::new(context.server_id)),
             room_change_lock: tokio::sync::Mutex::default(),
             hints: Mutex::default(),
+            recent_messages: Mutex::default(),
             feed: watch::Sender::new(feed::Feed::new(context.readers.read(history::get_end_cursor)?)),
             publishing_lock: tokio::sync::Mutex::default(),
             context,

@@ -33,23 +33,36 @@ pub fn advance_read_position(connection: &Connection, user: &str, room: RoomId, 
     connection.prepare_cached(sql)?.execute(params![user, room.0 as i64, position as i64]).map(drop)
 }
 
-/// Returns how many text messages from others follow the read position of `user` of `server`, up to `limit`, and how
-/// many of those are urgent.
-pub fn count_unread(
+/// Returns 0 if `user` has read nothing in `room`.
+pub fn get_read_position(connection: &Connection, user: &str, room: RoomId) -> Result<u64> {
+    let sql = "SELECT coalesce(max(position), 0) FROM read_positions WHERE user = ? AND room = ?";
+    connection.prepare_cached(sql)?.query_row(params![user, room.0 as i64], |row| Ok(row.get::<_, i64>(0)? as u64))
+}
+
+/// What an unread count needs to know of a message.
+pub struct MessageSummary {
+    pub position: u64,
+    pub is_urgent: bool,
+    /// `None` if the sender is a user of another server.
+    pub local_sender: Option<String>,
+}
+
+/// Returns the last `limit` text messages that `server` shows in `room`, newest first.
+pub fn list_recent_messages(
     connection: &Connection,
     server: ServerId,
-    user: &str,
     room: RoomId,
-    limit: u32,
-) -> Result<(u32, u32)> {
+    limit: usize,
+) -> Result<Vec<MessageSummary>> {
     let mut statement = connection.prepare_cached(
-        "SELECT count(*), coalesce(sum(is_urgent), 0) FROM (
-             SELECT is_urgent FROM timeline JOIN messages ON messages.id = timeline.message
-             WHERE timeline.room = ?1 AND kind = 0 AND NOT (log >> 32 = ?2 AND user = ?3)
-               AND position > coalesce((SELECT position FROM read_positions WHERE user = ?3 AND room = ?1), 0)
-             ORDER BY position DESC LIMIT +?4)",
+        "SELECT position, is_urgent, iif(log >> 32 = ?, user, NULL)
+         FROM timeline JOIN messages ON messages.id = timeline.message
+         WHERE timeline.room = ? AND kind = 0 ORDER BY position DESC",
     )?;
-    statement.query_row(params![room.0 as i64, server.0, user, limit], |row| row.try_into())
+    let summaries = statement.query_map(params![server.0, room.0 as i64], |row| {
+        Ok(MessageSummary { position: row.get::<_, i64>(0)? as u64, is_urgent: row.get(1)?, local_sender: row.get(2)? })
+    });
+    summaries?.take(limit).collect()
 }
 
 /// Passes each directory record to `visit`, except those that `server` only relays.

@@ -1,0 +1,62 @@
+# Rooms at run time, delivery status and the client service
+
+## The directory
+
+A record for every server crosses every 100 bps link, so the question was how little every server must know. The
+rejected options were estimated, not built.
+
+| Option | Cost | Decision |
+|---|---|---|
+| Every user's membership goes to every server | 12,000 users x 5 rooms x 15 bytes = 900 kB, 20 hours at 100 bps | Rejected |
+| Users of an open room are announced inside it | 8,000 users x 9 bytes = 72 kB for a 200-server room, again for each server that joins | Rejected |
+| Open rooms list only servers; private rooms list users inside the room | To every server: 5 bytes and the name for a creation, 7 or 8 for a server's join, leave or invitation | Built |
+
+A further user who joins an open room costs nothing. The price is that its remote users are not listed. Joins go to every
+server, not only to the room, because a server with an empty disk receives nothing else and must find its rooms there.
+
+**Conflicts.** With last-writer-wins, an invitation is lost if the invitee's server leaves at the same time. Letting the
+inviter repeat it would loop while a recovering server has half of the records. So each member declares only its own
+state, with a version and the number of invitations that it has answered, and invitations are a grow-only set. The state
+then depends only on the set of records. Each remote invitation costs one record to every server.
+
+**Order after an invitation.** If the application joins when it sees the invitation, the core may already have skipped the
+messages behind it, and they come back as history, out of order. The log therefore joins the room as it passes the record.
+
+**Mistakes.**
+
+- A direct room created with a name, as the Matrix API does, had a record that could not be decoded. The property test found it.
+- The directory was first updated from events and the feed from the database. A stream could then pass a new direct room's
+  first message before it knew the room. Found by reading the code; the feed now applies the records in timeline order.
+- Two fuzz seeds with rooms exceeded the healthy-path bound, and the guess was that joins caused it. Five seeds without
+  rooms failed in the same way (2 of 300 against 5 of 900), so the check stays on.
+
+In `thicket sim fuzz --count 1200`, 300 seeds change rooms. None failed the room checks. Seed 239 delivered everything but
+kept `unsent_count=13`; the cause was not found.
+
+**Open.** History is fetched by origin, not by room, so a first private room with a server also fetches that server's older
+messages in shared open rooms. Each private room is in the trees' subscriptions; thousands of them are unmeasured.
+
+## Delivery status
+
+Acknowledging every urgent message would cost airtime whether or not anybody looks, so a query runs on demand. Simulator,
+`thicket scenario generate peak --seed N --duration-s 1500`, then the example `receipt_cost SCENARIO.json 0 30`, which asks
+every 30 s, the highest sustained rate that relays pass on:
+
+| Seed | Wire bytes without queries | With 30 queries | Added | Answers | Median duration |
+|---|---|---|---|---|---|
+| 11 | 41,697,382 | 42,045,957 | 0.84% | 3,716 of 3,716 | 63 s |
+| 12 | 38,855,385 | 39,187,865 | 0.86% | 3,883 of 3,883 | 61 s |
+| 13 | 39,949,041 | 40,303,913 | 0.89% | 3,989 of 3,989 | 75 s |
+
+One query costs about 11.5 kB over all links. The totals include the warm-up, during which nobody asks.
+
+## 500 clients
+
+Real processes, `cargo bench --bench chat_load`, on a shared machine with a load average of 9 to 28 on 32 cores. The
+rows are single runs, so only the large differences mean anything. The native API needed no tuning.
+
+| Matrix API | Private memory | Initial sync p50 | Send to sync p99 |
+|---|---|---|---|
+| First version | 73 MB | 32 ms | 62 ms |
+| Presence batched for 1 s, 4 responses built at a time, unread counts from one shared query (measured only together) | 39 MB | 33 ms | 85 ms |
+| An initial sync omits the silent members of large open rooms, and their presence | 34 MB | 17 ms | 91 ms, at a load average of up to 213 |
