@@ -60,3 +60,6 @@ rows are single runs, so only the large differences mean anything. The native AP
 | First version | 73 MB | 32 ms | 62 ms |
 | Presence batched for 1 s, 4 responses built at a time, unread counts from one shared query (measured only together) | 39 MB | 33 ms | 85 ms |
 | An initial sync omits the silent members of large open rooms, and their presence | 34 MB | 17 ms | 91 ms, at a load average of up to 213 |
+
+Decoded bodies are stored beside the timeline. Without them (`--no-body-cache`, 40 clients, 20,000 messages) a page of 50
+takes 53 ms at the median, against 4 ms with them.
