@@ -28,6 +28,8 @@ pub enum System {
     PlumtreeTuned,
     /// Thicket with a single spanning tree
     ThicketOneTree,
+    /// Thicket with fastest-path trees that ignore load
+    ThicketUnbalanced,
     /// Thicket with its default settings
     Thicket,
 }
@@ -51,7 +53,7 @@ pub struct RunOptions {
 impl System {
     pub fn list_candidates(self, text: TextEncoding) -> Vec<Candidate> {
         let mappings = match self {
-            Self::FullMesh | Self::ThicketOneTree | Self::Thicket => vec![None],
+            Self::FullMesh | Self::ThicketOneTree | Self::ThicketUnbalanced | Self::Thicket => vec![None],
             _ => [Mapping::Federation, Mapping::RoomMesh, Mapping::RoomTree].map(Some).to_vec(),
         };
         mappings.into_iter().map(|mapping| Candidate { system: self, mapping, text }).collect()
@@ -67,18 +69,22 @@ impl Candidate {
         let run_plumtree = |tuning| {
             Network::new(scenario, messages, seed).run_workload(Plumtree::new(scenario, build_overlays(), tuning, seed))
         };
-        let run_thicket = |tree_count| {
+        let run_thicket = |tree_count, ignores_load| {
             let scenario = Scenario { workload: workload.list_actions(messages_per_s), ..scenario.clone() };
             let raw_text = self.text == TextEncoding::Raw;
-            measure_thicket(&scenario, SimulatorOptions { seed, tree_count, raw_text, ..SimulatorOptions::default() })
+            measure_thicket(
+                &scenario,
+                SimulatorOptions { seed, tree_count, raw_text, ignores_load, ..SimulatorOptions::default() },
+            )
         };
         Ok(match self.system {
             System::FullMesh => Network::new(scenario, messages, seed).run_workload(FullMesh::new(scenario)),
             System::Flooding => Network::new(scenario, messages, seed).run_workload(Flooding::new(build_overlays())),
             System::Plumtree => run_plumtree(Tuning::Defaults),
             System::PlumtreeTuned => run_plumtree(Tuning::SlowLinks),
-            System::ThicketOneTree => run_thicket(1)?,
-            System::Thicket => run_thicket(SimulatorOptions::default().tree_count)?,
+            System::ThicketOneTree => run_thicket(1, false)?,
+            System::ThicketUnbalanced => run_thicket(SimulatorOptions::default().tree_count, true)?,
+            System::Thicket => run_thicket(SimulatorOptions::default().tree_count, false)?,
         })
     }
 }

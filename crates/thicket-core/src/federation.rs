@@ -13,12 +13,15 @@ pub const MAX_REDUNDANCY: usize = 4;
 /// Fixed when the federation is founded. Neighbours compare its digest and refuse to exchange messages if it differs.
 ///
 /// It does not list the servers, so the roster can grow. A server added later joins rooms at run time.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Federation {
     rooms: Vec<Vec<ServerId>>,
     pub(crate) tree_count: usize,
     pub(crate) redundancy: usize,
     pub(crate) digest: u32,
+    /// Chooses the parent with the fastest empty path. It gains nothing and overloads thin links, so it is off; turn it
+    /// on only to measure what balancing gains. See `journal/tree-balance.md`. It is not part of the digest.
+    pub ignores_load: bool,
     /// The configured rooms of each server, by server index.
     rooms_by_server: Vec<RoomSet>,
     /// Indexes of the configured rooms, largest room first. A room's rank in this list is its code on the wire.
@@ -59,7 +62,16 @@ impl Federation {
         for (rank, &index) in rooms_by_rank.iter().enumerate() {
             ranks_by_room[index] = rank;
         }
-        Ok(Self { rooms, tree_count, redundancy, digest, rooms_by_server, rooms_by_rank, ranks_by_room })
+        Ok(Self {
+            rooms,
+            tree_count,
+            redundancy,
+            digest,
+            ignores_load: false,
+            rooms_by_server,
+            rooms_by_rank,
+            ranks_by_room,
+        })
     }
 
     /// Returns the member servers of each configured room, in ascending order.

@@ -112,8 +112,9 @@ impl Forest {
             if !records.is_empty() {
                 let path = &links[link].path;
                 let bits = records.len() as f64 * SUMMARY_BITS + path.get_frame_overhead_bits() / 2.0;
+                let modem_share_bps = links.get_modem_bps(link).unwrap_or(f64::INFINITY) / path.sharing_count as f64;
                 neighbor.next_summary_at =
-                    now.add_seconds(bits * path.sharing_count as f64 / (SUMMARY_BUDGET * path.get_sustained_bps()));
+                    now.add_seconds(bits / (SUMMARY_BUDGET * path.get_sustained_bps().min(modem_share_bps)));
             }
             for record in records {
                 links.enqueue_record(link, record);

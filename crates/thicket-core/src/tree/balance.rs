@@ -21,8 +21,8 @@ const PREPARATION_S: f64 = 16.0;
 /// A link counts as congested when messages wait this long, plus the time that a full frame takes.
 const CONGESTED_QUEUE_S: f64 = 15.0;
 /// The factors by which the advertised rate of a link changes at each call of `rebalance`.
-const RATE_SHARE_DECREASE: f64 = 0.95;
-const RATE_SHARE_INCREASE: f64 = 1.004;
+const RATE_SHARE_DECREASE: f64 = 0.985;
+const RATE_SHARE_INCREASE: f64 = 1.0015;
 /// A modem above this utilization refuses a graft, if it is `REFUSAL_MARGIN` above what the child was told.
 const REFUSAL_UTILIZATION: f64 = 0.35;
 const REFUSAL_MARGIN: f64 = 0.08;
@@ -49,8 +49,8 @@ impl Forest {
             self.update_traffic(index);
         }
         for (&link, neighbor) in &mut self.neighbors {
-            let is_congested =
-                get_queue_delay_s(link) > CONGESTED_QUEUE_S + 2000.0 / links[link].path.get_sustained_bps();
+            let is_congested = !self.federation.ignores_load
+                && get_queue_delay_s(link) > CONGESTED_QUEUE_S + 2000.0 / links[link].path.get_sustained_bps();
             neighbor.rate_share = (neighbor.rate_share
                 * if is_congested { RATE_SHARE_DECREASE } else { RATE_SHARE_INCREASE })
             .clamp(0.5, 1.0);

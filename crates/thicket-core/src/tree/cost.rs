@@ -201,6 +201,10 @@ impl Forest {
         let serialization_s = (resources[0].frame_overhead_bits + MESSAGE_BITS) / resources[0].bps;
         let transit_s =
             LATENCY_FACTOR * path.get_config().latency.as_secs_f64() + SERIALIZATION_FACTOR * serialization_s;
+        if self.federation.ignores_load {
+            let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s;
+            return Appraisal { delay_s, cost: demand.weight * delay_s, price: 0.0 };
+        }
         let queueing_s: f64 = resources.iter().map(|resource| resource.compute_queueing_s(demand.bps)).sum();
         let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s + queueing_s;
         let delay_s = delay_s + self.compute_backlog_delay_s(index, link, &resources[0]);

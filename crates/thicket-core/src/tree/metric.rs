@@ -3,9 +3,9 @@
 /// The length of a typical round, in units of the time that one frame's overhead takes.
 const TYPICAL_ROUND_FRAMES: f64 = 14.0;
 /// The share of a rate that full frames, resends and control records leave for messages.
-const USABLE_SHARE: f64 = 0.8;
+const USABLE_SHARE: f64 = 0.77;
 /// Above this utilization the delay is continued as a straight line, so that overloads remain comparable.
-const MAX_UTILIZATION: f64 = 0.8;
+const MAX_UTILIZATION: f64 = 0.76;
 /// The share of a round that a message waits for its frame.
 const ROUND_SHARE: f64 = 0.43;
 /// The assumed size of a message with its header.

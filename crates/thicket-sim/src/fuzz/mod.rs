@@ -70,7 +70,7 @@ impl FuzzCase {
         let redundancy = choose_value(rng, &[1, 1, 1, 1, 2, 2, 3]).min(tree_count);
         // The codec takes more CPU time than the rest of a run. It adds payloads that end inside a byte.
         let raw_text = scenario.workload.len() > 40 || rng.random_bool(0.8);
-        Self { scenario, options: SimulatorOptions { seed, tree_count, redundancy, raw_text } }
+        Self { scenario, options: SimulatorOptions { seed, tree_count, redundancy, raw_text, ignores_load: false } }
     }
 
     /// Runs the case and returns its first failure. Writes the history and the frames to `output_directory`, if given.

@@ -48,11 +48,13 @@ pub struct SimulatorOptions {
     pub redundancy: usize,
     /// Sends UTF-8 without the text codec, to measure the codec's gain or to save its CPU time.
     pub raw_text: bool,
+    /// See [`thicket_core::Federation::ignores_load`].
+    pub ignores_load: bool,
 }
 
 impl Default for SimulatorOptions {
     fn default() -> Self {
-        Self { seed: 1, tree_count: DEFAULT_TREE_COUNT, redundancy: 1, raw_text: false }
+        Self { seed: 1, tree_count: DEFAULT_TREE_COUNT, redundancy: 1, raw_text: false, ignores_load: false }
     }
 }
 
@@ -145,6 +147,9 @@ impl<'a> Simulator<'a> {
     ) -> Result<Self, SimulationError> {
         scenario.validate()?;
         let mut configs = build_node_configs(scenario, options.tree_count, options.redundancy, options.seed)?;
+        if options.ignores_load {
+            configs.iter_mut().for_each(|config| std::sync::Arc::make_mut(&mut config.federation).ignores_load = true);
+        }
         configs.iter_mut().for_each(override_config);
         let healthy_paths = HealthyPathChecker::new(scenario, configs[0].federation.clone(), options.redundancy);
         let empty_disk = Disk::default();

@@ -23,6 +23,9 @@ pub struct SimRunArguments {
     /// Send text as UTF-8, without the text model
     #[arg(long)]
     pub(super) raw_text: bool,
+    /// Choose the fastest paths whatever their load, to measure what balancing gains
+    #[arg(long = "ignore-load")]
+    pub(super) ignores_load: bool,
 }
 
 impl Command {
@@ -34,10 +37,16 @@ impl Command {
     }
 }
 
-pub(super) fn run_scenario(SimRunArguments { run, raw_text }: SimRunArguments) -> anyhow::Result<()> {
+pub(super) fn run_scenario(SimRunArguments { run, raw_text, ignores_load }: SimRunArguments) -> anyhow::Result<()> {
     let scenario = run.load_scenario()?;
     let progress = create_progress_bar(scenario.get_duration_us() / MICROSECONDS_PER_SECOND, "s");
-    let options = SimulatorOptions { seed: run.seed, tree_count: run.tree_count, redundancy: run.redundancy, raw_text };
+    let options = SimulatorOptions {
+        seed: run.seed,
+        tree_count: run.tree_count,
+        redundancy: run.redundancy,
+        raw_text,
+        ignores_load,
+    };
     let mut simulator = Simulator::new(&scenario, options)?;
     simulator.create_files(&run.output_directory, run.is_tracing)?;
     let report = simulator.run_to_report(run.rate_scale, |simulator| {
