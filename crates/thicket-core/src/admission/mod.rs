@@ -57,6 +57,10 @@ impl Admission {
     pub fn apply_changes(&mut self, context: &mut Context, replicator: &Replicator) {
         let now = context.now;
         self.backlog.remove_forwarded(context.logs, replicator);
+        if context.config.links.is_empty() {
+            // Nothing could ever drain the backlog of a standalone server.
+            self.backlog = Backlog::default();
+        }
         if now >= self.next_save_at {
             self.next_save_at = now.add_seconds(SAVE_INTERVAL_S);
             self.backlog.save_positions(context);
