@@ -29,29 +29,26 @@ impl TraceReader {
 
     /// Returns `None` at the current end of the file.
     pub fn read_record(&mut self, names: &ScenarioNames, clock: &ScenarioClock) -> Result<Option<Record>> {
-        loop {
-            self.reader.read_until(b'\n', &mut self.line)?;
-            if !self.line.ends_with(b"\n") {
-                return Ok(None);
-            }
-            let record: TraceRecord =
-                serde_json::from_slice(&self.line).context("a line is invalid, as after a write to a full disk")?;
-            self.line.clear();
-            let node = self.node;
-            let event = match record.event {
-                TraceEvent::Arrive { link, messages } => {
-                    let link = names.links.resolve_name("link", &link).map_err(anyhow::Error::msg)?;
-                    Event::Arrive { link, to: node, messages }
-                }
-                TraceEvent::Held { message_id } => Event::Held { node, message_id },
-                TraceEvent::Shedding { active } => Event::Shedding { node, active },
-                TraceEvent::HintDropped { count } => Event::HintDropped { node, count: count.into() },
-                TraceEvent::HintShown => Event::HintShown { node },
-                // A delivery counts only once a client has read it through the API.
-            };
-            let time_us = clock.convert_wall_time(UNIX_EPOCH + Duration::from_micros(record.unix_time_us));
-            return Ok(Some(Record { time_us, event }));
+        self.reader.read_until(b'\n', &mut self.line)?;
+        if !self.line.ends_with(b"\n") {
+            return Ok(None);
         }
+        let record: TraceRecord =
+            serde_json::from_slice(&self.line).context("a line is invalid, as after a write to a full disk")?;
+        self.line.clear();
+        let node = self.node;
+        let event = match record.event {
+            TraceEvent::Arrive { link, messages } => {
+                let link = names.links.resolve_name("link", &link).map_err(anyhow::Error::msg)?;
+                Event::Arrive { link, to: node, messages }
+            }
+            TraceEvent::Held { message_id } => Event::Held { node, message_id },
+            TraceEvent::Shedding { active } => Event::Shedding { node, active },
+            TraceEvent::HintDropped { count } => Event::HintDropped { node, count: count.into() },
+            TraceEvent::HintShown => Event::HintShown { node },
+        };
+        let time_us = clock.convert_wall_time(UNIX_EPOCH + Duration::from_micros(record.unix_time_us));
+        Ok(Some(Record { time_us, event }))
     }
 
     /// SIGKILL can interrupt a write at a page boundary. Call this after reading the last record of a killed process.
