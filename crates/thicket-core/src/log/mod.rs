@@ -41,6 +41,8 @@ pub struct LogState {
     pub expired_end: u32,
     /// Like `declared_end`, but includes the declarations that are not final.
     ordered_end: u32,
+    /// The sequence number of the last stored lineage record.
+    last_lineage_sequence: u32,
     /// In a log of this server, neighbours have stored all that they need below this.
     pub forwarded_end: u32,
     gaps: Vec<Range<u32>>,
@@ -187,6 +189,9 @@ impl Logs {
         }
         let state = self.edit_state(index);
         state.known_end = state.known_end.max(message.id.sequence + 1);
+        if message.kind == MessageKind::Lineage {
+            state.last_lineage_sequence = state.last_lineage_sequence.max(message.id.sequence);
+        }
         for (other, entry) in self.read_lineage(message) {
             let incarnation = self[other].id.incarnation;
             if !self[index].state.predecessors.contains(&incarnation) {

@@ -7,6 +7,7 @@ use super::{LogIndex, Logs};
 use crate::directory::find_invitation;
 use crate::event::Event;
 use crate::message::{Delivery, Gap, Message, MessageKind, ServerId};
+use crate::range_set::OPEN_END;
 use crate::storage::Store;
 use crate::wire::lineage::LineageEntry;
 
@@ -26,9 +27,12 @@ impl Logs {
         self.advance_backfill(store, index);
         let may_release_others =
             self.advance_log(store, index) && self.list_origin_logs(self[index].id.origin).len() > 1;
-        if is_lineage || may_release_others {
-            let origin_logs = self.list_origin_logs(self[index].id.origin).to_vec();
-            while origin_logs.iter().any(|&other| self.advance_log(store, other)) {}
+        let origin_logs = self.list_origin_logs(self[index].id.origin);
+        if is_lineage || may_release_others || origin_logs.iter().any(|&other| self.is_at_gap(other)) {
+            let origin_logs = origin_logs.to_vec();
+            while origin_logs.iter().any(|&other| self.advance_log(store, other))
+                || self.pass_oldest_gap(store, &origin_logs)
+            {}
         }
         if let Some(message) = new_message.filter(|message| message.id.sequence >= self[index].state.shown_end) {
             self.events.push(Event::Held(message.clone()));
@@ -66,7 +70,9 @@ impl Logs {
                     continue 'runs;
                 }
             }
-            let Some(end) = Some(end).filter(|&end| end > start).or_else(|| self.pass_gap(store, index)) else { break };
+            if end == start {
+                break;
+            }
             self.edit_state(index).shown_end = end;
         }
         self[index].state.shown_end > initial_end
@@ -95,13 +101,48 @@ impl Logs {
     /// Returns whether a chain of lineage records leads from log `index` to every other log of its origin that has shown
     /// messages. After a disk loss two logs may have no such chain in either direction, even if a third follows both.
     fn follows_shown_logs(&self, index: LogIndex) -> bool {
+        !self.list_unreached_logs(index).iter().any(|&other| self[other].state.has_shown_messages)
+    }
+
+    /// Returns the other logs of its origin to which no chain of lineage records leads from log `index`.
+    fn list_unreached_logs(&self, index: LogIndex) -> Vec<LogIndex> {
         let mut unreached = self.list_origin_logs(self[index].id.origin).to_vec();
         let mut frontier: Vec<_> = unreached.extract_if(.., |other| *other == index).collect();
         while let Some(successor) = frontier.pop() {
             let predecessors = &self[successor].state.predecessors;
             frontier.extend(unreached.extract_if(.., |other| predecessors.contains(&self[*other].id.incarnation)));
         }
-        !unreached.iter().any(|&other| self[other].state.has_shown_messages)
+        unreached
+    }
+
+    fn is_at_gap(&self, index: LogIndex) -> bool {
+        self[index].state.gaps.iter().any(|gap| gap.contains(&self[index].state.shown_end))
+    }
+
+    /// Passes one gap of `origin_logs`, none of which can advance otherwise, and returns whether it did.
+    ///
+    /// A gap may have held the record that orders its log after the others. So it is passed only when the node has all
+    /// else that the origin has declared, and in the log with the most successors first.
+    fn pass_oldest_gap(&mut self, store: &mut Store, origin_logs: &[LogIndex]) -> bool {
+        let mut candidates = origin_logs.iter().copied().filter(|&index| self.is_at_gap(index)).peekable();
+        if candidates.peek().is_none() || origin_logs.iter().any(|&index| self.lacks_declared_messages(store, index)) {
+            return false;
+        }
+        let unreached: Vec<_> = origin_logs.iter().flat_map(|&index| self.list_unreached_logs(index)).collect();
+        let count_non_successors = |index| unreached.iter().filter(|&&other| other == index).count();
+        let oldest = candidates.min_by_key(|&index| (count_non_successors(index), self[index].state.shown_end == 0));
+        let Some((index, end)) = oldest.and_then(|index| Some((index, self.pass_gap(store, index)?))) else {
+            return false;
+        };
+        self.edit_state(index).shown_end = end;
+        true
+    }
+
+    fn lacks_declared_messages(&self, store: &mut Store, index: LogIndex) -> bool {
+        let state = &self[index].state;
+        let mut missing = self.find_blocking_sequences(index);
+        missing.remove(state.ordered_end.max(state.last_lineage_sequence)..OPEN_END);
+        !store.find_unstored(self[index].id, &missing).is_empty()
     }
 
     /// If the origin has declared the next sequence number lost, shows the gap and returns its end.

@@ -74,3 +74,17 @@ fn successor_is_held_and_no_gap_is_declared_while_origin_is_unreachable() {
     assert!(events.find_shown_time_s(2, "successor") > Some(START_S + 86_400.0));
     assert_eq!(events.find_time_s(2, |event| matches!(event, Event::Gap(_))), None);
 }
+
+#[test]
+fn log_whose_lineage_record_was_destroyed_still_follows_older_log() {
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (0, 3)]);
+    // Node 0 waits for an answer on this link before it writes the first record of a new log.
+    scenario.links[2].bps = 100;
+    scenario.add_cut(START_S, 1000.0, 2);
+    scenario.add_cut(START_S, 7200.0, 1);
+    scenario.add_load(START_S..START_S + 100.0, 0.5, 0..1);
+    scenario.add_node_fault(START_S + 300.0, Some(1.0), 0, NodeFault::Kill);
+    scenario.add_message(START_S + 302.0, 0, "newer");
+    scenario.add_node_fault(START_S + 345.0, Some(1.0), 0, NodeFault::Restore { snapshot_at_s: START_S + 200.0 });
+    assert!(run_scenario(&scenario).1.find_shown_time_s(2, "newer").is_some());
+}
