@@ -88,6 +88,7 @@ impl Link {
 
     /// Returns `None` if the datagram was dropped.
     pub fn handle_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<Reception> {
+        self.path.peer_frame_bytes = [self.path.peer_frame_bytes[1], datagram.len()];
         self.medium.record_arrival(&self.path, now, datagram.len());
         let mut frame = self.session.as_mut().and_then(|session| session.decrypt_frame(datagram));
         let cipher = if frame.is_none() { self.handshaker.confirm_response(datagram) } else { None };
@@ -126,6 +127,12 @@ impl Link {
         self.path.reset_rate();
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
         self.session.insert(Box::new(Session::new(now, cipher)))
+    }
+
+    /// Returns whether the link has a session of which the peer has acknowledged no record yet.
+    pub(super) fn is_session_starting(&self) -> bool {
+        !self.handshaker.has_response()
+            && self.session.as_ref().is_some_and(|session| session.control.get_acknowledged_count() == 0)
     }
 
     pub fn end_session(&mut self, now: Instant) {

@@ -110,6 +110,8 @@ impl Links {
             let (required_at, optional_at) = self[link].get_due_times(get_data_time(link));
             let required_at = required_at.min(self[link].get_hole_deadline(self.get_modem(link)));
             let send_at = self[link].get_ready_time(self.get_modem(link)).max(required_at.min(optional_at)).max(now);
+            // Until the peer has the first records, its timeouts do not allow for the other links of a shared modem.
+            let required_at = if self[link].is_session_starting() { Instant::default() } else { required_at };
             let due_at = required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S));
             (send_at, if self[link].has_resend { due_at } else { due_at.add_seconds(RESEND_LEAD_S) }, link)
         });

@@ -44,6 +44,8 @@ pub struct PathEstimate {
     /// The number of active links on the same modem, this one included.
     pub sharing_count: usize,
     pub peer_modem: Option<ModemSharing>,
+    /// The lengths of the peer's last two datagrams.
+    pub(super) peer_frame_bytes: [usize; 2],
     pub(super) rate: RateEstimator,
     /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a queue.
     pub bps: f64,
@@ -64,6 +66,7 @@ impl PathEstimate {
             modem_bps,
             sharing_count: 1,
             peer_modem: None,
+            peer_frame_bytes: [0; 2],
             rate: RateEstimator::new(nominal_bps),
             bps: nominal_bps,
             round_trip_s: None,
@@ -254,7 +257,10 @@ impl PathEstimate {
     pub fn record_round_trip(&mut self, now: Instant, round_trip_s: f64, is_drained: bool) {
         let smoothed_s = self.round_trip_s.get_or_insert(round_trip_s);
         *smoothed_s += (round_trip_s - *smoothed_s) / 8.0;
-        self.rate.record_round_trip(now, round_trip_s, self.get_nominal_timeout_s(), is_drained);
+        // An acknowledgement waits for one frame of the peer and travels in the next. Either may exceed the target length.
+        let peer_frames_s: f64 = self.peer_frame_bytes.iter().map(|&bytes| self.get_nominal_airtime_s(bytes)).sum();
+        let excess_s = (peer_frames_s - self.get_nominal_airtime_s(self.get_target_frame_bytes())).max(0.0);
+        self.rate.record_round_trip(now, round_trip_s, self.get_nominal_timeout_s() + excess_s, is_drained);
         self.bps = self.rate.bps;
     }
 }

@@ -73,7 +73,7 @@ struct Holder {
 
 struct Trace {
     sent_us: u64,
-    /// The origin sent another message shortly before, so a wait for order counts as queueing.
+    /// Another message of the origin was in transit shortly before, so a wait for order counts as queueing.
     has_recent_predecessor: bool,
     /// The other members that have not shown the message. The trace is dropped when none is left.
     waiting_member_count: usize,
@@ -91,7 +91,7 @@ struct SlowDelivery {
 
 pub(super) struct DelayTracer {
     traces: FxHashMap<MessageId, Trace>,
-    /// The time and the sequence number of the last send of each node.
+    /// For each origin, when a client or a relay last sent any of its messages, and its last sequence number.
     last_sends: Vec<(u64, u32)>,
     pub(super) all_deliveries: DelaySum,
     /// At most `slow_capacity` of the slowest deliveries.
@@ -139,6 +139,7 @@ impl DelayTracer {
 
     /// `serialization_us` is `None` if the frame is known to be lost.
     pub(super) fn record_offer(&mut self, now_us: u64, id: MessageId, to: usize, serialization_us: Option<u64>) {
+        self.last_sends[usize::from(id.log.origin.0)].0 = now_us;
         let Some(trace) = self.traces.get_mut(&id) else { return };
         let attempts = trace.attempts.entry(to).or_insert(Attempts { first_offer_us: now_us, ..Default::default() });
         attempts.serialization_us += serialization_us.unwrap_or(0);

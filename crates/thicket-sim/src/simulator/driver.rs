@@ -198,6 +198,9 @@ impl Simulator<'_> {
 
     fn record_event(&mut self, node: usize, event: Event) {
         match event {
+            Event::Shown(message, _) if message.kind == MessageKind::Directory => {
+                self.healthy_paths.last_room_change_us = self.now_us;
+            }
             // The history has only the scenario's rooms. `fuzz::rooms` checks those created at run time.
             Event::Shown(message, _) | Event::Held(message) if message.room.is_created() => {}
             Event::Shown(message, delivery) if message.kind == MessageKind::Text => {

@@ -26,6 +26,8 @@ pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
 const MAX_BATCHING_INTERVAL_US: u64 = 15 * MICROSECONDS_PER_SECOND;
 const OBSERVATION_INTERVAL_US: u64 = 30 * MICROSECONDS_PER_SECOND;
 const MAX_IDLE_INTERVALS: usize = 64;
+/// A sender leaves a half-duplex link idle for this multiple of the time that a frame of the peer took.
+const PEER_TURN_FACTOR: f64 = 1.2;
 const MAX_TURNS: usize = 4096;
 /// A sender waits for a frame of the peer only once it has arrived, which is at most this long after its offer.
 const PEER_FRAME_TIMEOUT_US: u64 = 90 * MICROSECONDS_PER_SECOND;
@@ -62,6 +64,8 @@ pub(super) struct HealthyPathChecker<'a> {
     federation: Arc<Federation>,
     redundancy: usize,
     next_observation_us: u64,
+    /// When any node last showed a directory record, which may change the subscriptions of every tree.
+    pub(super) last_room_change_us: u64,
     pub(super) check_count: u64,
 }
 
@@ -81,6 +85,7 @@ impl<'a> HealthyPathChecker<'a> {
             federation,
             redundancy,
             next_observation_us: 0,
+            last_room_change_us: 0,
             check_count: 0,
         }
     }
@@ -108,7 +113,10 @@ impl<'a> HealthyPathChecker<'a> {
         if link.half_duplex.is_some() {
             let turns = self.turns.entry((link_index, from)).or_default();
             turns.truncate(MAX_TURNS - 1);
-            turns.push_front((now_us, airtime_us + turnaround_us + TIMER_TOLERANCE_US));
+            turns.push_front((
+                now_us,
+                ((airtime_us + turnaround_us) as f64 * PEER_TURN_FACTOR) as u64 + TIMER_TOLERANCE_US,
+            ));
         }
         let transmitter = self.transmitters.entry(self.get_transmitter_id(link_index, from)).or_default();
         if transmitter.busy_until_us < now_us {
@@ -152,7 +160,7 @@ impl<'a> HealthyPathChecker<'a> {
 
     fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
         let mut trees = (0..self.redundancy).map(|replica| self.federation.get_tree(id.log.origin, replica));
-        trees.all(|tree| self.tree_links[node][tree].1 + SETTLING_TIME_US <= sent_us)
+        trees.all(|tree| self.tree_links[node][tree].1.max(self.last_room_change_us) + SETTLING_TIME_US <= sent_us)
     }
 
     fn get_transmitter_id(&self, link: usize, from: usize) -> TransmitterId {
