@@ -55,7 +55,7 @@ impl Command {
             tree_count: file.tree_count.unwrap_or(DEFAULT_TREE_COUNT),
             is_tracing: false,
         };
-        run_scenario(SimRunArguments { run, raw_text: false })
+        run_scenario(SimRunArguments { run, raw_text: false, ignores_load: false })
     }
 }
 
