@@ -22,8 +22,9 @@ use crate::time::Instant;
 use crate::trace::trace_link_event;
 use crate::tree::Forest;
 use crate::wire::WIRE_VERSION;
+use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, DecodeResult};
-use crate::wire::control::{BatchCoder, Record};
+use crate::wire::control::Record;
 
 const TICK_INTERVAL_S: f64 = 10.0;
 const AUDIT_INTERVAL_S: f64 = 300.0;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::link::Link;
+use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter};
-use crate::wire::control::{BatchCoder, Record};
+use crate::wire::control::Record;
 use crate::wire::frame::FrameHeader;
 use crate::wire::item::Item;
 use crate::wire::lineage::{decode_lineage, encode_lineage};

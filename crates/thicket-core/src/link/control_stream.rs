@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use smallvec::SmallVec;
 
 use crate::message::Payload;
+use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter, DecodeResult, check_below};
-use crate::wire::control::{BatchCoder, Record};
+use crate::wire::control::Record;
 use crate::wire::frame::{MAX_SEGMENT_BITS, SEGMENT_HEADER_BITS, SEGMENT_INDEX_BITS, Segment, expand_number};
 
 /// A batch takes no further record once it has this length, because none of it is usable until all has arrived.

@@ -1,7 +1,7 @@
 //! The hint section, which follows the data section and runs to the end of the frame.
 
 use super::bits::{BitReader, BitWriter, DecodeResult};
-use super::control::{read_server, write_server};
+use super::fields::{read_server, write_server};
 use super::item::{RoomCode, UserCode, read_escaped_room, read_type_code, write_escaped_room};
 use crate::message::{Presence, ServerId};
 

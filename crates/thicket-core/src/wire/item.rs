@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
-use super::control::{read_created_room, read_sequence, write_created_room};
+use super::fields::{read_created_room, read_sequence, write_created_room};
 use crate::message::{MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, MessageKind, Payload, Priority, RoomId};
 
 pub const NEAR_START_BITS: u32 = 4;

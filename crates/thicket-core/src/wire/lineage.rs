@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::bits::{BitReader, BitWriter, DecodeResult};
-use super::control::{read_sequence, read_text_model, write_text_model};
+use super::fields::{read_sequence, read_text_model, write_text_model};
 use crate::message::Payload;
 
 /// A statement by an origin about one of its earlier logs.

@@ -1,8 +1,10 @@
 //! The syntax of everything that crosses a link. `docs/protocol.md` is its specification.
 
+pub mod batch;
 pub mod bits;
 pub mod congestion;
 pub mod control;
+pub mod fields;
 pub mod frame;
 pub mod hint;
 pub mod item;

@@ -1,7 +1,7 @@
 //! The records that ask which servers have a message.
 
 use super::bits::{BitReader, BitWriter, DecodeResult};
-use super::control::{
+use super::fields::{
     read_created_room, read_sequence, read_server, read_servers, write_created_room, write_server, write_servers,
 };
 use crate::message::{LogId, MessageId, RoomId};

@@ -1,0 +1,318 @@
+//! Encodes and decodes the records of the control stream, a batch at a time.
+
+use super::WIRE_VERSION;
+use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
+use super::congestion::{read_level_changes, write_level_changes};
+use super::control::{Load, LogName, LogRecord, ModemSharing, Record, Root, Summary, TreeRecord};
+use super::fields::{
+    read_created_room, read_ranges, read_sequence, read_server, read_servers, read_text_model, write_created_room,
+    write_ranges, write_server, write_servers, write_text_model,
+};
+use super::receipt::{read_receipt_record, write_receipt_record};
+use crate::message::LogId;
+
+/// The width of a logarithmic code of `tree::metric`.
+const METRIC_BITS: u32 = 6;
+const CAPACITY_CLASS_BITS: u32 = 5;
+const NOVELTY_BITS: u32 = 3;
+
+/// The Exp-Golomb code that starts each record, so lower values are shorter. The tree records are consecutive.
+mod type_code {
+    pub const WANT: u32 = 0;
+    pub const OPEN: u32 = 1;
+    pub const NAME: u32 = 2;
+    pub const CANCEL: u32 = 3;
+    pub const SUMMARY: u32 = 4;
+    pub const GRAFT: u32 = 5;
+    pub const ROOT: u32 = 6;
+    pub const PRUNE: u32 = 7;
+    pub const REFUSE: u32 = 8;
+    pub const VERIFY: u32 = 9;
+    pub const CONFIRM: u32 = 10;
+    pub const LOAD: u32 = 11;
+    pub const EXTENT: u32 = 12;
+    pub const HELLO: u32 = 13;
+    pub const READY: u32 = 14;
+    pub const PARTIAL: u32 = 15;
+    pub const SEEK: u32 = 16;
+    pub const HAVE: u32 = 17;
+    pub const FETCH: u32 = 18;
+    pub const LATE_FRAME: u32 = 19;
+    pub const NAME_DIGEST: u32 = 20;
+    pub const DIGEST_REPLY: u32 = 21;
+    pub const FLUSH: u32 = 22;
+    pub const BARRIER: u32 = 25;
+    pub const BARRIER_ECHO: u32 = 26;
+    pub const MODEM: u32 = 27;
+    pub const CONGESTION: u32 = 28;
+    pub const EXPIRED: u32 = 29;
+    pub const RECEIPT: u32 = 40;
+}
+
+/// Codes the records of one batch. Names and flows are coded as differences from the previous ones in the batch.
+pub struct BatchCoder {
+    tree_count: u32,
+    next_name: u32,
+    next_flow: u32,
+}
+
+impl BatchCoder {
+    pub fn new(tree_count: usize) -> Self {
+        Self { tree_count: tree_count as u32, next_name: 0, next_flow: 0 }
+    }
+
+    pub fn encode(&mut self, record: &Record, writer: &mut BitWriter) {
+        writer.write_golomb(get_type_code(record), 1);
+        match record {
+            Record::Hello { wire_version, federation_digest } => {
+                writer.write_golomb(*wire_version, 1);
+                writer.write_bits(*federation_digest, 32);
+            }
+            Record::LateFrame => {}
+            Record::Modem(modem) => {
+                writer.write_golomb(modem.bps - 1, 10);
+                writer.write_golomb(modem.link_count, 2);
+            }
+            Record::Tree(tree, record) => {
+                writer.write_bounded(*tree as u32, self.tree_count);
+                encode_tree_record(record, writer);
+            }
+            Record::Load(load) => {
+                writer.write_bits(load.link_rate, METRIC_BITS);
+                if writer.write_flag(load.modem_rate > 0) {
+                    for code in
+                        [load.modem_rate, load.modem_traffic, load.modem_frames, load.modem_weight, load.frame_interval]
+                    {
+                        writer.write_bits(code, METRIC_BITS);
+                    }
+                }
+            }
+            Record::Congestion(changes) => write_level_changes(changes, writer),
+            Record::Receipt(id, record) => write_receipt_record(*id, record, writer),
+            Record::Log(record) => self.encode_log_record(record, writer),
+        }
+    }
+
+    fn encode_log_record(&mut self, record: &LogRecord, writer: &mut BitWriter) {
+        match record {
+            LogRecord::Name { log, text_model } => {
+                write_server(log.origin, writer);
+                writer.write_bits(log.incarnation, 32);
+                write_text_model(*text_model, writer);
+            }
+            LogRecord::Extent { log, end } | LogRecord::Expired { log, end } => {
+                self.write_name(*log, writer);
+                writer.write_golomb(*end, 4);
+            }
+            LogRecord::Ready | LogRecord::Barrier | LogRecord::BarrierEcho => {}
+            LogRecord::NameDigest { tree, digest } => {
+                writer.write_bounded(*tree as u32, self.tree_count);
+                writer.write_bits(*digest, 64);
+            }
+            LogRecord::DigestReply { is_match } => writer.write_bits(*is_match, 1),
+            LogRecord::Flush { tree } => writer.write_bounded(*tree as u32, self.tree_count),
+            LogRecord::Open { log, replica, is_unfiltered } => {
+                self.write_name(*log, writer);
+                writer.write_unary(*replica as u32 * 2 + u32::from(*is_unfiltered));
+            }
+            LogRecord::Want { flow, missing: sequences } | LogRecord::Fetch { flow, sequences } => {
+                write_index(*flow, &mut self.next_flow, writer);
+                write_ranges(sequences, writer);
+            }
+            LogRecord::Cancel { flow } => write_index(*flow, &mut self.next_flow, writer),
+            LogRecord::Partial { flow, sequence, bytes } => {
+                write_index(*flow, &mut self.next_flow, writer);
+                writer.write_golomb(*sequence, 4);
+                write_ranges(bytes, writer);
+            }
+            LogRecord::Seek { log, sequences } | LogRecord::Have { log, sequences } => {
+                self.write_name(*log, writer);
+                write_ranges(sequences, writer);
+            }
+        }
+    }
+
+    pub fn decode(&mut self, reader: &mut BitReader) -> DecodeResult<Record> {
+        let code = reader.read_golomb(1)?;
+        let record = match code {
+            type_code::WANT => LogRecord::Want { flow: self.read_flow(reader)?, missing: read_ranges(reader)? },
+            type_code::OPEN => {
+                let (log, variant) = (self.read_name(reader)?, reader.read_unary(2 * crate::MAX_REDUNDANCY)?);
+                LogRecord::Open { log, replica: variant as usize / 2, is_unfiltered: variant % 2 == 1 }
+            }
+            type_code::NAME => LogRecord::Name {
+                log: LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? },
+                text_model: read_text_model(reader)?,
+            },
+            type_code::CANCEL => LogRecord::Cancel { flow: self.read_flow(reader)? },
+            type_code::SUMMARY..=type_code::CONFIRM => {
+                let tree = reader.read_bounded(self.tree_count)? as usize;
+                return Ok(Record::Tree(tree, decode_tree_record(code, reader)?));
+            }
+            type_code::LOAD => return decode_load(reader).map(Record::Load),
+            type_code::EXTENT => LogRecord::Extent { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? },
+            type_code::NAME_DIGEST => LogRecord::NameDigest {
+                tree: reader.read_bounded(self.tree_count)? as usize,
+                digest: u64::from(reader.read_bits(32)?) << 32 | u64::from(reader.read_bits(32)?),
+            },
+            type_code::DIGEST_REPLY => LogRecord::DigestReply { is_match: reader.read_flag()? },
+            type_code::FLUSH => LogRecord::Flush { tree: reader.read_bounded(self.tree_count)? as usize },
+            type_code::BARRIER => LogRecord::Barrier,
+            type_code::BARRIER_ECHO => LogRecord::BarrierEcho,
+            type_code::EXPIRED => {
+                LogRecord::Expired { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? }
+            }
+            type_code::HELLO => {
+                let wire_version = reader.read_golomb(1)?;
+                let federation_digest = if wire_version == WIRE_VERSION { reader.read_bits(32)? } else { 0 };
+                return Ok(Record::Hello { wire_version, federation_digest });
+            }
+            type_code::READY => LogRecord::Ready,
+            type_code::PARTIAL => LogRecord::Partial {
+                flow: self.read_flow(reader)?,
+                sequence: read_sequence(reader, 4, 0)?,
+                bytes: read_ranges(reader)?,
+            },
+            type_code::SEEK => LogRecord::Seek { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
+            type_code::HAVE => LogRecord::Have { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
+            type_code::FETCH => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
+            type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
+            type_code::LATE_FRAME => return Ok(Record::LateFrame),
+            type_code::CONGESTION => return read_level_changes(reader).map(Record::Congestion),
+            type_code::MODEM => {
+                let (bps, link_count) = (reader.read_golomb(10)?.saturating_add(1), reader.read_golomb(2)?);
+                return Ok(Record::Modem(ModemSharing { bps, link_count }));
+            }
+            _ => return Err(DecodeError::InvalidValue { field: "record type", value: code.into() }),
+        };
+        Ok(Record::Log(record))
+    }
+
+    fn write_name(&mut self, name: LogName, writer: &mut BitWriter) {
+        writer.write_flag(name.is_own);
+        write_index(name.index, &mut self.next_name, writer);
+    }
+
+    fn read_name(&mut self, reader: &mut BitReader) -> DecodeResult<LogName> {
+        Ok(LogName { is_own: reader.read_flag()?, index: read_index(&mut self.next_name, reader)? })
+    }
+
+    fn read_flow(&mut self, reader: &mut BitReader) -> DecodeResult<u32> {
+        read_index(&mut self.next_flow, reader)
+    }
+}
+
+fn get_type_code(record: &Record) -> u32 {
+    match record {
+        Record::Log(LogRecord::Want { .. }) => type_code::WANT,
+        Record::Log(LogRecord::Open { .. }) => type_code::OPEN,
+        Record::Log(LogRecord::Name { .. }) => type_code::NAME,
+        Record::Log(LogRecord::Cancel { .. }) => type_code::CANCEL,
+        Record::Tree(_, TreeRecord::Summary(_)) => type_code::SUMMARY,
+        Record::Tree(_, TreeRecord::Graft { .. }) => type_code::GRAFT,
+        Record::Tree(_, TreeRecord::Root(_)) => type_code::ROOT,
+        Record::Tree(_, TreeRecord::Prune) => type_code::PRUNE,
+        Record::Tree(_, TreeRecord::Refuse) => type_code::REFUSE,
+        Record::Tree(_, TreeRecord::Verify) => type_code::VERIFY,
+        Record::Tree(_, TreeRecord::Confirm) => type_code::CONFIRM,
+        Record::Load(_) => type_code::LOAD,
+        Record::Log(LogRecord::Extent { .. }) => type_code::EXTENT,
+        Record::Log(LogRecord::NameDigest { .. }) => type_code::NAME_DIGEST,
+        Record::Log(LogRecord::DigestReply { .. }) => type_code::DIGEST_REPLY,
+        Record::Log(LogRecord::Flush { .. }) => type_code::FLUSH,
+        Record::Log(LogRecord::Barrier) => type_code::BARRIER,
+        Record::Log(LogRecord::BarrierEcho) => type_code::BARRIER_ECHO,
+        Record::Log(LogRecord::Expired { .. }) => type_code::EXPIRED,
+        Record::Congestion(_) => type_code::CONGESTION,
+        Record::Hello { .. } => type_code::HELLO,
+        Record::Log(LogRecord::Ready) => type_code::READY,
+        Record::Log(LogRecord::Partial { .. }) => type_code::PARTIAL,
+        Record::Log(LogRecord::Seek { .. }) => type_code::SEEK,
+        Record::Log(LogRecord::Have { .. }) => type_code::HAVE,
+        Record::Log(LogRecord::Fetch { .. }) => type_code::FETCH,
+        Record::LateFrame => type_code::LATE_FRAME,
+        Record::Receipt(..) => type_code::RECEIPT,
+        Record::Modem(_) => type_code::MODEM,
+    }
+}
+
+fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
+    match record {
+        TreeRecord::Root(root) => {
+            writer.write_flag(root.is_some());
+            if let Some(root) = root {
+                write_server(root.server, writer);
+                writer.write_bits(root.capacity_class, CAPACITY_CLASS_BITS);
+                writer.write_flag(root.has_majority);
+            }
+        }
+        TreeRecord::Summary(summary) => {
+            writer.write_golomb(summary.depth, 2);
+            for code in [summary.delay, summary.price, summary.traffic] {
+                writer.write_bits(code, METRIC_BITS);
+            }
+            writer.write_bits(summary.novelty, NOVELTY_BITS);
+        }
+        TreeRecord::Graft { servers, rooms } => {
+            write_servers(servers, writer);
+            writer.write_golomb(rooms.len() as u32, 0);
+            rooms.iter().for_each(|&room| write_created_room(room, writer));
+        }
+        TreeRecord::Prune | TreeRecord::Refuse | TreeRecord::Verify | TreeRecord::Confirm => {}
+    }
+}
+
+fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRecord> {
+    Ok(match code {
+        type_code::SUMMARY => TreeRecord::Summary(Summary {
+            depth: reader.read_golomb(2)?,
+            delay: reader.read_bits(METRIC_BITS)? as u8,
+            price: reader.read_bits(METRIC_BITS)? as u8,
+            traffic: reader.read_bits(METRIC_BITS)? as u8,
+            novelty: reader.read_bits(NOVELTY_BITS)? as u8,
+        }),
+        type_code::GRAFT => TreeRecord::Graft {
+            servers: read_servers(reader)?,
+            rooms: (0..reader.read_golomb(0)?).map(|_| read_created_room(reader)).collect::<Result<_, _>>()?,
+        },
+        type_code::ROOT if reader.read_flag()? => TreeRecord::Root(Some(Root {
+            server: read_server(reader)?,
+            capacity_class: reader.read_bits(CAPACITY_CLASS_BITS)? as u8,
+            has_majority: reader.read_flag()?,
+        })),
+        type_code::ROOT => TreeRecord::Root(None),
+        type_code::PRUNE => TreeRecord::Prune,
+        type_code::REFUSE => TreeRecord::Refuse,
+        type_code::VERIFY => TreeRecord::Verify,
+        _ => TreeRecord::Confirm,
+    })
+}
+
+fn decode_load(reader: &mut BitReader) -> DecodeResult<Load> {
+    let mut load = Load { link_rate: reader.read_bits(METRIC_BITS)? as u8, ..Load::default() };
+    if reader.read_flag()? {
+        for code in [
+            &mut load.modem_rate,
+            &mut load.modem_traffic,
+            &mut load.modem_frames,
+            &mut load.modem_weight,
+            &mut load.frame_interval,
+        ] {
+            *code = reader.read_bits(METRIC_BITS)? as u8;
+        }
+    }
+    Ok(load)
+}
+
+fn write_index(index: u32, expected: &mut u32, writer: &mut BitWriter) {
+    if !writer.write_flag(index == *expected) {
+        writer.write_golomb(index, 6);
+    }
+    *expected = index.wrapping_add(1);
+}
+
+fn read_index(expected: &mut u32, reader: &mut BitReader) -> DecodeResult<u32> {
+    let index = if reader.read_flag()? { *expected } else { reader.read_golomb(6)? };
+    *expected = index.wrapping_add(1);
+    Ok(index)
+}

@@ -1,0 +1,89 @@
+//! The codes of the fields that several parts of the wire format share.
+
+use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
+use crate::message::{RoomId, ServerId};
+use crate::range_set::{OPEN_END, RangeSet};
+
+pub fn write_text_model(text_model: u32, writer: &mut BitWriter) {
+    if writer.write_flag(text_model != 0) {
+        writer.write_bits(text_model, 32);
+    }
+}
+
+pub fn read_text_model(reader: &mut BitReader) -> DecodeResult<u32> {
+    if reader.read_flag()? { reader.read_bits(32) } else { Ok(0) }
+}
+
+pub fn write_server(server: ServerId, writer: &mut BitWriter) {
+    writer.write_golomb(server.0.into(), 8);
+}
+
+pub fn read_server(reader: &mut BitReader) -> DecodeResult<ServerId> {
+    Ok(ServerId(check_below("server", reader.read_golomb(8)?, 1 << 16)? as u16))
+}
+
+/// The Exp-Golomb order for the distances in a list of `count` servers: longer lists are denser.
+fn get_server_list_order(count: u32) -> u32 {
+    7u32.saturating_sub(count.max(1).ilog2())
+}
+
+/// `servers` is in ascending order.
+pub fn write_servers(servers: &[ServerId], writer: &mut BitWriter) {
+    writer.write_golomb(servers.len() as u32, 1);
+    let mut next = 0;
+    for server in servers {
+        writer.write_golomb(u32::from(server.0) - next, get_server_list_order(servers.len() as u32));
+        next = u32::from(server.0) + 1;
+    }
+}
+
+pub fn read_servers(reader: &mut BitReader) -> DecodeResult<Vec<ServerId>> {
+    let (count, mut next) = (reader.read_golomb(1)?, 0);
+    let read_next = |_| {
+        let server =
+            check_below("server", next + u64::from(reader.read_golomb(get_server_list_order(count))?), 1 << 16)?;
+        next = u64::from(server) + 1;
+        Ok(ServerId(server as u16))
+    };
+    (0..count).map(read_next).collect()
+}
+
+/// `room` was made by [`RoomId::from_creator`].
+pub fn write_created_room(room: RoomId, writer: &mut BitWriter) {
+    write_server(ServerId(((room.0 >> 32) - 1) as u16), writer);
+    writer.write_bits(room.0, 32);
+}
+
+pub fn read_created_room(reader: &mut BitReader) -> DecodeResult<RoomId> {
+    Ok(RoomId::from_creator(read_server(reader)?, reader.read_bits(32)?))
+}
+
+/// Reads an Exp-Golomb code and adds `base`. The result plus 1 is less than [`OPEN_END`].
+pub fn read_sequence(reader: &mut BitReader, order: u32, base: u32) -> DecodeResult<u32> {
+    check_below("sequence", u64::from(base) + u64::from(reader.read_golomb(order)?), OPEN_END as usize - 1)
+}
+
+/// Writes the number of boundaries, the first, and the distances between them. An odd number leaves the set open.
+pub fn write_ranges(ranges: &RangeSet, writer: &mut BitWriter) {
+    let iterate_boundaries = || ranges.iter().flat_map(|range| [range.start, range.end]).filter(|&end| end != OPEN_END);
+    writer.write_golomb(iterate_boundaries().count() as u32, 1);
+    let (mut next, mut order) = (0, 3);
+    for boundary in iterate_boundaries() {
+        writer.write_golomb(boundary - next, order);
+        (next, order) = (boundary + 1, 0);
+    }
+}
+
+pub fn read_ranges(reader: &mut BitReader) -> DecodeResult<RangeSet> {
+    let (mut ranges, mut next, mut order) = (RangeSet::default(), 0, 3);
+    for index in 0..check_below("boundary count", reader.read_golomb(1)?, 1 << 14)? {
+        let boundary = read_sequence(reader, order, next)?;
+        if index % 2 == 0 {
+            ranges.insert(boundary..OPEN_END);
+        } else {
+            ranges.remove(boundary..OPEN_END);
+        }
+        (next, order) = (boundary + 1, 0);
+    }
+    Ok(ranges)
+}
