@@ -1,5 +1,8 @@
 //! Connects the parts of the protocol for one run of a node, from a start to a crash or a storage failure.
 
+mod receiving;
+mod status;
+
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -12,25 +15,27 @@ use crate::event::{Event, SendError};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
-use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, Payload, RoomId};
+use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, RoomId};
 use crate::node::Transmit;
 use crate::receipts::ReceiptQueries;
 use crate::replication::{Context, Replicator};
-use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
 use crate::storage::{StorageError, Store};
 use crate::time::Instant;
 use crate::trace::trace_link_event;
 use crate::tree::Forest;
-use crate::wire::WIRE_VERSION;
-use crate::wire::batch::BatchCoder;
-use crate::wire::bits::{BitReader, DecodeResult};
-use crate::wire::control::Record;
 
 const TICK_INTERVAL_S: f64 = 10.0;
+/// How often the suppliers are asked for the answers that they have deferred.
 const AUDIT_INTERVAL_S: f64 = 300.0;
-const EXPIRY_INTERVAL_S: f64 = 3600.0;
+/// How often the node compacts its coverage, and sends the barriers that let it forget what its peers hold.
+const COMPACTION_INTERVAL_S: f64 = 3600.0;
 /// For this long after a start or a message, a dead link is dialled often.
 const TRAFFIC_TIMEOUT_S: f64 = 300.0;
+/// Before it seals its log, a node waits for a silent neighbour's `Ready` for this many dial intervals.
+const SEAL_TIMEOUT_DIAL_COUNT: f64 = 2.5;
+const MIN_SEAL_TIMEOUT_S: f64 = 30.0;
+/// If no neighbour is ready, the seal timeout starts this long after the node does.
+const ISOLATED_SEAL_DELAY_S: f64 = 30.0;
 
 pub(crate) struct Engine {
     config: Arc<Config>,
@@ -48,7 +53,7 @@ pub(crate) struct Engine {
     first_ready_at: Instant,
     next_tick_at: Instant,
     next_audit_at: Instant,
-    next_expiry_at: Instant,
+    next_compaction_at: Instant,
 }
 
 /// The parts of an [`Engine`] that work on a [`Context`].
@@ -86,7 +91,7 @@ impl Engine {
             first_ready_at: Instant::NEVER,
             next_tick_at: now,
             next_audit_at: now,
-            next_expiry_at: now,
+            next_compaction_at: now,
         })
     }
 
@@ -101,118 +106,6 @@ impl Engine {
             Services { replicator, hints, receipts, admission, catch_up },
             Context { now, config, links, logs, forest, store },
         )
-    }
-
-    pub fn handle_datagram(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        link: LinkId,
-        datagram: &[u8],
-    ) -> Option<Vec<MessageId>> {
-        let reception = self.links.handle_datagram(now, link, datagram, &mut self.rng)?;
-        self.links.activate_link(link);
-        if reception.is_new_session {
-            self.forget_peer(now, link);
-            self.links.enqueue_record(
-                link,
-                Record::Hello { wire_version: WIRE_VERSION, federation_digest: self.config.federation.digest },
-            );
-            self.links[link].announce_modem();
-        }
-        let mut arrivals = Vec::new();
-        if let Some((number, plaintext)) = reception.frame
-            && let Err(error) = self.handle_frame(now, store, link, number, &plaintext, &mut arrivals)
-        {
-            trace_link_event(now, &self.config, link, format_args!("malformed frame {number}: {error}"));
-            self.links[link].counters.malformed_frames += 1;
-            self.end_session(now, link);
-        }
-        Some(arrivals)
-    }
-
-    fn handle_frame(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        link: LinkId,
-        number: u64,
-        plaintext: &Payload,
-        arrivals: &mut Vec<MessageId>,
-    ) -> DecodeResult<()> {
-        let summary = self.links[link].read_frame(now, number, plaintext)?;
-        if !summary.outcomes.is_empty() {
-            self.forest.set_responsive(now, link, true);
-            self.forest.record_acknowledgement(&self.links, link, number);
-            let (replicator, mut context) = self.split_context(now, store);
-            replicator.handle_outcomes(&mut context, link, &summary.outcomes);
-        }
-        for body in &summary.bodies {
-            for batch in &body.batches {
-                let (mut reader, mut coder) =
-                    (BitReader::new(batch), BatchCoder::new(self.config.federation.tree_count));
-                while reader.get_remaining_bits() > 0 && self.links[link].incompatibility.is_none() {
-                    self.handle_record(now, store, link, coder.decode(&mut reader)?)?;
-                }
-            }
-            if self.forest.has_neighbor(link) {
-                let mut reader = BitReader::new(&body.data);
-                let (Services { replicator, hints, .. }, mut context) = self.split_services(now, store);
-                replicator.read_data(&mut context, link, body.number, &mut reader, arrivals)?;
-                hints.read_hints(&mut context, replicator, link, &mut reader)?;
-            }
-        }
-        if let Some(session) = self.links[link].session.as_ref().filter(|_| self.forest.has_neighbor(link)) {
-            self.replicator.settle_frames(link, session.get_first_unresolved_received());
-        }
-        Ok(())
-    }
-
-    fn handle_record(&mut self, now: Instant, store: &mut Store, link: LinkId, record: Record) -> DecodeResult<()> {
-        trace_link_event(now, &self.config, link, format_args!("{record:?}"));
-        match (record, self.forest.has_neighbor(link)) {
-            (Record::Hello { wire_version, federation_digest }, false) => {
-                self.handle_hello(now, store, link, wire_version, federation_digest)
-            }
-            (Record::Hello { .. }, true) | (_, false) => {}
-            (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
-            (Record::Congestion(changes), _) => self.admission.signal.handle_changes(link, &changes),
-            (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
-            (Record::Load(load), _) => self.forest.handle_load(&mut self.links, link, load),
-            (Record::Tree(tree, record), _) => self.forest.handle_record(now, &mut self.links, link, tree, record)?,
-            (Record::Receipt(id, record), _) => {
-                let (Services { receipts, .. }, mut context) = self.split_services(now, store);
-                receipts.handle_record(&mut context, link, id, record);
-            }
-            (Record::Log(record), _) => {
-                let (replicator, mut context) = self.split_context(now, store);
-                replicator.handle_record(&mut context, link, record)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_hello(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        link: LinkId,
-        wire_version: u32,
-        federation_digest: u32,
-    ) {
-        let own_digest = self.config.federation.digest;
-        if wire_version != WIRE_VERSION {
-            self.links[link].incompatibility =
-                Some(format!("the peer has wire version {wire_version}, but this node has version {WIRE_VERSION}"));
-        } else if federation_digest != own_digest {
-            self.links[link].incompatibility = Some(format!(
-                "the peer has other configured rooms, tree_count or redundancy: digest {federation_digest:08x}, not {own_digest:08x}"
-            ));
-        } else {
-            self.forest.add_neighbor(now, link, self.config.links[link.0].peer);
-            let (replicator, mut context) = self.split_context(now, store);
-            replicator.start_session(&mut context, link);
-        }
     }
 
     fn forget_peer(&mut self, now: Instant, link: LinkId) {
@@ -295,11 +188,13 @@ impl Engine {
         if !ready.is_empty() {
             self.first_ready_at = self.first_ready_at.min(now);
         }
-        let get_timeout_s = |&link: &LinkId| (2.5 * self.links[link].path.get_dial_interval_s(0, true)).max(30.0);
+        let get_timeout_s = |&link: &LinkId| {
+            (SEAL_TIMEOUT_DIAL_COUNT * self.links[link].path.get_dial_interval_s(0, true)).max(MIN_SEAL_TIMEOUT_S)
+        };
         let Some(timeout_s) = silent.iter().map(get_timeout_s).reduce(f64::max) else { return true };
         // An isolated node seals only in order to show its own users' messages.
         let waiting_since = if ready.is_empty() && self.admission.backlog.count_messages() > 0 {
-            self.started_at.add_seconds(30.0)
+            self.started_at.add_seconds(ISOLATED_SEAL_DELAY_S)
         } else {
             self.first_ready_at
         };
@@ -346,8 +241,8 @@ impl Engine {
             replicator.request_deferred_answers(&mut context);
             self.next_audit_at = now.add_seconds(AUDIT_INTERVAL_S);
         }
-        if now >= self.next_expiry_at {
-            self.next_expiry_at = now.add_seconds(EXPIRY_INTERVAL_S * self.rng.random_range(0.5..1.5));
+        if now >= self.next_compaction_at {
+            self.next_compaction_at = now.add_seconds(COMPACTION_INTERVAL_S * self.rng.random_range(0.5..1.5));
             self.replicator.send_barriers(&mut self.links);
             self.logs.compact_coverage();
         }
@@ -392,47 +287,5 @@ impl Engine {
     pub fn get_timeout(&self, now: Instant) -> Instant {
         let send_at = self.find_next_sender(now).map_or(Instant::NEVER, |(send_at, _)| send_at);
         send_at.min(self.next_tick_at).min(self.forest.get_timeout()).max(now)
-    }
-
-    pub fn get_status(&self, now: Instant) -> Status {
-        let missing_count = self.logs.count_missing();
-        Status {
-            links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
-            trees: self.forest.get_status(),
-            is_catching_up: !self.logs.is_sealed() || self.catch_up.is_active(),
-            missing_count,
-            catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
-            unsent_count: self.admission.backlog.count_messages(),
-            is_shedding: self.hints.is_shedding,
-            storage_error: None,
-            counters: NodeCounters {
-                repairs: self.forest.repair_count,
-                moves: self.forest.move_count,
-                duplicate_messages: self.replicator.duplicate_count,
-                dropped_hints: self.hints.dropped_count,
-                ..NodeCounters::default()
-            },
-        }
-    }
-
-    fn get_link_status(&self, now: Instant, id: LinkId) -> LinkStatus {
-        let (link, is_neighbor) = (&self.links[id], self.forest.has_neighbor(id));
-        let state = match &link.incompatibility {
-            Some(reason) => LinkState::Incompatible(reason.clone()),
-            None if is_neighbor && self.links.is_responsive(id) => LinkState::Up,
-            None if is_neighbor => LinkState::Unresponsive,
-            None if self.links.get_active().contains(&id) => LinkState::Connecting,
-            None => LinkState::Standby,
-        };
-        LinkStatus {
-            peer: self.config.links[id.0].peer,
-            state,
-            measured_bps: link.path.bps,
-            round_trip_s: link.path.round_trip_s,
-            loss: link.path.loss,
-            queue_delay_s: self.replicator.get_queue_delay_s(now, id),
-            backlog: if is_neighbor { self.replicator.count_backlog(&self.logs, id) } else { 0 },
-            counters: link.counters,
-        }
     }
 }

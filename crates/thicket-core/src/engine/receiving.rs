@@ -1,0 +1,125 @@
+//! Passes each part of a received datagram to the module that handles it.
+
+use super::{Engine, Services};
+use crate::message::{LinkId, MessageId, Payload};
+use crate::storage::Store;
+use crate::time::Instant;
+use crate::trace::trace_link_event;
+use crate::wire::WIRE_VERSION;
+use crate::wire::batch::BatchCoder;
+use crate::wire::bits::{BitReader, DecodeResult};
+use crate::wire::control::Record;
+
+impl Engine {
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        link: LinkId,
+        datagram: &[u8],
+    ) -> Option<Vec<MessageId>> {
+        let reception = self.links.handle_datagram(now, link, datagram, &mut self.rng)?;
+        self.links.activate_link(link);
+        if reception.is_new_session {
+            self.forget_peer(now, link);
+            self.links.enqueue_record(
+                link,
+                Record::Hello { wire_version: WIRE_VERSION, federation_digest: self.config.federation.digest },
+            );
+            self.links[link].announce_modem();
+        }
+        let mut arrivals = Vec::new();
+        if let Some((number, plaintext)) = reception.frame
+            && let Err(error) = self.handle_frame(now, store, link, number, &plaintext, &mut arrivals)
+        {
+            trace_link_event(now, &self.config, link, format_args!("malformed frame {number}: {error}"));
+            self.links[link].counters.malformed_frames += 1;
+            self.end_session(now, link);
+        }
+        Some(arrivals)
+    }
+
+    fn handle_frame(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        link: LinkId,
+        number: u64,
+        plaintext: &Payload,
+        arrivals: &mut Vec<MessageId>,
+    ) -> DecodeResult<()> {
+        let summary = self.links[link].read_frame(now, number, plaintext)?;
+        if !summary.outcomes.is_empty() {
+            self.forest.set_responsive(now, link, true);
+            self.forest.record_acknowledgement(&self.links, link, number);
+            let (replicator, mut context) = self.split_context(now, store);
+            replicator.handle_outcomes(&mut context, link, &summary.outcomes);
+        }
+        for body in &summary.bodies {
+            for batch in &body.batches {
+                let (mut reader, mut coder) =
+                    (BitReader::new(batch), BatchCoder::new(self.config.federation.tree_count));
+                while reader.get_remaining_bits() > 0 && self.links[link].incompatibility.is_none() {
+                    self.handle_record(now, store, link, coder.decode(&mut reader)?)?;
+                }
+            }
+            if self.forest.has_neighbor(link) {
+                let mut reader = BitReader::new(&body.data);
+                let (Services { replicator, hints, .. }, mut context) = self.split_services(now, store);
+                replicator.read_data(&mut context, link, body.number, &mut reader, arrivals)?;
+                hints.read_hints(&mut context, replicator, link, &mut reader)?;
+            }
+        }
+        if let Some(session) = self.links[link].session.as_ref().filter(|_| self.forest.has_neighbor(link)) {
+            self.replicator.settle_frames(link, session.get_first_unresolved_received());
+        }
+        Ok(())
+    }
+
+    fn handle_record(&mut self, now: Instant, store: &mut Store, link: LinkId, record: Record) -> DecodeResult<()> {
+        trace_link_event(now, &self.config, link, format_args!("{record:?}"));
+        match (record, self.forest.has_neighbor(link)) {
+            (Record::Hello { wire_version, federation_digest }, false) => {
+                self.handle_hello(now, store, link, wire_version, federation_digest)
+            }
+            (Record::Hello { .. }, true) | (_, false) => {}
+            (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
+            (Record::Congestion(changes), _) => self.admission.signal.handle_changes(link, &changes),
+            (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
+            (Record::Load(load), _) => self.forest.handle_load(&mut self.links, link, load),
+            (Record::Tree(tree, record), _) => self.forest.handle_record(now, &mut self.links, link, tree, record)?,
+            (Record::Receipt(id, record), _) => {
+                let (Services { receipts, .. }, mut context) = self.split_services(now, store);
+                receipts.handle_record(&mut context, link, id, record);
+            }
+            (Record::Log(record), _) => {
+                let (replicator, mut context) = self.split_context(now, store);
+                replicator.handle_record(&mut context, link, record)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_hello(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        link: LinkId,
+        wire_version: u32,
+        federation_digest: u32,
+    ) {
+        let own_digest = self.config.federation.digest;
+        if wire_version != WIRE_VERSION {
+            self.links[link].incompatibility =
+                Some(format!("the peer has wire version {wire_version}, but this node has version {WIRE_VERSION}"));
+        } else if federation_digest != own_digest {
+            self.links[link].incompatibility = Some(format!(
+                "the peer has other configured rooms, tree_count or redundancy: digest {federation_digest:08x}, not {own_digest:08x}"
+            ));
+        } else {
+            self.forest.add_neighbor(now, link, self.config.links[link.0].peer);
+            let (replicator, mut context) = self.split_context(now, store);
+            replicator.start_session(&mut context, link);
+        }
+    }
+}

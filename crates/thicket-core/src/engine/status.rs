@@ -1,0 +1,50 @@
+//! Collects a node's [`Status`] from the parts of the protocol.
+
+use super::Engine;
+use crate::message::LinkId;
+use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
+use crate::time::Instant;
+
+impl Engine {
+    pub fn get_status(&self, now: Instant) -> Status {
+        let missing_count = self.logs.count_missing();
+        Status {
+            links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
+            trees: self.forest.get_status(),
+            is_catching_up: !self.logs.is_sealed() || self.catch_up.is_active(),
+            missing_count,
+            catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
+            unsent_count: self.admission.backlog.count_messages(),
+            is_shedding: self.hints.is_shedding,
+            storage_error: None,
+            counters: NodeCounters {
+                repairs: self.forest.repair_count,
+                moves: self.forest.move_count,
+                duplicate_messages: self.replicator.duplicate_count,
+                dropped_hints: self.hints.dropped_count,
+                ..NodeCounters::default()
+            },
+        }
+    }
+
+    fn get_link_status(&self, now: Instant, id: LinkId) -> LinkStatus {
+        let (link, is_neighbor) = (&self.links[id], self.forest.has_neighbor(id));
+        let state = match &link.incompatibility {
+            Some(reason) => LinkState::Incompatible(reason.clone()),
+            None if is_neighbor && self.links.is_responsive(id) => LinkState::Up,
+            None if is_neighbor => LinkState::Unresponsive,
+            None if self.links.get_active().contains(&id) => LinkState::Connecting,
+            None => LinkState::Standby,
+        };
+        LinkStatus {
+            peer: self.config.links[id.0].peer,
+            state,
+            measured_bps: link.path.bps,
+            round_trip_s: link.path.round_trip_s,
+            loss: link.path.loss,
+            queue_delay_s: self.replicator.get_queue_delay_s(now, id),
+            backlog: if is_neighbor { self.replicator.count_backlog(&self.logs, id) } else { 0 },
+            counters: link.counters,
+        }
+    }
+}
