@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::federation::Federation;
-use crate::message::{RoomId, ServerId};
+use crate::message::ServerId;
 
 /// The length of a handshake datagram, and so the smallest usable MTU.
 pub const MIN_MTU_BYTES: usize = 48;
@@ -121,13 +121,5 @@ impl Config {
 
     pub(crate) fn list_private_keys(&self) -> Vec<Key> {
         [self.private_key].into_iter().chain(self.previous_private_key).collect()
-    }
-
-    /// Returns the configured rooms that this server is in.
-    pub fn list_configured_rooms(&self) -> impl Iterator<Item = RoomId> {
-        let rooms = self.federation.get_rooms().iter().enumerate();
-        rooms
-            .filter(|(_, members)| members.contains(&self.server))
-            .map(|(index, _)| RoomId::from_configured_index(index))
     }
 }

@@ -326,11 +326,6 @@ impl<'a> Simulator<'a> {
         &self.links
     }
 
-    /// Returns the scenario's index of each link of `node`, in the order of its link IDs.
-    pub fn get_link_indexes(&self, node: usize) -> &[usize] {
-        &self.hosts[node].link_indexes
-    }
-
     pub fn get_checker_mut(&mut self) -> &mut Checker<'a> {
         self.recorder.get_checker_mut()
     }
