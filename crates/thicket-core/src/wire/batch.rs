@@ -66,7 +66,10 @@ impl BatchCoder {
         match record {
             Record::Hello { wire_version, federation_digest } => {
                 writer.write_golomb(*wire_version, 1);
-                writer.write_bits(*federation_digest, 32);
+                // Only the start of the record is the same in all versions.
+                if *wire_version == WIRE_VERSION {
+                    writer.write_bits(*federation_digest, 32);
+                }
             }
             Record::LateFrame => {}
             Record::Modem(modem) => {
@@ -315,4 +318,20 @@ fn read_index(expected: &mut u32, reader: &mut BitReader) -> DecodeResult<u32> {
     let index = if reader.read_flag()? { *expected } else { reader.read_golomb(6)? };
     *expected = index.wrapping_add(1);
     Ok(index)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hello_of_any_version_round_trips_without_remaining_bits() {
+        for wire_version in [WIRE_VERSION, WIRE_VERSION + 1] {
+            let (hello, mut writer) = (Record::Hello { wire_version, federation_digest: 0 }, BitWriter::default());
+            BatchCoder::new(1).encode(&hello, &mut writer);
+            let mut reader = BitReader::new(writer.as_payload());
+            assert_eq!(BatchCoder::new(1).decode(&mut reader), Ok(hello));
+            assert_eq!(reader.get_remaining_bits(), 0);
+        }
+    }
 }
