@@ -90,11 +90,12 @@ impl Link {
     pub fn handle_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<Reception> {
         self.path.peer_frame_bytes = [self.path.peer_frame_bytes[1], datagram.len()];
         self.medium.record_arrival(&self.path, now, datagram.len());
-        let mut frame = self.session.as_mut().and_then(|session| session.decrypt_frame(datagram));
+        let mut frame = self.session.as_mut().and_then(|session| session.decrypt_frame(&mut self.path, datagram));
         let cipher = if frame.is_none() { self.handshaker.confirm_response(datagram) } else { None };
         let mut is_new_session = cipher.is_some();
         if let Some(cipher) = cipher {
-            frame = self.start_session(now, cipher).decrypt_frame(datagram);
+            self.start_session(now, cipher);
+            frame = self.session.as_mut().and_then(|session| session.decrypt_frame(&mut self.path, datagram));
         }
         let outcome = match frame {
             Some(Ok(frame)) => return Some(Reception { is_new_session, frame: Some(frame) }),
@@ -122,11 +123,11 @@ impl Link {
         Some(Reception { is_new_session, frame: None })
     }
 
-    fn start_session(&mut self, now: Instant, cipher: FrameCipher) -> &mut Session {
+    fn start_session(&mut self, now: Instant, cipher: FrameCipher) {
         self.counters.established_sessions += 1;
         self.path.reset_rate();
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
-        self.session.insert(Box::new(Session::new(now, cipher)))
+        self.session = Some(Box::new(Session::new(now, cipher)));
     }
 
     /// Returns whether the link has a session of which the peer has acknowledged no record yet.

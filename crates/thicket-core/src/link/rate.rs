@@ -5,6 +5,10 @@
 
 use crate::time::Instant;
 
+/// Loss can only lengthen a round trip, so the shortest of this many is taken as the latency.
+const MEASUREMENT_COUNT: u32 = 3;
+/// The ratio of a long round trip to a short one.
+const JITTER_FACTOR: f64 = 1.6;
 const MIN_RATE_SHARE: f64 = 1.0 / 16.0;
 /// A round trip is late beyond this multiple of the response timeout.
 const LATE_FACTOR: f64 = 1.25;
@@ -26,7 +30,7 @@ struct LateSamples {
 enum Phase {
     Steady,
     Draining(LateSamples),
-    Measuring(LateSamples),
+    Measuring { late: LateSamples, remaining_count: u32, min_round_trip_s: f64 },
 }
 
 pub struct RateEstimator {
@@ -47,13 +51,9 @@ impl RateEstimator {
         Self { nominal_bps, bps: nominal_bps, extra_delay_s: 0.0, phase, sampled_at, delivered_bytes: 0, lost_bytes: 0 }
     }
 
-    /// Returns whether content has to wait until the earlier content is acknowledged.
-    pub fn is_draining(&self) -> bool {
-        matches!(self.phase, Phase::Draining(_))
-    }
-
-    /// Returns whether the next round trip should be measured at once.
-    pub fn needs_sample(&self) -> bool {
+    /// Returns whether content is paused and each request follows the last at once. The pause includes the measurement,
+    /// because the retry of a lost request would queue behind new content.
+    pub fn is_paused(&self) -> bool {
         !matches!(self.phase, Phase::Steady)
     }
 
@@ -69,10 +69,18 @@ impl RateEstimator {
         let transmitted_bytes = self.delivered_bytes + self.lost_bytes.min(self.delivered_bytes / 3);
         (self.sampled_at, self.delivered_bytes, self.lost_bytes) = (now, 0, 0);
         let is_late = round_trip_s > LATE_FACTOR * (nominal_timeout_s + self.extra_delay_s);
-        let excess_s = (LATE_FACTOR * round_trip_s - nominal_timeout_s).max(0.0);
+        let get_excess_s = |round_trip_s: f64| (JITTER_FACTOR * round_trip_s - nominal_timeout_s).max(0.0);
         let mut late = match std::mem::replace(&mut self.phase, Phase::Steady) {
-            Phase::Steady if !is_late => return self.increase_rate(interval_s, excess_s),
-            Phase::Measuring(late) => return self.finish_measurement(late, round_trip_s, excess_s),
+            Phase::Steady if !is_late => return self.increase_rate(interval_s, get_excess_s(round_trip_s)),
+            Phase::Measuring { late, remaining_count, min_round_trip_s } => {
+                let min_round_trip_s = min_round_trip_s.min(round_trip_s);
+                if remaining_count > 1 && min_round_trip_s > nominal_timeout_s {
+                    self.phase = Phase::Measuring { late, remaining_count: remaining_count - 1, min_round_trip_s };
+                } else {
+                    self.finish_measurement(late, min_round_trip_s, get_excess_s(min_round_trip_s));
+                }
+                return;
+            }
             Phase::Steady => LateSamples::default(),
             Phase::Draining(late) => late,
         };
@@ -80,7 +88,11 @@ impl RateEstimator {
         late.max_round_trip_s = late.max_round_trip_s.max(round_trip_s);
         late.max_delivered_bps =
             late.max_delivered_bps.max(transmitted_bytes as f64 * 8.0 / interval_s.max(nominal_timeout_s));
-        self.phase = if is_drained { Phase::Measuring(late) } else { Phase::Draining(late) };
+        self.phase = if is_drained {
+            Phase::Measuring { late, remaining_count: MEASUREMENT_COUNT, min_round_trip_s: round_trip_s }
+        } else {
+            Phase::Draining(late)
+        };
     }
 
     fn increase_rate(&mut self, interval_s: f64, excess_s: f64) {
@@ -90,9 +102,9 @@ impl RateEstimator {
     }
 
     fn finish_measurement(&mut self, late: LateSamples, round_trip_s: f64, excess_s: f64) {
-        self.extra_delay_s = excess_s.min(late.max_round_trip_s);
-        // A single late sample may be an acknowledgement that was lost in a fade, or a pause of either process.
-        if late.count >= 2 && round_trip_s < 0.7 * late.max_round_trip_s {
+        self.extra_delay_s = excess_s;
+        // At the nominal rate, a single late sample is more likely a fade or a pause of either process.
+        if (late.count >= 2 || self.bps < self.nominal_bps) && round_trip_s < 0.7 * late.max_round_trip_s {
             let bps = (0.9 * late.max_delivered_bps).clamp(MIN_RATE_DECREASE * self.bps, MAX_RATE_DECREASE * self.bps);
             self.bps = bps.max(MIN_RATE_SHARE * self.nominal_bps);
         }

@@ -139,12 +139,11 @@ impl Session {
     }
 
     pub fn can_send_content(&self, path: &PathEstimate) -> bool {
-        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive() && !path.rate.is_draining()
+        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive() && !path.rate.is_paused()
     }
 
     pub fn get_request_time(&self, path: &PathEstimate, traffic_at: Option<Instant>) -> Instant {
-        let content_request_at =
-            if path.rate.needs_sample() { Instant::default() } else { self.sent.get_request_time() };
+        let content_request_at = if path.rate.is_paused() { Instant::default() } else { self.sent.get_request_time() };
         self.liveness.get_request_time(path, content_request_at, traffic_at)
     }
 
@@ -159,10 +158,15 @@ impl Session {
     }
 
     /// Returns `None` if `datagram` is not an authentic frame of this session.
-    pub fn decrypt_frame(&mut self, datagram: &[u8]) -> Option<Result<(u64, Payload), Rejection>> {
+    pub fn decrypt_frame(
+        &mut self,
+        path: &mut PathEstimate,
+        datagram: &[u8],
+    ) -> Option<Result<(u64, Payload), Rejection>> {
         let (number, plaintext) = self.cipher.decrypt_frame(self.window.get_minimum_number(), datagram)?;
         let verdict = self.window.check_frame(number);
         if verdict == Err(Rejection::DeclaredLost) && self.window.mark_late(number) {
+            path.record_late_frame();
             self.control.enqueue_record(Record::LateFrame);
         }
         Some(verdict.map(|()| (number, plaintext.into())))
