@@ -5,5 +5,6 @@ mod disk_loss;
 mod faults;
 mod healthy_network;
 mod link_reports;
+mod operations;
 mod support;
 mod tree_reports;

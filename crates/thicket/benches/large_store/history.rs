@@ -17,6 +17,8 @@ use thicket_server::roster::Roster;
 use thicket_store::SqliteStorage;
 
 pub const ROOM_COUNT: usize = 50;
+/// The two measured servers write no history, since they would count it as their unsent backlog.
+const FIRST_ORIGIN: u16 = 2;
 
 /// The payload has the typical size of a coded message.
 pub fn build_draft(index: usize) -> Draft {
@@ -78,7 +80,7 @@ impl Storage for OriginStorage {
     fn roll_back(&mut self) {}
 }
 
-/// Writes at least `message_count` messages, from all servers of `roster`. Each server starts `start_count` times.
+/// Writes at least `message_count` messages, from the servers of `roster`. Each server starts `start_count` times.
 pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usize, start_count: usize) -> Result<()> {
     let database = Rc::new(RefCell::new(SqliteStorage::open(data_directory)?));
     database.borrow_mut().read(|connection| connection.pragma_update(None, "cache_size", -200_000))?;
@@ -98,9 +100,9 @@ pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usiz
         Ok(node)
     };
     let create_storage = |_| OriginStorage { state: BTreeMap::new(), database: database.clone() };
-    let mut storages: Vec<_> = roster.servers.iter().map(create_storage).collect();
+    let mut storages: Vec<_> = roster.servers.iter().skip(FIRST_ORIGIN.into()).map(create_storage).collect();
     for _ in 0..start_count {
-        let mut nodes = storages.into_iter().zip(0..).map(start_node).collect::<Result<Vec<_>>>()?;
+        let mut nodes = storages.into_iter().zip(FIRST_ORIGIN..).map(start_node).collect::<Result<Vec<_>>>()?;
         for round in 0..message_count.div_ceil(start_count * nodes.len()) {
             for (index, node) in nodes.iter_mut().enumerate() {
                 node.send_message(now, build_draft(round + index))?;

@@ -23,8 +23,8 @@ use thicket_store::timeline::get_last_position;
 
 const SERVER_COUNT: usize = 300;
 const TIMED_SEND_COUNT: usize = 2000;
-/// Two hours at 5 messages a second.
-const BACKLOG_COUNT: usize = 36_000;
+/// One hour at 5 messages a second, which is within the limit on unsent messages.
+const BACKLOG_COUNT: usize = 18_000;
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Parser)]
@@ -119,30 +119,24 @@ impl Deployment {
             send_times.push(start.elapsed());
         }
         send_times.sort();
+        let sends = node.call(|node, now| {
+            (TIMED_SEND_COUNT..BACKLOG_COUNT).try_for_each(|index| node.send_message(now, build_draft(index)).map(drop))
+        });
+        sends.await??;
         supplier.stop().await?;
-        self.write_backlog().await?;
 
         let (supplier, receiver) = (self.start_server(0).await?, self.start_server(1).await?);
         wait_until(|| Ok(final_position - get_position(&receiver)? < BACKLOG_COUNT as u64)).await?;
         let start = Instant::now();
         wait_until(|| Ok(get_position(&receiver)? >= final_position)).await?;
         let catch_up_time = start.elapsed();
+        // The supplier records only periodically that its backlog was forwarded.
+        tokio::time::sleep(Duration::from_secs(7)).await;
         for server in [supplier, receiver] {
             ensure!(get_position(&server)? == final_position, "a timeline does not end at position {final_position}");
             server.stop().await?;
         }
         Ok((send_times[send_times.len() / 2], catch_up_time))
-    }
-
-    /// Runs the supplier without its link, so that its limit on unsent messages does not apply.
-    async fn write_backlog(&self) -> Result<()> {
-        let server =
-            Server::start(ServerConfig { links: Vec::new(), ..ServerConfig::load(&self.get_config_path(0))? }).await?;
-        let sends = server.get_context().node.call(|node, now| {
-            (TIMED_SEND_COUNT..BACKLOG_COUNT).try_for_each(|index| node.send_message(now, build_draft(index)).map(drop))
-        });
-        sends.await??;
-        server.stop().await
     }
 }
 
