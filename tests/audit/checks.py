@@ -1,0 +1,192 @@
+"""Checks a record against the promises. Each check yields one description for each violation."""
+
+import math
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+from federation import USER
+from links import BUDGET_WINDOW_S
+
+# Real time by which the operating system may delay one send relative to the next.
+SCHEDULING_TOLERANCE_S = 0.1
+
+
+class Audit:
+    def __init__(self, record):
+        self.record = record
+        self.attempts_by_body = defaultdict(list)
+        self.acknowledgements = {}
+        for attempt in sorted(record["attempts"], key=lambda attempt: attempt["start"]):
+            self.attempts_by_body[attempt["body"]].append(attempt)
+            if attempt["status"] == 201:
+                self.acknowledgements.setdefault(attempt["message_id"], attempt)
+        self.feeds = [(server, feed) for server, feeds in record["feeds"].items() for feed in feeds]
+        self.views = self.feeds + [(history["server"], history["messages"]) for history in record["histories"]]
+        self.shown = {message["message_id"]: message for _, view in self.views for message in view}
+
+    def list_disk_losses(self, server):
+        return [loss for loss in self.record["disk_losses"] if loss["server"] == server]
+
+    def is_write_lost(self, server, start, end, before=math.inf):
+        """Whether a disk loss earlier than `before` may have destroyed a write made between `start` and `end`."""
+        return any(loss["start"] <= end and start <= loss["end"] <= before for loss in self.list_disk_losses(server))
+
+    def is_key_lost(self, attempt, retry):
+        return self.is_write_lost(attempt["server"], attempt["start"], attempt["end"], retry["end"])
+
+    def find_duplicated_bodies(self):
+        ids_by_body = defaultdict(set)
+        for message_id, message in (self.acknowledgements | self.shown).items():
+            ids_by_body[message["body"]].add(message_id)
+        return {body: ids for body, ids in ids_by_body.items() if len(ids) > 1}
+
+    def find_surviving_messages(self):
+        """Returns the messages that were acknowledged or shown by a server whose disk still has that write."""
+        surviving = {
+            message_id: attempt
+            for message_id, attempt in self.acknowledgements.items()
+            if not self.is_write_lost(attempt["server"], attempt["start"], attempt["end"])
+        }
+        for server, feed in self.feeds:
+            is_final = feed is self.record["feeds"][server][-1]
+            for message in feed:
+                if is_final or not self.is_write_lost(server, message["time"], message["time"]):
+                    surviving[message["message_id"]] = message
+        return surviving
+
+    def check_delivery(self):
+        surviving = self.find_surviving_messages()
+        for server, feeds in self.record["feeds"].items():
+            for message_id in surviving.keys() - {message["message_id"] for message in feeds[-1]}:
+                if server in self.record["rooms"][room := surviving[message_id]["room"]]:
+                    yield f"server {server} lacks {message_id} of room {room}"
+
+    def check_idempotency(self):
+        """A key may give one more message for each disk loss that destroyed it, as docs/api.md states."""
+        for body, ids in self.find_duplicated_bodies().items():
+            attempts = [attempt for attempt in self.attempts_by_body[body] if attempt["status"] in (0, 201, 503)]
+            replies = [attempt for attempt in attempts if attempt["status"] == 201]
+            if not any(self.is_key_lost(attempt, attempts[-1]) for attempt in attempts) or any(
+                first["message_id"] != retry["message_id"]
+                and not self.is_key_lost(self.acknowledgements[first["message_id"]], retry)
+                for first, retry in pairwise(replies)
+            ):
+                yield f"body {body!r} has the IDs {sorted(ids)}"
+
+    def check_content(self):
+        bodies = {}
+        for attempt in self.record["attempts"]:
+            if (
+                attempt["status"] == 201
+                and bodies.setdefault(attempt["message_id"], attempt["body"]) != attempt["body"]
+            ):
+                yield f"ID {attempt['message_id']} was acknowledged for two bodies"
+        for server, view in self.views:
+            for message in view:
+                actual = [message[field] for field in ("origin", "room", "priority", "user", "body")]
+                body = bodies.setdefault(message["message_id"], message["body"])
+                attempts = self.attempts_by_body.get(body, [])[:1]
+                if actual not in [[sent["server"], sent["room"], sent["priority"], USER, body] for sent in attempts]:
+                    yield f"server {server} shows {message['message_id']} as {actual}, which no client sent"
+
+    def check_duplicates(self):
+        for server, view in self.views:
+            for message_id, count in Counter(message["message_id"] for message in view).items():
+                if count > 1:
+                    yield f"server {server} shows {message_id} {count} times"
+
+    def check_order(self):
+        """A message acknowledged before another was submitted precedes it, across rooms.
+
+        Every server joins its rooms before the first send, so the `history` flag permits no exception.
+        """
+        for server, view in self.views:
+            latest = defaultdict(lambda: (0, ""))
+            for message in view:
+                message_id, origin = message["message_id"], message["origin"]
+                if message["recovered"]:
+                    if not self.list_disk_losses(origin):
+                        yield f"server {server} marks {message_id} as recovered, but its origin lost no disk"
+                    continue
+                if self.acknowledgements.get(message_id, {"end": math.inf})["end"] < latest[origin][0]:
+                    details = f"room={message['room']}, history={message['history']}"
+                    yield f"server {server} shows {message_id} ({details}) after {latest[origin][1]}"
+                for attempt in self.attempts_by_body.get(message["body"], [])[:1]:
+                    latest[origin] = max(latest[origin], (attempt["start"], message_id))
+
+    def check_gaps(self):
+        """A destroyed message is a visible gap wherever a later message of its log is shown."""
+        for history in self.record["histories"]:
+            shown = {split_id(message["message_id"]) for message in history["messages"]}
+            ends = dict(sorted(shown))
+            for gap in history["gaps"]:
+                log, start = split_id(gap["first_message_id"])
+                shown.update((log, start + offset) for offset in range(gap["message_count"]))
+                if not self.list_disk_losses(gap["origin"]):
+                    yield f"server {history['server']} shows {gap}, but its origin lost no disk"
+            for message_id, attempt in self.acknowledgements.items():
+                log, sequence = split_id(message_id)
+                if attempt["room"] == history["room"] and sequence < ends.get(log, 0) and (log, sequence) not in shown:
+                    yield f"server {history['server']} skips {message_id} without a gap"
+
+    def check_isolation(self):
+        for server, view in self.views:
+            for message in view:
+                if server not in self.record["rooms"][message["room"]]:
+                    yield f"server {server} shows {message['message_id']}, but is not in room {message['room']}"
+
+    def check_paging(self):
+        """Forward pages, backward pages and the resumed stream agree, and only a disk loss invalidates a cursor."""
+        for history in self.record["histories"]:
+            server, room = history["server"], history["room"]
+            expected = [entry["message_id"] for entry in self.record["feeds"][server][-1] if entry["room"] == room]
+            actual = [entry["message_id"] for entry in history["messages"]]
+            if actual != expected:
+                yield f"server {server}, room {room}: {len(actual)} paged IDs differ from {len(expected)} streamed IDs"
+        for server, feeds in self.record["feeds"].items():
+            if len(feeds) - 1 > len(self.list_disk_losses(server)):
+                yield f"server {server} rejected {len(feeds) - 1} cursors, more than it lost disks"
+
+    def check_refusals(self):
+        for message_id, message in self.shown.items():
+            attempts = self.attempts_by_body.get(message["body"])
+            if attempts and all(400 <= attempt["status"] < 500 for attempt in attempts):
+                yield f"{message_id} is shown, but every attempt to send it was refused"
+        for attempt in self.record["attempts"]:
+            status = attempt["status"]
+            is_busy = status == 429 and attempt["error"] == "busy" and attempt["retry_after"]
+            # A wiped server has new tokens, and does not know its run-time rooms until it has fetched them.
+            is_recovering = status in (401, 403, 404) and self.is_write_lost(attempt["server"], 0, 0, attempt["end"])
+            if status not in (0, 201) and not is_busy and not is_recovering:
+                yield f"unexpected reply: {attempt}"
+
+    def check_budgets(self):
+        """Between any two frames lie at most the line rate's bytes, and in any window at most the budget's."""
+        scale = self.record["time_scale"]
+        for link in self.record["links"]:
+            frames, idle_time, window_index, window_bytes = link["frames"], 0, 0, 0
+            for send_time, byte_count in frames:
+                if idle_time - send_time > SCHEDULING_TOLERANCE_S:
+                    yield f"{link['name']}: a frame is {idle_time - send_time:.3f} s early for bps={link['bps']}"
+                idle_time = max(idle_time, send_time) + byte_count * 8 / link["bps"] / scale
+                window_bytes += byte_count
+                while frames[window_index][0] < send_time - BUDGET_WINDOW_S / scale + SCHEDULING_TOLERANCE_S:
+                    window_bytes -= frames[window_index][1]
+                    window_index += 1
+                if window_bytes > (link["budget_bytes"] or math.inf):
+                    yield f"{link['name']}: {window_bytes} bytes in a window, budget_bytes={link['budget_bytes']}"
+
+    def check_status(self):
+        for server, status in self.record["statuses"].items():
+            if not status.get("connected") or status["catching_up"] or status["unsent_count"] or status["held_count"]:
+                yield f"server {server} has not converged: {status}"
+            if status["exit_codes"]:
+                yield f"server {server} exited by itself with the codes {status['exit_codes']}"
+
+    def run_checks(self):
+        return {name: list(getattr(self, name)()) for name in vars(Audit) if name.startswith("check_")}
+
+
+def split_id(message_id):
+    log, _, sequence = message_id.rpartition("-")
+    return log, int(sequence)

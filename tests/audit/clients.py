@@ -1,0 +1,102 @@
+"""HTTP clients that append every request and reply to the record."""
+
+import itertools
+import json
+import time
+
+from federation import CONFIGURED_ROOMS, TRANSPORT_ERRORS, USER, wait_until
+
+RUN_TIME_ROOMS = [("open", "abdef"), ("invite_only", "bcdf"), ("direct", "ad"), ("direct", "ce")]
+PHRASES = ["We need water", "Road closed", "Shift change at noon", "Où est le médecin ?", "ok"]
+
+
+def create_rooms(servers):
+    """Returns the member servers of each room, once all of them know of each other."""
+    listing = servers["a"].send_request("GET", "/rooms")[1]["rooms"]
+    rooms = {room["room"]: CONFIGURED_ROOMS[room["name"]] for room in listing}
+    for access, members in RUN_TIME_ROOMS:
+        invitees = [] if access == "open" else [f"{USER}@{name}" for name in members[1:]]
+        request = {"name": "" if access == "direct" else access, "access": access, "invite": invitees}
+        rooms[servers[members[0]].send_request("POST", "/rooms", request)[1]["room"]] = members
+
+    def join_room(server, room):
+        status, details, _ = server.send_request("GET", f"/rooms/{room}")
+        if status != 200:
+            server.send_request("POST", f"/rooms/{room}/join")
+        return sorted(details.get("servers", [])) == list(rooms[room])
+
+    memberships = [(servers[name], room) for room, members in rooms.items() for name in members]
+    wait_until(lambda: all([join_room(*membership) for membership in memberships]), "room membership", 300)
+    return rooms
+
+
+def post_message(server, record, request):
+    attempt = {**request, "server": server.name, "start": time.time()}
+    content = {"body": request["body"], "priority": request["priority"]}
+    path, headers = f"/rooms/{request['room']}/messages", {"Idempotency-Key": request["key"]}
+    status, reply, retry_after = server.send_request("POST", path, content, headers)
+    attempt.update(end=time.time(), status=status, message_id=reply.get("message_id"))
+    attempt.update(error=reply.get("error"), retry_after=retry_after)
+    record["attempts"].append(attempt)
+    return status
+
+
+def send_messages(server, record, client_name, generator, stop, burst):
+    """Sends until `stop` is set, faster while `burst` is set. Retries unknown outcomes and repeats some old keys."""
+    rooms = [room for room, members in record["rooms"].items() if server.name in members]
+    acknowledged = []
+    for index in itertools.count():
+        key = f"{client_name} {index}"
+        request = {"key": key, "room": generator.choice(rooms), "body": f"{generator.choice(PHRASES)} {key}"}
+        request["priority"] = "urgent" if generator.random() < 0.1 else "normal"
+        while (status := post_message(server, record, request)) in (0, 401, 503):
+            if stop.wait(0.1):
+                return
+        if status == 201:
+            acknowledged.append(request)
+            if generator.random() < 0.2:
+                post_message(server, record, generator.choice(acknowledged[-60:]))
+        if generator.random() < 0.05:
+            server.send_request("POST", f"/rooms/{request['room']}/typing", {})
+        if stop.wait(generator.expovariate(15 if burst.is_set() else 1)):
+            return
+
+
+def read_events(server, record, generator, stop):
+    """Follows the event stream, disconnecting at random. Status 410 starts a new feed from the first message."""
+    feeds = record["feeds"][server.name] = [[]]
+    cursor = "0"
+    while not stop.wait(0.1):
+        try:
+            with server.open_request("GET", "/events", headers={"Last-Event-ID": cursor}) as response:
+                if response.status == 410:
+                    cursor = "0"
+                    feeds.append([])
+                fields = {}
+                while response.status == 200 and (line := response.readline()).endswith(b"\n"):
+                    if line.strip():
+                        name, _, value = line.decode().partition(":")
+                        fields[name] = value.strip()
+                        continue
+                    if fields.get("event", "message") == "message" and "data" in fields:
+                        feeds[-1].append({**json.loads(fields["data"]), "time": time.time()})
+                    cursor, fields = fields.get("id", cursor), {}
+                    if stop.is_set() or generator.random() < 0.005:
+                        break
+        except TRANSPORT_ERRORS:
+            pass
+
+
+def read_history(server, room, is_backward):
+    history = {"server": server.name, "room": room, "messages": [], "gaps": []}
+    query = "limit=97&before=end" if is_backward else "limit=61"
+    while True:
+        history["status"], page, _ = server.send_request("GET", f"/rooms/{room}/messages?{query}")
+        if history["status"] != 200:
+            return history
+        index = 0 if is_backward else len(history["messages"])
+        history["messages"][index:index] = page["messages"]
+        history["gaps"] += page["gaps"]
+        if not page["has_more"]:
+            return history
+        query = f"limit=97&before={page['previous']}" if is_backward else f"limit=61&after={page['next']}"

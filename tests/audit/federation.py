@@ -1,0 +1,117 @@
+"""Provisions and controls `thicket serve` processes."""
+
+import http.client
+import json
+import random
+import socket
+import subprocess
+import time
+
+from links import BUDGET_WINDOW_S, JITTER, LOOPBACK, Link, LinkProxy
+
+USER = "amina"
+SERVER_NAMES = "abcdef"
+LINK_ENDS = ["ab", "bc", "cd", "de", "ea", "bd", "ef"]
+CONFIGURED_ROOMS = {"operations": "abcdef", "medical": "acf"}
+REQUEST_TIMEOUT_S = 3
+TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
+
+
+def wait_until(predicate, description, timeout_s=60):
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{description}: not reached within timeout_s={timeout_s}")
+        time.sleep(0.2)
+
+
+def reserve_port():
+    """Returns a bound TCP socket that does not listen, outside the range from which the kernel assigns ports."""
+    while True:
+        reservation = socket.socket()
+        try:
+            reservation.bind((LOOPBACK, random.SystemRandom().randrange(20000, 30000)))
+        except OSError:
+            reservation.close()
+        else:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            return reservation
+
+
+class Server:
+    def __init__(self, name, binary, directory):
+        self.name, self.binary = name, binary
+        self.directory = directory / "site" / "camps" / name
+        self.reservation = reserve_port()
+        self.port = self.reservation.getsockname()[1]
+        self.process, self.token = None, None
+        self.unexpected_exit_codes = []
+
+    def build_command(self, *arguments):
+        return [self.binary, *arguments, "--config", self.directory / "thicket.toml"]
+
+    def run_command(self, *arguments):
+        result = subprocess.run(self.build_command(*arguments), capture_output=True, text=True, timeout=60)
+        if result.returncode:
+            raise RuntimeError(f"{arguments} failed on server {self.name}: {result.stderr}")
+        return result.stdout.strip()
+
+    def create_account(self):
+        rooms = [f"--room={room}" for room, members in CONFIGURED_ROOMS.items() if self.name in members]
+        self.run_command("user", "add", USER, *rooms)
+        self.token = self.run_command("user", "token", USER)
+
+    def start_process(self):
+        with open(self.directory / "server.log", "a") as log:
+            self.process = subprocess.Popen(self.build_command("serve"), stdout=log, stderr=log)
+
+    def kill_process(self):
+        if self.process:
+            if self.process.poll() is not None:
+                self.unexpected_exit_codes.append(self.process.returncode)
+            self.process.kill()
+            self.process.wait()
+            self.process = None
+
+    def open_request(self, method, path, body=None, headers=None):
+        connection = http.client.HTTPConnection(LOOPBACK, self.port, timeout=REQUEST_TIMEOUT_S)
+        headers = {"Authorization": f"Bearer {self.token}", "Connection": "close", **(headers or {})}
+        connection.request(method, f"/v1{path}", None if body is None else json.dumps(body), headers)
+        return connection.getresponse()
+
+    def send_request(self, method, path, body=None, headers=None):
+        """Returns the status, the JSON reply and Retry-After. Status 0 means that the outcome is unknown."""
+        try:
+            with self.open_request(method, path, body, headers) as response:
+                return response.status, json.loads(response.read() or "{}"), response.getheader("Retry-After")
+        except TRANSPORT_ERRORS:
+            return 0, {}, None
+
+
+def provision_federation(options, directory, record):
+    """Returns the servers by name, not yet started, and their links."""
+    generator = random.Random(options.seed)
+    servers = {name: Server(name, options.thicket, directory) for name in SERVER_NAMES}
+    links = []
+    for index, ends in enumerate(LINK_ENDS):
+        bps = 2000 if index % 3 == 0 else generator.choice([600, 1200, 2000])
+        links.append(Link(tuple(ends), bps, generator.choice([700, 2000, 4000]), 9000 if index % 3 == 0 else None))
+    ports = {name: server.port for name, server in servers.items()}
+    LinkProxy(links, ports, record, options.seed, options.time_scale).start()
+    lines = []
+    for name, port in ports.items():
+        lines += ["[[camps]]", f'name = "{name}"', f'listen = "{LOOPBACK}:{port}"']
+        lines += [f"testing = {{ time_scale = {options.time_scale} }}"]
+    for link in links:
+        lines += ["[[links]]", f"bps = {link.bps}", f"latency_ms = {link.latency_ms}", f"jitter = {JITTER}"]
+        if link.budget_bytes:
+            lines += [f"budget = {{ bytes = {link.budget_bytes}, window_s = {BUDGET_WINDOW_S} }}"]
+        for side, name in zip("ab", link.ends, strict=True):
+            bind, remote = f"{LOOPBACK}:{ports[name]}", f"{LOOPBACK}:{link.sockets[name].getsockname()[1]}"
+            lines += [f'{side} = "{name}"', f'{side}_udp = {{ bind = "{bind}", remote = "{remote}" }}']
+    for room, members in CONFIGURED_ROOMS.items():
+        lines += ["[[rooms]]", f'name = "{room}"', f"camps = {json.dumps(list(members))}"]
+    (directory / "federation.toml").write_text("\n".join(lines))
+    command = [options.thicket, "provision", directory / "federation.toml", "--out", directory / "site"]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    return servers, links

@@ -1,0 +1,58 @@
+"""Proves that each check can fail, by inserting one defect at a time into a correct record."""
+
+from checks import Audit
+from federation import USER
+
+
+def build_correct_record():
+    attempts, messages = [], []
+    for index, room in enumerate(["first", "second", "first"]):
+        common = dict(message_id=f"0-1-{index}", room=room, body=str(index), priority="normal")
+        attempts.append(dict(common, server="a", start=index, end=index + 0.5, status=201, error=None))
+        messages.append(dict(common, origin="a", user=USER, recovered=False, history=False, time=index + 1))
+    return dict(
+        time_scale=1,
+        rooms={"first": "ab", "second": "ab"},
+        attempts=attempts,
+        feeds={"b": [messages]},
+        histories=[dict(server="b", room="first", messages=messages[::2], gaps=[])],
+        disk_losses=[],
+        links=[dict(name="a to b", bps=800, budget_bytes=250, frames=[(0, 100), (1, 100)])],
+        statuses={"b": dict(connected=True, catching_up=False, unsent_count=0, held_count=0, exit_codes=[])},
+    )
+
+
+def forget_key_in_backup(record):
+    record["disk_losses"].append(dict(server="a", start=5, end=6))
+    record["attempts"].append(dict(record["attempts"][0], start=7, end=8, message_id="0-2-1"))
+
+
+MUTATIONS = [
+    ("check_delivery", lambda record: record["feeds"]["b"][0].pop()),
+    ("check_idempotency", forget_key_in_backup),
+    ("check_content", lambda record: record["feeds"]["b"][0][0].update(body="corrupted")),
+    ("check_content", lambda record: record["attempts"][1].update(message_id="0-1-0")),
+    ("check_duplicates", lambda record: record["feeds"]["b"][0].extend(record["feeds"]["b"][0][-1:])),
+    ("check_order", lambda record: record["feeds"]["b"][0].append(record["feeds"]["b"][0].pop(1))),
+    ("check_order", lambda record: record["feeds"]["b"][0][0].update(recovered=True)),
+    ("check_gaps", lambda record: record["histories"][0]["messages"].pop(0)),
+    ("check_isolation", lambda record: record["rooms"].update(second="a")),
+    ("check_paging", lambda record: record["histories"][0]["messages"].pop()),
+    ("check_paging", lambda record: record["feeds"]["b"].insert(0, [])),
+    ("check_refusals", lambda record: record["attempts"][0].update(status=429, error="busy", retry_after="1")),
+    ("check_refusals", lambda record: record["attempts"][0].update(status=500)),
+    ("check_budgets", lambda record: record["links"][0]["frames"].append((1.5, 10))),
+    ("check_budgets", lambda record: record["links"][0]["frames"].append((30, 100))),
+    ("check_status", lambda record: record["statuses"]["b"].update(catching_up=True)),
+    ("check_status", lambda record: record["statuses"]["b"].update(exit_codes=[101])),
+]
+
+
+def verify_checks():
+    results = Audit(build_correct_record()).run_checks()
+    assert not any(results.values()), f"the correct record has violations: {results}"
+    assert results.keys() == dict(MUTATIONS).keys(), "a check has no mutation"
+    for index, (name, mutate_record) in enumerate(MUTATIONS):
+        mutate_record(record := build_correct_record())
+        assert Audit(record).run_checks()[name], f"{name} does not detect MUTATIONS[{index}]"
+    print(f"The checks detect all {len(MUTATIONS)} inserted defects.", flush=True)

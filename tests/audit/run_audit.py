@@ -1,0 +1,134 @@
+"""Runs real servers under load and faults, and checks what clients saw. Exits with status 1 on a violation."""
+
+import argparse
+import contextlib
+import json
+import random
+import signal
+import sys
+import tempfile
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checks import Audit
+from clients import create_rooms, read_events, read_history, send_messages
+from faults import FaultInjector
+from federation import provision_federation, wait_until
+from mutations import verify_checks
+
+CONVERGENCE_TIMEOUT_S = 1800  # On the protocol's clock.
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--thicket", required=True, help="the binary to audit")
+    parser.add_argument("--seed", type=int, default=1, help="selects links, traffic and faults, but not their timing")
+    parser.add_argument("--load-seconds", type=float, default=240, help="real duration of the load and the faults")
+    parser.add_argument("--time-scale", type=float, default=10.0, help="speed of the protocol's clock")
+    parser.add_argument("--output-directory", type=Path, help="a new directory that keeps record.json, logs and data")
+    return parser.parse_args()
+
+
+def wait_for_convergence(servers, record):
+    """Returns once delivery and status are correct in three consecutive polls, or at the timeout."""
+    deadline, correct_count = time.monotonic() + CONVERGENCE_TIMEOUT_S / record["time_scale"], 0
+    while correct_count < 3 and time.monotonic() < deadline:
+        time.sleep(2)
+        for name, server in servers.items():
+            status = server.send_request("GET", "/status")[1]
+            held_count = len(server.send_request("GET", "/held")[1].get("messages", [None]))
+            record["statuses"][name] = dict(status, held_count=held_count, exit_codes=server.unexpected_exit_codes)
+        audit = Audit(record)
+        correct_count = 0 if any(audit.check_status()) or any(audit.check_delivery()) else correct_count + 1
+
+
+def run_workload(options, servers, links, record):
+    def create_generator(purpose):
+        return random.Random(f"{options.seed} {purpose}")
+
+    stop_load, stop_readers, burst = threading.Event(), threading.Event(), threading.Event()
+    with ThreadPoolExecutor(32) as pool:
+        try:
+            readers, tasks = [], []
+            for name, server in servers.items():
+                readers.append(pool.submit(read_events, server, record, create_generator(name), stop_readers))
+                for client in (f"{name}1", f"{name}2"):
+                    generator = create_generator(client)
+                    tasks.append(pool.submit(send_messages, server, record, client, generator, stop_load, burst))
+            shuffled = create_generator("groups").sample(list(servers.values()), len(servers))
+            for index in range(2):
+                injector = FaultInjector(shuffled[index::2], links, record, create_generator(index), stop_load)
+                tasks.append(pool.submit(injector.inject_faults))
+            for fraction, end_phase in [(0.4, burst.set), (0.15, burst.clear), (0.45, stop_load.set)]:
+                time.sleep(options.load_seconds * fraction)
+                end_phase()
+            for task in tasks:
+                task.result()
+            start = time.monotonic()
+            wait_for_convergence(servers, record)
+            print(f"Waited {time.monotonic() - start:.0f} s for convergence.")
+            for server in servers.values():
+                for room in record["rooms"]:
+                    record["histories"] += [read_history(server, room, is_backward) for is_backward in (False, True)]
+        finally:
+            stop_load.set()
+            stop_readers.set()
+    for reader in readers:
+        reader.result()
+
+
+def record_run(options, directory):
+    record = dict(attempts=[], feeds={}, histories=[], faults=[], disk_losses=[], links=[], statuses={})
+    record["time_scale"] = options.time_scale
+    servers, links = provision_federation(options, directory, record)
+    try:
+        for server in servers.values():
+            server.create_account()
+            server.start_process()
+        wait_until(lambda: all(server.send_request("GET", "/me")[0] == 200 for server in servers.values()), "startup")
+        record["rooms"] = create_rooms(servers)
+        print("All servers have joined their rooms. Starting the load and the faults.", flush=True)
+        run_workload(options, servers, links, record)
+    finally:
+        for server in servers.values():
+            server.kill_process()
+        (directory / "record.json").write_text(json.dumps(record))
+    return record
+
+
+def print_report(record):
+    """Returns whether the record has acknowledged messages and no violation."""
+    audit = Audit(record)
+    destroyed_ids = audit.acknowledgements.keys() - audit.find_surviving_messages().keys()
+    print("Faults:", dict(Counter(fault["kind"] for fault in record["faults"])))
+    print("Replies by status (0 is no reply):", dict(Counter(attempt["status"] for attempt in record["attempts"])))
+    print(
+        f"Acknowledged messages: {len(audit.acknowledgements)}; destroyed with every known copy: {len(destroyed_ids)}"
+    )
+    events = [message for _, feed in audit.feeds for message in feed]
+    print(f"Streamed messages: {len(events)}; marked recovered: {sum(message['recovered'] for message in events)}")
+    print(f"Keys that gave a second message: {len(audit.find_duplicated_bodies())}")
+    results = audit.run_checks()
+    for name, violations in results.items():
+        print(f"{name}: {len(violations)} violations", *violations[:4], sep="\n    ")
+    return bool(audit.acknowledgements) and not any(results.values())
+
+
+def main():
+    options = parse_options()
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, signal.default_int_handler)
+    verify_checks()
+    with contextlib.ExitStack() as stack:
+        if directory := options.output_directory:
+            directory.mkdir(parents=True)
+        else:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="thicket-audit-")))
+        return 0 if print_report(record_run(options, directory)) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
