@@ -67,3 +67,15 @@ impl TextCodec {
         if text_model == BUILTIN_MODEL { Some(Model::get_builtin()) } else { self.loaded_models.get(&text_model) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Stored messages with `text_model` 0 decode correctly only with this model. Never change the expected hash: give
+    /// a new built-in model its hash prefix as `text_model`, and keep this one loaded.
+    #[test]
+    fn text_model_zero_is_the_first_builtin_model() {
+        assert_eq!(TextCodec::default().find_model(0).map(|model| model.get_id().to_u32()), Some(0x13bc_73c8));
+    }
+}
