@@ -52,13 +52,20 @@ class Audit:
             for message in feed:
                 if is_final or not self.is_write_lost(server, message["time"], message["time"]):
                     surviving[message["message_id"]] = message
+        for history in self.record["histories"]:
+            surviving.update((message["message_id"], message) for message in history["messages"])
         return surviving
 
     def check_delivery(self):
         surviving = self.find_surviving_messages()
-        for server, feeds in self.record["feeds"].items():
-            for message_id in surviving.keys() - {message["message_id"] for message in feeds[-1]}:
-                if server in self.record["rooms"][room := surviving[message_id]["room"]]:
+        for history in self.record["histories"]:
+            server, room = history["server"], history["room"]
+            if server not in self.record["rooms"][room]:
+                continue
+            if history["status"] != 200:
+                yield f"server {server} answers status {history['status']} for room {room}"
+            for message_id in surviving.keys() - {message["message_id"] for message in history["messages"]}:
+                if surviving[message_id]["room"] == room:
                     yield f"server {server} lacks {message_id} of room {room}"
 
     def check_idempotency(self):
@@ -141,6 +148,9 @@ class Audit:
             server, room = history["server"], history["room"]
             expected = [entry["message_id"] for entry in self.record["feeds"][server][-1] if entry["room"] == room]
             actual = [entry["message_id"] for entry in history["messages"]]
+            if room == self.record["open_room"] and self.is_write_lost(server, 0, 0):
+                # The new account joined again, and the stream does not replay what precedes a join.
+                actual = actual[len(actual) - len(expected) :]
             if actual != expected:
                 yield f"server {server}, room {room}: {len(actual)} paged IDs differ from {len(expected)} streamed IDs"
         for server, feeds in self.record["feeds"].items():

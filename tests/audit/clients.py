@@ -30,6 +30,14 @@ def create_rooms(servers):
     return rooms
 
 
+def rejoin_open_room(server, record, stop):
+    """A user's membership of an open room belongs to the account, so the user joins again after a wipe."""
+    room = record["open_room"]
+    while server.name in record["rooms"][room] and not stop.wait(2):
+        if server.send_request("GET", f"/rooms/{room}")[0] == 403:
+            server.send_request("POST", f"/rooms/{room}/join")
+
+
 def post_message(server, record, request):
     attempt = {**request, "server": server.name, "start": time.time()}
     content = {"body": request["body"], "priority": request["priority"]}

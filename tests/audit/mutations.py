@@ -12,10 +12,11 @@ def build_correct_record():
         messages.append(dict(common, origin="a", user=USER, recovered=False, history=False, time=index + 1))
     return dict(
         time_scale=1,
+        open_room="second",
         rooms={"first": "ab", "second": "ab"},
         attempts=attempts,
         feeds={"b": [messages]},
-        histories=[dict(server="b", room="first", messages=messages[::2], gaps=[])],
+        histories=[dict(server="b", room="first", status=200, messages=messages[::2], gaps=[])],
         disk_losses=[],
         links=[dict(name="a to b", bps=800, budget_bytes=250, frames=[(0, 100), (1, 100)])],
         statuses={"b": dict(connected=True, catching_up=False, unsent_count=0, held_count=0, exit_codes=[])},
@@ -28,7 +29,7 @@ def forget_key_in_backup(record):
 
 
 MUTATIONS = [
-    ("check_delivery", lambda record: record["feeds"]["b"][0].pop()),
+    ("check_delivery", lambda record: record["histories"][0]["messages"].pop()),
     ("check_idempotency", forget_key_in_backup),
     ("check_content", lambda record: record["feeds"]["b"][0][0].update(body="corrupted")),
     ("check_content", lambda record: record["attempts"][1].update(message_id="0-1-0")),

@@ -11,10 +11,11 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
 
 from checks import Audit
-from clients import create_rooms, read_events, read_history, send_messages
+from clients import create_rooms, read_events, read_history, rejoin_open_room, send_messages
 from faults import FaultInjector
 from federation import provision_federation, wait_until
 from mutations import verify_checks
@@ -39,10 +40,18 @@ def wait_for_convergence(servers, record):
         time.sleep(2)
         for name, server in servers.items():
             status = server.send_request("GET", "/status")[1]
-            held_count = len(server.send_request("GET", "/held")[1].get("messages", [None]))
+            held_count = len(server.send_request("GET", "/held")[1].get("held", [None]))
             record["statuses"][name] = dict(status, held_count=held_count, exit_codes=server.unexpected_exit_codes)
-        audit = Audit(record)
-        correct_count = 0 if any(audit.check_status()) or any(audit.check_delivery()) else correct_count + 1
+        is_correct = not any(Audit(record).check_status())
+        if is_correct:
+            record_histories(servers, record)
+            is_correct = not any(Audit(record).check_delivery())
+        correct_count = correct_count + 1 if is_correct else 0
+
+
+def record_histories(servers, record):
+    queries = product(servers.values(), record["rooms"], (False, True))
+    record["histories"] = [read_history(server, room, is_backward) for server, room, is_backward in queries]
 
 
 def run_workload(options, servers, links, record):
@@ -55,6 +64,7 @@ def run_workload(options, servers, links, record):
             readers, tasks = [], []
             for name, server in servers.items():
                 readers.append(pool.submit(read_events, server, record, create_generator(name), stop_readers))
+                readers.append(pool.submit(rejoin_open_room, server, record, stop_readers))
                 for client in (f"{name}1", f"{name}2"):
                     generator = create_generator(client)
                     tasks.append(pool.submit(send_messages, server, record, client, generator, stop_load, burst))
@@ -70,9 +80,7 @@ def run_workload(options, servers, links, record):
             start = time.monotonic()
             wait_for_convergence(servers, record)
             print(f"Waited {time.monotonic() - start:.0f} s for convergence.")
-            for server in servers.values():
-                for room in record["rooms"]:
-                    record["histories"] += [read_history(server, room, is_backward) for is_backward in (False, True)]
+            record_histories(servers, record)
         finally:
             stop_load.set()
             stop_readers.set()
@@ -90,6 +98,7 @@ def record_run(options, directory):
             server.start_process()
         wait_until(lambda: all(server.send_request("GET", "/me")[0] == 200 for server in servers.values()), "startup")
         record["rooms"] = create_rooms(servers)
+        record["open_room"] = servers["a"].send_request("GET", "/rooms/open")[1]["room"]
         print("All servers have joined their rooms. Starting the load and the faults.", flush=True)
         run_workload(options, servers, links, record)
     finally:
