@@ -19,6 +19,8 @@ use crate::wire::control::Record;
 
 /// Frames stay below this length whatever the MTU is.
 const MAX_DATAGRAM_BYTES: usize = 1400;
+/// A longer frame is limited to twice the target length, on which the peer's timeouts are based.
+const UNRESTRICTED_DATAGRAM_BYTES: usize = 240;
 const TYPICAL_MESSAGE_BITS: usize = 160;
 /// A link or modem that spends more of its time on frames with content has none to spare for parity.
 const MAX_PARITY_UTILIZATION: f64 = 0.7;
@@ -250,8 +252,9 @@ impl Link {
         let config = self.path.get_config();
         let modem_bytes = modem.map_or(usize::MAX, |modem| modem.pacer.get_available_bytes(now));
         let wire_bytes = self.pacer.get_available_bytes(now).min(modem_bytes);
-        let limit_bytes =
-            (wire_bytes - wire_bytes % config.block_bytes - config.frame_overhead_bytes).min(config.mtu_bytes);
+        let limit_bytes = (wire_bytes - wire_bytes % config.block_bytes - config.frame_overhead_bytes)
+            .min(config.mtu_bytes)
+            .min(UNRESTRICTED_DATAGRAM_BYTES.max(2 * self.path.get_target_frame_bytes()));
         let has_spare_airtime = self.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION
             && modem.is_none_or(|modem| modem.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION);
         Some(self.session.as_mut()?.begin_frame(&self.path, limit_bytes, has_spare_airtime, tree_count))

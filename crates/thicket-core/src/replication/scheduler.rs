@@ -166,7 +166,9 @@ impl Replicator {
         if self.get_waiting_time(link) == Instant::NEVER || frame.limit_bits == 0 {
             return Vec::new();
         }
-        if self.get_queue_delay_s(context.now, link) > FULL_FRAME_WAIT_S {
+        // An urgent message arrives only with the last bit of its frame.
+        let has_urgent = self.peers.get_mut(link).queues.urgent.get_bit_count() > 0;
+        if !has_urgent && self.get_queue_delay_s(context.now, link) > FULL_FRAME_WAIT_S {
             frame.target_bits = frame.limit_bits;
         }
         let mut writer = self.begin_data(link, frame, minute);
