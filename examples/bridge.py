@@ -15,7 +15,9 @@ import sys
 import threading
 import time
 import uuid
-from http.client import HTTPException
+from collections.abc import Iterator
+from http.client import HTTPException, HTTPResponse
+from typing import Any
 from urllib.error import HTTPError
 from urllib.parse import quote
 from urllib.request import Request, urlopen
@@ -24,12 +26,12 @@ TIMEOUT_S = 40
 RETRY_INTERVAL_S = 2
 
 
-def open_request(path, headers, data=None):
+def open_request(path: str, headers: dict[str, str], data: bytes | None = None) -> HTTPResponse:
     headers = {"Authorization": f"Bearer {os.environ['THICKET_TOKEN']}", **headers}
     return urlopen(Request(f"{os.environ['THICKET_URL']}/v1/{path}", data, headers), timeout=TIMEOUT_S)
 
 
-def wait_before_retry(error):
+def wait_before_retry(error: Exception) -> None:
     """Sleep as long as the server asks, or raise `error` if a retry cannot succeed."""
     if not isinstance(error, HTTPError):
         time.sleep(RETRY_INTERVAL_S)
@@ -39,7 +41,7 @@ def wait_before_retry(error):
         raise error
 
 
-def send_message(room_id, user, body, idempotency_key):
+def send_message(room_id: str, user: str, body: str, idempotency_key: str) -> str:
     """Return the message's ID once it is saved. `idempotency_key` makes every retry safe."""
     path = f"rooms/{quote(room_id, safe='')}/messages?user={quote(user)}"
     while True:
@@ -50,12 +52,12 @@ def send_message(room_id, user, body, idempotency_key):
             wait_before_retry(error)
 
 
-def receive_messages(cursor):
+def receive_messages(cursor: str) -> Iterator[tuple[dict[str, Any], str]]:
     """Yield each message after `cursor` once, with its own cursor, across reconnections."""
     while True:
         try:
             with open_request("events", {"Last-Event-ID": cursor}) as stream:
-                fields = {}
+                fields: dict[str, str] = {}
                 for line in stream:
                     name, _, value = line.decode().removesuffix("\n").partition(": ")
                     fields[name] = value
@@ -68,7 +70,7 @@ def receive_messages(cursor):
             wait_before_retry(error)
 
 
-def send_input_lines(room_id):
+def send_input_lines(room_id: str) -> None:
     for line in sys.stdin:
         user, _, body = line.strip().partition(": ")
         try:
@@ -77,7 +79,7 @@ def send_input_lines(room_id):
             print(f"not sent: {json.load(error)['message']}", file=sys.stderr)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("room", help="the room's name or identifier")
     room_id = json.load(open_request(f"rooms/{quote(parser.parse_args().room, safe='')}", {}))["room"]
