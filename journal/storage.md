@@ -24,6 +24,14 @@ number of logs, one for each start of each server, which never expire. With dail
 2.23, 2.01 and 1.85 s against 1.43, 1.87 and 1.80 s. At that rate a server passes 32 MB after about 7 months. Settled
 logs should eventually be dropped from memory.
 
+Admission control later limited an origin's unsent backlog, so the benchmark's backlog fell to 18,000. One round of that
+version is in `docs/operations.md`.
+
+With 30 processes at 4.6 messages/s (`scenario generate demo --nodes 30 --rate 5 --duration-s 240`, in which a server
+shows three quarters of all messages), private memory was at most 4.8 MB. CPU in the busiest minute was 0.95% of a core
+at the median and 2.0% at most, over the 1% target. In `perf`, at least 38% of the samples were in the text model and 28%
+in the kernel; SQLite's interpreter had 1%.
+
 ## Cursors
 
 A position alone is reused after a restore. One random identifier for the database (not built) is restored with it, and

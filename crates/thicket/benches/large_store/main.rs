@@ -51,7 +51,8 @@ impl Deployment {
         let mut text =
             "[[links]]\na = 'camp-0'\nb = 'camp-1'\nbps = 1000000\nlatency_ms = 100\nmtu_bytes = 1400\n".to_owned();
         for index in 0..SERVER_COUNT {
-            let address = UdpSocket::bind("127.0.0.1:0")?.local_addr()?;
+            // Outgoing connections take their ports on 127.0.0.1, so a port on this address stays free.
+            let address = UdpSocket::bind("127.0.0.2:0")?.local_addr()?;
             writeln!(text, "[[camps]]\nname = 'camp-{index}'\naddress = '{address}'\nlisten = '{address}'")?;
         }
         (0..ROOM_COUNT).try_for_each(|index| writeln!(text, "[[rooms]]\nname = 'room-{index}'"))?;
