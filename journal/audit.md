@@ -1,0 +1,78 @@
+# Independent audit
+
+The product and its checker have the same authors, so they can share a mistake. A model that wrote neither listed the
+promises, wrote `tests/audit/`, and reviewed the changes to the tests. All figures are from real processes.
+
+```sh
+python3 tests/audit/run_audit.py --thicket target/release/thicket --seed 1
+```
+
+The default load lasts 240 s. Six servers run at ten times real speed behind the audit's own UDP proxy: 600 to 2,000 bps,
+up to 4 s latency, 40% jitter and 3% loss. Twelve clients write in two configured rooms, an open room, an invite-only
+room and two direct rooms. They retry and repeat keys, and send 15 times faster for part of the run. Up to two faults
+overlap: SIGKILL, a crash loop, SIGSTOP, cuts, a wipe, and a restored backup. A seed fixes the choices but not the
+timing. Each run first shows that its ten checks detect 17 defects inserted into a correct record.
+
+## Promises and results
+
+| Promise | Check | Result |
+|---|---|---|
+| A saved message with a surviving copy reaches every member, wiped ones too | `check_delivery` | Held |
+| A key gives one message | `check_idempotency` | Held across restarts and for keys in a backup; see finding 3 |
+| No ID is reused, and no field changes | `check_content` | Held |
+| Each message is shown once | `check_duplicates` | Held |
+| Send order, across rooms | `check_order` | **Violated on wiped servers**: finding 1 |
+| A destroyed message is a visible gap, and nothing else is | `check_gaps` | Held |
+| Servers outside a room never show it | `check_isolation` | Held |
+| Pages in both directions and the resumed stream agree | `check_paging` | **Violated on wiped servers**: finding 2 |
+| A refused send leaves no trace | `check_refusals` | Held for 403 and 404. The load never caused `busy` |
+| Line rates and budgets, also in a crash loop | `check_budgets` | Held, with a tolerance of 1 s of protocol time |
+| Servers converge and do not crash | `check_status` | Held |
+
+Not audited: crossings, since frames are encrypted; the healthy-path bound; overload and the order of shedding; the
+accuracy of `catching_up`; retention; joining and leaving under load; the Matrix API; and power loss, since SIGKILL keeps
+unsynced writes.
+
+| Seed | Load | Faults | Acknowledged | Out of order | Keys that gave a second message |
+|---|---|---|---|---|---|
+| 1 | 60 s | 11 | 1,585 | 62 | 5 |
+| 2 | 120 s | 19 | 3,145 | 221 | 18 |
+| 3 | 200 s | 31 | 5,295 | 1,296 | 48 |
+| 4 | 50 s | 7 | 1,306 | 8 | 16 |
+| 5 | 50 s | 8 | 1,277 | 186 | 5 |
+| 6 | 50 s | 7 | 1,398 | 314 | 0 |
+
+Seeds 1 to 3 ran an earlier build, and a harness with two mistakes: it misread the held list, and did not rejoin the open
+room with the account that replaces a wiped one. It also checked delivery on the stream, which `check_paging` now does.
+Their readable pages lacked no surviving message.
+
+## Findings
+
+1. **A wiped server shows run-time rooms out of order.** That it joined an open room or created a private one is recorded
+   only in its own old log. Until it has fetched that record it passes the room's messages, and then shows them late,
+   marked `history`. The fuzzer's order check ignores such messages. A fix must join on the server's own records in
+   `advance_log`, and hold the other origins until its own old logs are shown. That can add the 20-minute gap search to
+   all its rooms.
+2. **A wiped server's stream omits messages of an invite-only room.** The cause is the same: the user counts as invited
+   until the record of the join returns, and the stream's cursor passes the room's messages meanwhile. Pages have them.
+3. **A key newer than the backup gives a second message after a restore**, as does any key after a wipe. Keys do not cross
+   the links. `docs/api.md` states this, so the audit counts these cases and does not fail.
+4. The codec pinned its model's hash, and a database fixture pinned three texts, but no test stated that `text_model` 0
+   means that hash. `text_model_zero_is_the_first_builtin_model` does.
+
+## Replaced and relaxed tests
+
+This covers the commits up to 730a519 that changed or removed lines of the checker, the fuzzer, the healthy-path check or
+a test. It cannot see changes made before a test's first commit.
+
+| Commit | Change | As strict as the promise? |
+|---|---|---|
+| 76ef2ee | The idle check turns random loss off | Yes, as idle traffic is no promise. But it no longer detects endless repair under loss |
+| 59b20b6 | A frame in flight when its sender loses its disk is not counted | Nearly. `docs/guarantees.md` puts it in the old count, but it is in neither, so a duplicate there passes |
+| c854a09 | Idle within 6 hours of the last message, instead of 48 hours in all | Yes. Stricter for traffic, looser for settling, which had 3 hours |
+| 566b6d9 | The healthy-path bound gains half-duplex turnarounds and the peer's frames | Looser, but physical and documented |
+| 2aa98f3 | The 0.5% pacing margin accumulates, and settling counts for each tree | Yes. The margin is in the stated bound |
+| b9ad613 | Each frame toward a shared modem excuses 15 s of idle time | **No.** It is granted even if the receiver asked for no interval. It is documented, but is not latency or serialization |
+| 50a1986 | The full-disk test moves to a relay | Stricter |
+| efe2276 | The unknown-model test uses three servers and a trained model | Stricter |
+| acbd053 | The restarted demo is read with its printed commands | Yes for the history. It no longer waits for the second `demo.json` |
