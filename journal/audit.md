@@ -62,7 +62,7 @@ Their readable pages lacked no surviving message.
 
 ## Replaced and relaxed tests
 
-This covers the commits up to 730a519 that changed or removed lines of the checker, the fuzzer, the healthy-path check or
+This covers the commits up to 2a057e7 that changed or removed lines of the checker, the fuzzer, the healthy-path check or
 a test. It cannot see changes made before a test's first commit.
 
 | Commit | Change | As strict as the promise? |
@@ -76,3 +76,4 @@ a test. It cannot see changes made before a test's first commit.
 | 50a1986 | The full-disk test moves to a relay | Stricter |
 | efe2276 | The unknown-model test uses three servers and a trained model | Stricter |
 | acbd053 | The restarted demo is read with its printed commands | Yes for the history. It no longer waits for the second `demo.json` |
+| ffd993f | A half-duplex peer's frames count 1.2 times, and any room change suspends the healthy-path check for 300 s | **No.** The factor is documented. But the guarantee exempts only a room change on the path, and the check exempts every path |
