@@ -130,7 +130,7 @@ fn every_preset_is_connected_reproducible_and_survives_saving() {
 }
 
 #[test]
-fn peak_preset_has_scale_of_cinderline() {
+fn peak_preset_has_reference_scale() {
     let scenario = generate_scenario(&GeneratorOptions::default()).unwrap();
     assert_eq!(scenario.nodes.len(), 300);
     assert_eq!(scenario.rooms.iter().map(|room| room.nodes.len()).max(), Some(200));

@@ -22,8 +22,8 @@ type Random = rand::rngs::Xoshiro256PlusPlus;
 pub const WARMUP_S: f64 = 600.0;
 const DEMO_WARMUP_S: f64 = 60.0;
 const DRAIN_S: f64 = 86_400.0;
-const CINDERLINE_NODE_COUNT: usize = 300;
-const CINDERLINE_MESSAGES_PER_S: f64 = 5.0;
+const REFERENCE_NODE_COUNT: usize = 300;
+const REFERENCE_MESSAGES_PER_S: f64 = 5.0;
 const MAX_NODE_COUNT: usize = 2000;
 /// Limits the memory of a generated workload to a few gigabytes.
 const MAX_ACTION_COUNT: f64 = 40e6;
@@ -33,7 +33,7 @@ const FAN_OUT_BODY: &str = "All camps: report casualty counts to operations befo
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum Preset {
-    /// Cinderline at peak: HF districts joined by satellite, 5 messages/s for an hour
+    /// A relief coalition at peak: HF districts joined by satellite, 5 messages/s for an hour
     #[default]
     Peak,
     /// The peak topology without traffic
@@ -107,7 +107,7 @@ impl Preset {
 /// Generates the topology, the rooms, the workload and the faults of `options.preset`.
 pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, ValidationError> {
     let preset = options.preset;
-    let node_count = options.node_count.unwrap_or(if preset == Preset::Demo { 12 } else { CINDERLINE_NODE_COUNT });
+    let node_count = options.node_count.unwrap_or(if preset == Preset::Demo { 12 } else { REFERENCE_NODE_COUNT });
     if !(2..=MAX_NODE_COUNT).contains(&node_count) {
         return Err(ValidationError(format!("nodes is {node_count}, expected 2 to {MAX_NODE_COUNT}")));
     }
@@ -193,9 +193,9 @@ fn build_traffic_model(options: &GeneratorOptions, node_count: usize) -> Result<
     Ok(traffic)
 }
 
-/// A federation larger than Cinderline has proportionally more traffic.
+/// A federation larger than [`REFERENCE_NODE_COUNT`] has proportionally more traffic.
 fn compute_peak_rate(node_count: usize) -> f64 {
-    CINDERLINE_MESSAGES_PER_S * (node_count as f64 / CINDERLINE_NODE_COUNT as f64).max(1.0)
+    REFERENCE_MESSAGES_PER_S * (node_count as f64 / REFERENCE_NODE_COUNT as f64).max(1.0)
 }
 
 fn adjust_link(preset: Preset, link: &mut Link) {

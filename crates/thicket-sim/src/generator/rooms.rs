@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::topology::District;
-use super::{CINDERLINE_NODE_COUNT, Random};
+use super::{REFERENCE_NODE_COUNT, Random};
 use crate::analysis::{Network, PLANNED_MESSAGE_BITS, find_thin_cuts};
 use crate::scenario::{Room, Scenario};
 
@@ -12,7 +12,7 @@ use crate::scenario::{Room, Scenario};
 const PLANNED_UTILIZATION: f64 = 0.4;
 const CUT_GROWTH_STEPS: usize = 3;
 
-/// Rooms of one purpose, in a federation of [`CINDERLINE_NODE_COUNT`] nodes.
+/// Rooms of one purpose, in a federation of [`REFERENCE_NODE_COUNT`] nodes.
 struct RoomClass {
     prefix: &'static str,
     room_count: usize,
@@ -60,7 +60,7 @@ pub(super) fn add_rooms(
     let mut planner = CapacityPlanner::new(scenario);
     let mut shares = Vec::new();
     for class in &ROOM_CLASSES {
-        let room_count = (class.room_count * node_count / CINDERLINE_NODE_COUNT).max(5);
+        let room_count = (class.room_count * node_count / REFERENCE_NODE_COUNT).max(5);
         let harmonic_sum: f64 = (1..=room_count).map(|rank| 1.0 / rank as f64).sum();
         for rank in 1..=room_count {
             let share = class.traffic_share / (rank as f64 * harmonic_sum);
