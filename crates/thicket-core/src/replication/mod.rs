@@ -11,6 +11,7 @@ mod expiry;
 mod fair_queue;
 mod handover;
 mod progress;
+mod reassembly;
 mod receiving;
 mod recovery;
 mod requests;
@@ -24,12 +25,13 @@ use std::sync::Arc;
 
 use channel::{Channel, Flow};
 use compression::{Compressor, Decompressor};
+use reassembly::Reassembler;
 pub use receiving::resolve_room;
 use rustc_hash::FxHashMap;
 use scheduler::{LaneKey, SendQueues};
 use sending::SentData;
 pub use sending::encode_room;
-use transfers::{Reassembler, Transfers};
+use transfers::Transfers;
 
 use crate::config::Config;
 use crate::link::Links;

@@ -1,26 +1,23 @@
-//! Messages that are too long for one frame: their fragments, and their reassembly.
+//! Sends, in fragments, the messages that are too long for one frame.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::reassembly::MAX_PARTIAL_MESSAGES;
 use super::sending::{DataWriter, SentItem, build_body};
 use super::{Context, Replicator};
 use crate::log::LogIndex;
-use crate::message::{LinkId, Message, MessageId, Priority};
+use crate::message::{LinkId, Message, Priority};
 use crate::range_set::{OPEN_END, RangeSet};
-use crate::storage::Store;
 use crate::time::Instant;
-use crate::wire::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
-use crate::wire::control::LogRecord;
-use crate::wire::item::{Body, Item, UserCode};
+use crate::wire::bits::BitWriter;
+use crate::wire::item::{Item, UserCode};
 
 /// A sender starts no further transfer on a link while this many can make progress.
-const MAX_ACTIVE_TRANSFERS: usize = 8;
+pub const MAX_ACTIVE_TRANSFERS: usize = 8;
 /// A transfer that the peer has stopped requesting is forgotten after this time.
 const PAUSED_TRANSFER_TIMEOUT_S: f64 = 3600.0;
-/// A receiver ends the session beyond this many incomplete messages on one link.
-const MAX_PARTIAL_MESSAGES: usize = 256;
 /// A frame that has other content takes a fragment only if this much space remains.
 const MIN_FRAGMENT_BITS: usize = 200;
 
@@ -155,25 +152,6 @@ impl Replicator {
             self.record_delivery(context, link, log, message);
         }
     }
-
-    /// Tells the peer which bytes of the messages in `sequences` have already arrived from it.
-    pub(super) fn report_partial_messages(
-        &self,
-        context: &mut Context,
-        link: LinkId,
-        log: LogIndex,
-        flow: u32,
-        sequences: &RangeSet,
-    ) {
-        for (id, partial) in self.reassemblers.get(&link).iter().flat_map(|reassembler| &reassembler.partials) {
-            if id.log == context.logs[log].id && sequences.contains(id.sequence) {
-                context.send_record(
-                    link,
-                    LogRecord::Partial { flow, sequence: id.sequence, bytes: partial.received.clone() },
-                );
-            }
-        }
-    }
 }
 
 /// Returns `false` if the frame filled up first.
@@ -203,55 +181,4 @@ fn write_transfer(writer: &mut DataWriter, transfer: &mut Transfer, flow: u32) -
         transfer.unsent.remove(bytes);
     }
     true
-}
-
-struct PartialMessage {
-    encoding: Vec<u8>,
-    received: RangeSet,
-}
-
-/// The incomplete messages of one link. During a session it discards only those that are stored, because the sender
-/// takes a message as delivered once all its fragments are acknowledged.
-#[derive(Default)]
-pub struct Reassembler {
-    partials: BTreeMap<MessageId, PartialMessage>,
-}
-
-impl Reassembler {
-    /// Returns the body if it is now complete, and whether any of `bytes` had arrived before.
-    pub fn add_fragment(
-        &mut self,
-        store: &mut Store,
-        id: MessageId,
-        total_length: u32,
-        offset: u32,
-        bytes: &[u8],
-    ) -> DecodeResult<(Option<Body>, bool)> {
-        let mut partial = self.partials.remove(&id).unwrap_or_else(|| {
-            if self.partials.len() >= 4 * MAX_ACTIVE_TRANSFERS {
-                self.partials.retain(|id, _| store.read_messages(id.log, id.sequence..id.sequence + 1, 1).is_empty());
-            }
-            PartialMessage { encoding: vec![0; total_length as usize], received: RangeSet::default() }
-        });
-        check_below("partial message count", self.partials.len() as u64, MAX_PARTIAL_MESSAGES)?;
-        if partial.encoding.len() != total_length as usize {
-            return Err(DecodeError::InvalidValue { field: "total_length", value: total_length.into() });
-        }
-        let range = RangeSet::from(offset..offset + bytes.len() as u32);
-        let is_repeated = !partial.received.get_intersection(&range).is_empty();
-        partial.encoding[offset as usize..][..bytes.len()].copy_from_slice(bytes);
-        partial.received.union_with(&range);
-        if partial.received.count_below(OPEN_END) < total_length {
-            self.partials.insert(id, partial);
-            return Ok((None, is_repeated));
-        }
-        Ok((Some(Body::decode(&mut BitReader::new(&partial.encoding.into()), 0)?), is_repeated))
-    }
-
-    /// Leaves space for the transfers of the next session.
-    pub fn end_session(&mut self) {
-        while self.partials.len() > MAX_PARTIAL_MESSAGES / 2 {
-            self.partials.pop_last();
-        }
-    }
 }
