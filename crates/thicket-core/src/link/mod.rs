@@ -26,6 +26,7 @@ use connection::Reception;
 pub use handshake::derive_public_key;
 use modem::Modem;
 use rand_chacha::ChaCha12Rng;
+pub use receive_window::RECEIVE_WINDOW_FRAMES;
 pub use session::FrameBuilder;
 
 use crate::config::Config;

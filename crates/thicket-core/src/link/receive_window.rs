@@ -7,6 +7,8 @@ use std::collections::VecDeque;
 use crate::wire::bits::get_golomb_length;
 use crate::wire::frame::FrameHeader;
 
+/// Only this many frame numbers are accepted, from the first unresolved one.
+pub const RECEIVE_WINDOW_FRAMES: u64 = u128::BITS as u64;
 /// A header lists losses up to this many bits, and acknowledges only up to the first loss that it omits.
 const MAX_LOSS_LIST_BITS: usize = 80;
 
@@ -35,12 +37,12 @@ impl ReceiveWindow {
 
     /// Returns the first of the 256 frame numbers that a datagram can have.
     pub fn get_minimum_number(&self) -> u64 {
-        self.first_unresolved.saturating_sub(128)
+        self.first_unresolved.saturating_sub(RECEIVE_WINDOW_FRAMES)
     }
 
     pub fn check_frame(&self, number: u64) -> Result<(), Rejection> {
         match number.checked_sub(self.first_unresolved) {
-            Some(offset) if offset < 128 && self.received >> offset & 1 == 0 => Ok(()),
+            Some(offset) if offset < RECEIVE_WINDOW_FRAMES && self.received >> offset & 1 == 0 => Ok(()),
             _ if self.losses.contains(&number) => Err(Rejection::DeclaredLost),
             _ => Err(Rejection::Replayed),
         }

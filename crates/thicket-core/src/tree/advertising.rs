@@ -8,7 +8,7 @@ use super::{Forest, LinkList, Route};
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::time::Instant;
-use crate::wire::control::{Load, Record, Summary, TreeRecord};
+use crate::wire::control::{Load, MAX_NOVELTY, Record, Summary, TreeRecord};
 
 /// The share of a link's rate that changes of cost may use.
 const SUMMARY_BUDGET: f64 = 0.04;
@@ -47,7 +47,7 @@ impl Forest {
         }
         let exclusive_bps = tree.children.get(&link).map_or(0.0, |child| child.exclusive_bps);
         summary.traffic = TRAFFIC_SCALE.encode((tree.bps - exclusive_bps).max(0.0));
-        summary.novelty = (7.0 * self.neighbors[&link].novelties[index]).round() as u8;
+        summary.novelty = (MAX_NOVELTY * self.neighbors[&link].novelties[index]).round() as u8;
         summary
     }
 

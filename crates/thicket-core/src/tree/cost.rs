@@ -11,7 +11,7 @@ use super::metric::{
 };
 use crate::link::Links;
 use crate::message::LinkId;
-use crate::wire::control::Summary;
+use crate::wire::control::{MAX_NOVELTY, Summary};
 
 /// A server's weight grows with this power of its delay, because the aim is the 99th percentile and not the mean.
 const TAIL_EXPONENT: f64 = 0.6;
@@ -210,7 +210,7 @@ impl Forest {
         let delay_s = delay_s + self.compute_backlog_delay_s(index, link, &resources[0]);
 
         // The parent has to fetch the rooms that it would not carry otherwise.
-        let (novelty, upstream_price) = (f64::from(summary.novelty) / 7.0, PRICE_SCALE.decode(summary.price));
+        let (novelty, upstream_price) = (f64::from(summary.novelty) / MAX_NOVELTY, PRICE_SCALE.decode(summary.price));
         let novel_bps = (novelty * demand.bps).max(demand.bps - 0.9 * TRAFFIC_SCALE.decode(summary.traffic));
         let external_cost: f64 = resources.iter().map(|resource| resource.compute_external_cost(demand.bps)).sum();
         let get_price = |resource: &Resource| {

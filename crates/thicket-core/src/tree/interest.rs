@@ -6,6 +6,7 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 
 use crate::federation::Federation;
+use crate::link::RECEIVE_WINDOW_FRAMES;
 use crate::message::{RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::wire::control::TreeRecord;
@@ -91,8 +92,8 @@ impl GraftHistory {
         {
             version.first_frame = frame_number;
         }
-        // Frames more than 128 numbers back are no longer accepted.
-        while self.0.get(1).is_some_and(|next| next.first_frame.saturating_add(128) < frame_number) {
+        // Frames before the receive window are no longer accepted.
+        while self.0.get(1).is_some_and(|next| next.first_frame.saturating_add(RECEIVE_WINDOW_FRAMES) < frame_number) {
             self.0.pop_front();
         }
     }

@@ -9,6 +9,7 @@ mod balance;
 mod cost;
 mod interest;
 mod metric;
+mod subscriptions;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -29,10 +30,12 @@ use crate::room_set::RoomSet;
 use crate::status::TreeStatus;
 use crate::time::Instant;
 use crate::wire::bits::{DecodeResult, check_below};
-use crate::wire::control::{Load, Record, Root, Summary, TreeRecord};
+use crate::wire::control::{Load, Root, Summary, TreeRecord};
 
 /// The limit on the run-time rooms that a peer mentions in one session, which bounds what it can make this node allocate.
 const MAX_GRAFTED_ROOMS: usize = 1 << 18;
+/// The bit set that contains every tree.
+const ALL_TREES: u32 = u32::MAX;
 
 pub type LinkList = SmallVec<[LinkId; 8]>;
 
@@ -135,7 +138,7 @@ impl Forest {
             trees: std::iter::repeat_with(make_tree).take(config.federation.tree_count).collect(),
             neighbors: BTreeMap::new(),
             traffic: TrafficEstimate::new(&config.federation),
-            stale_trees: u32::MAX,
+            stale_trees: ALL_TREES,
             changed_trees: 0,
             rebalance_count: 0,
             repair_count: 0,
@@ -145,7 +148,7 @@ impl Forest {
 
     pub fn set_joined_rooms(&mut self, rooms: impl IntoIterator<Item = RoomId>) {
         self.own_interest.joined_rooms = rooms.into_iter().collect();
-        self.stale_trees = u32::MAX;
+        self.stale_trees = ALL_TREES;
     }
 
     pub fn has_neighbor(&self, link: LinkId) -> bool {
@@ -164,12 +167,11 @@ impl Forest {
             next_summary_at: now,
             rate_share: 1.0,
             novelties: vec![0.0; self.trees.len()],
-
             own_rooms: IndexSet::default(),
             peer_rooms: IndexSet::default(),
         };
         self.neighbors.insert(link, neighbor);
-        self.stale_trees = u32::MAX;
+        self.stale_trees = ALL_TREES;
     }
 
     pub fn remove_neighbor(&mut self, now: Instant, link: LinkId) {
@@ -187,7 +189,7 @@ impl Forest {
             return;
         };
         neighbor.is_responsive = is_responsive;
-        (self.stale_trees, self.changed_trees) = (u32::MAX, u32::MAX);
+        (self.stale_trees, self.changed_trees) = (ALL_TREES, ALL_TREES);
         if !is_responsive {
             (0..self.trees.len()).for_each(|tree| self.abandon_link(now, tree, link));
         }
@@ -236,13 +238,6 @@ impl Forest {
         Ok(())
     }
 
-    /// Records which grafts the peer's frame `frame_number` acknowledges.
-    pub fn record_acknowledgement(&mut self, links: &Links, link: LinkId, frame_number: u64) {
-        for history in self.neighbors.get_mut(&link).into_iter().flat_map(|neighbor| &mut neighbor.grafts) {
-            history.record_acknowledgement(frame_number, |ticket| links.is_processed(link, ticket));
-        }
-    }
-
     /// Counts a live message toward the estimate of its room's traffic.
     pub fn record_message(&mut self, now: Instant, message: &Message) {
         let index = self.federation.get_tree(message.id.log.origin, 0);
@@ -283,54 +278,6 @@ impl Forest {
             .iter()
             .map(|(&link, child)| (link, child))
             .filter(|(link, _)| self.neighbors[link].is_responsive)
-    }
-
-    fn update_interest(&mut self, index: usize) {
-        let mut interest = self.own_interest.clone();
-        self.list_children(index).for_each(|(_, child)| interest.union_with(&child.interest));
-        let tree = &mut self.trees[index];
-        if tree.interest.build_graft(&interest).is_some() {
-            for link in tree.children.keys().copied().collect::<LinkList>() {
-                let mut other_rooms = self.own_interest.build_room_set(&self.federation);
-                let others = tree.children.iter().filter(|(other, _)| **other != link);
-                others.for_each(|(_, child)| other_rooms.union_with(&child.rooms));
-                tree.children.entry(link).or_default().other_rooms = other_rooms;
-            }
-            let rooms = interest.build_room_set(&self.federation);
-            tree.interest = interest;
-            if *tree.rooms != rooms {
-                tree.rooms = Arc::new(rooms);
-            }
-            self.update_traffic(index);
-        }
-    }
-
-    fn update_subscriptions(&mut self, links: &mut Links, index: usize) {
-        let tree = &mut self.trees[index];
-        let parents = tree.list_parents();
-        for (link, _) in tree.subscriptions.extract_if(.., |link, _| !parents.contains(link)) {
-            links.enqueue_record(link, Record::Tree(index, TreeRecord::Prune));
-            self.changed_trees |= 1 << index;
-        }
-        for (&link, neighbor) in self.neighbors.iter_mut().filter(|(link, _)| parents.contains(link)) {
-            let subscription = tree.subscriptions.entry(link).or_insert_with(|| {
-                neighbor.advertised_routes[index] = Route::default();
-                self.changed_trees |= 1 << index;
-                Interest::default()
-            });
-            while let Some(TreeRecord::Graft { servers, rooms }) = subscription.build_graft(&tree.interest) {
-                subscription.apply_graft(&servers, &rooms);
-                neighbor.own_rooms.extend(&rooms);
-                let ticket = links.enqueue_record(link, Record::Tree(index, TreeRecord::Graft { servers, rooms }));
-                let is_complete = subscription.joined_rooms == tree.interest.joined_rooms;
-                let rooms = if is_complete {
-                    tree.rooms.clone()
-                } else {
-                    Arc::new(subscription.build_room_set(&self.federation))
-                };
-                neighbor.grafts[index].record_graft(ticket, rooms);
-            }
-        }
     }
 
     pub fn take_changed_trees(&mut self) -> u32 {
@@ -374,26 +321,6 @@ impl Forest {
     /// Returns whether no tree of this node spans more than half of the founding servers.
     pub fn is_in_minority(&self) -> bool {
         !self.trees.iter().any(|tree| tree.root.is_some_and(|root| root.has_majority))
-    }
-
-    pub fn get_child_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {
-        self.trees[index].children.get(&link).map(|child| &child.rooms)
-    }
-
-    /// Returns the rooms for which the statements in the parent's frame `frame_number` are certain to hold.
-    pub fn get_subscribed_rooms(&self, index: usize, link: LinkId, frame_number: u64) -> Arc<RoomSet> {
-        self.neighbors
-            .get(&link)
-            .map(|neighbor| neighbor.grafts[index].get_certain_rooms(frame_number))
-            .unwrap_or_default()
-    }
-
-    pub fn find_peer_room_index(&self, link: LinkId, room: RoomId) -> Option<usize> {
-        self.neighbors.get(&link)?.peer_rooms.get_index_of(&room)
-    }
-
-    pub fn find_grafted_room(&self, link: LinkId, room_index: usize) -> Option<RoomId> {
-        self.neighbors.get(&link)?.own_rooms.get_index(room_index).copied()
     }
 
     pub fn get_status(&self) -> Vec<TreeStatus> {

@@ -65,6 +65,9 @@ pub struct Root {
     pub has_majority: bool,
 }
 
+/// The value of [`Summary::novelty`] for a share of 1.
+pub const MAX_NOVELTY: f64 = 7.0;
+
 /// The sender's path to the root. `delay`, `price` and `traffic` are logarithms below 64; see `tree::metric`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Summary {

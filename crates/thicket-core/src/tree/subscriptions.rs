@@ -1,0 +1,87 @@
+//! Sends each parent the interest of this node's subtree, and reports which rooms each tree edge carries.
+
+use std::sync::Arc;
+
+use super::interest::Interest;
+use super::{Forest, LinkList, Route};
+use crate::link::Links;
+use crate::message::{LinkId, RoomId};
+use crate::room_set::RoomSet;
+use crate::wire::control::{Record, TreeRecord};
+
+impl Forest {
+    /// Records which grafts the peer's frame `frame_number` acknowledges.
+    pub fn record_acknowledgement(&mut self, links: &Links, link: LinkId, frame_number: u64) {
+        for history in self.neighbors.get_mut(&link).into_iter().flat_map(|neighbor| &mut neighbor.grafts) {
+            history.record_acknowledgement(frame_number, |ticket| links.is_processed(link, ticket));
+        }
+    }
+
+    pub(super) fn update_interest(&mut self, index: usize) {
+        let mut interest = self.own_interest.clone();
+        self.list_children(index).for_each(|(_, child)| interest.union_with(&child.interest));
+        let tree = &mut self.trees[index];
+        if tree.interest.build_graft(&interest).is_some() {
+            for link in tree.children.keys().copied().collect::<LinkList>() {
+                let mut other_rooms = self.own_interest.build_room_set(&self.federation);
+                let others = tree.children.iter().filter(|(other, _)| **other != link);
+                others.for_each(|(_, child)| other_rooms.union_with(&child.rooms));
+                tree.children.entry(link).or_default().other_rooms = other_rooms;
+            }
+            let rooms = interest.build_room_set(&self.federation);
+            tree.interest = interest;
+            if *tree.rooms != rooms {
+                tree.rooms = Arc::new(rooms);
+            }
+            self.update_traffic(index);
+        }
+    }
+
+    pub(super) fn update_subscriptions(&mut self, links: &mut Links, index: usize) {
+        let tree = &mut self.trees[index];
+        let parents = tree.list_parents();
+        for (link, _) in tree.subscriptions.extract_if(.., |link, _| !parents.contains(link)) {
+            links.enqueue_record(link, Record::Tree(index, TreeRecord::Prune));
+            self.changed_trees |= 1 << index;
+        }
+        for (&link, neighbor) in self.neighbors.iter_mut().filter(|(link, _)| parents.contains(link)) {
+            let subscription = tree.subscriptions.entry(link).or_insert_with(|| {
+                neighbor.advertised_routes[index] = Route::default();
+                self.changed_trees |= 1 << index;
+                Interest::default()
+            });
+            while let Some(TreeRecord::Graft { servers, rooms }) = subscription.build_graft(&tree.interest) {
+                subscription.apply_graft(&servers, &rooms);
+                neighbor.own_rooms.extend(&rooms);
+                let ticket = links.enqueue_record(link, Record::Tree(index, TreeRecord::Graft { servers, rooms }));
+                let is_complete = subscription.joined_rooms == tree.interest.joined_rooms;
+                let rooms = if is_complete {
+                    tree.rooms.clone()
+                } else {
+                    Arc::new(subscription.build_room_set(&self.federation))
+                };
+                neighbor.grafts[index].record_graft(ticket, rooms);
+            }
+        }
+    }
+
+    pub fn get_child_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {
+        self.trees[index].children.get(&link).map(|child| &child.rooms)
+    }
+
+    /// Returns the rooms for which the statements in the parent's frame `frame_number` are certain to hold.
+    pub fn get_subscribed_rooms(&self, index: usize, link: LinkId, frame_number: u64) -> Arc<RoomSet> {
+        self.neighbors
+            .get(&link)
+            .map(|neighbor| neighbor.grafts[index].get_certain_rooms(frame_number))
+            .unwrap_or_default()
+    }
+
+    pub fn find_peer_room_index(&self, link: LinkId, room: RoomId) -> Option<usize> {
+        self.neighbors.get(&link)?.peer_rooms.get_index_of(&room)
+    }
+
+    pub fn find_grafted_room(&self, link: LinkId, room_index: usize) -> Option<RoomId> {
+        self.neighbors.get(&link)?.own_rooms.get_index(room_index).copied()
+    }
+}
