@@ -227,6 +227,7 @@ impl Engine {
         let (Services { catch_up, .. }, mut context) = self.split_services(now, store);
         catch_up.update_progress(&mut context);
         self.forest.apply_changes(now, &mut self.links);
+        self.logs.advance_membership_recovery(store);
         self.logs.age_logs(now);
         self.logs.close_retired_gaps(now, store, is_connected);
         if self.logs.is_sealed()

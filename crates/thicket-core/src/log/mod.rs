@@ -2,6 +2,7 @@
 
 mod coverage;
 mod expiry;
+mod membership_recovery;
 mod ordering;
 mod origin;
 mod persistence;
@@ -91,6 +92,8 @@ pub struct Logs {
     own_rooms: Arc<RoomSet>,
     /// The number of this server's own messages that were missing, and since when it has not changed.
     recovery_progress: (u32, Instant),
+    has_directory_records: bool,
+    membership_recovery: membership_recovery::MembershipRecovery,
     aged_at: Instant,
     retirement: retirement::Retirement,
     /// The logs that `replication` has to examine.
@@ -186,6 +189,9 @@ impl Logs {
     pub fn store_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> bool {
         if !store.run_operation(|storage| storage.insert_message(message)) {
             return false;
+        }
+        if message.kind == MessageKind::Directory {
+            self.record_directory_use(store);
         }
         let state = self.edit_state(index);
         state.known_end = state.known_end.max(message.id.sequence + 1);

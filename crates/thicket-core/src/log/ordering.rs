@@ -40,7 +40,8 @@ impl Logs {
     }
 
     fn is_visible(&self, message: &Message) -> bool {
-        message.kind != MessageKind::Lineage && self.own_rooms.contains(message.room)
+        message.kind != MessageKind::Lineage
+            && (message.id.log.origin == self.server || self.own_rooms.contains(message.room))
     }
 
     /// Returns the first stored messages of `sequences` before which nothing is missing, and the end of that run.
@@ -55,6 +56,9 @@ impl Logs {
 
     /// Returns whether `shown_end` moved.
     fn advance_log(&mut self, store: &mut Store, index: LogIndex) -> bool {
+        if self.is_log_on_hold(index) {
+            return false;
+        }
         let initial_end = self[index].state.shown_end;
         'runs: while self[index].state.shown_end < self[index].state.known_end {
             let start = self[index].state.shown_end;
@@ -116,7 +120,8 @@ impl Logs {
     }
 
     fn is_at_gap(&self, index: LogIndex) -> bool {
-        self[index].state.gaps.iter().any(|gap| gap.contains(&self[index].state.shown_end))
+        !self.is_log_on_hold(index)
+            && self[index].state.gaps.iter().any(|gap| gap.contains(&self[index].state.shown_end))
     }
 
     /// Passes one gap of `origin_logs`, none of which can advance otherwise, and returns whether it did.

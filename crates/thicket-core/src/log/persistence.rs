@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::membership_recovery::MembershipRecovery;
 use super::{LogState, Logs};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
@@ -21,6 +22,7 @@ enum StateKey {
     JoinedRooms,
     Log(LogId),
     RetiredServers,
+    HasDirectoryRecords,
 }
 
 fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
@@ -56,6 +58,8 @@ impl Logs {
             joined_rooms: Default::default(),
             have_rooms_changed: false,
             recovery_progress: (0, now),
+            has_directory_records: false,
+            membership_recovery: MembershipRecovery::Running,
             aged_at: now,
             retirement: Default::default(),
             changed: Vec::new(),
@@ -76,6 +80,7 @@ impl Logs {
                 StateKey::RetiredServers => {
                     logs.retirement.servers = postcard::from_bytes(&value).map_err(describe_error)?
                 }
+                StateKey::HasDirectoryRecords => logs.has_directory_records = true,
                 StateKey::Log(id) => logs.restore_log(id, postcard::from_bytes(&value).map_err(describe_error)?),
             }
         }
@@ -93,6 +98,12 @@ impl Logs {
         covered.iter().for_each(|range| self.logs[index].coverage.insert(range, &self.configured_rooms));
         self.logs[index].state = state;
         self.cover_expired_range(index);
+    }
+
+    pub(super) fn record_directory_use(&mut self, store: &mut Store) {
+        if !std::mem::replace(&mut self.has_directory_records, true) {
+            put_value(store, &StateKey::HasDirectoryRecords, &true);
+        }
     }
 
     /// Writes the changed state into the open transaction.
