@@ -37,14 +37,14 @@ pub fn compute_capacity_class(config: &Config) -> u8 {
     ((2.0 * (shared_bps + sum_rates(None)).log2()) as u8).min(MAX_CAPACITY_CLASS)
 }
 
-/// Ranks the candidates for a root so that each wins with a probability that grows with the eighth power of its
+/// Ranks the candidates for a root so that each wins with a probability that grows with the 16th power of its
 /// capacity, and independently in each tree.
 fn compute_rank(root: Root, tree: usize) -> (u32, u32) {
     let mut hash = u32::from(root.server.0) << 8 | tree as u32 | 1 << 31;
     for multiplier in [0x7feb_352d, 0x846c_a68b] {
         hash = (hash ^ hash >> 15).wrapping_mul(multiplier);
     }
-    (4 * u32::from(root.capacity_class) + hash.leading_zeros(), hash)
+    (8 * u32::from(root.capacity_class) + hash.leading_zeros(), hash)
 }
 
 fn compare_roots(left: Option<Root>, right: Option<Root>, tree: usize) -> Ordering {
@@ -280,9 +280,9 @@ impl Forest {
             Some(_) => return,
             None => {
                 // The better candidates claim first, so that most nodes never do. A lost root may yet be confirmed.
-                let rank_deficit = (4 * u32::from(MAX_CAPACITY_CLASS) + 6).saturating_sub(compute_rank(claim, index).0);
+                let rank_deficit = (8 * u32::from(MAX_CAPACITY_CLASS) + 6).saturating_sub(compute_rank(claim, index).0);
                 let delay_s = if attachment.lost_roots.is_empty() { 0.0 } else { VERIFY_TIMEOUT_S }
-                    + 5.0 * f64::from(rank_deficit).sqrt();
+                    + 3.6 * f64::from(rank_deficit).sqrt();
                 if now.get_seconds_since(attachment.detached_at) < delay_s {
                     return;
                 }
