@@ -63,6 +63,7 @@ pub struct Attachment {
     lost_roots: SmallVec<[ServerId; 4]>,
     in_own_subtree_since: Option<Instant>,
     had_majority_at: Instant,
+    majority_loss_count: u32,
     /// The time of a live message, and the number of voluntary moves between it and the next one.
     idle_moves: (Option<Instant>, u32),
     /// The links whose `Verify` is unanswered, and the parent to which it was passed on.
@@ -268,8 +269,11 @@ impl Forest {
                 if has_majority {
                     attachment.had_majority_at = now;
                 }
-                claim.has_majority = has_majority
-                    || root.has_majority && now.get_seconds_since(attachment.had_majority_at) < MAJORITY_TIMEOUT_S;
+                // In a slow tree, the news of a lost majority drives subtrees away just as the root regains it.
+                let timeout_s = MAJORITY_TIMEOUT_S * f64::from(1 << attachment.majority_loss_count.min(5));
+                claim.has_majority =
+                    has_majority || root.has_majority && now.get_seconds_since(attachment.had_majority_at) < timeout_s;
+                attachment.majority_loss_count += u32::from(root.has_majority && !claim.has_majority);
             }
             Some(root)
                 if claim.capacity_class >= root.capacity_class + 2
