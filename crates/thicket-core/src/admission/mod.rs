@@ -8,23 +8,25 @@ mod signal;
 use std::time::Duration;
 
 use backlog::Backlog;
-use pricing::Prices;
+use pricing::{MIN_PRICE_S, Prices};
 use rate_limit::RateLimiter;
 use signal::Signal;
 
 use crate::event::{BusyReason, SendError};
+use crate::federation::Federation;
 use crate::log::Logs;
-use crate::message::{Draft, MessageKind};
+use crate::message::{Draft, LinkId, MessageKind};
 use crate::replication::{Context, Replicator};
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::congestion::LevelChanges;
 
 /// The minimum interval between updates of the congestion state. They need no timer, since a congested node is busy.
 const UPDATE_INTERVAL_S: f64 = 3.0;
+/// The same after a neighbour has sent changes.
+const FORWARDING_INTERVAL_S: f64 = 0.7;
 /// The interval at which the start of the backlog is saved. After a restart it is too long by at most this much traffic.
 const SAVE_INTERVAL_S: f64 = 60.0;
-/// A lower price is not enforced.
-const MIN_PRICE_S: f64 = 0.05;
 /// Prices may fall and links may heal at any moment, so no client is told to wait longer.
 const MAX_RETRY_AFTER_S: f64 = 120.0;
 
@@ -33,7 +35,8 @@ pub struct Admission {
     pub signal: Signal,
     pub prices: Prices,
     limiter: RateLimiter,
-    next_update_at: Instant,
+    updated_at: Instant,
+    has_new_levels: bool,
     next_save_at: Instant,
     /// Keeps hints shed until the last refusal has been reported to its client.
     overloaded_until: Instant,
@@ -47,11 +50,17 @@ impl Admission {
             signal: Signal::new(tree_count),
             prices: Prices::default(),
             limiter: RateLimiter::default(),
-            next_update_at: now,
+            updated_at: now,
+            has_new_levels: false,
             next_save_at: now,
             overloaded_until: now,
             refused_count: 0,
         }
+    }
+
+    pub fn handle_changes(&mut self, link: LinkId, changes: &LevelChanges) {
+        self.signal.handle_changes(link, changes);
+        self.has_new_levels = true;
     }
 
     pub fn apply_changes(&mut self, context: &mut Context, replicator: &Replicator) {
@@ -65,12 +74,15 @@ impl Admission {
             self.next_save_at = now.add_seconds(SAVE_INTERVAL_S);
             self.backlog.save_positions(context);
         }
-        if now >= self.next_update_at {
-            self.next_update_at = now.add_seconds(UPDATE_INTERVAL_S);
+        let interval_s = if self.has_new_levels { FORWARDING_INTERVAL_S } else { UPDATE_INTERVAL_S };
+        if now.get_seconds_since(self.updated_at) >= interval_s {
+            (self.updated_at, self.has_new_levels) = (now, false);
             self.signal.update_levels(context, replicator);
             let delayed_servers: Vec<_> = self.signal.list_delayed_servers().collect();
+            context.forest.delayed_share = self.signal.get_delayed_share();
             self.prices.update_rooms(now, &context.config.federation, context.logs.get_own_rooms(), &delayed_servers);
-            self.prices.set_outbound_delay(self.signal.outbound_delay_s);
+            self.prices.set_general_delays(self.signal.outbound_delay_s, self.signal.get_delayed_share());
+            self.limiter.set_highest_price(now, self.prices.get_highest_price_s());
         }
     }
 
@@ -79,14 +91,14 @@ impl Admission {
         now < self.overloaded_until || self.backlog.is_half_full() || self.prices.get_highest_price_s() >= MIN_PRICE_S
     }
 
-    pub fn admit_draft(&mut self, now: Instant, draft: &Draft) -> Result<(), SendError> {
-        let price_s = self.prices.get_price_s(draft.room);
+    pub fn admit_draft(&mut self, now: Instant, federation: &Federation, draft: &Draft) -> Result<(), SendError> {
+        let price_s = self.prices.get_price_s(federation, draft.room);
         let (reason, wait_s) = if !self.backlog.has_space(draft) {
             (BusyReason::OriginBacklog, MAX_RETRY_AFTER_S)
         } else if draft.kind == MessageKind::Text
-            && price_s >= MIN_PRICE_S
             && let Err(wait_s) = self.limiter.charge_draft(now, draft, price_s)
         {
+            self.prices.record_refusal(now);
             (BusyReason::Congestion, wait_s.min(MAX_RETRY_AFTER_S))
         } else {
             return Ok(());

@@ -1,9 +1,10 @@
 //! Turns the delays of a room's members into a price: the interval at which this server may send to the room.
 //!
 //! A room becomes congested only when many of its members are delayed, since a few slow ones should fall behind instead.
-//! From then on the price follows the delays in proportion, without memory, so all origins agree on it.
+//! From then on the price follows the delays of all members.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::signal::BEHIND_DELAY_S;
 use crate::federation::Federation;
@@ -11,11 +12,14 @@ use crate::message::{RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::time::Instant;
 
-pub const MAX_PRICE_S: f64 = 120.0;
+/// A lower price is not enforced.
+pub const MIN_PRICE_S: f64 = 0.05;
+/// However congested a room is, each server can send a typical message at this interval.
+pub const MAX_PRICE_S: f64 = 300.0;
 /// A room becomes congested when this share of its members is delayed by [`ONSET_DELAY_S`], and the delays add up to
 /// [`ONSET_MARGIN_S`] more than that minimum. The margin decides in small rooms.
-const ONSET_SHARE: f64 = 0.2;
-const ONSET_DELAY_S: f64 = 55.0;
+const ONSET_SHARE: f64 = 0.25;
+const ONSET_DELAY_S: f64 = 40.0;
 const ONSET_MARGIN_S: f64 = 400.0;
 /// The room stays congested for this long afterwards. That costs nothing while no member is delayed.
 const CONGESTION_TIMEOUT_S: f64 = 3600.0;
@@ -23,12 +27,19 @@ const CONGESTION_TIMEOUT_S: f64 = 3600.0;
 const PRICE_SCALE_S: f64 = 300.0;
 /// A price below this is reduced by its ratio to this, which gives fine steps where only the noisiest origins are refused.
 const LOW_PRICE_S: f64 = 30.0;
+/// For this long after a refusal, the price determines this server's rate, and [`limit_change`] applies.
+const BINDING_S: f64 = 60.0;
+/// In messages a second, per second.
+const MAX_RATE_INCREASE: f64 = 0.002;
+const MIN_RISE_TIME_S: f64 = 20.0;
 /// Members that have fallen behind are ignored while they are less than this share of the room.
 const MAX_BEHIND_SHARE: f64 = 0.35;
-/// In a room of this size, the slowest member is ignored.
+/// In a room of this size, the slowest member is ignored, and one more for each hundred.
 const LARGE_ROOM_SIZE: usize = 8;
 /// The price of all rooms rises to its maximum as the delay toward the root passes through this range.
-const OUTBOUND_DELAY_RANGE_S: std::ops::Range<f64> = 180.0..900.0;
+const OUTBOUND_DELAY_RANGE_S: Range<f64> = 180.0..900.0;
+/// That of large rooms does with the share of all servers that are delayed, which crosses slow links before their list.
+const DELAYED_SHARE_RANGE: Range<f64> = 0.25..0.45;
 
 #[derive(Default)]
 pub struct Prices {
@@ -37,6 +48,10 @@ pub struct Prices {
     /// The price of each congested room, and when its congestion times out.
     congested_rooms: BTreeMap<RoomId, (f64, Instant)>,
     outbound_price_s: f64,
+    /// The least price of large rooms.
+    general_price_s: f64,
+    updated_at: Instant,
+    binding_until: Instant,
 }
 
 impl Prices {
@@ -46,10 +61,11 @@ impl Prices {
         self.created_rooms.insert(room, members);
     }
 
-    pub fn set_outbound_delay(&mut self, delay_s: f64) {
-        let fraction =
-            (delay_s - OUTBOUND_DELAY_RANGE_S.start) / (OUTBOUND_DELAY_RANGE_S.end - OUTBOUND_DELAY_RANGE_S.start);
-        self.outbound_price_s = MAX_PRICE_S * fraction.clamp(0.0, 1.0).powi(2);
+    pub fn set_general_delays(&mut self, outbound_delay_s: f64, delayed_share: f64) {
+        let get_fraction =
+            |value: f64, range: Range<f64>| ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0);
+        self.outbound_price_s = MAX_PRICE_S * get_fraction(outbound_delay_s, OUTBOUND_DELAY_RANGE_S).powi(2);
+        self.general_price_s = MAX_PRICE_S * get_fraction(delayed_share, DELAYED_SHARE_RANGE);
     }
 
     /// `delayed_servers` lists each server that reports a delay, with that delay in seconds.
@@ -67,27 +83,27 @@ impl Prices {
             return;
         }
         for room in own_rooms.iter() {
-            // A room whose members are unknown is taken to have all founding servers.
-            let members = room
-                .get_configured_index()
-                .map(|index| &federation.get_rooms()[index])
-                .or(self.created_rooms.get(&room));
+            let members = self.find_members(federation, room);
             let is_member = |server| members.is_none_or(|members| members.binary_search(server).is_ok());
             let delays = delayed_servers.iter().filter(|(server, _)| is_member(server)).map(|&(_, delay_s)| delay_s);
-            self.update_room(
-                now,
-                room,
-                members.map_or(federation.get_founder_count(), Vec::len).max(1),
-                delays.collect(),
-            );
+            self.update_room(now, room, self.count_members(federation, room), delays.collect());
         }
+        self.updated_at = now;
+    }
+
+    fn find_members<'a>(&'a self, federation: &'a Federation, room: RoomId) -> Option<&'a Vec<ServerId>> {
+        room.get_configured_index().map(|index| &federation.get_rooms()[index]).or(self.created_rooms.get(&room))
+    }
+
+    /// A room whose members are unknown is taken to have all founding servers.
+    fn count_members(&self, federation: &Federation, room: RoomId) -> usize {
+        self.find_members(federation, room).map_or(federation.get_founder_count(), Vec::len).max(1)
     }
 
     fn update_room(&mut self, now: Instant, room: RoomId, member_count: usize, mut delays: Vec<f64>) {
-        if member_count >= LARGE_ROOM_SIZE
-            && let Some(slowest) = (0..delays.len()).max_by(|&left, &right| delays[left].total_cmp(&delays[right]))
-        {
-            delays.swap_remove(slowest);
+        if member_count >= LARGE_ROOM_SIZE {
+            delays.sort_unstable_by(f64::total_cmp);
+            delays.truncate(delays.len().saturating_sub(1 + member_count / 100));
         }
         if (delays.iter().filter(|&&delay_s| delay_s >= BEHIND_DELAY_S).count() as f64)
             < MAX_BEHIND_SHARE * member_count as f64
@@ -98,20 +114,44 @@ impl Prices {
         if delays.iter().filter(|&&delay_s| delay_s >= ONSET_DELAY_S).count() as f64 >= onset_count
             && delays.iter().sum::<f64>() >= onset_count * ONSET_DELAY_S + ONSET_MARGIN_S
         {
-            self.congested_rooms.insert(room, (0.0, now.add_seconds(CONGESTION_TIMEOUT_S)));
+            self.congested_rooms.entry(room).or_default().1 = now.add_seconds(CONGESTION_TIMEOUT_S);
         }
         if let Some((price_s, _)) = self.congested_rooms.get_mut(&room) {
             let square_sum: f64 = delays.iter().map(|delay_s| delay_s * delay_s).sum();
             let full_price_s = square_sum / (PRICE_SCALE_S * (member_count as f64).sqrt());
-            *price_s = (full_price_s * (full_price_s / LOW_PRICE_S).min(1.0)).min(MAX_PRICE_S);
+            let target_s = (full_price_s * (full_price_s / LOW_PRICE_S).min(1.0)).min(MAX_PRICE_S);
+            let is_binding = now < self.binding_until && *price_s > 0.0;
+            *price_s = if is_binding {
+                limit_change(*price_s, target_s, now.get_seconds_since(self.updated_at))
+            } else {
+                target_s
+            };
         }
     }
 
-    pub fn get_price_s(&self, room: RoomId) -> f64 {
-        self.congested_rooms.get(&room).map_or(0.0, |&(price_s, _)| price_s).max(self.outbound_price_s)
+    pub fn record_refusal(&mut self, now: Instant) {
+        self.binding_until = now.add_seconds(BINDING_S);
+    }
+
+    pub fn get_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
+        let price_s = self.congested_rooms.get(&room).map_or(0.0, |&(price_s, _)| price_s).max(self.outbound_price_s);
+        if self.count_members(federation, room) >= LARGE_ROOM_SIZE {
+            price_s.max(self.general_price_s)
+        } else {
+            price_s
+        }
     }
 
     pub fn get_highest_price_s(&self) -> f64 {
-        self.congested_rooms.values().fold(self.outbound_price_s, |highest, &(price_s, _)| highest.max(price_s))
+        self.congested_rooms
+            .values()
+            .fold(self.general_price_s.max(self.outbound_price_s), |highest, &(price_s, _)| highest.max(price_s))
     }
+}
+
+/// Moves `price_s` toward `target_s` with additive increase and multiplicative decrease of the rate. Without this, a few
+/// origins that can each fill a link would alternately flood it and leave it idle.
+fn limit_change(price_s: f64, target_s: f64, elapsed_s: f64) -> f64 {
+    let floor_s = 1.0 / (1.0 / price_s + MAX_RATE_INCREASE * elapsed_s);
+    target_s.max(floor_s).min(price_s * (1.0 + elapsed_s / MIN_RISE_TIME_S))
 }

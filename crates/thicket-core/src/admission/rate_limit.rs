@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::pricing::MAX_PRICE_S;
-use crate::message::{Draft, Priority};
+use super::pricing::MIN_PRICE_S;
+use crate::message::{Draft, Priority, RoomId};
 use crate::time::Instant;
 
 /// Prices are for a message of this size, and scale with the size.
 const PRICED_MESSAGE_BITS: f64 = 150.0;
 /// A send is accepted while the debt is at most this, halved for each sixth of the recent sends that its user made.
-const MAX_DEBT_S: f64 = MAX_PRICE_S;
+const MAX_DEBT_S: f64 = 120.0;
 const MAX_HALVING_COUNT: usize = 6;
 const RECENT_SEND_COUNT: usize = 64;
 const RECENT_SEND_TIMEOUT_S: f64 = 600.0;
@@ -49,8 +49,11 @@ impl Debt {
 #[derive(Default)]
 pub struct RateLimiter {
     debt: Debt,
+    highest_price_s: f64,
     /// The time and the user of the last priced sends, newest first.
     recent_sends: VecDeque<(Instant, Arc<str>)>,
+    /// The time of the last send to each room, if it had no price.
+    free_sends: FxHashMap<RoomId, Instant>,
     urgent_debt: Debt,
     urgent_debts_by_user: FxHashMap<Arc<str>, Debt>,
 }
@@ -59,6 +62,14 @@ impl RateLimiter {
     /// Charges `draft` at `price_s`, or returns the seconds until it could be accepted.
     pub fn charge_draft(&mut self, now: Instant, draft: &Draft, price_s: f64) -> Result<(), f64> {
         let weight = draft.payload.estimate_item_bits() as f64 / PRICED_MESSAGE_BITS;
+        if price_s < MIN_PRICE_S {
+            self.free_sends.insert(draft.room, now);
+            return Ok(());
+        }
+        // Sends just before the congestion was known count too, or each server would add a further burst to it.
+        if let Some(sent_at) = self.free_sends.remove(&draft.room) {
+            self.debt.add_seconds(now, (price_s - now.get_seconds_since(sent_at)).max(0.0));
+        }
         let quota_result = match draft.priority {
             Priority::Urgent => self.charge_urgent_quota(now, &draft.user, weight),
             Priority::Normal => Err(f64::INFINITY),
@@ -66,6 +77,14 @@ impl RateLimiter {
         quota_result.or_else(|quota_wait_s| {
             self.charge_debt(now, &draft.user, weight * price_s).map_err(|wait_s| wait_s.min(quota_wait_s))
         })
+    }
+
+    /// Reduces the debt in proportion when the highest price falls, or refusals would outlast the congestion by minutes.
+    pub fn set_highest_price(&mut self, now: Instant, price_s: f64) {
+        if price_s < self.highest_price_s {
+            self.debt.repaid_at = now.add_seconds(self.debt.get_wait_s(now, 0.0) * price_s / self.highest_price_s);
+        }
+        self.highest_price_s = price_s;
     }
 
     fn charge_urgent_quota(&mut self, now: Instant, user: &Arc<str>, weight: f64) -> Result<(), f64> {

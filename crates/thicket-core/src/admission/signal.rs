@@ -13,11 +13,15 @@ use crate::wire::control::Record;
 /// The tree along which the levels of servers spread.
 const SIGNAL_TREE: usize = 0;
 /// The delay of level 1. Each further level multiplies it by the square root of 2.
-const FIRST_LEVEL_S: f64 = 30.0;
+const FIRST_LEVEL_S: f64 = 20.0;
 /// A path at this level has fallen behind. So has a server with such a path.
 const BEHIND_LEVEL: u8 = LEVEL_COUNT - 1;
 pub const BEHIND_DELAY_S: f64 = get_delay_s(BEHIND_LEVEL);
-/// The share of a link that the records may take.
+/// The share of all servers that one level of the federation's key stands for.
+const SHARE_PER_LEVEL: f64 = 0.05;
+/// A smaller federation counts as this large, since one congested link can delay most of its servers.
+const MIN_SERVER_COUNT: usize = 100;
+/// The share of a link that the levels of servers may take, and likewise the other keys.
 const AIRTIME_SHARE: f64 = 0.03;
 /// The typical size of a record apart from its changes, and of one change.
 const RECORD_BITS: f64 = 32.0;
@@ -74,12 +78,14 @@ struct Exchange {
     received: LevelTable,
     sent: LevelTable,
     next_record_at: Instant,
+    /// The levels of servers are paced separately, so that hundreds of them do not delay the other keys.
+    next_servers_at: Instant,
     /// The ticket of the last record.
     ticket: u64,
 }
 
 /// With T trees, key t is the delay from the root of tree t to the receiver, key T + t is the delay from the sender to
-/// that root, and key 2T + s is the level of server s.
+/// that root, key 2T is the share of all servers that are delayed, and key 2T + 1 + s is the level of server s.
 pub struct Signal {
     tree_count: usize,
     exchanges: std::collections::BTreeMap<LinkId, Exchange>,
@@ -87,11 +93,21 @@ pub struct Signal {
     server_levels: LevelTable,
     /// The queueing delay that this server's own messages meet on their way to the root.
     pub outbound_delay_s: f64,
+    share_level: u8,
+    /// Below 1 when the root counts fewer delayed servers than `server_levels`, which lags on a slow link, still lists.
+    freshness: f64,
 }
 
 impl Signal {
     pub fn new(tree_count: usize) -> Self {
-        Self { tree_count, exchanges: Default::default(), server_levels: LevelTable::default(), outbound_delay_s: 0.0 }
+        Self {
+            tree_count,
+            exchanges: Default::default(),
+            server_levels: LevelTable::default(),
+            outbound_delay_s: 0.0,
+            share_level: 0,
+            freshness: 1.0,
+        }
     }
 
     pub fn handle_changes(&mut self, link: LinkId, changes: &LevelChanges) {
@@ -105,7 +121,18 @@ impl Signal {
 
     /// Returns the servers that report a delay, each with that delay in seconds.
     pub fn list_delayed_servers(&self) -> impl Iterator<Item = (ServerId, f64)> + Clone {
-        self.server_levels.list_levels(0).map(|(index, level)| (ServerId(index as u16), get_delay_s(level)))
+        self.server_levels
+            .list_levels(0)
+            .map(|(index, level)| (ServerId(index as u16), self.freshness * get_delay_s(level)))
+    }
+
+    fn get_share_key(&self) -> usize {
+        2 * self.tree_count
+    }
+
+    /// Returns the share of all servers that are delayed but have not fallen behind, as the root counts it.
+    pub fn get_delayed_share(&self) -> f64 {
+        f64::from(self.share_level) * SHARE_PER_LEVEL
     }
 
     fn get_parent_level(&self, context: &Context, tree: usize, key: usize) -> u8 {
@@ -126,19 +153,30 @@ impl Signal {
         let reports = self.collect_reports(context);
         self.server_levels.0.clear();
         reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
+        let share = reports.iter().filter(|&&(_, level, _)| level < BEHIND_LEVEL).count() as f64
+            / context.config.federation.get_founder_count().max(MIN_SERVER_COUNT) as f64;
+        self.share_level = match context.forest.get_parent(SIGNAL_TREE) {
+            Some(_) => self.get_parent_level(context, SIGNAL_TREE, self.get_share_key()),
+            None => ((share / SHARE_PER_LEVEL) as u8).min(LEVEL_COUNT - 1),
+        };
+        self.freshness = ((self.get_delayed_share() + SHARE_PER_LEVEL) / share).min(1.0);
 
-        let signal_links = context.forest.list_tree_links(SIGNAL_TREE);
+        let (signal_links, share_key) = (context.forest.list_tree_links(SIGNAL_TREE), self.get_share_key());
         for index in 0..context.links.get_active().len() {
             let link = context.links.get_active()[index];
             let exchange = self.exchanges.entry(link).or_default();
-            if context.now < exchange.next_record_at || !context.links.is_processed(link, exchange.ticket) {
+            let is_due = context.now >= exchange.next_record_at && context.links.is_processed(link, exchange.ticket);
+            // Every second that the news of a spreading overload takes adds more than a second to the queues.
+            let is_pressing = self.share_level > exchange.sent.get_level(share_key) + 1
+                && context.forest.get_child_rooms(SIGNAL_TREE, link).is_some();
+            if !is_due && !is_pressing {
                 continue;
             }
             let mut target = self.build_path_levels(context, replicator, link);
             for &(index, level, _) in
                 reports.iter().filter(|(.., source)| *source != Some(link) && signal_links.contains(&link))
             {
-                target.set_level(2 * self.tree_count + index, level);
+                target.set_level(self.get_share_key() + 1 + index, level);
             }
             self.send_changes(context, link, target);
         }
@@ -161,7 +199,8 @@ impl Signal {
             let is_supplier = |index: usize| {
                 context.forest.find_suppliers(SIGNAL_TREE, ServerId(index as u16)).0.last() == Some(&link)
             };
-            let levels = exchange.received.list_levels(2 * self.tree_count).filter(|&(index, _)| is_supplier(index));
+            let levels =
+                exchange.received.list_levels(self.get_share_key() + 1).filter(|&(index, _)| is_supplier(index));
             reports.extend(levels.map(|(index, level)| (index, level, Some(link))));
         }
         reports
@@ -177,19 +216,34 @@ impl Signal {
             {
                 levels.set_level(key, update_level(sent.get_level(key), delay_s));
             }
+            if tree == SIGNAL_TREE {
+                levels.set_level(self.get_share_key(), self.share_level);
+            }
         }
         levels
     }
 
     fn send_changes(&mut self, context: &mut Context, link: LinkId, target: LevelTable) {
+        let (now, share_key) = (context.now, self.get_share_key() as u32);
         let Some(exchange) = self.exchanges.get_mut(&link).filter(|exchange| exchange.sent != target) else { return };
-        let (changes, path) = (exchange.sent.list_changes(&target), &context.links[link].path);
-        let allowed_bps =
-            AIRTIME_SHARE * path.get_sustained_bps() / context.links.list_competing_links(link).count() as f64;
-        let interval_s = (RECORD_BITS + CHANGE_BITS * changes.len() as f64) / allowed_bps;
-        exchange.next_record_at = context.now.add_seconds(interval_s.min(MAX_RECORD_INTERVAL_S));
-        exchange.ticket = context.links.enqueue_record(link, Record::Congestion(changes));
-        exchange.sent = target;
+        let link_bps =
+            context.links[link].path.get_sustained_bps() / context.links.list_competing_links(link).count() as f64;
+        let get_next_time = |change_count: usize| {
+            let bit_count = RECORD_BITS + CHANGE_BITS * change_count as f64;
+            now.add_seconds((bit_count / (AIRTIME_SHARE * link_bps)).min(MAX_RECORD_INTERVAL_S))
+        };
+        let mut changes = exchange.sent.list_changes(&target);
+        let path_count = changes.partition_point(|&(key, _)| key <= share_key);
+        if now < exchange.next_servers_at {
+            changes.truncate(path_count);
+        } else if changes.len() > path_count {
+            exchange.next_servers_at = get_next_time(changes.len() - path_count);
+        }
+        if !changes.is_empty() {
+            changes.iter().for_each(|&(key, level)| exchange.sent.set_level(key as usize, level));
+            exchange.next_record_at = get_next_time(path_count);
+            exchange.ticket = context.links.enqueue_record(link, Record::Congestion(changes));
+        }
     }
 }
 
@@ -199,11 +253,11 @@ mod tests {
 
     #[test]
     fn keeps_level_until_delay_reaches_neighbouring_level() {
-        let level = update_level(0, 125.0);
-        assert_eq!(get_delay_s(level), 120.0);
-        assert_eq!([90.0, 165.0].map(|delay_s| update_level(level, delay_s)), [level; 2]);
+        let level = update_level(0, 85.0);
+        assert_eq!(get_delay_s(level), 80.0);
+        assert_eq!([60.0, 110.0].map(|delay_s| update_level(level, delay_s)), [level; 2]);
         assert_eq!(
-            [0.0, 80.0, 175.0, 1e6].map(|delay_s| update_level(level, delay_s)),
+            [0.0, 55.0, 115.0, 1e6].map(|delay_s| update_level(level, delay_s)),
             [0, level - 1, level + 1, BEHIND_LEVEL]
         );
     }

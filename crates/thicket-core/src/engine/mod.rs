@@ -128,7 +128,7 @@ impl Engine {
         minute: u32,
     ) -> Result<MessageId, SendError> {
         self.update_shedding(now);
-        self.admission.admit_draft(now, &draft)?;
+        self.admission.admit_draft(now, &self.config.federation, &draft)?;
         let message = self.logs.append_message(store, draft, minute);
         self.admission.backlog.add_message(self.logs.get_current(), &message);
         self.publish_message(now, store, &message);

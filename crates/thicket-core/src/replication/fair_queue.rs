@@ -81,6 +81,14 @@ impl FairQueue {
         self.messages.iter().position(|queued| queued.lane == lane && queued.message.id.sequence == sequence)
     }
 
+    pub fn remove_lane(&mut self, lane: LaneKey) {
+        for index in (0..self.messages.len()).rev() {
+            if self.messages[index].lane == lane {
+                self.remove_at(index);
+            }
+        }
+    }
+
     /// Undoes [`Self::pop_front`].
     pub fn push_front(&mut self, queued: QueuedMessage) {
         self.insert_at(0, queued);

@@ -264,6 +264,7 @@ impl Replicator {
                 let target = peer.compressor.get_target(flow)?;
                 let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
                 (lane.outgoing, lane.pending) = (None, RangeSet::default());
+                peer.queues.cancel_lane(LaneKey { log: target.log, replica: target.replica });
                 context.logs.mark_changed(target.log);
             }
             LogRecord::Partial { flow, sequence, bytes } => {

@@ -12,7 +12,7 @@ use super::{Context, Replicator};
 use crate::link::{FrameBuilder, Links};
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageKind, Priority};
-use crate::range_set::{OPEN_END, RangeSet};
+use crate::range_set::RangeSet;
 use crate::time::Instant;
 
 /// A lane that is at most this far behind is repaired ahead of live traffic, which would be held without it.
@@ -26,9 +26,10 @@ const FULL_FRAME_WAIT_S: f64 = 20.0;
 /// The share of a link's rate that is typically left for live messages.
 const LIVE_EFFICIENCY: f64 = 0.8;
 /// See [`Replicator::enqueue_recent_messages`]. A wrong wall clock only changes the priority of a few messages.
-const RECENT_MINUTES: u32 = 4;
+const RECENT_MINUTES: u32 = 10;
+const MAX_RECENT_COUNT: u32 = 256;
 /// Catch-up is guaranteed one bit for this many bits of other data.
-const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 19;
+const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 4;
 /// The guarantee starts after live messages have had this many bits, so it does not interrupt a short burst.
 const INITIAL_DEBT_BITS: i64 = 8192;
 
@@ -82,6 +83,11 @@ impl SendQueues {
         self.urgent.insert_resend(now, lane, message);
     }
 
+    /// Drops the messages of a lane that the peer has cancelled, so that they no longer count as congestion.
+    pub fn cancel_lane(&mut self, lane: LaneKey) {
+        self.live.remove_lane(lane);
+    }
+
     /// Schedules a scan of a lane: as a repair if `may_repair` and its backlog is short, otherwise as catch-up.
     pub fn schedule_lane(&mut self, context: &Context, channel: &mut Channel, key: LaneKey, may_repair: bool) {
         self.waiting_since.get_or_insert(context.now);
@@ -124,8 +130,8 @@ impl Replicator {
         modem_s.max(bit_count as f64 / links[link].path.get_sustained_bps()) / LIVE_EFFICIENCY
     }
 
-    /// Queues the newest of the messages that a peer lacks as live, although its backlog is long. A peer that changes its
-    /// supplier during catch-up would otherwise get the messages of that moment last of all.
+    /// Queues the recent ones of the messages that a peer lacks as live, unless the link was down when they were sent.
+    /// A change of supplier would otherwise turn a long live queue into catch-up, and hold all that follows it.
     pub(super) fn enqueue_recent_messages(
         &mut self,
         context: &mut Context,
@@ -134,20 +140,14 @@ impl Replicator {
         missing: &RangeSet,
     ) {
         let (id, known_end) = (context.logs[lane.log].id, context.logs[lane.log].state.known_end);
-        let pending = &self.channels.find_or_add(context, link, lane.log).lanes[lane.replica].pending;
-        let was_cut_off = missing
-            .get_first()
-            .is_some_and(|first| first.end == OPEN_END && first.start + MAX_REPAIR_BACKLOG < known_end);
-        if was_cut_off || pending.count_below(known_end) <= MAX_REPAIR_BACKLOG {
-            return;
-        }
-        for message in
-            context.store.read_messages(id, known_end - MAX_REPAIR_BACKLOG..known_end, MAX_REPAIR_BACKLOG as usize)
-        {
-            let rooms = context.forest.get_child_rooms(context.get_tree(lane.log, lane.replica), link);
+        let uptime_minutes = (context.forest.get_uptime_s(context.now, link) / 60.0) as u32;
+        let rooms = context.forest.get_child_rooms(context.get_tree(lane.log, lane.replica), link);
+        let span = missing.get_span();
+        let sequences = span.start.max(known_end.saturating_sub(MAX_RECENT_COUNT))..span.end.min(known_end);
+        for message in context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize) {
             if missing.contains(message.id.sequence)
                 && rooms.is_none_or(|rooms| rooms.contains(message.room))
-                && message.sent_minute.abs_diff(self.minute) <= RECENT_MINUTES
+                && message.sent_minute.abs_diff(self.minute) < RECENT_MINUTES.min(uptime_minutes)
             {
                 self.peers.get_mut(link).queues.enqueue_message(context, link, lane, &message);
             }

@@ -12,6 +12,9 @@ use crate::wire::control::{Record, TreeRecord};
 /// A move must save this share of the present cost, plus the time that its requests take on the new link.
 const MIN_RELATIVE_GAIN: f64 = 0.18;
 const MOVE_BITS_PER_LOG: f64 = 20.0;
+/// The required gain rises by this times the share of servers that report a delay. In a general overload a move only
+/// shifts a queue, and costs bytes.
+const OVERLOAD_GAIN: f64 = 3.0;
 /// The factor by which the memory of earlier moves fades at each call of `rebalance`.
 const MOVE_PENALTY_DECAY: f64 = 0.98;
 /// The least time between two moves in one tree.
@@ -98,7 +101,8 @@ impl Forest {
             for Candidate { link, .. } in
                 self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root)
             {
-                let move_cost = MIN_RELATIVE_GAIN * cost + move_bits / links[link].path.get_sustained_bps();
+                let move_cost = (MIN_RELATIVE_GAIN + OVERLOAD_GAIN * self.delayed_share) * cost
+                    + move_bits / links[link].path.get_sustained_bps();
                 let max_cost = cost - move_cost * (1.0 + tree.move_penalty);
                 let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
                 let gain = if min_cost < max_cost {

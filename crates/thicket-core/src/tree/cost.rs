@@ -28,6 +28,8 @@ const UPSTREAM_PRICE_FACTOR: f64 = 0.35;
 const RECEIVER_OVERHEAD_SHARE: f64 = 0.5;
 const TYPICAL_DELAY_S: f64 = 20.0;
 const MAX_DELAY_RATIO: f64 = 3.0;
+/// The share of the catch-up delay that children see. It is small because they add no load for rooms that are fetched anyway.
+const INHERITED_BACKLOG_SHARE: f64 = 0.3;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct LinkDemand {
@@ -207,7 +209,9 @@ impl Forest {
         }
         let queueing_s: f64 = resources.iter().map(|resource| resource.compute_queueing_s(demand.bps)).sum();
         let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s + queueing_s;
-        let delay_s = delay_s + self.compute_backlog_delay_s(index, link, &resources[0]);
+        let backlog_delay_s = self.compute_backlog_delay_s(index, link, &resources[0]);
+        let (delay_s, backlog_cost) =
+            (delay_s.max(INHERITED_BACKLOG_SHARE * backlog_delay_s), demand.weight * backlog_delay_s);
 
         // The parent has to fetch the rooms that it would not carry otherwise.
         let (novelty, upstream_price) = (f64::from(summary.novelty) / MAX_NOVELTY, PRICE_SCALE.decode(summary.price));
@@ -221,8 +225,13 @@ impl Forest {
         };
         Appraisal {
             delay_s,
-            cost: demand.weight * delay_s + external_cost + UPSTREAM_PRICE_FACTOR * novel_bps * upstream_price,
-            price: resources.iter().map(get_price).sum::<f64>() + novelty.max(0.1) * upstream_price,
+            cost: demand.weight * delay_s
+                + external_cost
+                + backlog_cost
+                + UPSTREAM_PRICE_FACTOR * novel_bps * upstream_price,
+            price: resources.iter().map(get_price).sum::<f64>()
+                + backlog_cost / (UPSTREAM_PRICE_FACTOR * demand.bps.max(1.0))
+                + novelty.max(0.1) * upstream_price,
         }
     }
 }

@@ -50,6 +50,8 @@ struct Route {
 struct Neighbor {
     server: ServerId,
     is_responsive: bool,
+    /// When `is_responsive` last changed.
+    changed_at: Instant,
     /// By tree: the peer's routes, this node's routes as the peer knows them, and this node's grafts on the peer.
     routes: Vec<Route>,
     advertised_routes: Vec<Route>,
@@ -121,6 +123,8 @@ pub struct Forest {
     stale_trees: u32,
     changed_trees: u32,
     rebalance_count: usize,
+    /// The share of all servers whose live messages are delayed, as `admission` knows it.
+    pub delayed_share: f64,
     pub repair_count: u64,
     pub move_count: u64,
 }
@@ -141,6 +145,7 @@ impl Forest {
             stale_trees: ALL_TREES,
             changed_trees: 0,
             rebalance_count: 0,
+            delayed_share: 0.0,
             repair_count: 0,
             move_count: 0,
         }
@@ -155,10 +160,19 @@ impl Forest {
         self.neighbors.contains_key(&link)
     }
 
+    /// Returns for how long the peer on `link` has been responsive without interruption.
+    pub fn get_uptime_s(&self, now: Instant, link: LinkId) -> f64 {
+        self.neighbors
+            .get(&link)
+            .filter(|neighbor| neighbor.is_responsive)
+            .map_or(0.0, |neighbor| now.get_seconds_since(neighbor.changed_at))
+    }
+
     pub fn add_neighbor(&mut self, now: Instant, link: LinkId, server: ServerId) {
         let neighbor = Neighbor {
             server,
             is_responsive: true,
+            changed_at: now,
             routes: vec![Route::default(); self.trees.len()],
             advertised_routes: vec![Route::default(); self.trees.len()],
             grafts: self.trees.iter().map(|_| GraftHistory::default()).collect(),
@@ -188,8 +202,8 @@ impl Forest {
         else {
             return;
         };
-        neighbor.is_responsive = is_responsive;
         (self.stale_trees, self.changed_trees) = (ALL_TREES, ALL_TREES);
+        (neighbor.is_responsive, neighbor.changed_at) = (is_responsive, now);
         if !is_responsive {
             (0..self.trees.len()).for_each(|tree| self.abandon_link(now, tree, link));
         }

@@ -4,9 +4,9 @@ use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use crate::federation::MAX_TREE_COUNT;
 
 /// Levels are below this.
-pub const LEVEL_COUNT: u8 = 12;
-/// The table has two keys for each tree and one for each server.
-const KEY_COUNT: usize = 2 * MAX_TREE_COUNT + (1 << 16);
+pub const LEVEL_COUNT: u8 = 13;
+/// The table has two keys for each tree, one for the federation and one for each server.
+const KEY_COUNT: usize = 2 * MAX_TREE_COUNT + 1 + (1 << 16);
 const KEY_DISTANCE_ORDER: u32 = 3;
 
 /// Keys in ascending order, each with its new level.

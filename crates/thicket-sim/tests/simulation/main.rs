@@ -1,10 +1,13 @@
 //! Tests of the whole protocol in the simulator.
 
+mod catch_up;
 mod defective_nodes;
 mod disk_loss;
 mod faults;
 mod healthy_network;
+mod hints;
 mod link_reports;
 mod operations;
+mod overload;
 mod support;
 mod tree_reports;

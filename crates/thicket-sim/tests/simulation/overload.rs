@@ -1,0 +1,149 @@
+//! Admission control, and fairness between origins and between users.
+
+use std::ops::Range;
+
+use thicket_core::{BusyReason, Draft, MessageKind, RoomId, SendError};
+use thicket_sim::scenario::{ActionKind, NodeFault, Priority, Room, Scenario};
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+const BURST_S: Range<f64> = START_S..START_S + 2400.0;
+
+/// Nodes 0 to 5 and 6 to 11 are stars of fast links, joined by one link that carries about 1.7 messages a second.
+fn build_bottleneck() -> Scenario {
+    let mut scenario =
+        build_network(2000, [(0, 6)].into_iter().chain((1..6).flat_map(|leaf| [(0, leaf), (6, 6 + leaf)])));
+    scenario.links[0].bps = 300;
+    scenario
+}
+
+/// Adds a message from `user` at `node` every `interval_s`, and returns their times and bodies.
+fn add_user_load(
+    scenario: &mut Scenario,
+    period_s: Range<f64>,
+    interval_s: f64,
+    node: usize,
+    user: &str,
+    priority: Priority,
+) -> Vec<(f64, String)> {
+    let times =
+        (0..).map(|index| period_s.start + f64::from(index) * interval_s).take_while(|&at_s| at_s < period_s.end);
+    let add_message = |at_s| {
+        let body = format!("{user} at {at_s:.1}");
+        scenario.add_action(
+            at_s,
+            node,
+            user,
+            ActionKind::Message { room: ALL_NODES_ROOM, priority, body: body.clone() },
+        );
+        (at_s, body)
+    };
+    times.map(add_message).collect()
+}
+
+fn build_draft(user: &str, byte_count: usize) -> Draft {
+    let (room, payload) = (RoomId::from_configured_index(ALL_NODES_ROOM), vec![b'x'; byte_count].into());
+    Draft { room, kind: MessageKind::Text, priority: thicket_core::Priority::Normal, user: user.into(), payload }
+}
+
+/// Returns `None` if `draft` is accepted. The checker does not know the message, so the run cannot be checked afterwards.
+fn find_busy_reason(simulator: &mut Simulator, node: usize, draft: Draft) -> Option<BusyReason> {
+    match simulator.call_node(node, |core, now| core.send_message(now, draft)).unwrap().unwrap() {
+        Ok(_) => None,
+        Err(SendError::Busy { reason, retry_after }) if !retry_after.is_zero() => Some(reason),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[test]
+fn distant_congestion_refuses_normal_sends_until_burst_ends() {
+    let mut scenario = build_bottleneck();
+    for node in 1..6 {
+        add_user_load(&mut scenario, BURST_S, 1.2, node, "amina", Priority::Normal);
+        add_user_load(&mut scenario, BURST_S, 60.0, node, "jean", Priority::Urgent);
+    }
+    scenario.add_load(BURST_S.end + 600.0..BURST_S.end + 900.0, 2.0, 0..12);
+    let (result, _) = run_scenario(&scenario);
+
+    assert_eq!(result.replies.urgent_busy, 0);
+    assert_at_most(result.latency.urgent_or_held.p99, 30.0);
+    assert_at_most(result.latency.all.p99, 300.0);
+    // After the first windows the accepted rate stays within a third of what the bottleneck carries.
+    for window in &result.windows[2..8] {
+        assert!((340..680).contains(&window.replies.ack), "{window:?}");
+    }
+    let last_window = result.windows.last().unwrap();
+    assert_eq!(last_window.replies.busy, 0);
+    assert_at_most(last_window.all.p99, 30.0);
+}
+
+#[test]
+fn noisy_user_leaves_capacity_to_other_users_and_servers_at_either_priority() {
+    for priority in [Priority::Normal, Priority::Urgent] {
+        let mut scenario = build_bottleneck();
+        add_user_load(&mut scenario, BURST_S, 0.2, 1, "noisy", priority);
+        // Until the first queue of the flood has drained, every server is limited to the lowest rate.
+        let period_s = BURST_S.start + 600.0..BURST_S.end;
+        let same_server = add_user_load(&mut scenario, period_s.clone(), 60.0, 1, "amina", Priority::Normal);
+        let other_server = add_user_load(&mut scenario, period_s, 60.0, 2, "jean", Priority::Normal);
+        let (result, events) = run_scenario(&scenario);
+
+        assert!(result.replies.busy > result.replies.ack, "{priority:?}: {:?}", result.replies);
+        for (sends, limit_s) in [(same_server, 400.0), (other_server, 45.0)] {
+            sends.iter().for_each(|(at_s, body)| assert_at_most(events.find_shown_time_s(11, body), at_s + limit_s));
+        }
+    }
+}
+
+#[test]
+fn congestion_spares_records_and_rooms_elsewhere() {
+    let mut scenario = build_bottleneck();
+    // Slower links beyond the bottleneck keep the roots of the trees before it.
+    scenario.links.iter_mut().filter(|link| link.a == 6).for_each(|link| link.bps = 300);
+    scenario.links.iter_mut().filter(|link| link.b < 6).for_each(|link| link.bps = 20_000);
+    scenario.rooms.push(Room { name: "near".to_owned(), nodes: vec![1, 2] });
+    add_user_load(&mut scenario, BURST_S, 0.2, 1, "noisy", Priority::Normal);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 300.0);
+
+    let draft = build_draft("noisy", 200);
+    assert_eq!((0..2).find_map(|_| find_busy_reason(&mut simulator, 1, draft.clone())), Some(BusyReason::Congestion));
+    assert_eq!(find_busy_reason(&mut simulator, 1, Draft { kind: MessageKind::Directory, ..draft.clone() }), None);
+    assert_eq!(find_busy_reason(&mut simulator, 1, Draft { room: RoomId::from_configured_index(2), ..draft }), None);
+}
+
+#[test]
+fn slow_member_falls_behind_without_making_room_busy() {
+    let mut scenario = build_network(2000, (1..12).map(|leaf| (0, leaf)));
+    scenario.links[10].bps = 100;
+    scenario.add_load(BURST_S, 0.6, 0..4);
+    let (result, _) = run_scenario(&scenario);
+
+    assert_eq!(result.replies.busy, 0);
+    assert_at_most(result.latency.urgent_or_held.max, 60.0);
+    result.latency.by_server[..11].iter().for_each(|server| assert_at_most(server.p99, 15.0));
+    assert!(result.latency.by_server[11].p99 > Some(1000.0));
+}
+
+#[test]
+fn cut_off_server_accepts_up_to_byte_limit_across_restart() {
+    let mut scenario = build_chain(2, 2000);
+    scenario.add_cut(START_S, 1000.0, 0);
+    (0..40).for_each(|index| scenario.add_message(START_S + 300.0 + f64::from(index), 0, &"x".repeat(8192)));
+    scenario.add_node_fault(START_S + 400.0, Some(10.0), 0, NodeFault::Kill);
+    scenario.duration_s = START_S + 4000.0;
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 500.0);
+
+    let status = simulator.get_status(0).unwrap();
+    assert_eq!((status.unsent_count, status.is_shedding), (32, true));
+    let draft = build_draft("amina", 20);
+    assert_eq!(find_busy_reason(&mut simulator, 0, draft.clone()), Some(BusyReason::OriginBacklog));
+    assert_eq!(find_busy_reason(&mut simulator, 0, Draft { priority: thicket_core::Priority::Urgent, ..draft }), None);
+    assert_eq!(find_busy_reason(&mut simulator, 0, build_draft("jean", 20)), None);
+
+    run_until_second(&mut simulator, START_S + 4000.0);
+    let status = simulator.get_status(0).unwrap();
+    assert_eq!((status.unsent_count, status.is_shedding), (0, false));
+}
