@@ -31,7 +31,7 @@ const LOW_PRICE_S: f64 = 30.0;
 const BINDING_S: f64 = 60.0;
 /// In messages a second, per second.
 const MAX_RATE_INCREASE: f64 = 0.002;
-const MIN_RISE_TIME_S: f64 = 20.0;
+const MIN_RISE_TIME_S: f64 = 100.0;
 /// Members that have fallen behind are ignored while they are less than this share of the room.
 const MAX_BEHIND_SHARE: f64 = 0.35;
 /// In a room of this size, the slowest member is ignored, and one more for each hundred.

@@ -16,6 +16,11 @@ const ORIGIN_SHARE: f64 = 0.25;
 const MAX_QUEUED_MESSAGES: usize = 2048;
 const MAX_MESSAGES_PER_LANE: usize = MAX_QUEUED_MESSAGES / 2;
 
+/// Returns the virtual clock of an origin after `message`, if it was `start` before.
+pub fn advance_clock(start: Instant, message: &Message, link_bps: f64) -> Instant {
+    start.add_seconds(message.payload.estimate_item_bits() as f64 / (ORIGIN_SHARE * link_bps))
+}
+
 pub struct QueuedMessage {
     pub lane: LaneKey,
     pub message: Arc<Message>,
@@ -31,25 +36,15 @@ pub struct FairQueue {
 }
 
 impl FairQueue {
-    /// Returns `false` if the queue is full, or the virtual clock of `lane` is more than `max_lead_s` ahead of `now`.
-    pub fn insert_message(
-        &mut self,
-        now: Instant,
-        lane: LaneKey,
-        message: &Arc<Message>,
-        link_bps: f64,
-        max_lead_s: f64,
-    ) -> bool {
+    /// Returns `false` if the queue is full.
+    pub fn insert_message(&mut self, now: Instant, lane: LaneKey, message: &Arc<Message>, link_bps: f64) -> bool {
         let lane_messages = self.messages.iter().filter(|queued| queued.lane == lane);
         let (lane_count, start) =
             lane_messages.fold((0, now), |(count, start), queued| (count + 1, start.max(queued.deadline)));
-        if self.messages.len() >= MAX_QUEUED_MESSAGES
-            || lane_count >= MAX_MESSAGES_PER_LANE
-            || start.get_seconds_since(now) > max_lead_s
-        {
+        if self.messages.len() >= MAX_QUEUED_MESSAGES || lane_count >= MAX_MESSAGES_PER_LANE {
             return false;
         }
-        let deadline = start.add_seconds(message.payload.estimate_item_bits() as f64 / (ORIGIN_SHARE * link_bps));
+        let deadline = advance_clock(start, message, link_bps);
         let index = self.messages.partition_point(|queued| queued.deadline <= deadline);
         self.insert_at(
             index,

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::channel::Channel;
-use super::fair_queue::FairQueue;
+use super::fair_queue::{FairQueue, advance_clock};
 use super::sending::DataWriter;
 use super::{Context, Replicator};
 use crate::link::{FrameBuilder, Links};
@@ -50,6 +50,8 @@ enum ScanOutcome {
 pub struct SendQueues {
     urgent: FairQueue,
     live: FairQueue,
+    /// The virtual clocks of urgent messages that are ahead of real time. They outlast the queue, which drains quickly.
+    urgent_clocks: Vec<(LaneKey, Instant)>,
     /// Lanes to scan for answers. A backlog is such an entry and a range of sequence numbers, never a list of messages.
     repair: VecDeque<LaneKey>,
     catch_up: VecDeque<LaneKey>,
@@ -73,8 +75,21 @@ impl SendQueues {
         let (now, link_bps) = (context.now, context.links[link].path.get_sustained_bps());
         self.waiting_since.get_or_insert(now);
         let is_urgent = message.priority == Priority::Urgent || message.kind != MessageKind::Text;
-        is_urgent && self.urgent.insert_message(now, lane, message, link_bps, MAX_URGENT_LEAD_S)
-            || self.live.insert_message(now, lane, message, link_bps, f64::INFINITY)
+        is_urgent
+            && self.charge_urgent_clock(now, lane, message, link_bps)
+            && self.urgent.insert_message(now, lane, message, link_bps)
+            || self.live.insert_message(now, lane, message, link_bps)
+    }
+
+    /// Returns `false` if `lane` has exceeded its share of urgent messages.
+    fn charge_urgent_clock(&mut self, now: Instant, lane: LaneKey, message: &Message, link_bps: f64) -> bool {
+        let start = self.urgent_clocks.iter().find(|(key, _)| *key == lane).map_or(now, |&(_, clock)| clock.max(now));
+        let is_within_share = start.get_seconds_since(now) <= MAX_URGENT_LEAD_S;
+        if is_within_share {
+            self.urgent_clocks.retain(|&(key, clock)| key != lane && clock > now);
+            self.urgent_clocks.push((lane, advance_clock(start, message, link_bps)));
+        }
+        is_within_share
     }
 
     /// Puts a message from a lost frame ahead of all others, since it has had its turn and later ones are held for it.

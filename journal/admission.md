@@ -1,0 +1,66 @@
+# Admission
+
+## Problem
+
+Queues build at thin camps, many hops from the origins. In `overload` they must cause `busy`; in `laggard` similar queues
+must not. The cuts of four seeds showed the difference. At the base rate, over 30% of the camps in `overload` are behind
+a cut that is 37% full, so they saturate together. In `laggard` 7 to 10% are over 100%. So congestion starts only when a
+quarter of a room is delayed, and then persists, so that the few slowest count too.
+
+A mean origin sends one message in 12 s even during the burst, too few for a window or a bucket per room. Refusing at
+random would reward retries. We chose one debt per server. Replaying the workloads at a fixed price of 12 s refused 1% of
+the base load and 24% of the burst, and 48 s refused 15% and 50%: a small price is harmless.
+
+The signal lists servers, not rooms, since only members know a private room's membership and 300 is fewer than 1,250.
+
+## Policies compared
+
+Simulator, `overload` with 300 servers, seed 1, hints removed, bodies of 133 bits, one run each. The p99 is that of the
+worst 5-minute window. "Large" is the rate of normal messages in large rooms relative to before the burst. Rows marked *
+ended the burst after 20 minutes, so the unrestricted start weighs more in both rates. Tree code changed between groups of rows.
+
+| Policy | Worst p99 | Accepted/s | Large |
+|---|---|---|---|
+| Room price from the list of servers, at most 120 s (commit 6255be5, with a slow release) | 1,985 s | 12.0 | 1.39 |
+| * Recent messages stay live across a move; catch-up gets a fifth | 1,326 s | 10.7 | 1.50 |
+| * The same, an origin's share 0.7 instead of 0.25 | 1,332 s | 11.0 | 1.46 |
+| * The same, earlier onset, twice the price | 1,112 s | 9.9 | 1.13 |
+| * General price from the share of delayed servers, for all rooms; moves damped; at most 120 s | 791 s | 6.8 | 1.08 |
+| * The same, at most 300 s, no catch-up term in the trees | 635 s | 8.1 | 1.17 |
+| Guaranteed rate: at most 70 s, small rooms exempt from the general price | 977 s | 9.9 | 1.23 |
+| The same, moves damped by 0.5 instead of 3, no catch-up term (958 s with only the latter) | 1,500 s | 11.2 | 1.45 |
+| **Drain first: at most 300 s** | 492 s | 10.8 | 1.18 |
+| At most 600 s, 1.5 times the price | 473 s | 11.0 | 1.01 |
+
+The guaranteed rate is steady but never drains the first queue, because urgent traffic alone equals the earlier load of
+the large rooms. Draining first halves the delay, and costs a sawtooth in large rooms: 977, 111, 499, 860, 340 and 1,050
+messages in successive windows. The two differ only in `MAX_PRICE_S`.
+
+## Wrong guesses
+
+- **The list of delayed servers is small.** At the onset it has 250 entries. Paced at 3% of a 100 bps link, it arrived
+  over 200 s late, and thin camps kept sending. One key for the share now travels ahead of it.
+- **Rebalancing helps under overload.** Moves rose to 8,164. Each turned a live queue into catch-up, which held its
+  successors until the burst ended: 1,206 s of the slowest 1%'s 1,885 s were waits for order.
+- **A price without memory is stable.** With five origins that could each fill the link, it swung between 0 and 35 s every
+  250 s. An exponential release still swung between 0.1 and 35 s. With additive increase one origin settles at 0.4 to
+  0.6 s, and five stay between 1.4 and 10 s.
+- **Slow draining was the trees' fault.** Saturated links were sending 48-byte frames; see `catch-up.md`.
+- **The urgent queue can hold its own virtual clocks.** It drains at the full link rate, so a flooding origin's clock was
+  reset every few seconds and other origins waited over 100 s. The clocks now outlast the queue.
+- **Shedding may end when the price does.** It ended in the same commit as a refusal, before the client's reply.
+
+## A few origins on one bottleneck
+
+Accepted messages in each 5 minutes of the test `distant_congestion_refuses_normal_sends_until_burst_ends`, after the
+first 10 minutes. The link carries about 500. The constants were chosen on this test; the table above used 0.002 and 20 s.
+
+| Rate increase | Rise time 45 s | Rise time 100 s |
+|---|---|---|
+| 0.002 | 330 to 652 | **411 to 565** |
+| 0.003 | 239 to 606 | 372 to 594 |
+
+## Not tried
+
+A derivative term in the delay (estimated to save 12 s of the 90 s before the onset), and shortest-first order. Queueing
+is 2.7 s of the slowest 1%'s 45.6 s on peak, which bounds what any order of the live queue can gain.
