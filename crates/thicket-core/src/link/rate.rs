@@ -12,6 +12,8 @@ const JITTER_FACTOR: f64 = 1.6;
 const MIN_RATE_SHARE: f64 = 1.0 / 16.0;
 /// A round trip is late beyond this multiple of the response timeout.
 const LATE_FACTOR: f64 = 1.25;
+/// Beyond this multiple a single round trip pauses the link. Below it, two in a row are needed.
+const VERY_LATE_FACTOR: f64 = 2.5;
 /// The rate grows by this factor for each timely acknowledgement, or for each interval if they are rarer.
 const RATE_INCREASE: f64 = 1.15;
 const RATE_INCREASE_INTERVAL_S: f64 = 30.0;
@@ -29,8 +31,14 @@ struct LateSamples {
 #[derive(Clone, Copy)]
 enum Phase {
     Steady,
+    /// One acknowledgement was slightly late, which the peer's own traffic can explain.
+    Suspecting,
     Draining(LateSamples),
-    Measuring { late: LateSamples, remaining_count: u32, min_round_trip_s: f64 },
+    Measuring {
+        late: LateSamples,
+        remaining_count: u32,
+        min_round_trip_s: f64,
+    },
 }
 
 pub struct RateEstimator {
@@ -54,7 +62,7 @@ impl RateEstimator {
     /// Returns whether content is paused and each request follows the last at once. The pause includes the measurement,
     /// because the retry of a lost request would queue behind new content.
     pub fn is_paused(&self) -> bool {
-        !matches!(self.phase, Phase::Steady)
+        !matches!(self.phase, Phase::Steady | Phase::Suspecting)
     }
 
     pub fn record_outcome(&mut self, wire_bytes: usize, is_lost: bool) {
@@ -71,7 +79,13 @@ impl RateEstimator {
         let is_late = round_trip_s > LATE_FACTOR * (nominal_timeout_s + self.extra_delay_s);
         let get_excess_s = |round_trip_s: f64| (JITTER_FACTOR * round_trip_s - nominal_timeout_s).max(0.0);
         let mut late = match std::mem::replace(&mut self.phase, Phase::Steady) {
-            Phase::Steady if !is_late => return self.increase_rate(interval_s, get_excess_s(round_trip_s)),
+            Phase::Steady | Phase::Suspecting if !is_late => {
+                return self.increase_rate(interval_s, get_excess_s(round_trip_s));
+            }
+            Phase::Steady if self.bps == self.nominal_bps && round_trip_s < VERY_LATE_FACTOR * nominal_timeout_s => {
+                self.phase = Phase::Suspecting;
+                return;
+            }
             Phase::Measuring { late, remaining_count, min_round_trip_s } => {
                 let min_round_trip_s = min_round_trip_s.min(round_trip_s);
                 if remaining_count > 1 && min_round_trip_s > nominal_timeout_s {
@@ -81,7 +95,7 @@ impl RateEstimator {
                 }
                 return;
             }
-            Phase::Steady => LateSamples::default(),
+            Phase::Steady | Phase::Suspecting => LateSamples::default(),
             Phase::Draining(late) => late,
         };
         late.count += u32::from(is_late);

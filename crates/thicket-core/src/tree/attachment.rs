@@ -252,7 +252,12 @@ impl Forest {
             is_waiting |= now.get_seconds_since(sent_at.unwrap_or(now)) < VERIFY_TIMEOUT_S / 2.0;
         }
         if let Some(trusted_index) = trusted_index.filter(|_| !is_waiting || !is_orphan) {
-            (tree.parent, tree.previous_parent) = (Some(candidates[trusted_index].link), None);
+            let link = candidates[trusted_index].link;
+            // The old parent is next to switch. Passing it the fresh `Confirm` saves a round trip to the root for each hop.
+            if let Some(old_parent) = tree.parent.filter(|_| tree.attachment.new_confirmations.contains(&link)) {
+                tree.attachment.record_verify(old_parent);
+            }
+            (tree.parent, tree.previous_parent) = (Some(link), None);
             self.inherit_root(now, index);
         }
         true

@@ -1,6 +1,6 @@
 //! The recent end of the timeline and recent notices, from which all waiting clients are served without a query.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use thicket_core::{MessageId, RoomId};
@@ -8,7 +8,7 @@ use thicket_store::client::accounts::get_access_version;
 use thicket_store::timeline::Cursor;
 
 use super::session::AccessVersion;
-use super::{Entry, PageQuery, PresenceView, Result, Service, Session};
+use super::{Entry, Item, PageQuery, PresenceView, Result, Service, Session};
 
 const ENTRY_CAPACITY: usize = 256;
 const NOTICE_CAPACITY: usize = 1024;
@@ -61,12 +61,24 @@ pub(super) struct Feed {
     notice_count: u64,
     access_version: AccessVersion,
     pub is_catching_up: bool,
+    /// The rooms with messages of this server that preceded the room's description. After a disk loss a server's own
+    /// messages return first, before the invitations that make their senders members.
+    early_rooms: BTreeSet<RoomId>,
 }
 
 impl Feed {
     pub fn new(end: Cursor) -> Self {
-        let (entries, notices) = Default::default();
-        Self { start: end, end, entries, notices, notice_count: 0, access_version: (0, 0), is_catching_up: true }
+        let (entries, notices, early_rooms) = Default::default();
+        Self {
+            start: end,
+            end,
+            entries,
+            notices,
+            notice_count: 0,
+            access_version: (0, 0),
+            is_catching_up: true,
+            early_rooms,
+        }
     }
 
     /// Returns `None` unless `cursor` is known to be valid and recent.
@@ -113,6 +125,14 @@ impl Service {
         });
     }
 
+    fn is_room_undescribed(&self, id: RoomId) -> bool {
+        id.is_created()
+            && super::lock_mutex(&self.directory)
+                .directory
+                .get_room(id)
+                .is_none_or(|room| room.get_description().is_none())
+    }
+
     /// Brings the feed up to date with the database.
     pub(super) async fn publish_timeline(self: &Arc<Self>) -> Result<()> {
         let _guard = self.publishing_lock.lock().await;
@@ -122,7 +142,13 @@ impl Service {
             // Read after the page, so that no client gets an entry that was saved after it lost access.
             let account_version = self.read_database(|_, connection| get_access_version(connection)).await?;
             let directory_version = self.get_directory_version();
+            let rooms = page.entries.iter().filter_map(|entry| match &entry.item {
+                Item::Message(message) => Some(message.room_id),
+                Item::Gap(_) => None,
+            });
+            let early_rooms: Vec<_> = rooms.filter(|&room| self.is_room_undescribed(room)).collect();
             self.feed.send_if_modified(|feed| {
+                feed.early_rooms.extend(early_rooms);
                 let previous = (feed.end, feed.access_version);
                 (feed.end, feed.access_version) = (page.end, (account_version, directory_version));
                 feed.entries.extend(page.entries);
@@ -144,9 +170,9 @@ impl Service {
 
     /// Returns what `session` can see after `position`, and advances both. Cancelling it loses no entry or notice.
     pub async fn read_updates(self: &Arc<Self>, session: &mut Session, position: &mut FeedPosition) -> Result<Updates> {
-        let (recent_entries, feed_end, access_version) = {
+        let (recent_entries, feed_end, access_version, early_rooms) = {
             let feed = self.feed.borrow();
-            (feed.list_entries_after(position.cursor), feed.end, feed.access_version)
+            (feed.list_entries_after(position.cursor), feed.end, feed.access_version, feed.early_rooms.clone())
         };
         let previous_version = session.access_version;
         self.refresh_session(session, access_version).await?;
@@ -155,14 +181,29 @@ impl Service {
             Some(entries) => (entries, feed_end),
             None => {
                 let query = PageQuery::new(Some(position.cursor), false, BATCH_MESSAGE_COUNT);
-                let page = self.read_page(PageQuery { rooms: Some(rooms.clone()), ..query }).await?;
+                let page = self
+                    .read_page(PageQuery {
+                        rooms: Some(
+                            rooms.iter().chain(&early_rooms).copied().collect::<BTreeSet<_>>().into_iter().collect(),
+                        ),
+                        ..query
+                    })
+                    .await?;
                 // Beyond the feed's end there may be messages of a room that `session` does not have yet.
                 let last = std::cmp::max_by_key(feed_end, position.cursor, |cursor| cursor.position);
                 (page.entries, std::cmp::min_by_key(page.end, last, |cursor| cursor.position))
             }
         };
+        let is_own_early_message = |entry: &Entry| match &entry.item {
+            Item::Message(message) if early_rooms.contains(&message.room_id) => {
+                message.origin == self.context.config.name
+                    && session.user.as_deref().is_none_or(|user| user == message.user)
+            }
+            _ => false,
+        };
         entries.retain(|entry| {
-            entry.cursor.position <= cursor.position && rooms.iter().any(|&room| self.is_entry_in_room(entry, room))
+            entry.cursor.position <= cursor.position
+                && (is_own_early_message(entry) || rooms.iter().any(|&room| self.is_entry_in_room(entry, room)))
         });
 
         let feed = self.feed.borrow();
