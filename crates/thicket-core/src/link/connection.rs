@@ -144,9 +144,11 @@ impl Link {
         self.dial_at = now.add_seconds(self.path.get_response_timeout_s());
     }
 
-    /// Sets the number of active links on the shared modem.
+    /// Sets the number of active links on the shared modem. A change of under an eighth is ignored, because attempts to
+    /// reach dead peers cause such changes for ever, and each would be announced on every link.
     pub fn set_sharing_count(&mut self, sharing_count: usize) {
-        if std::mem::replace(&mut self.path.sharing_count, sharing_count) != sharing_count {
+        if 8 * self.path.sharing_count.abs_diff(sharing_count) >= self.path.sharing_count {
+            self.path.sharing_count = sharing_count;
             self.announce_modem();
         }
     }

@@ -69,7 +69,7 @@ impl Liveness {
             Series { requested_frame: number, request_count: 0, length, retry_at: ends_at }
         });
         series.request_count += 1;
-        let timeout_s = path.get_response_timeout_s();
+        let timeout_s = path.get_response_timeout_s() + path.get_peer_excess_s();
         let interval_s = if series.request_count == 1 {
             timeout_s
         } else if series.request_count < series.length {

@@ -216,6 +216,13 @@ impl PathEstimate {
         ADVISORY_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
     }
 
+    /// Returns how much longer than assumed the peer's recent frames take. An acknowledgement waits for one frame of the
+    /// peer and travels in the next, and either may exceed the target length.
+    pub fn get_peer_excess_s(&self) -> f64 {
+        let peer_frames_s: f64 = self.peer_frame_bytes.iter().map(|&bytes| self.get_nominal_airtime_s(bytes)).sum();
+        (peer_frames_s - self.get_nominal_airtime_s(self.get_target_frame_bytes())).max(0.0)
+    }
+
     pub fn get_probe_interval_s(&self) -> f64 {
         (self.get_response_timeout_s() / 6.0).max(1.5 * self.get_saturation_interval_s(EMPTY_FRAME_BYTES))
     }
@@ -257,10 +264,12 @@ impl PathEstimate {
     pub fn record_round_trip(&mut self, now: Instant, round_trip_s: f64, is_drained: bool) {
         let smoothed_s = self.round_trip_s.get_or_insert(round_trip_s);
         *smoothed_s += (round_trip_s - *smoothed_s) / 8.0;
-        // An acknowledgement waits for one frame of the peer and travels in the next. Either may exceed the target length.
-        let peer_frames_s: f64 = self.peer_frame_bytes.iter().map(|&bytes| self.get_nominal_airtime_s(bytes)).sum();
-        let excess_s = (peer_frames_s - self.get_nominal_airtime_s(self.get_target_frame_bytes())).max(0.0);
-        self.rate.record_round_trip(now, round_trip_s, self.get_nominal_timeout_s() + excess_s, is_drained);
+        self.rate.record_round_trip(
+            now,
+            round_trip_s,
+            self.get_nominal_timeout_s() + self.get_peer_excess_s(),
+            is_drained,
+        );
         self.bps = self.rate.bps;
     }
 }
