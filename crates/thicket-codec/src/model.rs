@@ -8,6 +8,7 @@ use crate::arithmetic::{Decoder, Encoder, PROBABILITY_ONE};
 use crate::file_format::{ModelId, Sections, read_model_id, validate_file};
 use crate::normalization::{MAX_NORMALIZED_BYTES, normalize_text, restore_text};
 use crate::predictor::Predictor;
+use crate::vocabulary::Token;
 use crate::{DecodeError, EncodeError, FormatError, MAX_CODED_BITS, MAX_TEXT_BYTES, ModelError};
 
 /// The first decision of a code selects raw bytes (zero) or modelled tokens (one).
@@ -25,6 +26,13 @@ static BUILTIN_MODEL: Model = Model { storage: Storage::Static(&BUILTIN_FILE.0) 
 pub struct CodedText {
     pub bytes: Vec<u8>,
     pub bit_count: usize,
+}
+
+/// One bit of a token, and the model's probability of a zero in its position.
+struct Decision {
+    mask: Token,
+    bit: bool,
+    probability: u32,
 }
 
 enum Storage {
@@ -85,10 +93,48 @@ impl Model {
 
     /// Encodes `text`, which is at most [`MAX_TEXT_BYTES`] long, in at most `8 * text.len() + 16` bits.
     pub fn encode(&self, text: &str) -> Result<CodedText, EncodeError> {
+        self.encode_with_observer(text, drop)
+    }
+
+    /// Returns the result of [`Self::encode`] and that of [`Self::decode`] on it, but evaluates the model only once.
+    pub fn encode_and_decode(&self, text: &str) -> Result<(CodedText, Result<String, DecodeError>), EncodeError> {
+        let mut decisions = Vec::new();
+        let coded = self.encode_with_observer(text, |decision| decisions.push(decision))?;
+        let decoded =
+            self.decode_memoized(&coded, decisions).map_or_else(|| self.decode(&coded.bytes, coded.bit_count), Ok);
+        Ok((coded, decoded))
+    }
+
+    /// Decodes with the encoder's probabilities, each of which depends only on the earlier bits. Returns `None` unless
+    /// `coded` holds modelled tokens whose bits match `decisions`.
+    fn decode_memoized(&self, coded: &CodedText, decisions: Vec<Decision>) -> Option<String> {
+        let mut decoder = Decoder::new(&coded.bytes, coded.bit_count);
+        if !decoder.decode_bit(RAW_PROBABILITY) {
+            return None;
+        }
+        let (sections, mut decisions, mut text) = (self.get_sections(), decisions.into_iter(), Vec::new());
+        while !decoder.check_end() {
+            let mut token = 0;
+            loop {
+                let Decision { mask, bit, probability } = decisions.next()?;
+                if decoder.decode_bit(probability) != bit {
+                    return None;
+                }
+                token |= mask * Token::from(bit);
+                if mask == 1 {
+                    break;
+                }
+            }
+            text.extend_from_slice(sections.get_vocabulary().get_bytes(token));
+        }
+        String::from_utf8(restore_text(&text)).ok()
+    }
+
+    fn encode_with_observer(&self, text: &str, observer: impl FnMut(Decision)) -> Result<CodedText, EncodeError> {
         if text.len() > MAX_TEXT_BYTES {
             return Err(EncodeError::TextTooLong { byte_count: text.len() });
         }
-        let (modelled, raw) = (self.encode_tokens(text).encode_end(), encode_raw_bytes(text).encode_end());
+        let (modelled, raw) = (self.encode_tokens(text, observer).encode_end(), encode_raw_bytes(text).encode_end());
         let (bytes, bit_count) = std::cmp::min_by_key(modelled, raw, |&(_, bit_count)| bit_count);
         Ok(CodedText { bytes, bit_count })
     }
@@ -112,7 +158,7 @@ impl Model {
         String::from_utf8(text).map_err(|error| DecodeError::InvalidUtf8 { offset: error.utf8_error().valid_up_to() })
     }
 
-    fn encode_tokens(&self, text: &str) -> Encoder {
+    fn encode_tokens(&self, text: &str, mut observer: impl FnMut(Decision)) -> Encoder {
         let sections = self.get_sections();
         let mut predictor = Predictor::new(sections);
         let mut encoder = Encoder::new();
@@ -121,7 +167,9 @@ impl Model {
             encoder.skip_end();
             predictor.code_token(|mask, evidence| {
                 let bit = token & mask != 0;
-                encoder.encode_bit(bit, evidence.compute_probability(sections.mixer_weights));
+                let probability = evidence.compute_probability(sections.mixer_weights);
+                encoder.encode_bit(bit, probability);
+                observer(Decision { mask, bit, probability });
                 bit
             });
         }

@@ -7,6 +7,7 @@ fn assert_round_trip(text: &str) -> CodedText {
     let model = Model::get_builtin();
     let coded = model.encode(text).unwrap();
     assert_eq!(model.decode(&coded.bytes, coded.bit_count).unwrap(), text);
+    assert_eq!(model.encode_and_decode(text), Ok((coded.clone(), Ok(text.to_owned()))));
     assert!(coded.bit_count <= text.len() * 8 + 16, "{} bits for {} bytes", coded.bit_count, text.len());
     assert_eq!(coded.bytes.len(), coded.bit_count.div_ceil(8));
     assert!(coded.bytes.get(coded.bit_count / 8).is_none_or(|byte| byte << (coded.bit_count % 8) == 0));

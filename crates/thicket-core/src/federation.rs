@@ -90,6 +90,9 @@ impl Federation {
 
     /// Returns the tree that carries copy `replica` (below the redundancy) of the messages of `origin`.
     pub fn get_tree(&self, origin: ServerId, replica: usize) -> usize {
-        (usize::from(origin.0) + replica * (self.tree_count / self.redundancy)) % self.tree_count
+        let offset = if replica == 0 { 0 } else { replica * (self.tree_count / self.redundancy) };
+        let index = usize::from(origin.0) + offset;
+        // Scans of all logs call this, so the default settings avoid division.
+        if self.tree_count.is_power_of_two() { index & (self.tree_count - 1) } else { index % self.tree_count }
     }
 }

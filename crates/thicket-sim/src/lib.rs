@@ -8,6 +8,7 @@ pub mod emulator;
 pub mod fault_schedule;
 pub mod fuzz;
 pub mod generator;
+pub mod heap;
 pub mod history;
 pub mod input;
 pub mod interrupt;

@@ -47,6 +47,8 @@ pub struct Prices {
     created_rooms: BTreeMap<RoomId, Vec<ServerId>>,
     /// The price of each congested room, and when its congestion times out.
     congested_rooms: BTreeMap<RoomId, (f64, Instant)>,
+    /// The highest price in `congested_rooms`.
+    highest_room_price_s: f64,
     outbound_price_s: f64,
     /// The least price of large rooms.
     general_price_s: f64,
@@ -80,14 +82,21 @@ impl Prices {
         if self.congested_rooms.is_empty()
             && delayed_servers.iter().map(|(_, delay_s)| delay_s).sum::<f64>() < ONSET_MARGIN_S
         {
+            self.highest_room_price_s = 0.0;
             return;
         }
+        let mut delays = Vec::with_capacity(delayed_servers.len());
         for room in own_rooms.iter() {
             let members = self.find_members(federation, room);
-            let is_member = |server| members.is_none_or(|members| members.binary_search(server).is_ok());
-            let delays = delayed_servers.iter().filter(|(server, _)| is_member(server)).map(|&(_, delay_s)| delay_s);
-            self.update_room(now, room, self.count_members(federation, room), delays.collect());
+            let is_member = |server| match room.get_configured_index() {
+                Some(_) => federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains(room)),
+                None => members.is_none_or(|members| members.binary_search(&server).is_ok()),
+            };
+            delays.clear();
+            delays.extend(delayed_servers.iter().filter(|(server, _)| is_member(*server)).map(|&(_, delay_s)| delay_s));
+            self.update_room(now, room, self.count_members(federation, room), &mut delays);
         }
+        self.highest_room_price_s = self.congested_rooms.values().map(|&(price_s, _)| price_s).fold(0.0, f64::max);
         self.updated_at = now;
     }
 
@@ -100,7 +109,7 @@ impl Prices {
         self.find_members(federation, room).map_or(federation.get_founder_count(), Vec::len).max(1)
     }
 
-    fn update_room(&mut self, now: Instant, room: RoomId, member_count: usize, mut delays: Vec<f64>) {
+    fn update_room(&mut self, now: Instant, room: RoomId, member_count: usize, delays: &mut Vec<f64>) {
         if member_count >= LARGE_ROOM_SIZE {
             delays.sort_unstable_by(f64::total_cmp);
             delays.truncate(delays.len().saturating_sub(1 + member_count / 100));
@@ -143,9 +152,7 @@ impl Prices {
     }
 
     pub fn get_highest_price_s(&self) -> f64 {
-        self.congested_rooms
-            .values()
-            .fold(self.general_price_s.max(self.outbound_price_s), |highest, &(price_s, _)| highest.max(price_s))
+        self.highest_room_price_s.max(self.general_price_s).max(self.outbound_price_s)
     }
 }
 

@@ -105,7 +105,7 @@ impl Forest {
     }
 
     pub(super) fn compute_loads(&self, links: &Links) -> Loads {
-        let mut loads = Loads::default();
+        let mut loads = Loads { trees: Vec::with_capacity(self.trees.len()), ..Loads::default() };
         for (index, tree) in self.trees.iter().enumerate() {
             let urgency = (tree.delay_s / TYPICAL_DELAY_S).clamp(0.6, MAX_DELAY_RATIO).powf(TAIL_EXPONENT);
             // Returns the traffic into a subtree, and the traffic of the subtree's own origins toward the root.

@@ -17,7 +17,9 @@ const MAX_ROOMS_PER_GRAFT: usize = 1024;
 /// The servers of a subtree, each of which stands for its configured rooms, and the rooms they joined at run time.
 #[derive(Clone, Debug, Default)]
 pub struct Interest {
-    pub servers: FixedBitSet,
+    servers: FixedBitSet,
+    /// The cached size of `servers`.
+    server_count: usize,
     pub joined_rooms: BTreeSet<RoomId>,
 }
 
@@ -27,19 +29,23 @@ impl Interest {
     }
 
     pub fn count_servers(&self) -> usize {
-        self.servers.count_ones(..)
+        self.server_count
     }
 
     pub fn union_with(&mut self, other: &Self) {
         self.servers.union_with(&other.servers);
+        self.server_count = self.servers.count_ones(..);
         self.joined_rooms.extend(&other.joined_rooms);
     }
 
     /// Returns a `Graft` that brings `self` closer to `target`, or `None` if they are equal.
     pub fn build_graft(&self, target: &Self) -> Option<TreeRecord> {
-        let mut servers: Vec<_> =
-            self.servers.symmetric_difference(&target.servers).map(|index| ServerId(index as u16)).collect();
-        servers.sort_unstable();
+        let mut servers = Vec::new();
+        // `is_subset` compares whole words, whereas `symmetric_difference` tests each bit.
+        if self.server_count != target.server_count || !self.servers.is_subset(&target.servers) {
+            servers.extend(self.servers.symmetric_difference(&target.servers).map(|index| ServerId(index as u16)));
+            servers.sort_unstable();
+        }
         let rooms: Vec<_> =
             self.joined_rooms.symmetric_difference(&target.joined_rooms).take(MAX_ROOMS_PER_GRAFT).copied().collect();
         (!servers.is_empty() || !rooms.is_empty()).then_some(TreeRecord::Graft { servers, rooms })
@@ -50,6 +56,7 @@ impl Interest {
             self.servers.grow(usize::from(server.0) + 1);
             self.servers.toggle(server.0.into());
         }
+        self.server_count = self.servers.count_ones(..);
         for room in rooms {
             if !self.joined_rooms.remove(room) {
                 self.joined_rooms.insert(*room);
@@ -96,6 +103,11 @@ impl GraftHistory {
         while self.0.get(1).is_some_and(|next| next.first_frame.saturating_add(RECEIVE_WINDOW_FRAMES) < frame_number) {
             self.0.pop_front();
         }
+    }
+
+    /// Returns whether [`Self::record_acknowledgement`] has no effect until the next graft.
+    pub fn is_stable(&self) -> bool {
+        self.0.len() <= 1 && self.0.iter().all(|version| version.first_frame != u64::MAX)
     }
 
     /// Returns the rooms that are in every interest that the parent can have used for frame `frame_number`.

@@ -56,6 +56,8 @@ struct Neighbor {
     routes: Vec<Route>,
     advertised_routes: Vec<Route>,
     grafts: Vec<GraftHistory>,
+    /// The bit set of the trees for which [`GraftHistory::is_stable`] is false.
+    unstable_grafts: u32,
     /// By tree: the share of the traffic of the peer's own rooms that this node would not carry without the peer.
     novelties: Vec<f64>,
     load: Load,
@@ -122,6 +124,8 @@ pub struct Forest {
     /// Bit sets of the trees whose inputs have changed, and of those that `replication` has to examine.
     stale_trees: u32,
     changed_trees: u32,
+    /// The earliest `attachment.check_at` of all trees.
+    next_check_at: Instant,
     rebalance_count: usize,
     /// The share of all servers whose live messages are delayed, as `admission` knows it.
     pub delayed_share: f64,
@@ -144,6 +148,7 @@ impl Forest {
             traffic: TrafficEstimate::new(&config.federation),
             stale_trees: ALL_TREES,
             changed_trees: 0,
+            next_check_at: now,
             rebalance_count: 0,
             delayed_share: 0.0,
             repair_count: 0,
@@ -176,6 +181,7 @@ impl Forest {
             routes: vec![Route::default(); self.trees.len()],
             advertised_routes: vec![Route::default(); self.trees.len()],
             grafts: self.trees.iter().map(|_| GraftHistory::default()).collect(),
+            unstable_grafts: 0,
             load: Load::default(),
             advertised_load: Load::default(),
             next_summary_at: now,
@@ -268,6 +274,9 @@ impl Forest {
     /// Acts on the inputs since the last call, and on the timers of `attachment`.
     pub fn apply_changes(&mut self, now: Instant, links: &mut Links) {
         let stale_trees = std::mem::take(&mut self.stale_trees);
+        if stale_trees == 0 && now < self.next_check_at {
+            return;
+        }
         for index in 0..self.trees.len() {
             if stale_trees >> index & 1 == 1 || self.trees[index].attachment.check_at <= now {
                 self.update_interest(index);
@@ -277,13 +286,14 @@ impl Forest {
                 self.answer_verifications(links, index);
             }
         }
+        self.next_check_at = self.trees.iter().map(|tree| tree.attachment.check_at).min().unwrap_or(Instant::NEVER);
     }
 
     pub fn get_timeout(&self) -> Instant {
         if self.stale_trees != 0 {
             return Instant::default();
         }
-        self.trees.iter().map(|tree| tree.attachment.check_at).min().unwrap_or(Instant::NEVER)
+        self.next_check_at
     }
 
     fn list_children(&self, index: usize) -> impl Iterator<Item = (LinkId, &Child)> {

@@ -12,8 +12,14 @@ use crate::wire::control::{Record, TreeRecord};
 impl Forest {
     /// Records which grafts the peer's frame `frame_number` acknowledges.
     pub fn record_acknowledgement(&mut self, links: &Links, link: LinkId, frame_number: u64) {
-        for history in self.neighbors.get_mut(&link).into_iter().flat_map(|neighbor| &mut neighbor.grafts) {
-            history.record_acknowledgement(frame_number, |ticket| links.is_processed(link, ticket));
+        let Some(neighbor) = self.neighbors.get_mut(&link) else { return };
+        for (index, history) in neighbor.grafts.iter_mut().enumerate() {
+            if neighbor.unstable_grafts >> index & 1 == 1 {
+                history.record_acknowledgement(frame_number, |ticket| links.is_processed(link, ticket));
+                if history.is_stable() {
+                    neighbor.unstable_grafts &= !(1 << index);
+                }
+            }
         }
     }
 
@@ -61,6 +67,7 @@ impl Forest {
                     Arc::new(subscription.build_room_set(&self.federation))
                 };
                 neighbor.grafts[index].record_graft(ticket, rooms);
+                neighbor.unstable_grafts |= 1 << index;
             }
         }
     }

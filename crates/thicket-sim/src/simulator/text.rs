@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use thicket_codec::Model;
+use thicket_codec::{DecodeError, Model};
 use thicket_core::Payload;
 
 use crate::history::compute_body_crc32;
@@ -24,8 +24,7 @@ impl<'a> TextCache<'a> {
         });
         let bodies: FxHashSet<&str> = bodies.collect();
         let code_body = |body| {
-            let payload = encode_body(body, is_raw);
-            let checksum = compute_decoded_crc32(&payload, is_raw);
+            let (payload, checksum) = encode_body(body, is_raw);
             ((body, payload.clone()), (payload, checksum))
         };
         let (payloads, checksums) = match is_raw {
@@ -45,19 +44,24 @@ impl<'a> TextCache<'a> {
     }
 }
 
-fn encode_body(body: &str, is_raw: bool) -> Payload {
+/// Returns the payload, and the CRC-32 of the text that it decodes to.
+fn encode_body(body: &str, is_raw: bool) -> (Payload, u32) {
     if is_raw {
-        return body.as_bytes().to_vec().into();
+        return (body.as_bytes().to_vec().into(), compute_body_crc32(body));
     }
-    let coded = Model::get_builtin().encode(body).expect("scenario validation limits the body length");
-    Payload { bytes: coded.bytes, bit_count: coded.bit_count }
+    let (coded, text) =
+        Model::get_builtin().encode_and_decode(body).expect("scenario validation limits the body length");
+    (Payload { bytes: coded.bytes, bit_count: coded.bit_count }, compute_text_crc32(text))
 }
 
-/// An undecodable payload yields the checksum of the error text, which the checker reports as wrong content.
 fn compute_decoded_crc32(payload: &Payload, is_raw: bool) -> u32 {
     if is_raw {
         return compute_body_crc32(&String::from_utf8_lossy(&payload.bytes));
     }
-    let text = Model::get_builtin().decode(&payload.bytes, payload.bit_count);
+    compute_text_crc32(Model::get_builtin().decode(&payload.bytes, payload.bit_count))
+}
+
+/// An undecodable payload yields the checksum of the error text, which the checker reports as wrong content.
+fn compute_text_crc32(text: Result<String, DecodeError>) -> u32 {
     compute_body_crc32(&text.unwrap_or_else(|error| error.to_string()))
 }
