@@ -179,6 +179,17 @@ impl Directory {
         membership.filter(|_| self.is_subscribed(room)).unwrap_or(Membership::Left)
     }
 
+    /// Returns whether `room` may be private and its creator's description has not arrived.
+    pub fn is_awaiting_description(&self, room: RoomId) -> bool {
+        room.is_created() && self.get_room(room).is_none_or(|room| !room.is_open && room.description.is_none())
+    }
+
+    /// Returns whether this server's user `name` has declared that it joined `room`, which needs no description.
+    pub fn has_declared_join(&self, room: RoomId, name: &Arc<str>) -> bool {
+        let user = UserId { server: self.server, name: name.clone() };
+        self.get_room(room).and_then(|room| room.users.get(&user)).is_some_and(|member| member.declaration.is_joined)
+    }
+
     /// Returns the room that `message` is about, unless it is not a valid record or does not concern this server.
     pub fn apply_message(&mut self, message: &Message) -> Option<RoomId> {
         if message.kind != MessageKind::Directory {

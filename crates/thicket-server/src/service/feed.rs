@@ -8,7 +8,7 @@ use thicket_store::client::accounts::get_access_version;
 use thicket_store::timeline::Cursor;
 
 use super::session::AccessVersion;
-use super::{Entry, Item, PageQuery, PresenceView, Result, Service, Session};
+use super::{Entry, Item, MessageView, PageQuery, PresenceView, Result, Service, Session, lock_mutex};
 
 const ENTRY_CAPACITY: usize = 256;
 const NOTICE_CAPACITY: usize = 1024;
@@ -61,8 +61,8 @@ pub(super) struct Feed {
     notice_count: u64,
     access_version: AccessVersion,
     pub is_catching_up: bool,
-    /// The rooms with messages of this server that preceded the room's description. After a disk loss a server's own
-    /// messages return first, before the invitations that make their senders members.
+    /// The private rooms with messages that preceded the room's description. After a disk loss a server rejoins its rooms
+    /// from its own records, which can be before the creator's records arrive.
     early_rooms: BTreeSet<RoomId>,
 }
 
@@ -125,12 +125,12 @@ impl Service {
         });
     }
 
-    fn is_room_undescribed(&self, id: RoomId) -> bool {
-        id.is_created()
-            && super::lock_mutex(&self.directory)
-                .directory
-                .get_room(id)
-                .is_none_or(|room| room.get_description().is_none())
+    /// Returns whether `session` may read `message` although its room's description had not arrived before it.
+    fn may_read_early(&self, session: &Session, message: &MessageView) -> bool {
+        session.user.as_ref().is_none_or(|user| {
+            message.origin == self.context.config.name && **user == message.user
+                || lock_mutex(&self.directory).directory.has_declared_join(message.room_id, user)
+        })
     }
 
     /// Brings the feed up to date with the database.
@@ -146,7 +146,8 @@ impl Service {
                 Item::Message(message) => Some(message.room_id),
                 Item::Gap(_) => None,
             });
-            let early_rooms: Vec<_> = rooms.filter(|&room| self.is_room_undescribed(room)).collect();
+            let early_rooms: Vec<_> =
+                rooms.filter(|&room| lock_mutex(&self.directory).directory.is_awaiting_description(room)).collect();
             self.feed.send_if_modified(|feed| {
                 feed.early_rooms.extend(early_rooms);
                 let previous = (feed.end, feed.access_version);
@@ -194,16 +195,10 @@ impl Service {
                 (page.entries, std::cmp::min_by_key(page.end, last, |cursor| cursor.position))
             }
         };
-        let is_own_early_message = |entry: &Entry| match &entry.item {
-            Item::Message(message) if early_rooms.contains(&message.room_id) => {
-                message.origin == self.context.config.name
-                    && session.user.as_deref().is_none_or(|user| user == message.user)
-            }
-            _ => false,
-        };
+        let is_early_message = |entry: &Entry| matches!(&entry.item, Item::Message(message) if early_rooms.contains(&message.room_id) && self.may_read_early(session, message));
         entries.retain(|entry| {
             entry.cursor.position <= cursor.position
-                && (is_own_early_message(entry) || rooms.iter().any(|&room| self.is_entry_in_room(entry, room)))
+                && (is_early_message(entry) || rooms.iter().any(|&room| self.is_entry_in_room(entry, room)))
         });
 
         let feed = self.feed.borrow();
