@@ -1,0 +1,24 @@
+# Journal
+
+One file for each design decision: the problem, what was tried with its numbers, and what failed. Current figures are in
+[docs/performance.md](../docs/performance.md).
+
+| Entry | Subject |
+|---|---|
+| [prior-art.md](prior-art.md) | What comes from Plumtree and Thicket, and the designs that were rejected |
+| [baseline.md](baseline.md) | The commit that later versions are measured against |
+| [tree-balance.md](tree-balance.md) | Parent choice, the number of trees, and the cost of a move |
+| [loss-recovery.md](loss-recovery.md) | Parity, failure detection and rate estimation |
+| [radio.md](radio.md) | Half-duplex radios and their physical limit |
+| [text-model.md](text-model.md) | Context mixing, a neural model and their mix |
+| [admission.md](admission.md) | How distant congestion becomes `busy` |
+| [hints.md](hints.md) | Presence and typing in spare airtime |
+| [catch-up.md](catch-up.md) | Returning after a cut |
+| [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
+| [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
+| [storage.md](storage.md) | SQLite, retention and roster changes |
+| [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
+| [simulator-speed.md](simulator-speed.md) | The CPU time of a simulated hour |
+| [fault-testing.md](fault-testing.md) | The bugs that fuzzing found |
+| [audit.md](audit.md) | The independent audit of the promises |
+| [design-review.md](design-review.md) | The independent review of the code |
