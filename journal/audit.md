@@ -77,3 +77,15 @@ a test. It cannot see changes made before a test's first commit.
 | efe2276 | The unknown-model test uses three servers and a trained model | Stricter |
 | acbd053 | The restarted demo is read with its printed commands | Yes for the history. It no longer waits for the second `demo.json` |
 | ffd993f | A half-duplex peer's frames count 1.2 times, and any room change suspends the healthy-path check for 300 s | **No.** The factor is documented. But the guarantee exempts only a room change on the path, and the check exempts every path |
+
+## Fixes and the repeated audit
+
+Seeds 7 to 9, with 70 s of load each.
+
+| Build | Order | Stream against pages |
+|---|---|---|
+| A started server holds other origins until its own logs are shown | clean | A user's own messages returned before the invitation, and were skipped |
+| Such messages are streamed | clean | Other members' messages preceded the creator's description, and were skipped |
+| They are streamed to a user whose join has returned | clean | Clean on seeds 8 and 9. Seed 7 omitted 40 messages in one of two runs |
+
+Seed 7 restores a backup 8 s after a wipe. The list of such rooms is kept only in memory, which is the likely cause; it was not confirmed.

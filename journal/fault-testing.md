@@ -45,3 +45,18 @@ Seeds 1420 and 4906 exceed the healthy-path bound by 3 to 5 s. In 4906 a saturat
 guesses did not fix it: allowing for the peer's long frames in the rate estimator, and limiting frames above 240 bytes
 to twice the target length. Both changes were kept. The remaining, untested guess is that the rate estimator pauses
 content after an acknowledgement that it wrongly takes as late.
+
+## Found by the last long run
+
+| Seeds | Symptom | Cause and fix |
+|---|---|---|
+| 1390, 4888, 6639, 6758 | Trees never settled on long chains | A merge needed a `Verify` to the root for each hop. A node now passes its `Confirm` to its old parent |
+| 4906 | Healthy-path bound exceeded | Frames filled to a 512-byte MTU at 100 bps outlasted the peer's probes, so it left a healthy parent. The first guess, a false pause, was wrong |
+| 1420 | The same | Passes since one slightly late acknowledgement no longer pauses a link. The cause was not confirmed separately |
+| 9426 | Control traffic for ever | Each attempt to reach a dead peer changed a modem's link count, which was announced on every link |
+
+The failures that remain are in `docs/guarantees.md`.
+
+The outside checker reports a second crossing on 15 of 20 `chaos` seeds at 1 message/s. A frame leaves a node, the node loses its disk,
+the frame arrives, and the node later fetches that message back over the same link. That checker restarts the count at the disk
+loss and so counts both. Counting a frame at the time of its offer, it finds no violation on any of them.
