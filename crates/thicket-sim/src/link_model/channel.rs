@@ -65,13 +65,6 @@ pub(super) struct Direction {
     pub(super) last_cut_end_us: u64,
 }
 
-impl Direction {
-    /// Returns whether a cut has been active at any time after `start_us`.
-    pub(super) fn was_cut_since(&self, start_us: u64) -> bool {
-        self.active_cut_count > 0 || self.last_cut_end_us > start_us
-    }
-}
-
 pub(super) struct Channel {
     pub(super) directions: [Direction; 2],
     /// The combined effect of the active `degrade_link` faults.
@@ -162,11 +155,6 @@ impl Channel {
     pub(super) fn draw_delay_us(&mut self, link: &Link) -> u64 {
         let factor = 1.0 + link.jitter * (2.0 * self.rng.random::<f64>() - 1.0);
         (self.get_latency_us(link) * factor).round() as u64
-    }
-
-    /// Returns a lower bound of [`Self::draw_delay_us`].
-    pub(super) fn get_min_propagation_us(&self, link: &Link) -> u64 {
-        (self.get_latency_us(link) * (1.0 - link.jitter)) as u64
     }
 
     /// Flips one bit of `datagram` with probability `corrupt`, and returns whether it did.

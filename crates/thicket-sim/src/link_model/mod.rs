@@ -6,12 +6,11 @@
 
 mod channel;
 mod fade;
-mod forecast;
 mod meter;
 mod modem;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -88,8 +87,6 @@ pub struct LinkModel {
     frames: Slab<FrameInFlight>,
     /// (time, frame ID, key in `frames`), earliest first.
     events: BinaryHeap<Reverse<(u64, u64, usize)>>,
-    /// The entries of `events` by receiving node, in ascending order.
-    events_by_receiver: Vec<VecDeque<(u64, u64, usize)>>,
     next_frame_id: u64,
 }
 
@@ -112,7 +109,6 @@ impl LinkModel {
             active_faults: Vec::new(),
             frames: Slab::new(),
             events: BinaryHeap::new(),
-            events_by_receiver: vec![VecDeque::new(); nodes.len()],
             next_frame_id: 0,
         }
     }
@@ -153,7 +149,6 @@ impl LinkModel {
         while self.poll_timeout()? <= now_us {
             let Reverse((time_us, _, key)) = self.events.pop()?;
             let FrameInFlight { mut arrival, is_received } = self.frames.remove(key);
-            self.events_by_receiver[arrival.to].pop_front();
             if is_received {
                 return Some(arrival);
             }
@@ -294,7 +289,7 @@ impl LinkModel {
     fn receive_frame(&mut self, arrival: &mut Arrival) -> bool {
         let (link, channel) = (&self.links[arrival.link], &mut self.channels[arrival.link]);
         let state = &mut channel.directions[link.get_direction(arrival.from)];
-        if state.was_cut_since(arrival.transmit_start_us) {
+        if state.active_cut_count > 0 || state.last_cut_end_us > arrival.transmit_start_us {
             state.counters.cut_frames += 1;
             return false;
         }
@@ -318,12 +313,8 @@ impl LinkModel {
     }
 
     fn schedule_frame(&mut self, frame: FrameInFlight) {
-        let Arrival { time_us, frame_id, to, .. } = frame.arrival;
-        let (event, receiver_events) =
-            ((time_us, frame_id, self.frames.insert(frame)), &mut self.events_by_receiver[to]);
-        receiver_events
-            .insert(receiver_events.iter().rposition(|other| *other < event).map_or(0, |index| index + 1), event);
-        self.events.push(Reverse(event));
+        let Arrival { time_us, frame_id, .. } = frame.arrival;
+        self.events.push(Reverse((time_us, frame_id, self.frames.insert(frame))));
     }
 
     /// Returns the (link, direction) pairs that `kind` cuts.

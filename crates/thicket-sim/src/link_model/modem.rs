@@ -13,7 +13,7 @@ pub(super) struct SharedModem {
     /// Reserved transmission intervals, sorted and disjoint. A frame that waits for its own link leaves the modem
     /// available to other links.
     reservations: VecDeque<Range<u64>>,
-    pub(super) last_handover_us: Option<u64>,
+    last_handover_us: Option<u64>,
 }
 
 impl SharedModem {
@@ -41,13 +41,12 @@ impl SharedModem {
 
     /// Returns the time at which a frame that arrives at `arrival_us` reaches the node, or `None` if it is dropped.
     pub(super) fn schedule_handover(&mut self, arrival_us: u64, wire_bytes: u64) -> Option<u64> {
-        self.last_handover_us = Some(self.find_handover_time(self.last_handover_us, arrival_us, wire_bytes)?);
+        let ready_us =
+            self.last_handover_us.map_or(0, |last_us| last_us + compute_serialization_us(wire_bytes, self.bps));
+        if ready_us > arrival_us + MAX_RECEIVE_WAIT_US {
+            return None;
+        }
+        self.last_handover_us = Some(ready_us.max(arrival_us));
         self.last_handover_us
-    }
-
-    /// Returns the result of [`Self::schedule_handover`] if the previous handover is at `previous_us`.
-    pub(super) fn find_handover_time(&self, previous_us: Option<u64>, arrival_us: u64, wire_bytes: u64) -> Option<u64> {
-        let ready_us = previous_us.map_or(0, |time_us| time_us + compute_serialization_us(wire_bytes, self.bps));
-        (ready_us <= arrival_us + MAX_RECEIVE_WAIT_US).then_some(ready_us.max(arrival_us))
     }
 }

@@ -5,11 +5,10 @@ use std::cmp::Reverse;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use thicket_core::{
-    Delivery, Draft, Event, HintKind, Instant, Message, MessageId, MessageKind, Node, Presence, Priority, RoomId,
-    SendError, Transmit,
+    Delivery, Draft, Event, HintKind, Instant, LinkId, Message, MessageId, MessageKind, Node, Presence, Priority,
+    RoomId, SendError, Transmit,
 };
 
-use super::lookahead::Output;
 use super::{SimulationError, Simulator};
 use crate::history::{self, FrameEvent, FrameRecord, HistoryEvent};
 use crate::link_model::{Arrival, compute_serialization_us};
@@ -20,7 +19,7 @@ pub(super) const CLIENT_TIMEOUT_US: u64 = 30 * MICROSECONDS_PER_SECOND;
 /// The number of small datagrams that a default Linux socket buffer holds.
 const SOCKET_BUFFER_DATAGRAMS: usize = 256;
 /// A node with more timeouts and transmissions than this in one second of virtual time is in a busy loop.
-pub(super) const MAX_EVENTS_PER_SECOND: u32 = 50_000;
+const MAX_EVENTS_PER_SECOND: u32 = 50_000;
 
 impl Simulator<'_> {
     pub(super) fn process_arrival(&mut self) -> Result<(), SimulationError> {
@@ -30,12 +29,7 @@ impl Simulator<'_> {
         }
         let host = &mut self.hosts[arrival.to];
         if !host.condition.is_paused {
-            let is_cached = host.outputs.is_empty();
-            self.deliver_datagram(&arrival)?;
-            if is_cached {
-                self.run_node_ahead(arrival.to);
-            }
-            return Ok(());
+            return self.deliver_datagram(&arrival);
         }
         if host.node.is_some() && host.socket_buffer.len() < SOCKET_BUFFER_DATAGRAMS {
             host.socket_buffer.push(arrival);
@@ -46,21 +40,10 @@ impl Simulator<'_> {
     /// Passes a datagram to its receiver now, if the receiver is running.
     pub fn deliver_datagram(&mut self, arrival: &Arrival) -> Result<(), SimulationError> {
         let host = &mut self.hosts[arrival.to];
-        if host.outputs.is_empty() {
-            host.handle_arrival(self.now_us, arrival);
-            host.collect_outputs(self.now_us);
-        }
-        let message_ids = match host.outputs.pop_front() {
-            None => return Ok(()),
-            Some(Output::Reception { time_us, frame_id, message_ids })
-                if (time_us, frame_id) == (self.now_us, arrival.frame_id) =>
-            {
-                message_ids
-            }
-            Some(_) => unreachable!("node {} ran ahead without frame {}", arrival.to, arrival.frame_id),
-        };
+        let Some(core) = &mut host.node else { return Ok(()) };
+        let link_id = LinkId(host.link_indexes.partition_point(|&index| index < arrival.link));
         // A copy made by `duplicate` yields messages only if the node dropped the original, which it then replaces.
-        if let Some(ids) = message_ids
+        if let Some(ids) = core.handle_datagram(Instant::from_micros(self.now_us), link_id, &arrival.datagram)
             && !(arrival.is_duplicate && ids.is_empty())
         {
             self.record_arrival(arrival, &ids);
@@ -91,12 +74,7 @@ impl Simulator<'_> {
             return Ok(());
         }
         self.count_activity(node)?;
-        if !self.hosts[node].outputs.is_empty() {
-            return self.flush_node(node);
-        }
-        self.call_node(node, Node::handle_timeout)?;
-        self.run_node_ahead(node);
-        Ok(())
+        self.call_node(node, Node::handle_timeout).map(drop)
     }
 
     /// A postponed timeout keeps its heap entry, which is reinserted when it expires.
@@ -111,16 +89,12 @@ impl Simulator<'_> {
 
     pub(super) fn process_action(&mut self) -> Result<(), SimulationError> {
         let Some(line) = self.remaining_lines.next() else { return Ok(()) };
-        let node = self.scenario.workload[line].node;
-        self.hosts[node].action_times_us.pop_front();
-        let condition = self.hosts[node].condition;
+        let condition = self.hosts[self.scenario.workload[line].node].condition;
         if condition.is_paused && !condition.is_stopped {
             self.blocked_lines.push_back(line);
             return Ok(());
         }
-        self.perform_action(line)?;
-        self.run_node_ahead(node);
-        Ok(())
+        self.perform_action(line)
     }
 
     pub(super) fn process_client_timeout(&mut self) {
@@ -185,30 +159,24 @@ impl Simulator<'_> {
 
     /// Commits the inputs of `node`, and processes its datagrams, events and timeout.
     pub(super) fn flush_node(&mut self, node: usize) -> Result<(), SimulationError> {
-        if self.hosts[node].outputs.is_empty() {
-            self.hosts[node].collect_outputs(self.now_us);
+        let now = Instant::from_micros(self.now_us);
+        let Some(core) = &mut self.hosts[node].node else { return Ok(()) };
+        // After a failed commit the node rolls back and restarts by itself.
+        let _ = core.commit(now);
+        while let Some(transmit) = self.hosts[node].node.as_mut().and_then(|core| core.poll_transmit(now)) {
+            self.count_activity(node)?;
+            self.offer_frame(node, transmit);
         }
-        while let Some(output) = self.hosts[node].outputs.pop_front() {
-            match output {
-                Output::Reception { frame_id, .. } => {
-                    unreachable!("node {node} ran ahead to frame {frame_id}, which is not next")
+        while let Some(event) = self.hosts[node].node.as_mut().and_then(Node::poll_event) {
+            match &mut self.event_filter {
+                Some(filter) => {
+                    filter(self.now_us, node, event).into_iter().for_each(|event| self.record_event(node, event))
                 }
-                Output::Transmit(transmit) => {
-                    self.count_activity(node)?;
-                    self.offer_frame(node, transmit);
-                }
-                Output::Event(event) => match &mut self.event_filter {
-                    Some(filter) => {
-                        filter(self.now_us, node, event).into_iter().for_each(|event| self.record_event(node, event))
-                    }
-                    None => self.record_event(node, event),
-                },
-                Output::Timeout(timeout_us) => {
-                    self.set_timeout(node, timeout_us);
-                    break;
-                }
+                None => self.record_event(node, event),
             }
         }
+        let timeout = self.get_node(node).map_or(Instant::NEVER, Node::poll_timeout);
+        self.set_timeout(node, timeout.as_micros());
         Ok(())
     }
 
@@ -222,7 +190,7 @@ impl Simulator<'_> {
         let serialization_us = compute_serialization_us(wire_bytes, settings.bps);
         let outcome = self.links.offer_frame(self.now_us, link, node, transmit.datagram);
         let peer = settings.get_peer(node);
-        let is_lost = outcome.drop_reason.is_some() || self.links.is_cut(link, node) || self.hosts[peer].node.is_none();
+        let is_lost = outcome.drop_reason.is_some() || self.links.is_cut(link, node) || self.get_node(peer).is_none();
         for id in transmit.messages {
             self.delays.record_offer(self.now_us, id, peer, (!is_lost).then_some(serialization_us));
         }

@@ -17,7 +17,6 @@ impl Simulator<'_> {
     pub(super) fn process_fault_step(&mut self) -> Result<(), SimulationError> {
         let step = self.faults.poll_step(self.now_us, |node| self.links.get_offered_wire_bytes(node));
         let Some(FaultStep { phase, index, node }) = step else { return Ok(()) };
-        self.lookahead.invalidate_delays();
         match phase {
             FaultPhase::Snapshot => {
                 for node in node.map_or(0..self.hosts.len(), |node| node..node + 1) {

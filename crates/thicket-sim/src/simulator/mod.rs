@@ -8,7 +8,6 @@ mod driver;
 mod faults;
 mod figures;
 mod healthy_path;
-mod lookahead;
 mod text;
 mod totals;
 mod utilization;
@@ -35,7 +34,6 @@ pub use disk::Disk;
 pub(crate) use figures::add_to_trees;
 pub use figures::{SimulatorFigures, TailLink};
 use healthy_path::HealthyPathChecker;
-use lookahead::{Lookahead, Output};
 use text::TextCache;
 pub use totals::ProtocolTotals;
 pub use utilization::AirtimeSample;
@@ -84,10 +82,6 @@ struct Host {
     condition: NodeCondition,
     /// Datagrams that arrived during a pause.
     socket_buffer: Vec<Arrival>,
-    /// What the node has produced and the simulation has not reached yet.
-    outputs: VecDeque<Output>,
-    /// The times of this node's remaining workload lines.
-    action_times_us: VecDeque<u64>,
     /// The node's latest [`Node::poll_timeout`].
     timeout_us: u64,
     /// The time of this node's valid entry in [`Simulator::timers`]; at most `timeout_us`.
@@ -129,7 +123,6 @@ pub struct Simulator<'a> {
     /// The text form of each message ID, so that it is formatted once.
     id_strings: FxHashMap<MessageId, Box<str>>,
     recorder: Recorder<'a>,
-    lookahead: Lookahead,
     delays: DelayTracer,
     healthy_paths: HealthyPathChecker<'a>,
     /// Draws the seed of each node start.
@@ -167,8 +160,6 @@ impl<'a> Simulator<'a> {
             detached_disk: empty_disk.clone(),
             condition: NodeCondition::default(),
             socket_buffer: Vec::new(),
-            outputs: VecDeque::new(),
-            action_times_us: VecDeque::new(),
             timeout_us: u64::MAX,
             timer_entry_us: u64::MAX,
             activity: (0, 0),
@@ -187,7 +178,6 @@ impl<'a> Simulator<'a> {
             text: TextCache::new(scenario.get_actions(), options.raw_text),
             id_strings: FxHashMap::default(),
             recorder: Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true }),
-            lookahead: Lookahead::default(),
             delays: DelayTracer::new(scenario),
             healthy_paths,
             seed_rng: Xoshiro256PlusPlus::seed_from_u64(!options.seed),
@@ -195,9 +185,6 @@ impl<'a> Simulator<'a> {
             arrival_filter: None,
             event_filter: None,
         };
-        for action in scenario.get_actions() {
-            simulator.hosts[action.node].action_times_us.push_back(action.at_us);
-        }
         for node in 0..scenario.nodes.len() {
             simulator.start_node(node)?;
         }
@@ -224,10 +211,7 @@ impl<'a> Simulator<'a> {
 
     /// Processes every event up to and including `time_us`.
     pub fn run_until_time(&mut self, time_us: u64) -> Result<(), SimulationError> {
-        self.lookahead.end_us = time_us;
-        let result = self.run_until(time_us, |_| false);
-        self.lookahead.end_us = 0;
-        result.map(drop)
+        self.run_until(time_us, |_| false).map(drop)
     }
 
     /// Evaluates `predicate` now and after each event. Returns `false` if it is still false at `deadline_us`.
