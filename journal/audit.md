@@ -87,5 +87,25 @@ Seeds 7 to 9, with 70 s of load each.
 | A started server holds other origins until its own logs are shown | clean | A user's own messages returned before the invitation, and were skipped |
 | Such messages are streamed | clean | Other members' messages preceded the creator's description, and were skipped |
 | They are streamed to a user whose join has returned | clean | Clean on seeds 8 and 9. Seed 7 omitted 40 messages in one of two runs |
+| The directory derives a membership from the server's own records | clean | Clean in 4 of 4 runs of seed 7, where the previous build failed 3 of 3 |
 
-Seed 7 restores a backup 8 s after a wipe. The list of such rooms is kept only in memory, which is the likely cause; it was not confirmed.
+**The cause.** The second and third builds kept a list of rooms whose description was missing, in memory. Seed 7 restarts a
+server 8 s after its wipe. In the three failing runs the 41, 51 and 18 omitted messages were all the server's own, and all had
+timeline positions before that restart: the client read them again from a process whose list was empty.
+
+| Option | Decision |
+|---|---|
+| Store the list | Rejected: the stream keeps a rule of access that sessions do not have |
+| Stop a stream at a message whose room is unknown | Rejected: it stops the user's other rooms too, until the creator's log arrives |
+| Count a user's own text as a join | Rejected: the directory would depend on order, and a start would scan texts |
+| Make the server's own log sufficient | Built |
+
+A declared join now makes its user a member and its server a subscriber, without the description or the invitation. The invited
+user of a direct room had no record of its own, so its first message is preceded by a declaration with a payload of 2 bytes. A
+direct room's messages from before this change have none, and a stream can still omit those after a wipe.
+
+Three more defects were found by reading the same path:
+
+- The application joined the recovered rooms, and had one tick to do so before the hold ended. The log now joins as it passes the record.
+- A server that started during a cut ended the hold by timeout, with none of its logs. It now holds again when they turn up.
+- A record applied while its room's subscription was being updated lost its mark, so the node could miss a join or a leave.

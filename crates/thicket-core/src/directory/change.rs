@@ -48,6 +48,17 @@ pub struct Plan {
 }
 
 impl Plan {
+    fn new(room: RoomId, user: &Arc<str>, priority: Priority, records: impl IntoIterator<Item = Record>) -> Self {
+        let build_draft = |record: Record| Draft {
+            room: if record.is_global() { RoomId::FEDERATION } else { room },
+            kind: MessageKind::Directory,
+            priority,
+            user: if record.is_global() { Arc::default() } else { user.clone() },
+            payload: record.encode().into(),
+        };
+        Self { room, drafts: records.into_iter().map(build_draft).collect() }
+    }
+
     /// Sends the records up to the first that is refused. Returns those sent, to be applied once they are committed,
     /// and the refusal. Call [`Subscription::update_node`](super::Subscription::update_node) afterwards in either case.
     pub fn send_records<S: Storage + 'static>(
@@ -76,14 +87,20 @@ impl Directory {
             Change::Join => self.plan_declaration(room, &author, true)?,
             Change::Leave => self.plan_declaration(room, &author, false)?,
         };
-        let build_draft = |record: Record| Draft {
-            room: if record.is_global() { RoomId::FEDERATION } else { room },
-            kind: MessageKind::Directory,
-            priority: Priority::Normal,
-            user: if record.is_global() { Arc::default() } else { user.clone() },
-            payload: record.encode().into(),
-        };
-        Ok(Plan { room, drafts: records.into_iter().map(build_draft).collect() })
+        Ok(Plan::new(room, user, Priority::Normal, records))
+    }
+
+    /// Returns the record that must precede a text of `priority` from `user`, if the user is in the direct room `room`
+    /// only by invitation. Otherwise the plan is empty.
+    pub fn plan_implicit_join(&self, room: RoomId, user: &Arc<str>, priority: Priority) -> Plan {
+        let author = UserId { server: self.server, name: user.clone() };
+        let is_joined = self.get_local_membership(room, user) == Membership::Joined;
+        let member = self.get_room(room).and_then(|room| room.users.get(&author));
+        let undeclared = member.filter(|member| is_joined && !member.declaration.is_joined);
+        // The version stays the same, so that a concurrent `Change::Leave` wins.
+        let record =
+            undeclared.map(|member| Record::DeclareUser(Declaration { is_joined: true, ..member.declaration }));
+        Plan::new(room, user, priority, record)
     }
 
     fn find_described_room(&self, id: RoomId) -> Result<(&Room, Access), ChangeError> {

@@ -4,9 +4,12 @@
 //! Every server knows the open rooms and their servers, but not their users, so a user joins an open room that its
 //! server is in at no cost. The name and the users of a private room travel only inside it.
 //!
+//! A server's own log declares each of its joins before the first message that it sends in the room. After a disk loss that
+//! log returns first, so the server and its users are in their rooms before any message of those rooms is shown.
+//!
 //! The application passes every shown or held message to [`Directory::apply_message`], again after a restart, and calls
 //! [`Subscription::update_node`] for each room that this returns. It makes a change with
-//! [`Directory::plan_change`] and [`Plan::send_records`].
+//! [`Directory::plan_change`] and [`Plan::send_records`], and sends [`Directory::plan_implicit_join`] before a user's text.
 
 mod change;
 mod record;
@@ -37,13 +40,23 @@ pub fn get_creator(room: RoomId) -> ServerId {
     ServerId((room.0 >> 32).wrapping_sub(1) as u16)
 }
 
-/// Returns the room to which `message` invites `server`, if it does.
-pub(crate) fn find_invitation(message: &Message, server: ServerId) -> Option<RoomId> {
-    let is_global_record = message.kind == MessageKind::Directory && message.room == RoomId::FEDERATION;
-    match is_global_record.then(|| Record::decode(&message.payload.bytes))?? {
-        Record::InviteServer { room, server: invited } if invited == server => Some(room),
-        _ => None,
+/// Returns the room to which `message` subscribes `server`, as an invitation or as that server's own creation or join.
+pub(crate) fn find_subscribed_room(message: &Message, server: ServerId) -> Option<RoomId> {
+    match decode_record(message)? {
+        Record::InviteServer { room, server: invited } => (invited == server).then_some(room),
+        _ if message.id.log.origin != server => None,
+        Record::Announce { nonce, .. } => Some(RoomId::from_creator(server, nonce)),
+        Record::DeclareServer { room, declaration, .. } => declaration.is_joined.then_some(room),
+        Record::Describe(_) => Some(message.room),
+        Record::DeclareUser(declaration) => declaration.is_joined.then_some(message.room),
+        Record::InviteUser(_) => None,
     }
+}
+
+/// Returns `None` unless `message` is a valid record in the room in which its type travels.
+fn decode_record(message: &Message) -> Option<Record> {
+    let record = (message.kind == MessageKind::Directory).then(|| Record::decode(&message.payload.bytes))?;
+    record.filter(|record| record.is_global() == (message.room == RoomId::FEDERATION))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -121,13 +134,20 @@ impl Room {
         self.description.as_ref()
     }
 
-    /// Returns `None` if `user` was never in this room, and for every user of an open room.
+    /// Returns `None` if `user` was never in this room, and for every user of an open room. Until the description has
+    /// arrived, it also does so for a user who has not declared a join.
     pub fn get_membership(&self, user: &UserId) -> Option<Membership> {
-        let access = self.description.as_ref()?.access;
-        match self.users.get(user)?.get_membership() {
-            Membership::Invited if access == Access::Direct => Some(Membership::Joined),
-            membership => Some(membership),
+        let access = self.description.as_ref().map(|description| description.access);
+        match (self.users.get(user)?.get_membership(), access) {
+            (Membership::Joined, _) | (Membership::Invited, Some(Access::Direct)) => Some(Membership::Joined),
+            (membership, access) => access.and(Some(membership)),
         }
+    }
+
+    /// A user's join implies an invitation of its server, which after a disk loss returns later.
+    fn has_server(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|member| member.get_membership() != Membership::Left)
+            || self.users.iter().any(|(user, member)| user.server == server && member.declaration.is_joined)
     }
 
     /// Lists the past and present users of a private room.
@@ -168,8 +188,7 @@ impl Directory {
 
     /// Returns whether this server is to receive the messages of `room`.
     pub fn is_subscribed(&self, room: RoomId) -> bool {
-        let member = self.get_room(room).and_then(|room| room.servers.get(&self.server));
-        member.is_some_and(|member| member.get_membership() != Membership::Left)
+        self.get_room(room).is_some_and(|room| room.has_server(self.server))
     }
 
     /// Returns the membership of this server's user `name` in the private room `room`.
@@ -179,23 +198,9 @@ impl Directory {
         membership.filter(|_| self.is_subscribed(room)).unwrap_or(Membership::Left)
     }
 
-    /// Returns whether `room` may be private and its creator's description has not arrived.
-    pub fn is_awaiting_description(&self, room: RoomId) -> bool {
-        room.is_created() && self.get_room(room).is_none_or(|room| !room.is_open && room.description.is_none())
-    }
-
-    /// Returns whether this server's user `name` has declared that it joined `room`, which needs no description.
-    pub fn has_declared_join(&self, room: RoomId, name: &Arc<str>) -> bool {
-        let user = UserId { server: self.server, name: name.clone() };
-        self.get_room(room).and_then(|room| room.users.get(&user)).is_some_and(|member| member.declaration.is_joined)
-    }
-
     /// Returns the room that `message` is about, unless it is not a valid record or does not concern this server.
     pub fn apply_message(&mut self, message: &Message) -> Option<RoomId> {
-        if message.kind != MessageKind::Directory {
-            return None;
-        }
-        let record = Record::decode(&message.payload.bytes)?;
+        let record = decode_record(message)?;
         let origin = message.id.log.origin;
         let (id, is_relevant) = match record {
             Record::Announce { nonce, .. } => (RoomId::from_creator(origin, nonce), true),
@@ -204,7 +209,7 @@ impl Directory {
             Record::Describe(_) => (message.room, origin == get_creator(message.room)),
             Record::InviteUser(_) | Record::DeclareUser(_) => (message.room, true),
         };
-        if !is_relevant || !id.is_created() || record.is_global() != (message.room == RoomId::FEDERATION) {
+        if !is_relevant || !id.is_created() {
             return None;
         }
 

@@ -111,6 +111,35 @@ fn invitation_reaches_server_that_leaves_concurrently() {
     }
 }
 
+#[test]
+fn own_records_alone_restore_membership_of_user_who_has_written() {
+    for access in [Access::InviteOnly, Access::Direct] {
+        let mut servers = Servers::with_room(access);
+        servers.apply_change(1, "a", Change::Join).unwrap();
+        for _ in 0..2 {
+            let plan = servers.directories[1].plan_implicit_join(ROOM, &"a".into(), Priority::Normal);
+            plan.drafts.into_iter().for_each(|draft| servers.send_draft(1, draft));
+        }
+        servers.records.retain(|record| record.id.log.origin == ServerId(1));
+        assert_eq!(servers.records.len(), 1);
+        assert_eq!(find_subscribed_room(&servers.records[0], ServerId(1)), Some(ROOM));
+        assert_eq!(find_subscribed_room(&servers.records[0], ServerId(2)), None);
+        let mut recovered = Directory::new(ServerId(1));
+        recovered.apply_message(&servers.records[0]);
+        assert_eq!(recovered.get_local_membership(ROOM, &"a".into()), Membership::Joined);
+        assert_eq!(recovered.get_local_membership(ROOM, &"b".into()), Membership::Left);
+    }
+}
+
+#[test]
+fn leave_overrides_concurrent_implicit_join() {
+    let mut servers = Servers::with_room(Access::Direct);
+    let plan = servers.directories[1].plan_implicit_join(ROOM, &"a".into(), Priority::Normal);
+    servers.apply_change(1, "a", Change::Leave).unwrap();
+    plan.drafts.into_iter().for_each(|draft| servers.send_draft(1, draft));
+    assert!(!servers.directories[1].is_subscribed(ROOM));
+}
+
 proptest! {
     #[test]
     fn servers_converge_whatever_the_order_of_records(

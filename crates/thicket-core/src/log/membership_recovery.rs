@@ -10,7 +10,7 @@ use crate::storage::Store;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum MembershipRecovery {
     Running,
-    /// The own logs are shown. The application has until the next call to join the rooms that they name.
+    /// The own logs are shown, and their rooms joined. The application has until the next call to apply their leaves.
     Applying,
     Finished,
 }
@@ -24,12 +24,24 @@ impl Logs {
         self.has_directory_records && self.membership_recovery != MembershipRecovery::Finished
     }
 
+    fn are_own_logs_shown(&self) -> bool {
+        let mut own_logs = self.list_origin_logs(self.server).iter().map(|&index| &self[index].state);
+        self.is_sealed() && own_logs.all(|state| state.shown_end == state.known_end)
+    }
+
+    /// Holds other origins again if more of the own logs has turned up, as it does after a start during a partition.
+    pub(super) fn resume_membership_recovery(&mut self) {
+        let is_incomplete =
+            |&index: &LogIndex| index != self.current && self[index].state.shown_end < self[index].state.known_end;
+        if self.has_directory_records && self.list_origin_logs(self.server).iter().any(is_incomplete) {
+            self.membership_recovery = MembershipRecovery::Running;
+        }
+    }
+
     /// Called periodically.
     pub fn advance_membership_recovery(&mut self, store: &mut Store) {
-        let mut own_logs = self.list_origin_logs(self.server).iter().map(|&index| &self[index].state);
-        let is_complete = self.is_sealed() && own_logs.all(|state| state.shown_end == state.known_end);
         let was_holding = self.is_holding_other_origins();
-        self.membership_recovery = match (self.membership_recovery, is_complete) {
+        self.membership_recovery = match (self.membership_recovery, self.are_own_logs_shown()) {
             (MembershipRecovery::Finished, _) | (MembershipRecovery::Applying, true) => MembershipRecovery::Finished,
             (MembershipRecovery::Running, true) => MembershipRecovery::Applying,
             (_, false) => MembershipRecovery::Running,

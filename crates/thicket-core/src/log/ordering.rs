@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{LogIndex, Logs};
-use crate::directory::find_invitation;
+use crate::directory::find_subscribed_room;
 use crate::event::Event;
 use crate::message::{Delivery, Gap, Message, MessageKind, ServerId};
 use crate::range_set::OPEN_END;
@@ -56,6 +56,7 @@ impl Logs {
 
     /// Returns whether `shown_end` moved.
     fn advance_log(&mut self, store: &mut Store, index: LogIndex) -> bool {
+        self.resume_membership_recovery();
         if self.is_log_on_hold(index) {
             return false;
         }
@@ -68,8 +69,10 @@ impl Logs {
                 if !self.pass_message(store, index, message) {
                     break 'runs;
                 }
-                // Joining before the log advances keeps the messages that follow an invitation in send order.
-                if find_invitation(message, self.server).is_some_and(|room| self.store_membership(store, room, true)) {
+                // Joining before the log advances keeps the messages that follow the record in send order.
+                if find_subscribed_room(message, self.server)
+                    .is_some_and(|room| self.store_membership(store, room, true))
+                {
                     self.edit_state(index).shown_end += 1;
                     continue 'runs;
                 }

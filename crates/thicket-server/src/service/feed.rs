@@ -1,6 +1,6 @@
 //! The recent end of the timeline and recent notices, from which all waiting clients are served without a query.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use thicket_core::{MessageId, RoomId};
@@ -8,7 +8,7 @@ use thicket_store::client::accounts::get_access_version;
 use thicket_store::timeline::Cursor;
 
 use super::session::AccessVersion;
-use super::{Entry, Item, MessageView, PageQuery, PresenceView, Result, Service, Session, lock_mutex};
+use super::{Entry, PageQuery, PresenceView, Result, Service, Session};
 
 const ENTRY_CAPACITY: usize = 256;
 const NOTICE_CAPACITY: usize = 1024;
@@ -61,24 +61,12 @@ pub(super) struct Feed {
     notice_count: u64,
     access_version: AccessVersion,
     pub is_catching_up: bool,
-    /// The private rooms with messages that preceded the room's description. After a disk loss a server rejoins its rooms
-    /// from its own records, which can be before the creator's records arrive.
-    early_rooms: BTreeSet<RoomId>,
 }
 
 impl Feed {
     pub fn new(end: Cursor) -> Self {
-        let (entries, notices, early_rooms) = Default::default();
-        Self {
-            start: end,
-            end,
-            entries,
-            notices,
-            notice_count: 0,
-            access_version: (0, 0),
-            is_catching_up: true,
-            early_rooms,
-        }
+        let (entries, notices) = Default::default();
+        Self { start: end, end, entries, notices, notice_count: 0, access_version: (0, 0), is_catching_up: true }
     }
 
     /// Returns `None` unless `cursor` is known to be valid and recent.
@@ -125,14 +113,6 @@ impl Service {
         });
     }
 
-    /// Returns whether `session` may read `message` although its room's description had not arrived before it.
-    fn may_read_early(&self, session: &Session, message: &MessageView) -> bool {
-        session.user.as_ref().is_none_or(|user| {
-            message.origin == self.context.config.name && **user == message.user
-                || lock_mutex(&self.directory).directory.has_declared_join(message.room_id, user)
-        })
-    }
-
     /// Brings the feed up to date with the database.
     pub(super) async fn publish_timeline(self: &Arc<Self>) -> Result<()> {
         let _guard = self.publishing_lock.lock().await;
@@ -142,14 +122,7 @@ impl Service {
             // Read after the page, so that no client gets an entry that was saved after it lost access.
             let account_version = self.read_database(|_, connection| get_access_version(connection)).await?;
             let directory_version = self.get_directory_version();
-            let rooms = page.entries.iter().filter_map(|entry| match &entry.item {
-                Item::Message(message) => Some(message.room_id),
-                Item::Gap(_) => None,
-            });
-            let early_rooms: Vec<_> =
-                rooms.filter(|&room| lock_mutex(&self.directory).directory.is_awaiting_description(room)).collect();
             self.feed.send_if_modified(|feed| {
-                feed.early_rooms.extend(early_rooms);
                 let previous = (feed.end, feed.access_version);
                 (feed.end, feed.access_version) = (page.end, (account_version, directory_version));
                 feed.entries.extend(page.entries);
@@ -171,9 +144,9 @@ impl Service {
 
     /// Returns what `session` can see after `position`, and advances both. Cancelling it loses no entry or notice.
     pub async fn read_updates(self: &Arc<Self>, session: &mut Session, position: &mut FeedPosition) -> Result<Updates> {
-        let (recent_entries, feed_end, access_version, early_rooms) = {
+        let (recent_entries, feed_end, access_version) = {
             let feed = self.feed.borrow();
-            (feed.list_entries_after(position.cursor), feed.end, feed.access_version, feed.early_rooms.clone())
+            (feed.list_entries_after(position.cursor), feed.end, feed.access_version)
         };
         let previous_version = session.access_version;
         self.refresh_session(session, access_version).await?;
@@ -182,23 +155,14 @@ impl Service {
             Some(entries) => (entries, feed_end),
             None => {
                 let query = PageQuery::new(Some(position.cursor), false, BATCH_MESSAGE_COUNT);
-                let page = self
-                    .read_page(PageQuery {
-                        rooms: Some(
-                            rooms.iter().chain(&early_rooms).copied().collect::<BTreeSet<_>>().into_iter().collect(),
-                        ),
-                        ..query
-                    })
-                    .await?;
+                let page = self.read_page(PageQuery { rooms: Some(rooms.clone()), ..query }).await?;
                 // Beyond the feed's end there may be messages of a room that `session` does not have yet.
                 let last = std::cmp::max_by_key(feed_end, position.cursor, |cursor| cursor.position);
                 (page.entries, std::cmp::min_by_key(page.end, last, |cursor| cursor.position))
             }
         };
-        let is_early_message = |entry: &Entry| matches!(&entry.item, Item::Message(message) if early_rooms.contains(&message.room_id) && self.may_read_early(session, message));
         entries.retain(|entry| {
-            entry.cursor.position <= cursor.position
-                && (is_early_message(entry) || rooms.iter().any(|&room| self.is_entry_in_room(entry, room)))
+            entry.cursor.position <= cursor.position && rooms.iter().any(|&room| self.is_entry_in_room(entry, room))
         });
 
         let feed = self.feed.borrow();

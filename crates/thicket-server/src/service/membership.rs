@@ -1,6 +1,6 @@
 //! Changes rooms, and keeps the node's subscriptions equal to the directory.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use thicket_core::directory::{Access, Change, Description, Directory, HistoryScope, Membership, UserId};
@@ -13,20 +13,20 @@ use crate::driver::SqliteNode;
 pub(super) struct DirectoryState {
     /// Holds only committed records.
     pub directory: Directory,
-    /// The rooms whose subscription may differ from `directory`.
-    changed_rooms: BTreeSet<RoomId>,
+    /// The rooms whose subscription may differ from `directory`, each with the version of its last change.
+    changed_rooms: BTreeMap<RoomId, u64>,
     version: u64,
 }
 
 impl DirectoryState {
     pub fn new(server: ServerId) -> Self {
-        Self { directory: Directory::new(server), changed_rooms: BTreeSet::new(), version: 0 }
+        Self { directory: Directory::new(server), changed_rooms: BTreeMap::new(), version: 0 }
     }
 
     pub fn apply_message(&mut self, message: &Message) {
         if let Some(room) = self.directory.apply_message(message) {
-            self.changed_rooms.insert(room);
             self.version += 1;
+            self.changed_rooms.insert(room, self.version);
         }
     }
 }
@@ -121,7 +121,7 @@ impl Service {
     pub(super) async fn update_changed_subscriptions(&self) -> Result<()> {
         let _guard = self.room_change_lock.lock().await;
         let changed_rooms = lock_mutex(&self.directory).changed_rooms.clone();
-        for room in changed_rooms {
+        for (room, version) in changed_rooms {
             // After a lost disk, a recovered record of leaving may override a newer join. Local users then join again.
             if self.update_subscription(room, HistoryScope::Full).await? {
                 match self.commit_change(room, Arc::default(), Change::Join, false).await {
@@ -130,7 +130,11 @@ impl Service {
                 }
                 self.update_subscription(room, HistoryScope::Full).await?;
             }
-            lock_mutex(&self.directory).changed_rooms.remove(&room);
+            // A concurrent `publish_timeline` may have applied another record of the room.
+            let changed_rooms = &mut lock_mutex(&self.directory).changed_rooms;
+            if changed_rooms.get(&room) == Some(&version) {
+                changed_rooms.remove(&room);
+            }
         }
         Ok(())
     }

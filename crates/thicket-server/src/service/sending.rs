@@ -7,7 +7,7 @@ use thicket_codec::MAX_TEXT_BYTES;
 use thicket_core::{Draft, MessageId, MessageKind, Priority, RoomId, SendError};
 use thicket_store::client::messages::{self, SentMessage};
 
-use super::{Error, Result, Service, Session};
+use super::{Error, Result, Service, Session, lock_mutex};
 use crate::driver::SqliteNode;
 
 const MAX_KEY_BYTES: usize = 255;
@@ -54,6 +54,7 @@ impl Service {
         let payload = tokio::task::spawn_blocking(move || codec.encode_text(&body)).await?;
         let payload = payload.map_err(|error| Error::Invalid(format!("body: {error}")))?;
 
+        let implicit_join = lock_mutex(&self.directory).directory.plan_implicit_join(room, &user, priority);
         let operation = move |node: &mut SqliteNode, now| -> Result<SentMessage, SendError> {
             if let Some(key) = &idempotency_key
                 && let Some(sent) = node
@@ -62,6 +63,7 @@ impl Service {
             {
                 return Ok(sent);
             }
+            implicit_join.send_records(node, now).1?;
             let id =
                 node.send_message(now, Draft { room, kind: MessageKind::Text, priority, user: user.clone(), payload })?;
             let sent = SentMessage {

@@ -9,5 +9,6 @@ mod hints;
 mod link_reports;
 mod operations;
 mod overload;
+mod room_recovery;
 mod support;
 mod tree_reports;

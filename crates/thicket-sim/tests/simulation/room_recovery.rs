@@ -1,0 +1,54 @@
+//! A server that lost its disk is in its run-time rooms again before it shows their messages.
+
+use std::sync::Arc;
+
+use thicket_core::directory::{Access, Change, Description, Directory, UserId};
+use thicket_core::{Delivery, Draft, Message, MessageKind, Priority, RoomId, ServerId, TimelineEntry};
+use thicket_sim::scenario::NodeFault;
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+const ROOM: RoomId = RoomId::from_creator(ServerId(0), 7);
+const USER: &str = "amina";
+
+/// Returns the records by which `node`, which knows `known_records`, makes `change`.
+fn send_change(simulator: &mut Simulator, node: u16, known_records: &[Message], change: Change) -> Vec<Message> {
+    let mut directory = Directory::new(ServerId(node));
+    for record in known_records {
+        directory.apply_message(record);
+    }
+    let plan = directory.plan_change(ROOM, &Arc::from(USER), change).unwrap();
+    simulator.call_node(node.into(), |core, now| plan.send_records(core, now).0).unwrap().unwrap()
+}
+
+#[test]
+fn wiped_server_shows_its_own_join_before_the_messages_of_a_private_room() {
+    for cut_duration_s in [1.0, 3600.0] {
+        let (mut scenario, wipe_time_s) = (build_chain(3, 1200), START_S + 1200.0);
+        // The join is behind a backlog in the server's own log, so that the other logs return first.
+        scenario.add_load(START_S..START_S + 200.0, 1.0, 2..3);
+        scenario.add_node_fault(wipe_time_s, Some(60.0), 2, NodeFault::Wipe);
+        scenario.add_cut(wipe_time_s, cut_duration_s, 1);
+        let mut simulator = start_simulator(&scenario);
+
+        run_until_second(&mut simulator, START_S);
+        let description = Description { name: "medical".to_owned(), access: Access::InviteOnly, is_urgent: false };
+        let invitees = [1, 2].map(|server| UserId { server: ServerId(server), name: USER.into() }).to_vec();
+        let records = send_change(&mut simulator, 0, &[], Change::Create { description, invitees });
+        run_until_second(&mut simulator, START_S + 600.0);
+        let [_, join_id] = [1, 2].map(|node| send_change(&mut simulator, node, &records, Change::Join)[0].id);
+        let (kind, priority, payload) = (MessageKind::Text, Priority::Normal, b"private".to_vec().into());
+        let draft = Draft { room: ROOM, kind, priority, user: USER.into(), payload };
+        let text_id = simulator.call_node(1, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+
+        run_until_second(&mut simulator, wipe_time_s + cut_duration_s + 7200.0);
+        let timeline = simulator.get_disk(2).contents.get_timeline();
+        let [join_index, text_index] = [join_id, text_id]
+            .map(|id| timeline.iter().position(|entry| *entry == TimelineEntry::Message(id, Delivery::InOrder)));
+        assert!(
+            join_index.is_some() && join_index < text_index,
+            "cut_duration_s={cut_duration_s} join_index={join_index:?} text_index={text_index:?}"
+        );
+    }
+}
