@@ -52,14 +52,22 @@ mod x86 {
         let mut sums = [[_mm512_setzero_si512(); 4]; 2];
         for (pairs, inputs) in levels.as_chunks::<2>().0.iter().zip(inputs.as_chunks::<2>().0) {
             for ((sums, &pair), &input) in sums.iter_mut().zip(pairs).zip(inputs) {
-                let (mut lanes, input) = (must_cast(pair), _mm512_set1_epi32(must_cast(input)));
-                for sum in sums {
-                    *sum = _mm512_dpwssd_epi32(*sum, _mm512_and_si512(lanes, _mm512_set1_epi16(15)), input);
-                    lanes = _mm512_srli_epi16::<4>(lanes);
-                }
+                let (lanes, input) = (must_cast(pair), _mm512_set1_epi32(must_cast(input)));
+                sums[0] = _mm512_dpwssd_epi32(sums[0], _mm512_and_si512(lanes, _mm512_set1_epi16(15)), input);
+                sums[1] = _mm512_dpwssd_epi32(sums[1], _mm512_srli_epi16::<4>(lanes), input);
+                sums[2] = _mm512_dpwssd_epi32(sums[2], _mm512_srli_epi16::<8>(lanes), input);
+                sums[3] = _mm512_dpwssd_epi32(sums[3], _mm512_srli_epi16::<12>(lanes), input);
             }
         }
-        must_cast([0, 1, 2, 3].map(|index| _mm512_add_epi32(sums[0][index], sums[1][index])))
+        let [mut sums, other_sums] = sums;
+        for (sum, other) in sums.iter_mut().zip(other_sums) {
+            *sum = _mm512_add_epi32(*sum, other);
+        }
+        // Nibbles 1 and 2 were not masked, so each of their sums includes 16 times the next, modulo 2^32.
+        for index in [1, 2] {
+            sums[index] = _mm512_sub_epi32(sums[index], _mm512_slli_epi32::<4>(sums[index + 1]));
+        }
+        must_cast(sums)
     }
 
     #[target_feature(enable = "avx2")]

@@ -160,10 +160,11 @@ impl Model {
 
     fn encode_tokens(&self, text: &str, mut observer: impl FnMut(Decision)) -> Encoder {
         let sections = self.get_sections();
-        let mut predictor = Predictor::new(sections);
+        let tokens = sections.get_vocabulary().tokenize_text(&normalize_text(text));
+        let mut predictor = Predictor::new(sections, &tokens);
         let mut encoder = Encoder::new();
         encoder.encode_bit(true, RAW_PROBABILITY);
-        for token in sections.get_vocabulary().tokenize_text(&normalize_text(text)) {
+        for token in &tokens {
             encoder.skip_end();
             predictor.code_token(|mask, evidence| {
                 let bit = token & mask != 0;
@@ -178,7 +179,7 @@ impl Model {
 
     fn decode_tokens(&self, mut decoder: Decoder) -> Result<Vec<u8>, DecodeError> {
         let sections = self.get_sections();
-        let mut predictor = Predictor::new(sections);
+        let mut predictor = Predictor::new(sections, &[]);
         while !decoder.check_end() {
             predictor
                 .code_token(|_, evidence| decoder.decode_bit(evidence.compute_probability(sections.mixer_weights)));

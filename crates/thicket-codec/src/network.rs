@@ -3,6 +3,8 @@
 //! Layer weights have 4 bits, because reading them from the cache is what limits the speed. Activations have 16 bits,
 //! 10 of them fractional. The exporter folds the change from base e to base 2 into the gate and output layers.
 
+use std::ops::Range;
+
 use multiversion::multiversion;
 
 use crate::FormatError;
@@ -54,6 +56,7 @@ impl<'a> Embedding<'a> {
 /// 4-bit levels in the blocks of [`crate::kernel`], then a 32-bit scale for each row, then a 32-bit bias for each.
 /// A weight is `(2 * level - 15) * scale`.
 struct Layer<'a> {
+    column_count: usize,
     levels: &'a [u8],
     scales: &'a [[u8; 4]],
     biases: &'a [[u8; 4]],
@@ -62,18 +65,36 @@ struct Layer<'a> {
 impl<'a> Layer<'a> {
     fn parse(section: &mut &'a [u8], row_count: usize, column_count: usize) -> Result<Self, FormatError> {
         Ok(Self {
+            column_count,
             levels: take_bytes(section, row_count * column_count / 2)?,
             scales: take_bytes(section, row_count * 4)?.as_chunks().0,
             biases: take_bytes(section, row_count * 4)?.as_chunks().0,
         })
     }
 
-    fn compute_outputs(&self, inputs: &[i16]) -> Vec<i32> {
-        let mut outputs = Vec::with_capacity(self.biases.len());
-        for block in self.levels.chunks_exact(BLOCK_ROWS * inputs.len() / 2) {
-            outputs.extend(multiply_block(block, inputs));
+    /// Adds the products of `columns` to `sums`. Like all inputs and outputs of a layer, `inputs` and `sums` hold one
+    /// vector for each step. Each block serves all steps while it is in the L1 cache.
+    fn add_products(&self, columns: Range<usize>, inputs: &[i16], sums: &mut [i32]) {
+        for (block_index, block) in self.levels.chunks(self.column_count * BLOCK_ROWS / 2).enumerate() {
+            let block = &block[columns.start * BLOCK_ROWS / 2..columns.end * BLOCK_ROWS / 2];
+            for (inputs, sums) in inputs.chunks(self.column_count).zip(sums.chunks_mut(self.biases.len())) {
+                let products = multiply_block(block, &inputs[columns.clone()]);
+                let sums = &mut sums.as_chunks_mut::<BLOCK_ROWS>().0[block_index];
+                sums.iter_mut().zip(&products).for_each(|(sum, product)| *sum += product);
+            }
         }
-        scale_sums(&mut outputs, inputs, self.scales, self.biases);
+    }
+
+    fn create_sums(&self, inputs: &[i16]) -> Vec<i32> {
+        vec![0; inputs.len() / self.column_count * self.biases.len()]
+    }
+
+    fn compute_outputs(&self, inputs: &[i16]) -> Vec<i32> {
+        let mut outputs = self.create_sums(inputs);
+        self.add_products(0..self.column_count, inputs, &mut outputs);
+        for (inputs, sums) in inputs.chunks(self.column_count).zip(outputs.chunks_mut(self.biases.len())) {
+            scale_sums(sums, inputs, self.scales, self.biases);
+        }
         outputs
     }
 
@@ -90,8 +111,8 @@ pub(crate) struct Network<'a> {
     hidden: Layer<'a>,
     projection: Layer<'a>,
     output: Layer<'a>,
-    /// The token embedding, the pair embedding and the LSTM output.
-    features: Vec<i16>,
+    /// The last output of the LSTM.
+    state: Vec<i16>,
     cells: Vec<i32>,
 }
 
@@ -119,32 +140,43 @@ impl<'a> Network<'a> {
             hidden: Layer::parse(section, hidden_width, feature_count)?,
             projection: Layer::parse(section, output_width, hidden_width)?,
             output: Layer::parse(section, VOCABULARY_SIZE, output_width)?,
-            features: vec![0; feature_count],
+            state: vec![0; state_width],
             cells: vec![0; state_width],
         };
         if section.is_empty() { Ok(network) } else { Err(build_error("it is longer than its dimensions require")) }
     }
 
-    /// Returns the cumulative weights of the token after `history`: element `i` is the sum over the tokens below `i`.
+    /// Returns the logits of the token at each index in `steps`, given the `tokens` before it.
     ///
-    /// Each call advances the state, so `history` must start empty and grow by one token from call to call.
-    pub(crate) fn predict_token(&mut self, history: &[Token]) -> Vec<u64> {
-        self.embed_last_tokens(history);
-        let mut gates = self.gates.compute_outputs(&self.features);
-        let state_start = self.features.len() - self.cells.len();
-        update_state(&mut gates, &mut self.cells, &mut self.features[state_start..]);
-        let hidden = self.hidden.compute_activations(&self.features, 0);
-        let logits = self.output.compute_outputs(&self.projection.compute_activations(&hidden, -ACTIVATION_LIMIT));
-        accumulate_weights(logits)
+    /// Each call advances the state, so `steps` must start at 0 or at the end of the previous call.
+    pub(crate) fn compute_logits(&mut self, tokens: &[Token], steps: Range<usize>) -> Vec<i32> {
+        // The features of a step are the token embedding, the pair embedding and the LSTM output.
+        let feature_count = self.gates.column_count;
+        let state_start = feature_count - self.state.len();
+        let mut features = vec![0; steps.len() * feature_count];
+        for (step, features) in steps.zip(features.chunks_mut(feature_count)) {
+            self.embed_last_tokens(&tokens[..step], features);
+        }
+        let mut gates = self.gates.create_sums(&features);
+        self.gates.add_products(0..state_start, &features, &mut gates);
+        for (features, gates) in features.chunks_mut(feature_count).zip(gates.chunks_mut(self.gates.biases.len())) {
+            features[state_start..].copy_from_slice(&self.state);
+            self.gates.add_products(state_start..feature_count, features, gates);
+            scale_sums(gates, features, self.gates.scales, self.gates.biases);
+            update_state(gates, &mut self.cells, &mut self.state);
+            features[state_start..].copy_from_slice(&self.state);
+        }
+        let hidden = self.hidden.compute_activations(&features, 0);
+        self.output.compute_outputs(&self.projection.compute_activations(&hidden, -ACTIVATION_LIMIT))
     }
 
     /// Before the start of the text stands the last token of the vocabulary, the byte 0xff, which UTF-8 never uses.
-    fn embed_last_tokens(&mut self, history: &[Token]) {
+    fn embed_last_tokens(&self, history: &[Token], features: &mut [i16]) {
         let vocabulary_size = VOCABULARY_SIZE as u32;
         let get_token = |age| history.iter().nth_back(age).map_or(vocabulary_size - 1, |&token| u32::from(token));
         let pair_hash = (get_token(1) * vocabulary_size + get_token(0)).wrapping_mul(PAIR_HASH_MULTIPLIER);
         let pair_index = (u64::from(pair_hash) * self.pair_embedding.scales.len() as u64) >> 32;
-        let (token_features, other_features) = self.features.split_at_mut(self.token_embedding.column_count);
+        let (token_features, other_features) = features.split_at_mut(self.token_embedding.column_count);
         self.token_embedding.read_row(get_token(0) as usize, token_features);
         self.pair_embedding.read_row(pair_index as usize, &mut other_features[..self.pair_embedding.column_count]);
     }
@@ -182,11 +214,11 @@ fn update_state(gates: &mut [i32], cells: &mut [i32], states: &mut [i16]) {
 
 /// Returns 0, then the running sum of the softmax weights of `logits`. Every weight is at least 1.
 #[multiversion(targets("x86_64+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
-fn accumulate_weights(mut logits: Vec<i32>) -> Vec<u64> {
+pub(crate) fn accumulate_weights(logits: &mut [i32]) -> Vec<u64> {
     let maximum = logits.iter().copied().fold(i32::MIN, i32::max);
     logits.iter_mut().for_each(|logit| *logit = compute_negative_exp2((maximum - *logit) as u32) as i32 + 1);
     let (mut cumulative_weights, mut total) = (vec![0; logits.len() + 1], 0);
-    for (cumulative_weight, &weight) in cumulative_weights[1..].iter_mut().zip(&logits) {
+    for (cumulative_weight, &weight) in cumulative_weights[1..].iter_mut().zip(&*logits) {
         total += weight as u64;
         *cumulative_weight = total;
     }

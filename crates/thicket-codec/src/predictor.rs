@@ -4,14 +4,20 @@ use crate::counts::{self, RECENT_ORDERS, Record, TABLE_CONTEXTS};
 use crate::file_format::Sections;
 use crate::fixed_point::compute_log2;
 use crate::mixer::{CONTEXT_COUNT, DecisionKind, MixerInput};
-use crate::network::Network;
-use crate::vocabulary::Token;
+use crate::network::{Network, accumulate_weights};
+use crate::vocabulary::{Token, VOCABULARY_SIZE};
 
 const LONG_WORD_BYTES: usize = 3;
+/// The network predicts this many known tokens in one pass over its weights.
+const BATCH_TOKENS: usize = 16;
 
 pub(crate) struct Predictor<'a> {
     network: Network<'a>,
     sections: Sections<'a>,
+    known_tokens: &'a [Token],
+    /// The logits of the last batch of tokens, and how many of them are used.
+    logits: Vec<i32>,
+    used_logit_count: usize,
     history: Vec<Token>,
     /// The bytes of the tokens of `history`.
     text: Vec<u8>,
@@ -19,9 +25,19 @@ pub(crate) struct Predictor<'a> {
 }
 
 impl<'a> Predictor<'a> {
-    pub(crate) fn new(sections: Sections<'a>) -> Self {
+    /// `known_tokens` is either empty or all tokens of the text. The predictions are the same, but faster with them.
+    pub(crate) fn new(sections: Sections<'a>, known_tokens: &'a [Token]) -> Self {
         let network = sections.create_network();
-        Self { network, sections, history: Vec::new(), text: Vec::new(), mixer_input: MixerInput::default() }
+        Self {
+            network,
+            sections,
+            known_tokens,
+            logits: Vec::new(),
+            used_logit_count: 0,
+            history: Vec::new(),
+            text: Vec::new(),
+            mixer_input: MixerInput::default(),
+        }
     }
 
     /// Returns the normalized text that has been coded so far.
@@ -33,7 +49,7 @@ impl<'a> Predictor<'a> {
     ///
     /// `code_bit` returns the value of the bit. The vocabulary is sorted, so each decision splits an alphabetic range.
     pub(crate) fn code_token(&mut self, mut code_bit: impl FnMut(Token, &MixerInput) -> bool) -> Token {
-        let cumulative_weights = self.network.predict_token(&self.history);
+        let cumulative_weights = self.predict_token();
         let recent_records = RECENT_ORDERS.map(|order| counts::collect_recent_records(&self.history, order));
         let mut contexts: [&[Record]; CONTEXT_COUNT] = std::array::from_fn(|index| match TABLE_CONTEXTS.get(index) {
             Some(&context) => counts::find_table_records(self.sections.table, &self.text, context),
@@ -55,6 +71,20 @@ impl<'a> Predictor<'a> {
         self.history.push(start as Token);
         self.text.extend(self.sections.get_vocabulary().get_bytes(start as Token));
         start as Token
+    }
+
+    /// Returns the cumulative weights of the next token: element `i` is the sum over the tokens below `i`.
+    fn predict_token(&mut self) -> Vec<u64> {
+        if self.used_logit_count == self.logits.len() {
+            let step = self.history.len();
+            self.logits = match self.known_tokens {
+                [] => self.network.compute_logits(&self.history, step..step + 1),
+                tokens => self.network.compute_logits(tokens, step..tokens.len().min(step + BATCH_TOKENS)),
+            };
+            self.used_logit_count = 0;
+        }
+        self.used_logit_count += VOCABULARY_SIZE;
+        accumulate_weights(&mut self.logits[self.used_logit_count - VOCABULARY_SIZE..self.used_logit_count])
     }
 
     /// Classifies the decision among the tokens `start..end`. Those that continue a word sort after all others.

@@ -84,7 +84,7 @@ fn collect_decisions<'a>(
 ) -> Vec<(MixerInput, bool)> {
     let mut decisions = Vec::new();
     for tokens in messages {
-        let mut predictor = Predictor::new(Sections { table, ..base });
+        let mut predictor = Predictor::new(Sections { table, ..base }, tokens);
         for token in tokens {
             predictor.code_token(|mask, evidence| {
                 let bit = token & mask != 0;
