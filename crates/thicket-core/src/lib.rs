@@ -1,6 +1,7 @@
 //! The Thicket protocol as a state machine without I/O, clocks or unseeded randomness. Start at [`Node`].
 
 mod admission;
+mod bit_set;
 mod catch_up;
 mod config;
 pub mod directory;

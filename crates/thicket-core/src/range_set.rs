@@ -2,23 +2,18 @@
 
 use std::ops::Range;
 
-use range_collections::range_set::RangeSetRange;
+use smallvec::SmallVec;
 
 /// The end of a range that has no upper bound. It is never a valid sequence number.
 pub(crate) const OPEN_END: u32 = u32::MAX;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct RangeSet(range_collections::RangeSet<[u32; 4]>);
-
-impl Default for RangeSet {
-    fn default() -> Self {
-        Self(range_collections::RangeSet::empty())
-    }
-}
+/// The start and the end of each maximal range, in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct RangeSet(SmallVec<[u32; 4]>);
 
 impl From<Range<u32>> for RangeSet {
     fn from(range: Range<u32>) -> Self {
-        Self(RangeSetRange::Range(range).into())
+        if range.is_empty() { Self::default() } else { Self(SmallVec::from_slice(&[range.start, range.end])) }
     }
 }
 
@@ -36,12 +31,12 @@ impl RangeSet {
     }
 
     pub fn contains(&self, value: u32) -> bool {
-        self.0.contains(&value)
+        self.find_range(value).is_some()
     }
 
     /// Iterates over the maximal ranges in ascending order.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Range<u32>> + ExactSizeIterator {
-        self.0.boundaries().chunks_exact(2).map(|pair| pair[0]..pair[1])
+        self.0.chunks_exact(2).map(|pair| pair[0]..pair[1])
     }
 
     pub fn get_first(&self) -> Option<Range<u32>> {
@@ -50,7 +45,7 @@ impl RangeSet {
 
     /// Returns the smallest range that contains the set, or `0..0` for the empty set.
     pub fn get_span(&self) -> Range<u32> {
-        match self.0.boundaries() {
+        match self.0.as_slice() {
             [start, .., end] => *start..*end,
             _ => 0..0,
         }
@@ -58,7 +53,7 @@ impl RangeSet {
 
     /// Returns the maximal range that contains `value`.
     pub fn find_range(&self, value: u32) -> Option<Range<u32>> {
-        let boundaries = self.0.boundaries();
+        let boundaries = self.0.as_slice();
         let index = boundaries.partition_point(|&boundary| boundary <= value);
         (index % 2 == 1).then(|| boundaries[index - 1]..boundaries[index])
     }
@@ -68,34 +63,110 @@ impl RangeSet {
     }
 
     pub fn insert(&mut self, range: Range<u32>) {
-        self.union_with(&range.into());
+        self.set_membership(range, true);
     }
 
     pub fn remove(&mut self, range: Range<u32>) {
-        self.subtract(&range.into());
+        self.set_membership(range, false);
+    }
+
+    fn set_membership(&mut self, range: Range<u32>, is_member: bool) {
+        if range.is_empty() {
+            return;
+        }
+        let mut replaced = self.0.partition_point(|&boundary| boundary < range.start)
+            ..self.0.partition_point(|&boundary| boundary <= range.end);
+        // A value is a member if an odd number of boundaries precedes it.
+        for (preceding_count, boundary) in [(replaced.start, range.start), (replaced.end, range.end)] {
+            if (preceding_count % 2 == 1) != is_member {
+                if replaced.is_empty() {
+                    self.0.insert(replaced.start, boundary);
+                } else {
+                    self.0[replaced.start] = boundary;
+                }
+                replaced.start += 1;
+            }
+        }
+        if !replaced.is_empty() {
+            self.0.drain(replaced);
+        }
     }
 
     pub fn union_with(&mut self, other: &Self) {
-        if !other.is_empty() {
-            self.0.union_with(&other.0);
+        match other.0[..] {
+            [] => {}
+            [start, end] => self.insert(start..end),
+            _ => *self = self.merge_sets(other, |is_own, is_other| is_own || is_other),
         }
     }
 
     pub fn subtract(&mut self, other: &Self) {
-        if !other.is_empty() {
-            self.0.difference_with(&other.0);
+        match other.0[..] {
+            [] => {}
+            [start, end] => self.remove(start..end),
+            _ => *self = self.get_difference(other),
         }
     }
 
     pub fn get_difference(&self, other: &Self) -> Self {
-        Self(self.0.difference(&other.0))
+        self.merge_sets(other, |is_own, is_other| is_own && !is_other)
     }
 
     pub fn get_intersection(&self, other: &Self) -> Self {
-        Self(self.0.intersection(&other.0))
+        self.merge_sets(other, |is_own, is_other| is_own && is_other)
     }
 
     pub fn is_superset(&self, other: &Self) -> bool {
-        self.0.is_superset(&other.0)
+        other.get_difference(self).is_empty()
+    }
+
+    /// Returns the values for which `is_member(self.contains(value), other.contains(value))` holds.
+    fn merge_sets(&self, other: &Self, is_member: impl Fn(bool, bool) -> bool) -> Self {
+        let (mut own, mut other, mut merged) = (self.0.as_slice(), other.0.as_slice(), SmallVec::new());
+        // `other` is often a long history, of which only the part that overlaps `self` matters.
+        if !is_member(false, true) {
+            let span = self.get_span();
+            other = &other[..other.partition_point(|&boundary| boundary < span.end).next_multiple_of(2)];
+            other = &other[other.partition_point(|&boundary| boundary <= span.start) / 2 * 2..];
+        }
+        while let Some(&boundary) = own.first().into_iter().chain(other.first()).min() {
+            own = &own[usize::from(own.first() == Some(&boundary))..];
+            other = &other[usize::from(other.first() == Some(&boundary))..];
+            if is_member(own.len() % 2 == 1, other.len() % 2 == 1) != (merged.len() % 2 == 1) {
+                merged.push(boundary);
+            }
+        }
+        Self(merged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn convert_mask(mask: u16) -> RangeSet {
+        let changes = u32::from(mask) ^ u32::from(mask) << 1;
+        RangeSet((0..=u16::BITS).filter(|index| changes >> index & 1 == 1).collect())
+    }
+
+    proptest! {
+        #[test]
+        fn matches_bit_mask(masks: [u16; 3], start in 0..=16u32, end in 0..=16u32) {
+            let range_mask: u16 = (start..end).map(|index| 1 << index).sum();
+            prop_assert_eq!(RangeSet::from(start..end), convert_mask(range_mask));
+            let masks = [masks[0], masks[1], masks[2] & range_mask, range_mask, !range_mask];
+            for (left, right) in masks.into_iter().flat_map(|left| masks.map(|right| (left, right))) {
+                let (mut set, mut union, other) = (convert_mask(left), convert_mask(left), convert_mask(right));
+                prop_assert!((0..16).all(|index| set.contains(index) == (left >> index & 1 == 1)));
+                prop_assert_eq!(set.is_superset(&other), left & right == right);
+                prop_assert_eq!(set.get_intersection(&other), convert_mask(left & right));
+                prop_assert_eq!(set.get_difference(&other), convert_mask(left & !right));
+                union.union_with(&other);
+                set.subtract(&other);
+                prop_assert_eq!([union, set], [left | right, left & !right].map(convert_mask));
+            }
+        }
     }
 }

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use fixedbitset::FixedBitSet;
-
+use crate::bit_set::BitSet;
 use crate::message::RoomId;
 
 /// A set of rooms. Every set contains [`RoomId::FEDERATION`].
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RoomSet {
     is_universal: bool,
-    configured: FixedBitSet,
+    configured: BitSet<24>,
     created: BTreeSet<RoomId>,
 }
 
@@ -22,7 +21,7 @@ impl RoomSet {
 
     pub fn insert(&mut self, room: RoomId) {
         match room.get_configured_index() {
-            Some(index) => self.configured.grow_and_insert(index),
+            Some(index) => self.configured.insert(index),
             None if room == RoomId::FEDERATION => {}
             None => drop(self.created.insert(room)),
         }
@@ -61,12 +60,14 @@ impl RoomSet {
 
     /// Iterates over the rooms that were inserted in `self` but not in `other`.
     pub fn iter_difference(&self, other: &Self) -> impl Iterator<Item = RoomId> {
-        self.iter().filter(|&room| !other.contains(room))
+        let configured = self.configured.iter_difference(&other.configured).map(RoomId::from_configured_index);
+        let created = self.created.iter().copied().filter(|room| !other.created.contains(room));
+        configured.chain(created).filter(|_| !other.is_universal)
     }
 
     /// Iterates over the rooms that were inserted.
     pub fn iter(&self) -> impl Iterator<Item = RoomId> {
-        self.configured.ones().map(RoomId::from_configured_index).chain(self.created.iter().copied())
+        self.configured.iter().map(RoomId::from_configured_index).chain(self.created.iter().copied())
     }
 }
 

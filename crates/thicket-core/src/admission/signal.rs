@@ -4,6 +4,8 @@
 //! nothing. A parent tells a child the queueing delay on the path from each root and toward it. From the former the child
 //! computes its own level, which spreads to all servers along one tree.
 
+use smallvec::SmallVec;
+
 use crate::message::{LinkId, ServerId};
 use crate::replication::{Context, Replicator};
 use crate::time::Instant;
@@ -47,7 +49,7 @@ fn update_level(mut level: u8, delay_s: f64) -> u8 {
 
 /// Levels by key. Keys beyond the end have level 0, and the last stored level is never 0.
 #[derive(Clone, Default, PartialEq)]
-struct LevelTable(Vec<u8>);
+struct LevelTable(SmallVec<[u8; 40]>);
 
 impl LevelTable {
     fn get_level(&self, key: usize) -> u8 {
@@ -58,7 +60,7 @@ impl LevelTable {
         if level != self.get_level(key) {
             self.0.resize(self.0.len().max(key + 1), 0);
             self.0[key] = level;
-            while self.0.pop_if(|level| *level == 0).is_some() {}
+            self.0.truncate(self.0.iter().rposition(|&level| level > 0).map_or(0, |index| index + 1));
         }
     }
 

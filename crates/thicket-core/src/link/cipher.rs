@@ -1,7 +1,8 @@
 //! Frame encryption: AES-256-CCM with an 8-byte tag, and the frame number as the nonce.
 
-use aes::Aes256;
-use ccm::consts::{U8, U13};
+use aes::Aes256Enc;
+use aes::cipher::{BlockCipherEncBackend, BlockCipherEncClosure, BlockCipherEncrypt, BlockSizeUser};
+use ccm::consts::{U8, U13, U16};
 use ccm::{AeadInOut, Ccm, KeyInit};
 
 use crate::config::Key;
@@ -12,21 +13,20 @@ const TAG_BYTES: usize = 8;
 pub const ENVELOPE_BYTES: usize = 1 + TAG_BYTES;
 
 pub struct FrameCipher {
-    sending: Ccm<Aes256, U8, U13>,
-    receiving: Ccm<Aes256, U8, U13>,
+    sending: Aes256Enc,
+    receiving: Aes256Enc,
 }
 
 impl FrameCipher {
     pub fn new(sending_key: Key, receiving_key: Key) -> Self {
-        Self { sending: Ccm::new(&sending_key.into()), receiving: Ccm::new(&receiving_key.into()) }
+        Self { sending: Aes256Enc::new(&sending_key.into()), receiving: Aes256Enc::new(&receiving_key.into()) }
     }
 
     pub fn encrypt_frame(&self, number: u64, plaintext: &[u8]) -> Vec<u8> {
         let mut datagram = Vec::with_capacity(plaintext.len() + ENVELOPE_BYTES);
         datagram.push(number as u8);
         datagram.extend_from_slice(plaintext);
-        let tag = self.sending.encrypt_inout_detached(&make_nonce(number).into(), &[], (&mut datagram[1..]).into());
-        datagram.extend_from_slice(&tag.expect("frames are shorter than the 65,535 bytes that CCM allows"));
+        self.sending.encrypt_with_backend(Operation::Encrypt { number, datagram: &mut datagram });
         datagram
     }
 
@@ -35,10 +35,61 @@ impl FrameCipher {
         let (&low_byte, rest) = datagram.split_first()?;
         let (ciphertext, &tag) = rest.split_last_chunk::<TAG_BYTES>()?;
         let number = expand_number(low_byte.into(), 8, minimum);
-        let mut plaintext = ciphertext.to_vec();
-        let buffer = plaintext.as_mut_slice().into();
-        self.receiving.decrypt_inout_detached(&make_nonce(number).into(), &[], buffer, &tag.into()).ok()?;
-        Some((number, plaintext))
+        let (mut buffer, mut is_authentic) = (ciphertext.to_vec(), false);
+        self.receiving.encrypt_with_backend(Operation::Decrypt {
+            number,
+            buffer: &mut buffer,
+            tag,
+            is_authentic: &mut is_authentic,
+        });
+        is_authentic.then_some((number, buffer))
+    }
+}
+
+/// Runs CCM on one AES backend. CCM on the cipher itself sets up a backend for each block, which costs more than AES.
+enum Operation<'a> {
+    /// Encrypts `datagram` after its first byte, and appends the tag.
+    Encrypt {
+        number: u64,
+        datagram: &'a mut Vec<u8>,
+    },
+    Decrypt {
+        number: u64,
+        buffer: &'a mut [u8],
+        tag: [u8; TAG_BYTES],
+        is_authentic: &'a mut bool,
+    },
+}
+
+impl BlockSizeUser for Operation<'_> {
+    type BlockSize = U16;
+}
+
+impl BlockCipherEncClosure for Operation<'_> {
+    fn call<B: BlockCipherEncBackend<BlockSize = U16>>(self, backend: &B) {
+        let mode = Ccm::<_, U8, U13>::from(BackendCipher(backend));
+        match self {
+            Self::Encrypt { number, datagram } => {
+                let tag = mode.encrypt_inout_detached(&make_nonce(number).into(), &[], (&mut datagram[1..]).into());
+                datagram.extend_from_slice(&tag.expect("frames are shorter than the 65,535 bytes that CCM allows"));
+            }
+            Self::Decrypt { number, buffer, tag, is_authentic } => {
+                *is_authentic =
+                    mode.decrypt_inout_detached(&make_nonce(number).into(), &[], buffer.into(), &tag.into()).is_ok();
+            }
+        }
+    }
+}
+
+struct BackendCipher<'a, B>(&'a B);
+
+impl<B> BlockSizeUser for BackendCipher<'_, B> {
+    type BlockSize = U16;
+}
+
+impl<B: BlockCipherEncBackend<BlockSize = U16>> BlockCipherEncrypt for BackendCipher<'_, B> {
+    fn encrypt_with_backend(&self, closure: impl BlockCipherEncClosure<BlockSize = U16>) {
+        closure.call(self.0);
     }
 }
 
@@ -46,4 +97,22 @@ fn make_nonce(number: u64) -> [u8; 13] {
     let mut nonce = [0; 13];
     nonce[5..].copy_from_slice(&number.to_be_bytes());
     nonce
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn matches_ccm_on_the_plain_cipher() {
+        let (key, plaintext) = ([7; 32], [9; 1400]);
+        let (cipher, mut expected) = (FrameCipher::new(key, key), plaintext.to_vec());
+        let mode = Ccm::<Aes256Enc, U8, U13>::new(&key.into());
+        let tag = mode.encrypt_inout_detached(&make_nonce(300).into(), &[], expected.as_mut_slice().into()).unwrap();
+        expected.extend(tag);
+        let datagram = cipher.encrypt_frame(300, &plaintext);
+        assert_eq!(datagram[1..], expected);
+        assert_eq!(cipher.decrypt_frame(200, &datagram), Some((300, plaintext.to_vec())));
+        assert_eq!(cipher.decrypt_frame(0, &datagram), None);
+    }
 }

@@ -19,6 +19,7 @@ mod tail_probe;
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::ops::{Index, IndexMut};
 
 pub use connection::Link;
@@ -39,10 +40,22 @@ const OPTIONAL_FRAME_TIMEOUT_S: f64 = 10.0;
 /// On a shared modem, a link with a resend goes ahead of those that have waited up to this much longer.
 const RESEND_LEAD_S: f64 = 20.0;
 
+/// A result of [`Links::compute_turn`] for one link, and the inputs for which it is valid.
+#[derive(Clone, Copy)]
+struct CachedTurn {
+    data_at: Instant,
+    modem_version: u64,
+    turn: (Instant, Instant),
+}
+
 /// All links and shared modems of a node.
 pub struct Links {
     links: Vec<Link>,
     modems: Vec<Modem>,
+    /// By link index. Each mutable access to a link clears its entry.
+    cached_turns: Vec<Cell<Option<CachedTurn>>>,
+    /// Counts the mutable accesses to `modems`.
+    modem_version: u64,
     /// The links that have a session or try to get one; see `peer_selection`.
     active: Vec<LinkId>,
     next_exploration_at: Instant,
@@ -55,7 +68,15 @@ impl Links {
             .links
             .iter()
             .map(|link| Link::new(now, link, config.list_private_keys(), link.modem.map(|index| &modems[index])));
-        Self { links: links.collect(), modems, active: Vec::new(), next_exploration_at: now }
+        let cached_turns = vec![Cell::new(None); config.links.len()];
+        Self {
+            links: links.collect(),
+            modems,
+            cached_turns,
+            modem_version: 0,
+            active: Vec::new(),
+            next_exploration_at: now,
+        }
     }
 
     pub fn get_active(&self) -> &[LinkId] {
@@ -108,20 +129,34 @@ impl Links {
         get_data_time: impl Fn(LinkId) -> Instant,
     ) -> Option<(Instant, LinkId)> {
         let candidates = self.active.iter().map(|&link| {
-            let (required_at, optional_at) = self[link].get_due_times(get_data_time(link));
-            let required_at = required_at.min(self[link].get_hole_deadline(self.get_modem(link)));
-            let send_at = self[link].get_ready_time(self.get_modem(link)).max(required_at.min(optional_at)).max(now);
-            // Until the peer has the first records, its timeouts do not allow for the other links of a shared modem.
-            let required_at = if self[link].is_session_starting() { Instant::default() } else { required_at };
-            let due_at = required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S));
-            (send_at, if self[link].has_resend { due_at } else { due_at.add_seconds(RESEND_LEAD_S) }, link)
+            let (cache, data_at, modem_version) = (&self.cached_turns[link.0], get_data_time(link), self.modem_version);
+            let turn = match cache.get() {
+                Some(cached) if (cached.data_at, cached.modem_version) == (data_at, modem_version) => cached.turn,
+                _ => self.compute_turn(link, data_at),
+            };
+            debug_assert_eq!(turn, self.compute_turn(link, data_at), "the cached turn of {link:?} is stale");
+            cache.set(Some(CachedTurn { data_at, modem_version, turn }));
+            (turn.0.max(now), turn.1, link)
         });
         candidates.min().map(|(send_at, _, link)| (send_at, link))
     }
 
+    /// Returns when `link` can and must send, and the key that orders the links that can send at the same time.
+    fn compute_turn(&self, link: LinkId, data_at: Instant) -> (Instant, Instant) {
+        let (required_at, optional_at) = self[link].get_due_times(data_at);
+        let required_at = required_at.min(self[link].get_hole_deadline(self.get_modem(link)));
+        let send_at = self[link].get_ready_time(self.get_modem(link)).max(required_at.min(optional_at));
+        // Until the peer has the first records, its timeouts do not allow for the other links of a shared modem.
+        let required_at = if self[link].is_session_starting() { Instant::default() } else { required_at };
+        let due_at = required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S));
+        (send_at, if self[link].has_resend { due_at } else { due_at.add_seconds(RESEND_LEAD_S) })
+    }
+
     fn split_link(&mut self, link: LinkId) -> (&mut Link, Option<&mut Modem>) {
+        self.cached_turns[link.0].set(None);
         let link = &mut self.links[link.0];
         let modem = link.path.get_config().modem.map(|index| &mut self.modems[index]);
+        self.modem_version += u64::from(modem.is_some());
         (link, modem)
     }
 
@@ -161,6 +196,7 @@ impl Index<LinkId> for Links {
 
 impl IndexMut<LinkId> for Links {
     fn index_mut(&mut self, link: LinkId) -> &mut Link {
+        self.cached_turns[link.0].set(None);
         &mut self.links[link.0]
     }
 }

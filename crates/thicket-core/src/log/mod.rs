@@ -13,7 +13,6 @@ use std::ops::{Index, Range};
 use std::sync::Arc;
 
 use coverage::Coverage;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -81,7 +80,8 @@ impl Log {
 pub struct Logs {
     server: ServerId,
     logs: Vec<Log>,
-    by_origin: FxHashMap<ServerId, Vec<LogIndex>>,
+    /// By server index.
+    by_origin: Vec<SmallVec<[LogIndex; 2]>>,
     /// The log that this process writes.
     current: LogIndex,
     configured_rooms: Arc<RoomSet>,
@@ -124,11 +124,13 @@ impl Logs {
     }
 
     pub fn list_origin_logs(&self, origin: ServerId) -> &[LogIndex] {
-        self.by_origin.get(&origin).map_or(&[], Vec::as_slice)
+        self.by_origin.get(usize::from(origin.0)).map_or(&[], SmallVec::as_slice)
     }
 
     pub fn find_or_add_log(&mut self, id: LogId, text_model: u32) -> LogIndex {
-        let indexes = self.by_origin.entry(id.origin).or_default();
+        let origin_index = usize::from(id.origin.0);
+        self.by_origin.resize_with(self.by_origin.len().max(origin_index + 1), SmallVec::new);
+        let indexes = &mut self.by_origin[origin_index];
         indexes.iter().copied().rfind(|&index| self.logs[index].id == id).unwrap_or_else(|| {
             let index = self.logs.len();
             indexes.push(index);

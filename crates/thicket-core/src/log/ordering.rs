@@ -173,7 +173,7 @@ impl Logs {
     fn append_to_timeline(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>, delivery: Delivery) {
         if !self[index].state.has_shown_messages {
             self.edit_state(index).has_shown_messages = true;
-            self.by_origin[&message.id.log.origin]
+            self.by_origin[usize::from(message.id.log.origin.0)]
                 .iter()
                 .for_each(|&other| self.logs[other].follows_shown_logs = false);
         }

@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::Replicator;
+use crate::bit_set::BitSet;
 use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::OPEN_END;
@@ -50,8 +51,9 @@ pub struct Compressor {
     flows: Vec<SentFlow>,
     context: FrameContext,
     acknowledged_context: Option<FrameContext>,
-    /// Whether the definition of each user name is acknowledged.
-    users: IndexMap<Arc<str>, bool, FxBuildHasher>,
+    user_indexes: FxHashMap<SmallVec<[u8; 16]>, u32>,
+    /// The indexes of the user names whose definition is acknowledged.
+    acknowledged_users: BitSet<2>,
 }
 
 impl Compressor {
@@ -97,12 +99,19 @@ impl Compressor {
     }
 
     pub fn encode_user(&mut self, name: &Arc<str>) -> UserCode {
-        let new_index = match self.users.get_full(name) {
-            Some((index, _, true)) => return UserCode::Index(index as u32),
-            Some((index, _, false)) => Some(index),
-            None => (self.users.len() < MAX_USER_COUNT).then(|| self.users.insert_full(name.clone(), false).0),
+        let user_count = self.user_indexes.len();
+        let new_index = match self.find_user(name) {
+            Some((index, true)) => return UserCode::Index(index),
+            Some((index, false)) => Some(index),
+            None => (user_count < MAX_USER_COUNT)
+                .then(|| *self.user_indexes.entry(name.as_bytes().into()).or_insert(user_count as u32)),
         };
-        UserCode::Literal { name: name.clone(), new_index: new_index.map(|index| index as u32) }
+        UserCode::Literal { name: name.clone(), new_index }
+    }
+
+    /// Returns the index of user `name`, and whether its definition is acknowledged.
+    fn find_user(&self, name: &str) -> Option<(u32, bool)> {
+        self.user_indexes.get(name.as_bytes()).map(|&index| (index, self.acknowledged_users.contains(index as usize)))
     }
 
     pub fn acknowledge_context(&mut self, context: FrameContext) {
@@ -114,7 +123,7 @@ impl Compressor {
         let flow = &mut self.flows[flow as usize];
         flow.acknowledged_end = flow.acknowledged_end.max(end);
         if let Some(index) = defined_user {
-            self.users[index as usize] = true;
+            self.acknowledged_users.insert(index as usize);
         }
     }
 }
@@ -122,8 +131,8 @@ impl Compressor {
 impl Replicator {
     /// Returns the code of user `name` on `link` without defining an index, for items whose loss goes unnoticed.
     pub fn find_user_code(&self, link: LinkId, name: &Arc<str>) -> UserCode {
-        match self.peers.0[link.0].as_ref().and_then(|peer| peer.compressor.users.get_full(name)) {
-            Some((index, _, true)) => UserCode::Index(index as u32),
+        match self.peers.0[link.0].as_ref().and_then(|peer| peer.compressor.find_user(name)) {
+            Some((index, true)) => UserCode::Index(index),
             _ => UserCode::Literal { name: name.clone(), new_index: None },
         }
     }

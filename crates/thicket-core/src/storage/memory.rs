@@ -10,6 +10,9 @@ use smallvec::SmallVec;
 use super::{StateEntry, Storage, StorageError};
 use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind};
 
+/// State writes enter the hash table in batches of this length, so that their cache misses overlap.
+const STATE_BATCH_LENGTH: usize = 32;
+
 type Bytes = SmallVec<[u8; 24]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,7 +38,9 @@ pub struct MemoryStorage {
     logs: FxHashMap<LogId, Vec<Row>>,
     timeline: Vec<TimelineEntry>,
     committed_timeline_length: usize,
-    uncommitted_state: Vec<(Bytes, Bytes)>,
+    /// The writes that are not in `state` yet, oldest first.
+    recent_state: Vec<(Bytes, Bytes)>,
+    committed_state_length: usize,
     uncommitted_messages: Vec<MessageId>,
     uncommitted_deletions: Vec<Row>,
 }
@@ -66,13 +71,13 @@ fn find_first_row(rows: &[Row], sequence: u32) -> usize {
 
 impl Storage for MemoryStorage {
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
-        let entries = self.state.iter().chain(self.uncommitted_state.iter().map(|(key, value)| (key, value)));
+        let entries = self.state.iter().chain(self.recent_state.iter().map(|(key, value)| (key, value)));
         let sorted: BTreeMap<_, _> = entries.map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
         Ok(sorted.into_iter().collect())
     }
 
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
-        self.uncommitted_state.push((Bytes::from_slice(key), Bytes::from_slice(value)));
+        self.recent_state.push((Bytes::from_slice(key), Bytes::from_slice(value)));
         Ok(())
     }
 
@@ -118,14 +123,17 @@ impl Storage for MemoryStorage {
     }
 
     fn commit(&mut self) -> Result<(), StorageError> {
-        let has_writes = !self.uncommitted_state.is_empty()
+        let has_writes = self.recent_state.len() > self.committed_state_length
             || !self.uncommitted_messages.is_empty()
             || !self.uncommitted_deletions.is_empty()
             || self.timeline.len() > self.committed_timeline_length;
         if self.is_full && has_writes {
             return Err(StorageError("the disk is full".to_owned()));
         }
-        self.state.extend(self.uncommitted_state.drain(..));
+        if self.recent_state.len() >= STATE_BATCH_LENGTH {
+            self.state.extend(self.recent_state.drain(..));
+        }
+        self.committed_state_length = self.recent_state.len();
         self.uncommitted_messages.clear();
         for row in self.uncommitted_deletions.drain(..).filter(|row| row.is_shown) {
             let is_match = |entry: &mut _| matches!(entry, TimelineEntry::Message(id, _) if *id == row.message.id);
@@ -136,7 +144,7 @@ impl Storage for MemoryStorage {
     }
 
     fn roll_back(&mut self) {
-        self.uncommitted_state.clear();
+        self.recent_state.truncate(self.committed_state_length);
         while let Some(row) = self.uncommitted_deletions.pop() {
             let id = row.message.id;
             match self.find_row(id) {

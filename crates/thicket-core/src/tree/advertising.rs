@@ -1,6 +1,6 @@
 //! Tells the neighbours about this node's routes: changes of root at once, and changes of cost within a byte budget.
 
-use super::cost::Loads;
+use super::cost::{Appraisal, Loads};
 use super::metric::{
     DELAY_SCALE, FRAME_COUNT_SCALE, INTERVAL_SCALE, PRICE_SCALE, RATE_SCALE, TRAFFIC_SCALE, Usage, WEIGHT_SCALE,
 };
@@ -32,10 +32,9 @@ fn is_load_outdated(old: Load, new: Load) -> bool {
 
 impl Forest {
     /// Returns the fields of a summary that are the same for all neighbours that are not children.
-    fn build_summary(&self, links: &Links, loads: &Loads, index: usize) -> Summary {
+    fn build_summary(&self, index: usize, parent_appraisal: Option<Appraisal>) -> Summary {
         let tree = &self.trees[index];
-        let Some(parent) = tree.parent else { return Summary { depth: tree.depth, ..Summary::default() } };
-        let appraisal = self.appraise_parent(links, loads, index, parent);
+        let Some(appraisal) = parent_appraisal else { return Summary { depth: tree.depth, ..Summary::default() } };
         let (delay, price) = (DELAY_SCALE.encode(appraisal.delay_s), PRICE_SCALE.encode(appraisal.price));
         Summary { depth: tree.depth, delay, price, ..Summary::default() }
     }
@@ -59,7 +58,8 @@ impl Forest {
         if outdated.is_empty() || root.is_some() && parents.is_empty() && !self.is_root(index) {
             return;
         }
-        let summary = root.map(|_| self.build_summary(links, &self.compute_loads(links), index));
+        let summary = root
+            .map(|_| self.build_summary(index, self.appraise_current_parent(links, &self.compute_loads(links), index)));
         for link in outdated {
             let summary = summary.map(|summary| self.adapt_summary(summary, index, link));
             self.neighbors
@@ -85,8 +85,15 @@ impl Forest {
         }
     }
 
-    pub(super) fn advertise_metrics(&mut self, now: Instant, links: &mut Links, loads: &Loads) {
-        let summaries: Vec<_> = (0..self.trees.len()).map(|index| self.build_summary(links, loads, index)).collect();
+    pub(super) fn advertise_metrics(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        loads: &Loads,
+        appraisals: &[Option<Appraisal>],
+    ) {
+        let summaries: Vec<_> =
+            (0..self.trees.len()).map(|index| self.build_summary(index, appraisals[index])).collect();
         let due =
             self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_responsive && neighbor.next_summary_at <= now);
         for link in due.map(|(&link, _)| link).collect::<LinkList>() {

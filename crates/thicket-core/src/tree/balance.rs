@@ -2,7 +2,7 @@
 
 use super::Forest;
 use super::attachment::Candidate;
-use super::cost::Loads;
+use super::cost::{Appraisal, Loads};
 use super::metric::{DELAY_SCALE, RATE_SCALE};
 use crate::link::Links;
 use crate::message::LinkId;
@@ -61,15 +61,14 @@ impl Forest {
             .clamp(0.5, 1.0);
         }
         let loads = self.compute_loads(links);
-        for index in 0..self.trees.len() {
-            let delay_s = self.trees[index]
-                .parent
-                .map_or(0.0, |parent| self.appraise_parent(links, &loads, index, parent).delay_s);
-            let tree = &mut self.trees[index];
+        let appraisals: Vec<_> =
+            (0..self.trees.len()).map(|index| self.appraise_current_parent(links, &loads, index)).collect();
+        for (tree, appraisal) in self.trees.iter_mut().zip(&appraisals) {
+            let delay_s = appraisal.map_or(0.0, |appraisal| appraisal.delay_s);
             (tree.delay_s, tree.move_penalty) = (delay_s, tree.move_penalty * MOVE_PENALTY_DECAY);
         }
-        self.advertise_metrics(now, links, &loads);
-        let (index, new_parent) = self.find_best_move(now, links, &loads)?;
+        self.advertise_metrics(now, links, &loads, &appraisals);
+        let (index, new_parent) = self.find_best_move(now, links, &loads, &appraisals)?;
         let tree = &mut self.trees[index];
         let old_parent = tree.parent.replace(new_parent)?;
         tree.previous_parent = Some((old_parent, now.add_seconds(PREPARATION_S)));
@@ -85,7 +84,13 @@ impl Forest {
         Some(Move { tree: index, old_parent, new_parent })
     }
 
-    fn find_best_move(&self, now: Instant, links: &Links, loads: &Loads) -> Option<(usize, LinkId)> {
+    fn find_best_move(
+        &self,
+        now: Instant,
+        links: &Links,
+        loads: &Loads,
+        appraisals: &[Option<Appraisal>],
+    ) -> Option<(usize, LinkId)> {
         let move_bits =
             MOVE_BITS_PER_LOG * self.federation.get_founder_count().div_ceil(self.trees.len()).max(8) as f64;
         let (mut best_gain, mut best_move) = (0.0, None);
@@ -96,8 +101,7 @@ impl Forest {
             .filter(|(_, tree)| now >= tree.hold_until && !tree.attachment.is_loop_suspected())
             .filter(|(_, tree)| tree.attachment.may_move(self.get_traffic_time()))
         {
-            let Some(parent) = tree.parent else { continue };
-            let cost = self.appraise_parent(links, loads, index, parent).cost;
+            let Some(Appraisal { cost, .. }) = appraisals[index] else { continue };
             for Candidate { link, .. } in
                 self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root)
             {

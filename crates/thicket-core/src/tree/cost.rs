@@ -78,6 +78,7 @@ impl Loads {
 }
 
 /// What having one neighbour as the parent in one tree implies.
+#[derive(Clone, Copy)]
 pub(super) struct Appraisal {
     /// The modelled delay from the root to this node.
     pub delay_s: f64,
@@ -190,6 +191,10 @@ impl Forest {
             resources.push(make_modem_resource(RATE_SCALE.decode(load.modem_rate), total, SENDER_QUEUEING_FACTOR));
         }
         resources
+    }
+
+    pub(super) fn appraise_current_parent(&self, links: &Links, loads: &Loads, index: usize) -> Option<Appraisal> {
+        self.trees[index].parent.map(|parent| self.appraise_parent(links, loads, index, parent))
     }
 
     pub(super) fn get_summary(&self, index: usize, link: LinkId) -> Summary {

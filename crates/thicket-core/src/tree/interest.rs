@@ -1,10 +1,11 @@
 //! What a subtree subscribes to, and what each end of a tree edge knows of it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use fixedbitset::FixedBitSet;
+use smallvec::SmallVec;
 
+use crate::bit_set::BitSet;
 use crate::federation::Federation;
 use crate::link::RECEIVE_WINDOW_FRAMES;
 use crate::message::{RoomId, ServerId};
@@ -17,7 +18,7 @@ const MAX_ROOMS_PER_GRAFT: usize = 1024;
 /// The servers of a subtree, each of which stands for its configured rooms, and the rooms they joined at run time.
 #[derive(Clone, Debug, Default)]
 pub struct Interest {
-    servers: FixedBitSet,
+    servers: BitSet<8>,
     /// The cached size of `servers`.
     server_count: usize,
     pub joined_rooms: BTreeSet<RoomId>,
@@ -34,18 +35,14 @@ impl Interest {
 
     pub fn union_with(&mut self, other: &Self) {
         self.servers.union_with(&other.servers);
-        self.server_count = self.servers.count_ones(..);
+        self.server_count = self.servers.count_ones();
         self.joined_rooms.extend(&other.joined_rooms);
     }
 
     /// Returns a `Graft` that brings `self` closer to `target`, or `None` if they are equal.
     pub fn build_graft(&self, target: &Self) -> Option<TreeRecord> {
-        let mut servers = Vec::new();
-        // `is_subset` compares whole words, whereas `symmetric_difference` tests each bit.
-        if self.server_count != target.server_count || !self.servers.is_subset(&target.servers) {
-            servers.extend(self.servers.symmetric_difference(&target.servers).map(|index| ServerId(index as u16)));
-            servers.sort_unstable();
-        }
+        let servers: Vec<_> =
+            self.servers.iter_symmetric_difference(&target.servers).map(|index| ServerId(index as u16)).collect();
         let rooms: Vec<_> =
             self.joined_rooms.symmetric_difference(&target.joined_rooms).take(MAX_ROOMS_PER_GRAFT).copied().collect();
         (!servers.is_empty() || !rooms.is_empty()).then_some(TreeRecord::Graft { servers, rooms })
@@ -53,10 +50,9 @@ impl Interest {
 
     pub fn apply_graft(&mut self, servers: &[ServerId], rooms: &[RoomId]) {
         for server in servers {
-            self.servers.grow(usize::from(server.0) + 1);
             self.servers.toggle(server.0.into());
         }
-        self.server_count = self.servers.count_ones(..);
+        self.server_count = self.servers.count_ones();
         for room in rooms {
             if !self.joined_rooms.remove(room) {
                 self.joined_rooms.insert(*room);
@@ -67,7 +63,7 @@ impl Interest {
     pub fn build_room_set(&self, federation: &Federation) -> RoomSet {
         let mut rooms = RoomSet::default();
         let configured =
-            self.servers.ones().filter_map(|index| federation.get_configured_rooms(ServerId(index as u16)));
+            self.servers.iter().filter_map(|index| federation.get_configured_rooms(ServerId(index as u16)));
         configured.for_each(|server_rooms| rooms.union_with(server_rooms));
         self.joined_rooms.iter().for_each(|&room| rooms.insert(room));
         rooms
@@ -85,11 +81,11 @@ struct GraftVersion {
 ///
 /// A parent's statement that a range holds nothing for this node is true only for the interest that the parent knew.
 #[derive(Default)]
-pub struct GraftHistory(VecDeque<GraftVersion>);
+pub struct GraftHistory(SmallVec<[GraftVersion; 1]>);
 
 impl GraftHistory {
     pub fn record_graft(&mut self, ticket: u64, rooms: Arc<RoomSet>) {
-        self.0.push_back(GraftVersion { rooms, ticket, first_frame: u64::MAX });
+        self.0.push(GraftVersion { rooms, ticket, first_frame: u64::MAX });
     }
 
     /// Records which grafts are acknowledged as of the parent's frame `frame_number`.
@@ -100,8 +96,10 @@ impl GraftHistory {
             version.first_frame = frame_number;
         }
         // Frames before the receive window are no longer accepted.
-        while self.0.get(1).is_some_and(|next| next.first_frame.saturating_add(RECEIVE_WINDOW_FRAMES) < frame_number) {
-            self.0.pop_front();
+        let is_settled = |next: &&GraftVersion| next.first_frame.saturating_add(RECEIVE_WINDOW_FRAMES) < frame_number;
+        if let obsolete_count @ 1.. = self.0.iter().skip(1).take_while(is_settled).count() {
+            self.0.drain(..obsolete_count);
+            self.0.shrink_to_fit();
         }
     }
 
