@@ -29,7 +29,7 @@ use crate::service::{
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 const PRESENCE_BATCHING_TIME: Duration = Duration::from_secs(1);
-/// Bounds the memory of responses under construction when many clients wake or connect at once.
+/// Bounds the memory of responses with room state that are under construction when many clients connect at once.
 const MAX_CONCURRENT_RESPONSES: usize = 4;
 /// In an open room with more local users, a user appears in a sync only after writing. `/members` lists all.
 const MAX_SYNCED_MEMBER_COUNT: usize = 50;
@@ -148,7 +148,6 @@ async fn synchronize_client(
     };
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     let builder = ResponseBuilder { service, session, since, position, updates, timeline_limit };
-    let _permit = state.response_permits.acquire().await;
     // Boxed, so that a waiting request does not hold the memory of this future.
     Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
 }
@@ -204,11 +203,11 @@ impl ResponseBuilder {
 
     async fn build_response(&self, state: &SyncState, is_full_state: bool) -> Result<Value> {
         let (process_tag, version_hash) = (state.process_tag, compute_hash(self.session.access_version));
-        let changes = match self.since {
+        let (_permit, changes) = match self.since {
             Some(since) if !is_full_state && (since.process_tag, since.version_hash) == (process_tag, version_hash) => {
-                RoomChanges { snapshot_hash: since.snapshot_hash, ..RoomChanges::default() }
+                (None, RoomChanges { snapshot_hash: since.snapshot_hash, ..RoomChanges::default() })
             }
-            _ => self.find_room_changes(state, is_full_state).await?,
+            _ => (state.response_permits.acquire().await.ok(), self.find_room_changes(state, is_full_state).await?),
         };
         let token =
             SyncToken { position: self.position, process_tag, version_hash, snapshot_hash: changes.snapshot_hash };

@@ -1,5 +1,6 @@
 //! The chat service, over which the native API and the Matrix API are thin layers.
 
+mod database;
 mod delivery;
 mod error;
 mod feed;
@@ -20,7 +21,6 @@ pub(crate) use feed::{FeedPosition, Notice, Updates};
 pub(crate) use history::PageQuery;
 pub(crate) use sending::SendRequest;
 pub(crate) use session::Session;
-use thicket_store::rusqlite::{self, Connection};
 use tokio::sync::watch;
 pub(crate) use views::*;
 
@@ -30,6 +30,7 @@ use crate::accounts::{LoginLimiter, PasswordVerifier, TokenHash, hash_token};
 pub(crate) struct Service {
     pub context: ServerContext,
     service_tokens: Vec<TokenHash>,
+    lookups: Mutex<database::LookupQueue>,
     password_verifier: PasswordVerifier,
     login_limiter: Mutex<LoginLimiter>,
     directory: Mutex<membership::DirectoryState>,
@@ -53,6 +54,7 @@ impl Service {
                 .iter()
                 .map(|token| hash_token(token))
                 .collect(),
+            lookups: Mutex::default(),
             password_verifier: PasswordVerifier::default(),
             login_limiter: Mutex::default(),
             directory: Mutex::new(membership::DirectoryState::new(context.server_id)),
@@ -65,24 +67,6 @@ impl Service {
         });
         service.load_directory().await?;
         Ok((service.clone(), follower::follow_node(service, events)))
-    }
-
-    /// Runs `query` on one snapshot of the committed data, on a blocking thread.
-    async fn read_database<T: Send + 'static>(
-        self: &Arc<Self>,
-        query: impl FnOnce(&Self, &Connection) -> rusqlite::Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let service = self.clone();
-        let task = move || service.context.readers.read(|connection| query(&service, connection));
-        Ok(tokio::task::spawn_blocking(task).await??)
-    }
-
-    /// Returns once the writes of `statements` are durable.
-    async fn write_database<T: Send + 'static>(
-        &self,
-        statements: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
-    ) -> Result<T> {
-        Ok(self.context.node.call(|node, _| node.get_storage_mut().write(statements)).await??)
     }
 
     pub async fn fetch_status(&self) -> Result<StatusView> {

@@ -6,6 +6,7 @@ use sha2::{Digest, Sha256};
 use thicket_codec::MAX_TEXT_BYTES;
 use thicket_core::{Draft, MessageId, MessageKind, Priority, RoomId, SendError};
 use thicket_store::client::messages::{self, SentMessage};
+use thicket_store::timeline;
 
 use super::{Error, Result, Service, Session, lock_mutex};
 use crate::driver::SqliteNode;
@@ -51,7 +52,7 @@ impl Service {
         let SendRequest { room, body, priority, key_scope, idempotency_key } = request;
         let priority = if self.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
         let (user, codec) = (session.get_user()?.clone(), self.context.codec.clone());
-        let payload = tokio::task::spawn_blocking(move || codec.encode_text(&body)).await?;
+        let (payload, body) = tokio::task::spawn_blocking(move || (codec.encode_text(&body), body)).await?;
         let payload = payload.map_err(|error| Error::Invalid(format!("body: {error}")))?;
 
         let implicit_join = lock_mutex(&self.directory).directory.plan_implicit_join(room, &user, priority);
@@ -74,7 +75,12 @@ impl Service {
                 request_hash,
                 is_forwarded: false,
             };
-            node.get_storage_mut().write(|connection| messages::insert_sent_message(connection, &sent))?;
+            node.get_storage_mut().write(|connection| {
+                messages::insert_sent_message(connection, &sent)?;
+                // Decoding the body for the feed would take as long as encoding it did.
+                let position = timeline::find_position(connection, id)?;
+                position.map_or(Ok(()), |position| messages::insert_decoded_body(connection, position, &body))
+            })?;
             Ok(sent)
         };
         let sent = self.context.node.call(operation).await?.map_err(|error| self.convert_send_error(error))?;

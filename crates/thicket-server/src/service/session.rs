@@ -73,7 +73,7 @@ impl Service {
     }
 
     async fn load_session(self: &Arc<Self>, token_hash: TokenHash, acting_user: Option<Arc<str>>) -> Result<Session> {
-        let session = self.read_database(move |service, connection| {
+        let session = self.run_lookup(move |service, connection| {
             let access_version = (accounts::get_access_version(connection)?, service.get_directory_version());
             let (user, device, rooms) = if service.service_tokens.contains(&token_hash) {
                 (acting_user, None, service.list_server_rooms())

@@ -28,7 +28,7 @@ impl Service {
     /// Returns for each of `room_ids` the number of unread messages from others, and how many of those are urgent.
     pub async fn count_unread(self: &Arc<Self>, session: &Session, room_ids: Vec<RoomId>) -> Result<Vec<(u32, u32)>> {
         let session = session.clone();
-        self.read_database(move |service, connection| {
+        self.run_lookup(move |service, connection| {
             let count_room = |room| match session.user.as_ref().filter(|_| session.has_joined(room)) {
                 Some(user) => service.count_room_unread(connection, user, room),
                 None => Ok((0, 0)),
