@@ -37,10 +37,12 @@ pub(crate) async fn start_client_apis(
         .merge(crate::matrix::build_router(service))
         .merge(crate::web::build_router())
         .route("/health", get(async || "ok\n"))
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .layer(RequestBodyTimeoutLayer::new(READ_TIMEOUT))
-        .layer(set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
-        .layer(set_header(header::CACHE_CONTROL, "no-store"))
+        .layer((
+            set_header(header::CACHE_CONTROL, "no-store"),
+            set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            RequestBodyTimeoutLayer::new(READ_TIMEOUT),
+            DefaultBodyLimit::max(MAX_REQUEST_BYTES),
+        ))
         .into_make_service_with_connect_info::<SocketAddr>();
 
     let handle = Handle::new();

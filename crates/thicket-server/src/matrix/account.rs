@@ -11,6 +11,7 @@ use thicket_core::Presence;
 
 use super::events::{ROOM_VERSION, format_display_name, format_presence};
 use super::ids::{check_own_user_id, format_address, format_user_id, parse_address};
+use super::responses::KEY_COUNTS;
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply};
 use crate::http::extract::{JsonBody, Path};
 use crate::service::Error;
@@ -35,7 +36,7 @@ pub(super) fn list_routes() -> Routes {
         .route("/capabilities", get(Json(capabilities)))
         .route("/pushrules/", get(Json(json!({"global": push_rules}))))
         // Some clients cannot log in unless this succeeds. The keys are never needed, as no room can be encrypted.
-        .route("/keys/upload", post(async |_: Client| Json(json!({"one_time_key_counts": {"signed_curve25519": 50}}))))
+        .route("/keys/upload", post(async |_: Client| Json(json!({"one_time_key_counts": KEY_COUNTS}))))
         .route("/profile/{user}", get(get_profile))
         .route("/profile/{user}/displayname", get(get_profile))
         .route("/presence/{user}/status", get(get_presence).put(set_presence))

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use thicket_core::directory::{Access, Membership};
 use thicket_core::{Presence, Priority, RoomId};
 
 use super::ids::{format_address, format_room_id, format_user_id};
+use super::responses::{Content, Event};
 use crate::service::{Entry, Item, MemberView, MessageView, RoomView, Session, UserAddress};
 
 /// The sender of derived events.
@@ -25,39 +26,54 @@ pub fn get_key_scope(session: &Session, room: RoomId) -> String {
     format!("{:x}/{}", room.0, session.device.as_deref().unwrap_or_default())
 }
 
-pub fn format_entry(session: &Session, room: RoomId, entry: &Entry) -> Value {
+pub fn format_entry(session: &Session, room: RoomId, entry: &Entry) -> Event {
     match &entry.item {
         Item::Message(message) => format_message(session, message),
         Item::Gap(gap) => {
             let body =
                 format!("Server {} lost messages that may have been in this room: {}", gap.origin, gap.message_count);
-            json!({
-                "type": "m.room.message",
-                "event_id": format!("$gap-{}-{:x}", gap.first_message_id, room.0),
-                "room_id": format_room_id(room),
-                "sender": SYSTEM_USER_ID,
-                "origin_server_ts": gap.shown_at_ms,
-                "content": {"msgtype": "m.notice", "body": body},
-            })
+            Event {
+                event_type: "m.room.message",
+                event_id: format!("$gap-{}-{:x}", gap.first_message_id, room.0),
+                room_id: format_room_id(room),
+                sender: SYSTEM_USER_ID.to_owned(),
+                timestamp_ms: gap.shown_at_ms,
+                content: Content::Message { msgtype: "m.notice", body, optional_fields: Map::new() },
+                state_key: None,
+                unsigned: None,
+            }
         }
     }
 }
 
-pub fn format_message(session: &Session, message: &MessageView) -> Value {
-    // The send time has a resolution of one minute, which the arrival time refines.
-    let timestamp_ms = message.shown_at_ms.unwrap_or(0).clamp(message.sent_at_ms, message.sent_at_ms + 59_999);
-    let mut event = json!({
-        "type": "m.room.message",
-        "event_id": format!("${}", message.message_id),
-        "room_id": format_room_id(message.room_id),
-        "sender": format_user_id(&message.user, &message.origin),
-        "origin_server_ts": timestamp_ms,
-        "content": {"msgtype": if message.undecodable { "m.notice" } else { "m.text" }, "body": message.body},
+pub fn format_message(session: &Session, message: &MessageView) -> Event {
+    let own_send = message.sent_message.as_ref().filter(|sent| {
+        session.get_user().is_ok_and(|user| **user == sent.user)
+            && sent.key_scope == get_key_scope(session, message.room_id)
     });
-    let (content, is_urgent) = (&mut event["content"], message.priority == Priority::Urgent);
+    Event {
+        event_type: "m.room.message",
+        event_id: format!("${}", message.message_id),
+        room_id: format_room_id(message.room_id),
+        sender: format_user_id(&message.user, &message.origin),
+        // The send time has a resolution of one minute, which the arrival time refines.
+        timestamp_ms: message.shown_at_ms.unwrap_or(0).clamp(message.sent_at_ms, message.sent_at_ms + 59_999),
+        content: Content::Message {
+            msgtype: if message.undecodable { "m.notice" } else { "m.text" },
+            body: message.body.clone(),
+            optional_fields: format_marks(message),
+        },
+        state_key: None,
+        unsigned: own_send.map(|sent| json!({"transaction_id": sent.idempotency_key})),
+    }
+}
+
+/// Returns the fields of a message's content that mark it as urgent, recovered or history.
+fn format_marks(message: &MessageView) -> Map<String, Value> {
+    let (mut fields, is_urgent) = (Map::new(), message.priority == Priority::Urgent);
     if is_urgent {
-        content[PRIORITY_KEY] = json!(message.priority);
-        content["m.mentions"] = json!({"room": true});
+        fields.insert(PRIORITY_KEY.to_owned(), json!(message.priority));
+        fields.insert("m.mentions".to_owned(), json!({"room": true}));
     }
     let marks = [(is_urgent, "URGENT"), (message.recovered, "Recovered"), (message.history, "Earlier")];
     if marks.iter().any(|(is_set, _)| *is_set) {
@@ -65,42 +81,43 @@ pub fn format_message(session: &Session, message: &MessageView) -> Value {
             @for (is_set, label) in marks { @if is_set { strong { "[" (label) "]" } " " } }
             @for (index, line) in message.body.lines().enumerate() { @if index > 0 { br; } (line) }
         };
-        content["format"] = json!("org.matrix.custom.html");
-        content["formatted_body"] = json!(markup.into_string());
+        fields.insert("format".to_owned(), json!("org.matrix.custom.html"));
+        fields.insert("formatted_body".to_owned(), json!(markup.into_string()));
     }
-    if let Some(sent) = &message.sent_message
-        && session.get_user().is_ok_and(|user| **user == sent.user)
-        && sent.key_scope == get_key_scope(session, message.room_id)
-    {
-        event["unsigned"] = json!({"transaction_id": sent.idempotency_key});
-    }
-    event
+    fields
 }
 
-fn format_state_event(room: RoomId, event_type: &str, state_key: &str, sender: &str, content: Value) -> Value {
-    json!({
-        "type": event_type,
-        "event_id": format!("$state-{:x}", compute_hash((room, event_type, state_key, &content))),
-        "room_id": format_room_id(room),
-        "state_key": state_key,
-        "sender": sender,
-        "origin_server_ts": 0,
-        "content": content,
-    })
+fn format_state_event(
+    room: RoomId,
+    event_type: &'static str,
+    state_key: &str,
+    sender: &str,
+    content: Content,
+) -> Event {
+    Event {
+        event_type,
+        event_id: format!("$state-{:x}", compute_hash((room, event_type, state_key, &content))),
+        room_id: format_room_id(room),
+        sender: sender.to_owned(),
+        timestamp_ms: 0,
+        content,
+        state_key: Some(state_key.to_owned()),
+        unsigned: None,
+    }
 }
 
 pub fn format_display_name(address: &UserAddress) -> String {
     format!("{} ({})", address.user, address.server)
 }
 
-pub fn format_member(room: RoomId, address: &UserAddress, membership: Membership) -> Value {
+pub fn format_member(room: RoomId, address: &UserAddress, membership: Membership) -> Event {
     let user_id = format_address(address);
     let (membership, sender) = match membership {
         Membership::Invited => ("invite", SYSTEM_USER_ID),
         Membership::Joined => ("join", &*user_id),
         Membership::Left => ("leave", &*user_id),
     };
-    let content = json!({"membership": membership, "displayname": format_display_name(address)});
+    let content = Content::Member { membership, displayname: format_display_name(address) };
     format_state_event(room, "m.room.member", &user_id, sender, content)
 }
 
@@ -114,12 +131,12 @@ pub fn list_senders(entries: &[Arc<Entry>]) -> BTreeSet<UserAddress> {
 }
 
 /// Returns member events for `users` if `room` is open, and otherwise none, since its member list is exact.
-pub fn format_inferred_members(room: &RoomView, users: BTreeSet<UserAddress>) -> Vec<Value> {
+pub fn format_inferred_members(room: &RoomView, users: BTreeSet<UserAddress>) -> Vec<Event> {
     let users = users.iter().filter(|_| room.access == Access::Open);
     users.map(|user| format_member(room.id, user, Membership::Joined)).collect()
 }
 
-pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Value> {
+pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Event> {
     let invite_level = if room.access == Access::InviteOnly { 0 } else { 100 };
     let power_levels = json!({
         "users": {SYSTEM_USER_ID: 100}, "users_default": 0, "events": {"m.room.message": 0}, "events_default": 100,
@@ -135,8 +152,9 @@ pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Value> 
     ];
     let topic = room.urgent.then(|| ("m.room.topic", json!({"topic": "Every message in this room is urgent."})));
     let settings = settings.into_iter().chain(topic);
-    let settings =
-        settings.map(|(event_type, content)| format_state_event(room.id, event_type, "", SYSTEM_USER_ID, content));
+    let settings = settings.map(|(event_type, content)| {
+        format_state_event(room.id, event_type, "", SYSTEM_USER_ID, Content::Setting(content))
+    });
     settings.chain(members.iter().map(|member| format_member(room.id, &member.address, member.membership))).collect()
 }
 

@@ -100,8 +100,8 @@ async fn list_messages(
     let mut page = service.read_room_page(&session, room.id, PageQuery::new(from, is_backward, limit)).await?;
     page.entries.retain(|entry| to.is_none_or(|to| (entry.cursor.position > to.position) == is_backward));
     let mut reply = json!({"start": page.start.to_string()});
-    reply["chunk"] = page.entries.iter().map(|entry| format_entry(&session, room.id, entry)).collect();
-    reply["state"] = format_inferred_members(&room, list_senders(&page.entries)).into();
+    reply["chunk"] = page.entries.iter().map(|entry| json!(format_entry(&session, room.id, entry))).collect();
+    reply["state"] = json!(format_inferred_members(&room, list_senders(&page.entries)));
     if !page.entries.is_empty() {
         let end = to.filter(|to| (page.end.position < to.position) == is_backward).unwrap_or(page.end);
         reply["end"] = end.to_string().into();
@@ -116,7 +116,7 @@ async fn get_event(
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
     let (message, _) = service.find_message(&session, room, event_id.trim_start_matches('$')).await?;
-    Ok(Json(format_message(&session, &message)))
+    Ok(Json(json!(format_message(&session, &message))))
 }
 
 #[derive(Deserialize)]

@@ -4,6 +4,7 @@ mod account;
 mod events;
 mod ids;
 mod messages;
+mod responses;
 mod rooms;
 mod sync;
 
@@ -42,8 +43,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         .method_not_allowed_fallback(async |method, uri| {
             (StatusCode::METHOD_NOT_ALLOWED, describe_unsupported(method, uri))
         })
-        .layer(middleware::map_response(async |response| add_error_body(response, format_error)))
-        .layer(cors);
+        .layer((cors, middleware::map_response(async |response| add_error_body(response, format_error))));
     Router::new().nest("/_matrix", router).with_state(service)
 }
 

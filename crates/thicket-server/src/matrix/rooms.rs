@@ -149,7 +149,7 @@ async fn load_room(service: &Arc<Service>, session: &Session, room_id: &str) -> 
 async fn list_members(State(service): ServiceState, Client(session): Client, Path(room_id): Path<String>) -> Reply {
     let (room, members) = load_room(&service, &session, &room_id).await?;
     let events = members.iter().map(|member| format_member(room.id, &member.address, member.membership));
-    Ok(Json(json!({"chunk": events.collect::<Value>()})))
+    Ok(Json(json!({"chunk": events.collect::<Vec<_>>()})))
 }
 
 async fn list_joined_members(
@@ -165,7 +165,7 @@ async fn list_joined_members(
 
 async fn get_state(State(service): ServiceState, Client(session): Client, Path(room_id): Path<String>) -> Reply {
     let (room, members) = load_room(&service, &session, &room_id).await?;
-    Ok(Json(format_room_state(&room, &members).into()))
+    Ok(Json(json!(format_room_state(&room, &members))))
 }
 
 #[derive(Deserialize)]
@@ -179,8 +179,8 @@ struct StatePath {
 async fn get_state_event(State(service): ServiceState, Client(session): Client, Path(path): Path<StatePath>) -> Reply {
     let (room, members) = load_room(&service, &session, &path.room).await?;
     let (events, StatePath { event_type, state_key, .. }) = (format_room_state(&room, &members), path);
-    match events.iter().find(|event| event["type"] == event_type && event["state_key"] == state_key) {
-        Some(event) => Ok(Json(event["content"].clone())),
+    match events.iter().find(|event| event.event_type == event_type && event.state_key.as_ref() == Some(&state_key)) {
+        Some(event) => Ok(Json(json!(event.content))),
         None => Err(Error::NotFound(format!("the room has no state {event_type:?} with key {state_key:?}"))),
     }
 }

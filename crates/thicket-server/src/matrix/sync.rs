@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use lru::LruCache;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use thicket_core::directory::Access;
+use thicket_core::directory::{Access, Membership};
 use thicket_core::{Presence, RoomId};
 use thicket_store::timeline::Cursor;
 use tokio::sync::Semaphore;
@@ -20,7 +20,10 @@ use tokio::time::{Instant, timeout_at};
 use super::events::{self, compute_hash};
 use super::ids::{format_address, format_room_id, parse_address};
 use super::messages::{DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT};
-use super::{Client, Reply, Routes, ServiceState};
+use super::responses::{
+    EphemeralEvent, Event, EventList, JoinedRoom, KEY_COUNTS, Rooms, SyncResponse, Timeline, UnreadCounts,
+};
+use super::{Client, Routes, ServiceState};
 use crate::http::extract::{JsonBody, Path, Query};
 use crate::service::{
     Error, FeedPosition, MemberView, Notice, PageQuery, PresenceView, Result, RoomView, Service, Session, Updates,
@@ -123,7 +126,7 @@ async fn synchronize_client(
     Extension(state): Extension<Arc<SyncState>>,
     Client(mut session): Client,
     Query(parameters): Query<SyncParameters>,
-) -> Reply {
+) -> Result<Json<SyncResponse>> {
     if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
         service.report_activity(&session, status).await?;
     }
@@ -201,7 +204,7 @@ impl ResponseBuilder {
     /// The value in a [`Snapshot`] for a room to which the user is invited.
     const INVITED: u64 = 0;
 
-    async fn build_response(&self, state: &SyncState, is_full_state: bool) -> Result<Value> {
+    async fn build_response(&self, state: &SyncState, is_full_state: bool) -> Result<SyncResponse> {
         let (process_tag, version_hash) = (state.process_tag, compute_hash(self.session.access_version));
         let (_permit, changes) = match self.since {
             Some(since) if !is_full_state && (since.process_tag, since.version_hash) == (process_tag, version_hash) => {
@@ -211,36 +214,29 @@ impl ResponseBuilder {
         };
         let token =
             SyncToken { position: self.position, process_tag, version_hash, snapshot_hash: changes.snapshot_hash };
-        let mut response = json!({
-            "next_batch": token.to_string(),
-            "rooms": {"join": {}, "invite": {}, "leave": {}},
-            // Without this count, clients upload new keys after every sync.
-            "device_one_time_keys_count": {"signed_curve25519": 50},
-        });
+        let mut rooms = Rooms::default();
         for &id in self.session.rooms.keys().filter(|id| changes.members.contains_key(id) || self.has_updates(**id)) {
             let Ok(room) = self.service.describe_room(&self.session, id) else { continue };
             let state_events =
                 changes.members.get(&id).map_or_else(Vec::new, |members| events::format_room_state(&room, members));
             if self.session.has_joined(id) {
                 let is_new = changes.newly_joined.contains(&id);
-                response["rooms"]["join"][format_room_id(id)] =
-                    self.format_joined_room(&room, state_events, is_new).await?;
+                rooms.join.insert(format_room_id(id), self.format_joined_room(&room, state_events, is_new).await?);
             } else if !state_events.is_empty() {
-                response["rooms"]["invite"][format_room_id(id)]["invite_state"]["events"] = state_events.into();
+                rooms.invite.insert(format_room_id(id), json!({"invite_state": {"events": state_events}}));
             }
         }
         for &id in &changes.left {
-            let event = events::format_member(
-                id,
-                &self.service.get_own_address(&self.session)?,
-                thicket_core::directory::Membership::Left,
-            );
-            response["rooms"]["leave"][format_room_id(id)] =
-                json!({"state": {"events": [event]}, "timeline": {"events": []}});
+            let event = events::format_member(id, &self.service.get_own_address(&self.session)?, Membership::Left);
+            rooms.leave.insert(format_room_id(id), json!({"state": {"events": [event]}, "timeline": {"events": []}}));
         }
-        response["presence"]["events"] = self.format_presence_events(&response["rooms"]["join"]);
-        response["account_data"]["events"] = self.format_account_data(changes).await?;
-        Ok(response)
+        Ok(SyncResponse {
+            next_batch: token.to_string(),
+            presence: EventList { events: self.format_presence_events(&rooms) },
+            account_data: EventList { events: self.format_account_data(changes).await? },
+            rooms,
+            device_one_time_keys_count: KEY_COUNTS,
+        })
     }
 
     fn has_updates(&self, id: RoomId) -> bool {
@@ -283,7 +279,12 @@ impl ResponseBuilder {
         Ok(changes)
     }
 
-    async fn format_joined_room(&self, room: &RoomView, mut state_events: Vec<Value>, is_new: bool) -> Result<Value> {
+    async fn format_joined_room(
+        &self,
+        room: &RoomView,
+        mut state_events: Vec<Event>,
+        is_new: bool,
+    ) -> Result<JoinedRoom> {
         let Self { service, session, .. } = self;
         let (entries, previous_cursor): (Vec<_>, _) = match self.since.filter(|_| !is_new) {
             Some(since) => {
@@ -298,34 +299,31 @@ impl ResponseBuilder {
         };
         let (unread_count, urgent_count) = service.count_unread(session, vec![room.id]).await?[0];
         let typing_users = service.list_typing_users(room.id);
-        let typing_ids: Value = typing_users.iter().map(format_address).collect();
+        let typing = EphemeralEvent::Typing { user_ids: typing_users.iter().map(format_address).collect() };
         let mut active_users = events::list_senders(&entries);
         active_users.extend(typing_users);
         active_users.retain(|user| {
-            let user_id = format_address(user);
-            state_events.iter().all(|event| event["state_key"] != user_id)
+            let user_id = Some(format_address(user));
+            state_events.iter().all(|event| event.state_key != user_id)
         });
         state_events.extend(events::format_inferred_members(room, active_users));
 
-        let mut joined_room = json!({
-            "timeline": {"limited": is_new, "prev_batch": previous_cursor.to_string()},
-            "ephemeral": {"events": [{"type": "m.typing", "content": {"user_ids": typing_ids}}]},
-            "unread_notifications": {"notification_count": unread_count, "highlight_count": urgent_count},
-        });
-        joined_room["state"]["events"] = state_events.into();
-        joined_room["timeline"]["events"] =
-            entries.iter().map(|entry| events::format_entry(session, room.id, entry)).collect();
-        Ok(joined_room)
+        let timeline_events = entries.iter().map(|entry| events::format_entry(session, room.id, entry)).collect();
+        Ok(JoinedRoom {
+            state: EventList { events: state_events },
+            timeline: Timeline { events: timeline_events, limited: is_new, prev_batch: previous_cursor.to_string() },
+            ephemeral: EventList { events: vec![typing] },
+            unread_notifications: UnreadCounts { notification_count: unread_count, highlight_count: urgent_count },
+        })
     }
 
-    /// An initial sync has the presence of only the members that `joined_rooms` lists.
-    fn format_presence_events(&self, joined_rooms: &Value) -> Value {
+    /// An initial sync has the presence of only the members that `rooms.join` lists.
+    fn format_presence_events(&self, rooms: &Rooms) -> Vec<Value> {
         let format_event = |view: &PresenceView| json!({"type": "m.presence", "sender": format_address(&view.address), "content": events::format_presence(view.status)});
         if self.since.is_none() {
-            let rooms = joined_rooms.as_object().into_iter().flatten();
-            let state_events = rooms.filter_map(|(_, room)| room["state"]["events"].as_array()).flatten();
+            let state_events = rooms.join.values().flat_map(|room| &room.state.events);
             let users: BTreeSet<_> =
-                state_events.filter_map(|event| parse_address(event["state_key"].as_str()?).ok()).collect();
+                state_events.filter_map(|event| parse_address(event.state_key.as_ref()?).ok()).collect();
             let find_view = |address| Some(PresenceView { status: self.service.find_presence(&address)?.0, address });
             return users.into_iter().filter_map(find_view).map(|view| format_event(&view)).collect();
         }
@@ -334,7 +332,7 @@ impl ResponseBuilder {
         self.updates.notices.iter().filter_map(format_notice).collect()
     }
 
-    async fn format_account_data(&self, changes: RoomChanges) -> Result<Value> {
+    async fn format_account_data(&self, changes: RoomChanges) -> Result<Vec<Value>> {
         let has_changed = self.updates.notices.iter().any(|notice| matches!(notice, Notice::AccountData { .. }));
         let mut contents = if has_changed || self.since.is_none() {
             self.service.list_account_data(&self.session).await?
