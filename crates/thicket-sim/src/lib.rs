@@ -5,6 +5,7 @@ pub mod checker;
 pub mod cluster;
 pub mod demo;
 pub mod emulator;
+mod event_queue;
 pub mod fault_schedule;
 pub mod fuzz;
 pub mod generator;

@@ -6,6 +6,7 @@
 
 use smallvec::SmallVec;
 
+use crate::link_map::LinkMap;
 use crate::message::{LinkId, ServerId};
 use crate::replication::{Context, Replicator};
 use crate::time::Instant;
@@ -90,7 +91,7 @@ struct Exchange {
 /// that root, key 2T is the share of all servers that are delayed, and key 2T + 1 + s is the level of server s.
 pub struct Signal {
     tree_count: usize,
-    exchanges: std::collections::BTreeMap<LinkId, Exchange>,
+    exchanges: LinkMap<Exchange>,
     /// By server index.
     server_levels: LevelTable,
     /// The queueing delay that this server's own messages meet on their way to the root.
@@ -150,6 +151,8 @@ impl Signal {
 
     /// Recomputes the levels from the queues and the neighbours' tables, and sends the changes that are due.
     pub fn update_levels(&mut self, context: &mut Context, replicator: &Replicator) {
+        context.forest.prefetch_tree_links();
+        self.exchanges.prefetch_entries();
         let own_tree = context.config.federation.get_tree(context.config.server, 0);
         self.outbound_delay_s = self.get_outbound_delay_s(context, replicator, own_tree);
         let reports = self.collect_reports(context);
@@ -197,7 +200,7 @@ impl Signal {
             update_level(self.server_levels.get_level(own_index), (square_sum / self.tree_count as f64).sqrt());
 
         let mut reports = Vec::from_iter((own_level > 0).then_some((own_index, own_level, None)));
-        for (&link, exchange) in &self.exchanges {
+        for (&link, exchange) in self.exchanges.iter() {
             let is_supplier = |index: usize| {
                 context.forest.find_suppliers(SIGNAL_TREE, ServerId(index as u16)).0.last() == Some(&link)
             };

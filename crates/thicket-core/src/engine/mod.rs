@@ -1,5 +1,6 @@
 //! Connects the parts of the protocol for one run of a node, from a start to a crash or a storage failure.
 
+mod prefetch;
 mod receiving;
 mod status;
 
@@ -208,6 +209,7 @@ impl Engine {
     }
 
     fn run_tick(&mut self, now: Instant, store: &mut Store) {
+        self.forest.prefetch_estimates();
         self.next_tick_at = now.add_seconds(TICK_INTERVAL_S * self.rng.random_range(0.5..1.5));
         self.links.select_peers(now, self.forest.is_in_minority(), &mut self.rng);
         let (has_traffic, mut is_connected) = (self.has_traffic(now), false);
@@ -252,6 +254,7 @@ impl Engine {
     pub fn poll_transmit(&mut self, now: Instant, store: &mut Store, minute: u32) -> Option<Transmit> {
         loop {
             let (_, link) = self.find_next_sender(now).filter(|(send_at, _)| *send_at <= now)?;
+            self.prefetch_for_sending(link);
             if self.links[link].session.as_ref().is_some_and(|session| session.has_failed()) {
                 self.end_session(now, link);
                 self.next_tick_at = now;

@@ -13,6 +13,7 @@ use crate::config::Config;
 use crate::event::Event;
 use crate::link::FrameBuilder;
 use crate::message::{Hint, HintKind, LinkId, RoomId};
+use crate::prefetch::prefetch_value;
 use crate::replication::{Context, Replicator, encode_room, resolve_room};
 use crate::status::BitClass;
 use crate::time::Instant;
@@ -137,6 +138,10 @@ impl Hints {
                 queue.due_at = queue.due_at.min(context.now.add_seconds(policy.batching_s));
             }
         }
+    }
+
+    pub fn prefetch_queue(&self, link: LinkId) {
+        prefetch_value(&self.queues[link.0]);
     }
 
     /// Returns when the hints for `link` need a frame.

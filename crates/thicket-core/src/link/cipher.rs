@@ -6,6 +6,7 @@ use ccm::consts::{U8, U13, U16};
 use ccm::{AeadInOut, Ccm, KeyInit};
 
 use crate::config::Key;
+use crate::prefetch::prefetch_value;
 use crate::wire::frame::expand_number;
 
 const TAG_BYTES: usize = 8;
@@ -13,13 +14,24 @@ const TAG_BYTES: usize = 8;
 pub const ENVELOPE_BYTES: usize = 1 + TAG_BYTES;
 
 pub struct FrameCipher {
-    sending: Aes256Enc,
-    receiving: Aes256Enc,
+    sending: Box<Aes256Enc>,
+    receiving: Box<Aes256Enc>,
 }
 
 impl FrameCipher {
     pub fn new(sending_key: Key, receiving_key: Key) -> Self {
-        Self { sending: Aes256Enc::new(&sending_key.into()), receiving: Aes256Enc::new(&receiving_key.into()) }
+        Self {
+            sending: Box::new(Aes256Enc::new(&sending_key.into())),
+            receiving: Box::new(Aes256Enc::new(&receiving_key.into())),
+        }
+    }
+
+    pub fn prefetch_sending_key(&self) {
+        prefetch_value(&*self.sending);
+    }
+
+    pub fn prefetch_receiving_key(&self) {
+        prefetch_value(&*self.receiving);
     }
 
     pub fn encrypt_frame(&self, number: u64, plaintext: &[u8]) -> Vec<u8> {

@@ -15,6 +15,7 @@ mod rate;
 mod receive_window;
 mod send_window;
 mod session;
+mod static_key;
 mod tail_probe;
 #[cfg(test)]
 mod tests;
@@ -32,6 +33,7 @@ pub use session::FrameBuilder;
 
 use crate::config::Config;
 use crate::message::LinkId;
+use crate::prefetch::prefetch_value;
 use crate::time::Instant;
 use crate::wire::control::Record;
 
@@ -150,6 +152,10 @@ impl Links {
         let required_at = if self[link].is_session_starting() { Instant::default() } else { required_at };
         let due_at = required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S));
         (send_at, if self[link].has_resend { due_at } else { due_at.add_seconds(RESEND_LEAD_S) })
+    }
+
+    pub fn prefetch_turn(&self, link: LinkId) {
+        prefetch_value(&self.cached_turns[link.0]);
     }
 
     fn split_link(&mut self, link: LinkId) -> (&mut Link, Option<&mut Modem>) {

@@ -12,6 +12,7 @@ use super::control_stream::SegmentIndexes;
 use super::parity::ParitySum;
 use super::path::PathEstimate;
 use crate::message::Payload;
+use crate::prefetch::prefetch_front;
 use crate::time::Instant;
 use crate::wire::frame::PARITY_SPAN;
 
@@ -72,6 +73,10 @@ impl SendWindow {
 
     pub fn count_unresolved(&self) -> usize {
         self.frames.len()
+    }
+
+    pub fn prefetch_frames(&self) {
+        prefetch_front(&self.frames, 32);
     }
 
     pub fn get_request_time(&self) -> Instant {

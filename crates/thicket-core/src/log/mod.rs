@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 
 use crate::event::Event;
 use crate::message::{LogId, Message, MessageKind, RoomId, ServerId};
+use crate::prefetch::prefetch_value;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
 use crate::storage::Store;
@@ -125,6 +126,10 @@ impl Logs {
 
     pub fn list_origin_logs(&self, origin: ServerId) -> &[LogIndex] {
         self.by_origin.get(usize::from(origin.0)).map_or(&[], SmallVec::as_slice)
+    }
+
+    pub fn prefetch_origin(&self, index: LogIndex) {
+        prefetch_value(&self.by_origin[usize::from(self[index].id.origin.0)]);
     }
 
     pub fn find_or_add_log(&mut self, id: LogId, text_model: u32) -> LogIndex {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::scheduler::LaneKey;
 use crate::message::Message;
+use crate::prefetch::prefetch_front;
 use crate::time::Instant;
 
 /// The share of the link at which an origin's virtual clock keeps up with real time.
@@ -61,6 +62,10 @@ impl FairQueue {
     fn insert_at(&mut self, index: usize, queued: QueuedMessage) {
         self.bit_count += queued.message.payload.estimate_item_bits();
         self.messages.insert(index, queued);
+    }
+
+    pub fn prefetch_head(&self) {
+        prefetch_front(&self.messages, 4);
     }
 
     pub fn pop_front(&mut self) -> Option<QueuedMessage> {

@@ -10,6 +10,7 @@ mod compression;
 mod expiry;
 mod fair_queue;
 mod handover;
+mod prefetch;
 mod progress;
 mod reassembly;
 mod receiving;

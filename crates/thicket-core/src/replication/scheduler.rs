@@ -66,6 +66,11 @@ impl SendQueues {
         if priority == Priority::Urgent { &mut self.urgent } else { &mut self.live }
     }
 
+    pub fn prefetch_messages(&self) {
+        self.urgent.prefetch_head();
+        self.live.prefetch_head();
+    }
+
     fn get_lane_queue(&mut self, is_repair: bool) -> &mut VecDeque<LaneKey> {
         if is_repair { &mut self.repair } else { &mut self.catch_up }
     }

@@ -53,7 +53,7 @@ impl Forest {
             self.traffic.record_observation(now, index, &self.trees[index].rooms);
             self.update_traffic(index);
         }
-        for (&link, neighbor) in &mut self.neighbors {
+        for (&link, neighbor) in self.neighbors.iter_mut() {
             let is_congested = !self.federation.ignores_load
                 && get_queue_delay_s(link) > CONGESTED_QUEUE_S + 2000.0 / links[link].path.get_sustained_bps();
             neighbor.rate_share = (neighbor.rate_share

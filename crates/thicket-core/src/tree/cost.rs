@@ -10,6 +10,7 @@ use super::metric::{
     TRAFFIC_SCALE, Usage, WEIGHT_SCALE, estimate_frame_count,
 };
 use crate::link::Links;
+use crate::link_map::LinkMap;
 use crate::message::LinkId;
 use crate::wire::control::{MAX_NOVELTY, Summary};
 
@@ -42,7 +43,7 @@ pub(super) struct LinkDemand {
 pub(super) struct Loads {
     /// What each tree puts on its parent link.
     pub trees: Vec<Demand>,
-    links: BTreeMap<LinkId, LinkDemand>,
+    links: LinkMap<LinkDemand>,
     modems: BTreeMap<usize, [Usage; 2]>,
 }
 
@@ -97,7 +98,7 @@ impl Forest {
             child.bps = traffic.sum_bps(child.rooms.iter()) * scale;
             child.exclusive_bps = traffic.sum_bps(child.rooms.iter_difference(&child.other_rooms)) * scale;
         }
-        for (link, neighbor) in &mut self.neighbors {
+        for (link, neighbor) in self.neighbors.iter_mut() {
             let carried_rooms = tree.children.get(link).map_or(&*tree.rooms, |child| &child.other_rooms);
             neighbor.novelties[index] = self.federation.get_configured_rooms(neighbor.server).map_or(0.0, |rooms| {
                 traffic.sum_bps(rooms.iter_difference(carried_rooms)) / traffic.sum_bps(rooms.iter()).max(1e-9)
@@ -128,7 +129,7 @@ impl Forest {
                 };
             }
         }
-        for (&link, demand) in &loads.links {
+        for (&link, demand) in loads.links.iter() {
             let (Some(modem), Some(modem_bps)) = (links[link].path.get_config().modem, links.get_modem_bps(link))
             else {
                 continue;

@@ -9,10 +9,10 @@ mod balance;
 mod cost;
 mod interest;
 mod metric;
+mod prefetch;
 mod subscriptions;
 mod traffic;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use balance::Move;
@@ -25,6 +25,7 @@ use traffic::TrafficEstimate;
 use crate::config::Config;
 use crate::federation::Federation;
 use crate::link::Links;
+use crate::link_map::LinkMap;
 use crate::message::{LinkId, Message, MessageKind, RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::status::TreeStatus;
@@ -88,7 +89,7 @@ struct Tree {
     parent: Option<LinkId>,
     /// The parent before a voluntary move, which keeps supplying until this time while the new path fills.
     previous_parent: Option<(LinkId, Instant)>,
-    children: BTreeMap<LinkId, Child>,
+    children: LinkMap<Child>,
     /// The interest of this node and its responsive children, and its rooms.
     interest: Interest,
     rooms: Arc<RoomSet>,
@@ -97,7 +98,7 @@ struct Tree {
     /// The estimated size of the messages that the parent owes.
     backlog_bits: f64,
     /// The interest that each parent has been sent.
-    subscriptions: BTreeMap<LinkId, Interest>,
+    subscriptions: LinkMap<Interest>,
     attachment: attachment::Attachment,
     /// No voluntary move happens before this time.
     hold_until: Instant,
@@ -119,7 +120,7 @@ pub struct Forest {
     capacity_class: u8,
     own_interest: Interest,
     trees: Vec<Tree>,
-    neighbors: BTreeMap<LinkId, Neighbor>,
+    neighbors: LinkMap<Neighbor>,
     traffic: TrafficEstimate,
     /// Bit sets of the trees whose inputs have changed, and of those that `replication` has to examine.
     stale_trees: u32,
@@ -144,7 +145,7 @@ impl Forest {
             capacity_class: attachment::compute_capacity_class(config),
             own_interest,
             trees: std::iter::repeat_with(make_tree).take(config.federation.tree_count).collect(),
-            neighbors: BTreeMap::new(),
+            neighbors: LinkMap::default(),
             traffic: TrafficEstimate::new(&config.federation),
             stale_trees: ALL_TREES,
             changed_trees: 0,

@@ -46,7 +46,8 @@ impl Forest {
     pub(super) fn update_subscriptions(&mut self, links: &mut Links, index: usize) {
         let tree = &mut self.trees[index];
         let parents = tree.list_parents();
-        for (link, _) in tree.subscriptions.extract_if(.., |link, _| !parents.contains(link)) {
+        for link in tree.subscriptions.keys().copied().filter(|link| !parents.contains(link)).collect::<LinkList>() {
+            tree.subscriptions.remove(&link);
             links.enqueue_record(link, Record::Tree(index, TreeRecord::Prune));
             self.changed_trees |= 1 << index;
         }

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use super::metric::MESSAGE_BITS;
 use crate::federation::Federation;
 use crate::message::{Message, RoomId};
+use crate::prefetch::prefetch_value;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
 
@@ -72,6 +73,11 @@ impl TrafficEstimate {
         }
     }
 
+    pub fn prefetch_rates(&self) {
+        prefetch_value(self.configured.as_slice());
+        prefetch_value(self.trees.as_slice());
+    }
+
     fn get_rate_mut(&mut self, room: RoomId) -> &mut RoomRate {
         match room.get_configured_index() {
             Some(index) => &mut self.configured[index],
@@ -99,11 +105,11 @@ impl TrafficEstimate {
             self.get_rate_mut(room).bits += bit_count as f32;
             self.trees[tree].carried_bits += bit_count as f64;
         }
-        for room in rooms.iter() {
+        rooms.iter().for_each(|room| {
             let rate = self.get_rate_mut(room);
             *rate =
                 RoomRate { bits: rate.bits * room_decay, observed_s: rate.observed_s * room_decay + share_s as f32 };
-        }
+        });
         self.trees[tree].expected_bits += self.sum_bps(rooms.iter()) * share_s;
         self.trees[tree].expected_bits *= tree_decay;
         self.trees[tree].carried_bits *= tree_decay;

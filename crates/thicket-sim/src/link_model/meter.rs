@@ -95,6 +95,10 @@ impl OfferMeters {
         }
     }
 
+    pub(crate) fn prefetch_link(&self, link_index: usize) {
+        thicket_core::prefetch_value(&self.by_link[link_index]);
+    }
+
     pub(crate) fn record_offer(
         &mut self,
         now_us: u64,

@@ -9,13 +9,12 @@ mod fade;
 mod meter;
 mod modem;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use slab::Slab;
+use thicket_core::prefetch_value;
 
+use crate::event_queue::EventQueue;
 use crate::scenario::{FaultKind, Link, LinkDegradation, MICROSECONDS_PER_SECOND, Node, Scenario, ValidationError};
 use channel::Channel;
 pub use channel::LinkCounters;
@@ -85,8 +84,8 @@ pub struct LinkModel {
     /// Link faults with their IDs, in order of their start.
     active_faults: Vec<(usize, FaultKind)>,
     frames: Slab<FrameInFlight>,
-    /// (time, frame ID, key in `frames`), earliest first.
-    events: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    /// The keys of `frames`, ranked by frame ID.
+    events: EventQueue<usize>,
     next_frame_id: u64,
 }
 
@@ -108,7 +107,7 @@ impl LinkModel {
             offered_wire_bytes_by_node: vec![0; nodes.len()],
             active_faults: Vec::new(),
             frames: Slab::new(),
-            events: BinaryHeap::new(),
+            events: EventQueue::default(),
             next_frame_id: 0,
         }
     }
@@ -138,16 +137,28 @@ impl LinkModel {
         OfferOutcome { frame_id, violations, drop_reason }
     }
 
+    /// Returns the frame of the next event.
+    pub(crate) fn peek_frame(&self) -> Option<&Arrival> {
+        self.events.peek().map(|(_, key)| &self.frames[key].arrival)
+    }
+
+    pub(crate) fn prefetch_link(&self, link_index: usize) {
+        prefetch_value(&self.links[link_index]);
+        prefetch_value(&self.channels[link_index]);
+        self.meters.prefetch_link(link_index);
+    }
+
     /// Returns the time of the next event. [`Self::poll_arrival`] may return `None` then, if the frame is dropped or
     /// must wait for a shared modem.
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.events.peek().map(|Reverse((time_us, ..))| *time_us)
+        self.events.peek().map(|(time_us, _)| time_us)
     }
 
     /// Returns the next datagram that arrives at or before `now_us`, in order of arrival.
     pub fn poll_arrival(&mut self, now_us: u64) -> Option<Arrival> {
         while self.poll_timeout()? <= now_us {
-            let Reverse((time_us, _, key)) = self.events.pop()?;
+            let (time_us, key) = self.events.pop()?;
+            self.events.peek().map(|(_, next_key)| &self.frames[next_key]).map(prefetch_value);
             let FrameInFlight { mut arrival, is_received } = self.frames.remove(key);
             if is_received {
                 return Some(arrival);
@@ -314,7 +325,7 @@ impl LinkModel {
 
     fn schedule_frame(&mut self, frame: FrameInFlight) {
         let Arrival { time_us, frame_id, .. } = frame.arrival;
-        self.events.push(Reverse((time_us, frame_id, self.frames.insert(frame))));
+        self.events.push(time_us, frame_id, self.frames.insert(frame));
     }
 
     /// Returns the (link, direction) pairs that `kind` cuts.

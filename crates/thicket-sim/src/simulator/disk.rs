@@ -31,6 +31,10 @@ impl Storage for Disk {
         self.contents.insert_message(if interned == message { interned } else { message })
     }
 
+    fn prefetch_log(&self, log: LogId) {
+        self.contents.prefetch_log(log);
+    }
+
     fn read_messages(
         &mut self,
         log: LogId,

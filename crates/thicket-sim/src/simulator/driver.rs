@@ -1,12 +1,10 @@
 //! Passes datagrams, timeouts and client actions to the nodes, and records their output.
 
-use std::cmp::Reverse;
-
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use thicket_core::{
     Delivery, Draft, Event, HintKind, Instant, LinkId, Message, MessageId, MessageKind, Node, Presence, Priority,
-    RoomId, SendError, Transmit,
+    RoomId, SendError, Transmit, prefetch_value,
 };
 
 use super::{SimulationError, Simulator};
@@ -23,6 +21,12 @@ const MAX_EVENTS_PER_SECOND: u32 = 50_000;
 
 impl Simulator<'_> {
     pub(super) fn process_arrival(&mut self) -> Result<(), SimulationError> {
+        if let Some(frame) = self.links.peek_frame() {
+            self.prefetch_link(frame.link);
+            prefetch_value(frame.datagram.as_slice());
+            prefetch_value(&self.hosts[frame.to]);
+            prefetch_value(self.hosts[frame.to].link_indexes.as_slice());
+        }
         let Some(mut arrival) = self.links.poll_arrival(self.now_us) else { return Ok(()) };
         if self.arrival_filter.as_mut().is_some_and(|filter| !filter(&mut arrival)) {
             return Ok(());
@@ -62,7 +66,7 @@ impl Simulator<'_> {
     }
 
     pub(super) fn process_timer(&mut self) -> Result<(), SimulationError> {
-        let Some(Reverse((time_us, node))) = self.timers.pop() else { return Ok(()) };
+        let Some((time_us, node)) = self.timers.pop() else { return Ok(()) };
         let host = &mut self.hosts[node];
         if time_us != host.timer_entry_us {
             return Ok(());
@@ -83,7 +87,7 @@ impl Simulator<'_> {
         host.timeout_us = timeout_us.max(self.now_us);
         if host.timeout_us < host.timer_entry_us {
             host.timer_entry_us = host.timeout_us;
-            self.timers.push(Reverse((host.timeout_us, node)));
+            self.timers.push(host.timeout_us, node as u64, node);
         }
     }
 
@@ -182,6 +186,7 @@ impl Simulator<'_> {
 
     fn offer_frame(&mut self, node: usize, transmit: Transmit) {
         let link = self.hosts[node].link_indexes[transmit.link.0];
+        self.prefetch_link(link);
         let event = FrameEvent::Offer { from: node, bytes: transmit.datagram.len() };
         self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link, event });
         let settings = &self.scenario.links[link];
@@ -235,6 +240,11 @@ impl Simulator<'_> {
             recovered: delivery == Delivery::Recovered,
         };
         self.recorder.record_history(self.now_us, HistoryEvent::Deliver(delivery));
+    }
+
+    fn prefetch_link(&self, link: usize) {
+        prefetch_value(&self.scenario.links[link]);
+        self.links.prefetch_link(link);
     }
 
     fn count_activity(&mut self, node: usize) -> Result<(), SimulationError> {

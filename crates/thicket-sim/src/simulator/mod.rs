@@ -12,8 +12,7 @@ mod text;
 mod totals;
 mod utilization;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::path::Path;
 
 use rand::SeedableRng;
@@ -22,6 +21,7 @@ use rustc_hash::FxHashMap;
 use thicket_core::{Config, ConfigError, DEFAULT_TREE_COUNT, Event, Instant, MessageId, Node, Status};
 
 use crate::checker::{CheckResult, Checker, CheckerOptions};
+use crate::event_queue::EventQueue;
 use crate::fault_schedule::{FaultSchedule, NodeCondition};
 use crate::input::FileError;
 use crate::link_model::{Arrival, LinkModel};
@@ -113,8 +113,8 @@ pub struct Simulator<'a> {
     faults: FaultSchedule<'a>,
     /// Disks for `restore_node`, by fault index and node.
     snapshots: FxHashMap<(usize, usize), Disk>,
-    /// (time, node), earliest first.
-    timers: BinaryHeap<Reverse<(u64, usize)>>,
+    /// Nodes, ranked by index.
+    timers: EventQueue<usize>,
     /// The workload lines that are not yet sent.
     remaining_lines: std::ops::Range<usize>,
     /// Workload lines that wait for a paused node, oldest first.
@@ -172,7 +172,7 @@ impl<'a> Simulator<'a> {
             links: LinkModel::new(scenario, options.seed),
             faults: FaultSchedule::new(scenario),
             snapshots: FxHashMap::default(),
-            timers: BinaryHeap::new(),
+            timers: EventQueue::default(),
             remaining_lines: 0..scenario.get_actions().len(),
             blocked_lines: VecDeque::new(),
             text: TextCache::new(scenario.get_actions(), options.raw_text),
@@ -341,7 +341,7 @@ impl<'a> Simulator<'a> {
         let candidates = [
             (self.faults.poll_timeout(), EventSource::Fault),
             (self.links.poll_timeout(), EventSource::Arrival),
-            (self.timers.peek().map(|&Reverse((time_us, _))| time_us), EventSource::Timer),
+            (self.timers.peek().map(|(time_us, _)| time_us), EventSource::Timer),
             (self.remaining_lines.clone().next().map(get_action_us), EventSource::Action),
             (client_timeout_us, EventSource::ClientTimeout),
         ];
