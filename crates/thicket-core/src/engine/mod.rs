@@ -211,6 +211,9 @@ impl Engine {
     fn run_tick(&mut self, now: Instant, store: &mut Store) {
         self.forest.prefetch_estimates();
         self.next_tick_at = now.add_seconds(TICK_INTERVAL_S * self.rng.random_range(0.5..1.5));
+        for link in self.links.take_released_links() {
+            self.end_session(now, link);
+        }
         self.links.select_peers(now, self.forest.is_in_minority(), &mut self.rng);
         let (has_traffic, mut is_connected) = (self.has_traffic(now), false);
         for link in self.links.get_active().to_vec() {

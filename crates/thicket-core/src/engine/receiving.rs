@@ -87,6 +87,7 @@ impl Engine {
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
             (Record::Congestion(changes), _) => self.admission.handle_changes(link, &changes),
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
+            (Record::Release, _) => self.links.handle_release(link),
             (Record::Load(load), _) => self.forest.handle_load(&mut self.links, link, load),
             (Record::Tree(tree, record), _) => self.forest.handle_record(now, &mut self.links, link, tree, record)?,
             (Record::Receipt(id, record), _) => {

@@ -21,6 +21,8 @@ use crate::wire::control::Record;
 const MAX_DATAGRAM_BYTES: usize = 1400;
 /// A longer frame is limited to twice the target length, on which the peer's timeouts are based.
 const UNRESTRICTED_DATAGRAM_BYTES: usize = 240;
+/// Whatever interval the peer requests, data waits at most this long after its modem has received the previous frame.
+const MAX_FRAME_GAP_S: f64 = 15.0;
 const TYPICAL_MESSAGE_BITS: usize = 160;
 /// A link or modem that spends more of its time on frames with content has none to spare for parity.
 const MAX_PARITY_UTILIZATION: f64 = 0.7;
@@ -60,6 +62,8 @@ pub struct Link {
     pub dial_count: u32,
     /// The peer's shared modem needs data to wait this long after a frame that was not full.
     pub frame_interval_s: f64,
+    /// When that interval ends.
+    next_data_at: Instant,
 }
 
 impl Link {
@@ -85,6 +89,7 @@ impl Link {
             dial_at: now,
             dial_count: 0,
             frame_interval_s: 0.0,
+            next_data_at: now,
         }
     }
 
@@ -195,11 +200,7 @@ impl Link {
     pub(super) fn get_due_times(&self, data_at: Instant) -> (Instant, Instant) {
         // A link that has just sent is behind the others on its modem, however old its backlog is.
         let served_at = if self.last_fill.is_full { self.medium.offered_at } else { self.medium.busy_until };
-        let data_at = if self.last_fill.is_full {
-            data_at
-        } else {
-            data_at.max(self.medium.offered_at.add_seconds(self.frame_interval_s))
-        };
+        let data_at = data_at.max(self.next_data_at);
         match &self.session {
             _ if self.handshaker.has_response() => (served_at, Instant::NEVER),
             None => (self.dial_at, Instant::NEVER),
@@ -214,7 +215,8 @@ impl Link {
                 let content_at = control_at.min(data_at);
                 let content_at = if session.can_send_content(&self.path) { content_at } else { Instant::NEVER };
                 let required_at = content_at.min(self.request_at).min(session.get_acknowledgement_time());
-                (required_at.max(served_at), session.get_optional_frame_time().max(served_at))
+                let paced_at = self.medium.offered_at.add_seconds(self.frame_interval_s).max(served_at);
+                (required_at.max(served_at), session.get_optional_frame_time().max(paced_at))
             }
         }
     }
@@ -286,6 +288,9 @@ impl Link {
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram_bytes);
         self.counters.sent_bits.add_bits(BitClass::ModemOverhead, (wire_bytes - datagram_bytes) * 8);
         self.medium.record_offer(&self.path, now, datagram_bytes);
+        let reception_s = self.path.peer_modem.map_or(0.0, |modem| wire_bytes as f64 * 8.0 / f64::from(modem.bps));
+        let interval_s = self.frame_interval_s.min(reception_s + MAX_FRAME_GAP_S);
+        self.next_data_at = if self.last_fill.is_full { now } else { now.add_seconds(interval_s) };
         let link_s = self.medium.busy_until.get_seconds_since(now);
         let modem = modem.map(|modem| (self.path.get_preamble_s() + modem.get_airtime_s(wire_bytes), &mut modem.pacer));
         for (airtime_s, pacer) in std::iter::once((link_s, &mut self.pacer)).chain(modem) {

@@ -27,6 +27,7 @@ pub use connection::Link;
 use connection::Reception;
 pub use handshake::derive_public_key;
 use modem::Modem;
+use peer_selection::PeerSelection;
 use rand_chacha::ChaCha12Rng;
 pub use receive_window::RECEIVE_WINDOW_FRAMES;
 pub use session::FrameBuilder;
@@ -60,7 +61,7 @@ pub struct Links {
     modem_version: u64,
     /// The links that have a session or try to get one; see `peer_selection`.
     active: Vec<LinkId>,
-    next_exploration_at: Instant,
+    selection: PeerSelection,
 }
 
 impl Links {
@@ -77,7 +78,7 @@ impl Links {
             cached_turns,
             modem_version: 0,
             active: Vec::new(),
-            next_exploration_at: now,
+            selection: PeerSelection::new(now),
         }
     }
 

@@ -1,4 +1,8 @@
 //! Chooses the few peers, among the many that one modem can reach, with which the node keeps sessions.
+//!
+//! A node with a slow modem sees the same rate on all its links, so it learns only in a session which peers are fast.
+
+use std::collections::BTreeSet;
 
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
@@ -6,6 +10,7 @@ use rand_chacha::ChaCha12Rng;
 use super::Links;
 use crate::message::LinkId;
 use crate::time::Instant;
+use crate::wire::control::Record;
 
 /// A modem with at most this many links keeps a session on each.
 const MAX_LINKS_WITHOUT_SELECTION: usize = 24;
@@ -13,6 +18,29 @@ const MAX_LINKS_WITHOUT_SELECTION: usize = 24;
 const MAX_DIAL_COUNT: u32 = 3;
 /// While its trees span only a minority of the servers, a node selects one more peer at this interval.
 const EXPLORATION_INTERVAL_S: f64 = 120.0;
+/// A modem below this rate is slow: it has little capacity for relaying, and each session takes a noticeable share.
+const MIN_RELAY_BPS: f64 = 1000.0;
+/// In search of fast peers, a node with a slow modem exceeds its target by at most this many sessions.
+const MAX_EXTRA_PEERS: usize = 3;
+/// A node releases slow peers only for this long after its start. A later session may be the peer's only way in.
+const RELEASE_PERIOD_S: f64 = 300.0;
+
+#[derive(Default)]
+pub(super) struct PeerSelection {
+    next_exploration_at: Instant,
+    release_until: Instant,
+    /// The links on which this node has ever enqueued a `Release`. A peer that dials again needs the session.
+    released: BTreeSet<LinkId>,
+    /// The links whose session ends when the `Release` is sent, and those on which one has arrived.
+    releasing: BTreeSet<LinkId>,
+    released_by_peer: BTreeSet<LinkId>,
+}
+
+impl PeerSelection {
+    pub fn new(now: Instant) -> Self {
+        Self { next_exploration_at: now, release_until: now.add_seconds(RELEASE_PERIOD_S), ..Self::default() }
+    }
+}
 
 impl Links {
     /// Keeps a session on `link`, whose peer has selected this node.
@@ -22,10 +50,24 @@ impl Links {
         }
     }
 
+    pub fn handle_release(&mut self, link: LinkId) {
+        self.selection.released_by_peer.insert(link);
+    }
+
+    /// Returns the links whose `Release` has been sent or received. The caller ends their sessions.
+    pub fn take_released_links(&mut self) -> BTreeSet<LinkId> {
+        let is_sent =
+            |link: &LinkId| self.links[link.0].session.as_ref().is_none_or(|session| !session.control.can_send());
+        let mut finished = std::mem::take(&mut self.selection.released_by_peer);
+        finished.extend(self.selection.releasing.extract_if(.., is_sent));
+        self.active.retain(|link| !finished.contains(link));
+        finished
+    }
+
     pub fn select_peers(&mut self, now: Instant, is_in_minority: bool, rng: &mut ChaCha12Rng) {
-        let should_explore = is_in_minority && now >= self.next_exploration_at;
+        let should_explore = is_in_minority && now >= self.selection.next_exploration_at;
         if should_explore || !is_in_minority {
-            self.next_exploration_at = now.add_seconds(EXPLORATION_INTERVAL_S);
+            self.selection.next_exploration_at = now.add_seconds(EXPLORATION_INTERVAL_S);
         }
         for modem in std::iter::once(None).chain((0..self.modems.len()).map(Some)) {
             let links: Vec<_> =
@@ -33,7 +75,14 @@ impl Links {
             match modem {
                 Some(index) if links.len() > MAX_LINKS_WITHOUT_SELECTION => {
                     let target_count = if self.modems[index].bps < 600.0 { 2 } else { 4 };
-                    self.select_modem_peers(&links, target_count, should_explore, rng);
+                    let slow_count =
+                        if self.modems[index].bps < MIN_RELAY_BPS { self.release_slow_peers(now, &links) } else { 0 };
+                    self.select_modem_peers(
+                        &links,
+                        target_count + slow_count.min(MAX_EXTRA_PEERS),
+                        should_explore,
+                        rng,
+                    );
                 }
                 _ => links.iter().for_each(|&link| self.activate_link(link)),
             }
@@ -42,6 +91,28 @@ impl Links {
                 links.iter().for_each(|&link| self[link].set_sharing_count(sharing_count));
             }
         }
+    }
+
+    /// Releases the slow peers among `sorted_links` if the node has a fast one. Returns the number of slow peers.
+    fn release_slow_peers(&mut self, now: Instant, sorted_links: &[LinkId]) -> usize {
+        let peers =
+            self.active.iter().filter(|&&link| sorted_links.binary_search(&link).is_ok() && self.is_responsive(link));
+        let (slow, fast): (Vec<_>, Vec<_>) = peers
+            .filter_map(|&link| Some((link, f64::from(self[link].path.peer_modem?.bps))))
+            .partition(|&(_, bps)| bps < MIN_RELAY_BPS);
+        for &(link, _) in &slow {
+            if !fast.is_empty() && now < self.selection.release_until && self.selection.released.insert(link) {
+                self.selection.releasing.insert(link);
+                self.enqueue_record(link, Record::Release);
+            }
+        }
+        slow.len()
+    }
+
+    /// Favours fast links, and avoids the peers that an earlier session showed to be slow.
+    fn get_selection_weight(&self, link: LinkId) -> f64 {
+        let is_slow = self[link].path.peer_modem.is_some_and(|modem| f64::from(modem.bps) < MIN_RELAY_BPS);
+        self[link].path.get_sustained_bps().powi(3) * if is_slow { 0.1 } else { 1.0 }
     }
 
     fn count_active(&self, sorted_links: &[LinkId]) -> usize {
@@ -62,10 +133,9 @@ impl Links {
             }
         }
         for _ in 0..target_count.saturating_sub(self.count_active(links)).max(should_explore.into()) {
-            // A weighted random choice that favours fast links, so that no peer is everybody's first choice.
+            // A weighted random choice, so that no peer is everybody's first choice.
             let standby = links.iter().filter(|link| !self.active.contains(link));
-            let keys =
-                standby.map(|&link| (-rng.random::<f64>().ln() / self[link].path.get_sustained_bps().powi(3), link));
+            let keys = standby.map(|&link| (-rng.random::<f64>().ln() / self.get_selection_weight(link), link));
             self.active.extend(keys.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, link)| link));
         }
     }

@@ -162,7 +162,11 @@ impl Forest {
 
     pub(super) fn update_attachment(&mut self, now: Instant, links: &mut Links, index: usize) {
         let tree = &mut self.trees[index];
-        tree.previous_parent.take_if(|(_, deadline)| *deadline <= now);
+        if let Some((previous, _)) = tree.previous_parent.take_if(|(_, deadline)| *deadline <= now)
+            && tree.parent.is_some_and(|parent| !links.is_processed(parent, tree.graft_ticket))
+        {
+            tree.previous_parent = Some((previous, now.add_seconds(CHECK_INTERVAL_S)));
+        }
         tree.attachment.confirmations.retain(|(_, time)| now.get_seconds_since(*time) < CONFIRMATION_LIFETIME_S);
 
         self.break_loop(now, index);

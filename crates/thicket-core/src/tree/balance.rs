@@ -19,8 +19,9 @@ const OVERLOAD_GAIN: f64 = 3.0;
 const MOVE_PENALTY_DECAY: f64 = 0.98;
 /// The least time between two moves in one tree.
 const HOLD_S: f64 = 35.0;
-/// After a move onto a half-duplex link, the node makes no other for the time that this many bits take on that link.
-const RADIO_HOLD_BITS: f64 = 10_000.0;
+/// After a move onto a half-duplex link or a shared modem, where its records delay other traffic, the node makes no
+/// other for the time that this many bits take on that link.
+const SHARED_HOLD_BITS: f64 = 10_000.0;
 /// The old parent keeps supplying for this long, while the subscription spreads above the new one.
 const PREPARATION_S: f64 = 16.0;
 /// A link counts as congested when messages wait this long, plus the time that a full frame takes.
@@ -77,8 +78,8 @@ impl Forest {
         tree.attachment.record_move(self.traffic.last_message_at);
         self.stale_trees |= 1 << index;
         self.move_count += 1;
-        if links[new_parent].path.is_half_duplex() {
-            let hold_until = now.add_seconds(RADIO_HOLD_BITS / links[new_parent].path.get_sustained_bps());
+        if links[new_parent].path.is_half_duplex() || links.get_modem_bps(new_parent).is_some() {
+            let hold_until = now.add_seconds(SHARED_HOLD_BITS / links[new_parent].path.get_sustained_bps());
             self.trees.iter_mut().for_each(|tree| tree.hold_until = tree.hold_until.max(hold_until));
         }
         Some(Move { tree: index, old_parent, new_parent })
@@ -101,7 +102,9 @@ impl Forest {
             .filter(|(_, tree)| now >= tree.hold_until && !tree.attachment.is_loop_suspected())
             .filter(|(_, tree)| tree.attachment.may_move(self.get_traffic_time()))
         {
-            let Some(Appraisal { cost, .. }) = appraisals[index] else { continue };
+            let Some(Appraisal { cost, .. }) = appraisals[index].filter(|_| tree.previous_parent.is_none()) else {
+                continue;
+            };
             for Candidate { link, .. } in
                 self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root)
             {

@@ -27,6 +27,8 @@ const SERIALIZATION_FACTOR: f64 = 1.6;
 const UPSTREAM_PRICE_FACTOR: f64 = 0.35;
 /// Frame overhead may take this share of the rate that messages leave free on a receiving modem.
 const RECEIVER_OVERHEAD_SHARE: f64 = 0.5;
+/// The code of the longest frame interval that a receiver requests, 36 s.
+const MAX_INTERVAL_CODE: u8 = 26;
 const TYPICAL_DELAY_S: f64 = 20.0;
 const MAX_DELAY_RATIO: f64 = 3.0;
 /// The share of the catch-up delay that children see. It is small because they add no load for rooms that are fetched anyway.
@@ -66,10 +68,10 @@ impl Loads {
                 })
                 .sum::<f64>()
         };
-        (0..20)
+        (0..MAX_INTERVAL_CODE)
             .map(|code| INTERVAL_SCALE.decode(code))
             .find(|&interval_s| sum_overhead_bps(interval_s) <= spare_bps)
-            .unwrap_or(INTERVAL_SCALE.decode(20))
+            .unwrap_or(INTERVAL_SCALE.decode(MAX_INTERVAL_CODE))
     }
 
     /// Returns the inbound and the outbound usage of the shared modem of `link`, or none if it has no such modem.

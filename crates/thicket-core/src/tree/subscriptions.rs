@@ -58,9 +58,13 @@ impl Forest {
                 Interest::default()
             });
             while let Some(TreeRecord::Graft { servers, rooms }) = subscription.build_graft(&tree.interest) {
+                let is_first = subscription.count_servers() == 0;
                 subscription.apply_graft(&servers, &rooms);
                 neighbor.own_rooms.extend(&rooms);
                 let ticket = links.enqueue_record(link, Record::Tree(index, TreeRecord::Graft { servers, rooms }));
+                if is_first {
+                    tree.graft_ticket = ticket;
+                }
                 let is_complete = subscription.joined_rooms == tree.interest.joined_rooms;
                 let rooms = if is_complete {
                     tree.rooms.clone()

@@ -41,6 +41,7 @@ mod type_code {
     pub const NAME_DIGEST: u32 = 20;
     pub const DIGEST_REPLY: u32 = 21;
     pub const FLUSH: u32 = 22;
+    pub const RELEASE: u32 = 23;
     pub const BARRIER: u32 = 25;
     pub const BARRIER_ECHO: u32 = 26;
     pub const MODEM: u32 = 27;
@@ -71,7 +72,7 @@ impl BatchCoder {
                     writer.write_bits(*federation_digest, 32);
                 }
             }
-            Record::LateFrame => {}
+            Record::LateFrame | Record::Release => {}
             Record::Modem(modem) => {
                 writer.write_golomb(modem.bps - 1, 10);
                 writer.write_golomb(modem.link_count, 2);
@@ -181,6 +182,7 @@ impl BatchCoder {
             type_code::FETCH => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
             type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
             type_code::LATE_FRAME => return Ok(Record::LateFrame),
+            type_code::RELEASE => return Ok(Record::Release),
             type_code::CONGESTION => return read_level_changes(reader).map(Record::Congestion),
             type_code::MODEM => {
                 let (bps, link_count) = (reader.read_golomb(10)?.saturating_add(1), reader.read_golomb(2)?);
@@ -234,6 +236,7 @@ fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Have { .. }) => type_code::HAVE,
         Record::Log(LogRecord::Fetch { .. }) => type_code::FETCH,
         Record::LateFrame => type_code::LATE_FRAME,
+        Record::Release => type_code::RELEASE,
         Record::Receipt(..) => type_code::RECEIPT,
         Record::Modem(_) => type_code::MODEM,
     }

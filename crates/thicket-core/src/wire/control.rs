@@ -15,6 +15,8 @@ pub enum Record {
     /// A frame arrived after it was declared lost, so the sender underestimates the reordering.
     LateFrame,
     Modem(ModemSharing),
+    /// The sender prefers other peers on its shared modem, and ends the session.
+    Release,
     Tree(usize, TreeRecord),
     Load(Load),
     Log(LogRecord),

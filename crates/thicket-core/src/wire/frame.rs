@@ -9,8 +9,9 @@ pub const ACKNOWLEDGEMENT_BITS: u32 = 7;
 /// A parity frame covers frames among this many directly before it.
 pub const PARITY_SPAN: u64 = 12;
 pub const SEGMENT_INDEX_BITS: u32 = 6;
-/// A segment of this length fits beside the longest header in a frame of the smallest MTU.
-pub const MAX_SEGMENT_BITS: usize = 160;
+/// Two segments of this length fit beside a typical header in a frame of 51 bytes, and one beside the longest header
+/// in a frame of the smallest MTU.
+pub const MAX_SEGMENT_BITS: usize = 136;
 /// The most that a segment adds to its content.
 pub const SEGMENT_HEADER_BITS: usize = 17;
 
