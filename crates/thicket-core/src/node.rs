@@ -14,7 +14,7 @@ use crate::message::{
     RoomId, ServerId,
 };
 use crate::receipts::Receipts;
-use crate::status::Status;
+use crate::status::{Status, TreeStatus};
 use crate::storage::{Storage, StorageError, Store};
 use crate::time::Instant;
 
@@ -234,6 +234,29 @@ impl<S: Storage + 'static> Node<S> {
             Ok(engine) => engine.get_status(now),
             Err(failure) => Status { storage_error: Some(failure.error.to_string()), ..Status::default() },
         }
+    }
+
+    /// Returns [`Status::trees`] if it may have changed since the call that last updated `revision`.
+    pub fn poll_trees(&self, revision: &mut u64) -> Option<Vec<TreeStatus>> {
+        let forest = &self.engine.as_ref().ok()?.forest;
+        (std::mem::replace(revision, forest.revision) != forest.revision).then(|| forest.get_status())
+    }
+
+    /// Returns the interval that the peer on `link` has requested between frames that are not full.
+    pub fn get_frame_interval_s(&self, link: LinkId) -> f64 {
+        self.engine.as_ref().map_or(0.0, |engine| engine.links[link].frame_interval_s)
+    }
+
+    /// Returns whether `link` has a session whose requests have timed out.
+    pub fn is_peer_unresponsive(&self, link: LinkId) -> bool {
+        self.engine
+            .as_ref()
+            .is_ok_and(|engine| engine.links[link].session.is_some() && !engine.links.is_responsive(link))
+    }
+
+    /// Returns whether the node has written the lineage record that precedes all its messages since the start.
+    pub fn is_log_sealed(&self) -> bool {
+        self.engine.as_ref().is_ok_and(|engine| engine.logs.is_sealed())
     }
 
     pub fn get_storage(&self) -> &S {

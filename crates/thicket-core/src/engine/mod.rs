@@ -43,7 +43,7 @@ pub(crate) struct Engine {
     rng: ChaCha12Rng,
     pub links: Links,
     pub logs: Logs,
-    forest: Forest,
+    pub forest: Forest,
     replicator: Replicator,
     hints: Hints,
     catch_up: CatchUp,
@@ -263,6 +263,9 @@ impl Engine {
                 self.next_tick_at = now;
             } else if let Some(transmit) = self.build_datagram(now, store, link, minute) {
                 self.links.record_offer(now, link, transmit.datagram.len());
+                let (byte_count, messages, state) = (transmit.datagram.len(), &transmit.messages, &self.links[link]);
+                let description = format_args!("sent bytes={byte_count} messages={} {state}", messages.len());
+                trace_link_event(now, &self.config, link, description);
                 if !self.links.is_responsive(link) {
                     self.forest.set_responsive(now, link, false);
                 }

@@ -1,10 +1,13 @@
 //! One link: its handshakes, its current session, and the pacing of its datagrams.
 
+use std::fmt;
+
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
 use super::cipher::FrameCipher;
 use super::handshake::{HandshakeOutcome, Handshaker};
+use super::liveness::MAX_RECEIVE_QUEUE_S;
 use super::medium::Medium;
 use super::modem::Modem;
 use super::pacer::Pacer;
@@ -72,11 +75,11 @@ impl Link {
         let (min_frame_bytes, max_frame_bytes) =
             (config.get_wire_bytes(MIN_MTU_BYTES), config.get_wire_bytes(config.mtu_bytes));
         let pacer = Pacer::new(now, config.bps, config.budget, min_frame_bytes, max_frame_bytes);
-        let nominal_bps = modem.map_or(config.bps, |modem| modem.bps.min(config.bps));
+        let modem_line_bps = modem.map_or(f64::INFINITY, |modem| modem.bps);
         let modem_bps = modem.map_or(f64::INFINITY, |modem| modem.pacer.get_sustained_bps());
         Self {
             handshaker: Handshaker::new(private_keys, config.peer_public_key),
-            path: PathEstimate::new(config, nominal_bps, pacer.get_sustained_bps(), modem_bps),
+            path: PathEstimate::new(config, pacer.get_sustained_bps(), modem_line_bps, modem_bps),
             session: None,
             counters: LinkCounters::default(),
             incompatibility: None,
@@ -94,9 +97,30 @@ impl Link {
     }
 
     /// Returns `None` if the datagram was dropped.
-    pub fn handle_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<Reception> {
-        self.path.peer_frame_bytes = [self.path.peer_frame_bytes[1], datagram.len()];
-        self.medium.record_arrival(&self.path, now, datagram.len());
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        datagram: &[u8],
+        modem: Option<&mut Modem>,
+        rng: &mut ChaCha12Rng,
+    ) -> Option<Reception> {
+        let replay_count = self.counters.replayed_datagrams;
+        let reception = self.authenticate_datagram(now, datagram, rng);
+        // A copy of a datagram took no airtime.
+        if self.counters.replayed_datagrams == replay_count {
+            let receive_wait_s = modem.map_or(0.0, |modem| {
+                modem.record_arrival(now, self.path.get_config().get_wire_bytes(datagram.len()));
+                modem.get_max_receive_wait_s()
+            });
+            self.path.record_arrival(datagram.len(), receive_wait_s);
+            self.medium.record_arrival(&self.path, now, datagram.len());
+        } else if let Some(modem) = modem {
+            modem.record_replay(now);
+        }
+        reception
+    }
+
+    fn authenticate_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<Reception> {
         let mut frame = self.session.as_mut().and_then(|session| session.decrypt_frame(&mut self.path, datagram));
         let cipher = if frame.is_none() { self.handshaker.confirm_response(datagram) } else { None };
         let mut is_new_session = cipher.is_some();
@@ -116,7 +140,8 @@ impl Link {
             }
             HandshakeOutcome::Initiated => {
                 // The backoff is kept, because behind a one-way cut the peer's initiations never stop.
-                self.dial_at = now.add_seconds(2.0 * self.path.get_dial_interval_s(self.dial_count, true));
+                let interval_s = self.path.get_dial_interval_s(self.dial_count, true);
+                self.dial_at = now.add_seconds(interval_s * rng.random_range(2.0..2.5));
             }
             HandshakeOutcome::Replayed => {
                 self.counters.replayed_datagrams += 1;
@@ -212,11 +237,12 @@ impl Link {
                     }
                     true => served_at,
                 };
-                let content_at = control_at.min(data_at);
+                let content_at = control_at.min(data_at).max(self.path.get_content_ready_time());
                 let content_at = if session.can_send_content(&self.path) { content_at } else { Instant::NEVER };
+                let optional_at = session.get_optional_frame_time().max(self.path.get_content_ready_time());
                 let required_at = content_at.min(self.request_at).min(session.get_acknowledgement_time());
                 let paced_at = self.medium.offered_at.add_seconds(self.frame_interval_s).max(served_at);
-                (required_at.max(served_at), session.get_optional_frame_time().max(paced_at))
+                (required_at.max(served_at), optional_at.max(paced_at))
             }
         }
     }
@@ -241,7 +267,7 @@ impl Link {
             let interval_s = self.path.get_dial_interval_s(self.dial_count, has_traffic);
             self.dial_at = now.add_seconds(interval_s * rng.random_range(1.0..1.25));
             self.dial_count += 1;
-            datagram = self.handshaker.build_initiation(rng, now.add_seconds(0.7 * self.path.get_response_timeout_s()));
+            datagram = self.handshaker.build_initiation(rng, now.add_seconds(self.path.get_initiation_overlap_s()));
         }
         datagram.inspect(|datagram| {
             self.last_fill = FrameFill::default();
@@ -253,15 +279,24 @@ impl Link {
         if self.get_hole_deadline(modem) <= now {
             self.session.as_mut()?.expire_holes(now);
         }
+        // The answer may be waiting in the receive queue of this node's modem.
+        if let Some((modem, session)) = modem.zip(self.session.as_ref().filter(|session| session.is_verdict_pending()))
+        {
+            let timeout_at = session.get_request_time(&self.path, self.traffic_at);
+            self.request_at = modem.get_handover_deadline(timeout_at).min(timeout_at.add_seconds(MAX_RECEIVE_QUEUE_S));
+        }
+        self.path.throttle.expire_reduction(now);
         let config = self.path.get_config();
         let modem_bytes = modem.map_or(usize::MAX, |modem| modem.pacer.get_available_bytes(now));
         let wire_bytes = self.pacer.get_available_bytes(now).min(modem_bytes);
         let limit_bytes = (wire_bytes - wire_bytes % config.block_bytes - config.frame_overhead_bytes)
             .min(config.mtu_bytes)
+            .min(self.path.get_throttled_frame_bytes())
             .min(UNRESTRICTED_DATAGRAM_BYTES.max(2 * self.path.get_target_frame_bytes()));
+        let limit_bytes = if now < self.path.get_content_ready_time() { 0 } else { limit_bytes };
         let has_spare_airtime = self.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION
             && modem.is_none_or(|modem| modem.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION);
-        Some(self.session.as_mut()?.begin_frame(&self.path, limit_bytes, has_spare_airtime, tree_count))
+        Some(self.session.as_mut()?.begin_frame(&self.path, now, limit_bytes, has_spare_airtime, tree_count))
     }
 
     /// Returns `None` if `frame` has no content and no empty frame is due.
@@ -288,7 +323,8 @@ impl Link {
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram_bytes);
         self.counters.sent_bits.add_bits(BitClass::ModemOverhead, (wire_bytes - datagram_bytes) * 8);
         self.medium.record_offer(&self.path, now, datagram_bytes);
-        let reception_s = self.path.peer_modem.map_or(0.0, |modem| wire_bytes as f64 * 8.0 / f64::from(modem.bps));
+        let reception_s = self.path.get_peer_modem_airtime_s(datagram_bytes);
+        self.path.throttle.record_offer(now, reception_s, self.last_fill.has_content);
         let interval_s = self.frame_interval_s.min(reception_s + MAX_FRAME_GAP_S);
         self.next_data_at = if self.last_fill.is_full { now } else { now.add_seconds(interval_s) };
         let link_s = self.medium.busy_until.get_seconds_since(now);
@@ -299,5 +335,21 @@ impl Link {
                 pacer.record_content(now, airtime_s);
             }
         }
+    }
+}
+
+/// The state that decides whether content is sent, for the protocol log.
+impl fmt::Display for Link {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            formatter,
+            "responsive={} paused={} bps={:.0} share={:.2} timeout_s={:.1} frame_interval_s={:.1}",
+            self.session.as_ref().is_some_and(|session| session.is_responsive()),
+            self.path.rate.is_paused(),
+            self.path.bps,
+            self.path.throttle.get_reduced_share().unwrap_or(1.0),
+            self.path.get_response_timeout_s(),
+            self.frame_interval_s,
+        )
     }
 }

@@ -10,6 +10,8 @@ const MIN_ASSUMED_LOSS: f64 = 0.04;
 const MAX_SERIES_LENGTH: f64 = 16.0;
 /// A half-duplex link is a radio, so a series of requests is spread over this time in order to outlast a fade.
 const FADE_TIMEOUT_S: f64 = 50.0;
+/// The longest time for which a frame is assumed to wait in the receive queue of a shared modem.
+pub const MAX_RECEIVE_QUEUE_S: f64 = 60.0;
 /// The session ends after this many further requests to an unresponsive peer.
 const FINAL_REQUEST_COUNT: u32 = 12;
 
@@ -21,16 +23,20 @@ struct Series {
     /// The peer is unresponsive once this many requests have timed out.
     length: u32,
     retry_at: Instant,
+    /// The end of the last request.
+    requested_at: Instant,
 }
 
 pub struct Liveness {
     last_received_at: Instant,
+    /// Until the peer's first records arrive, the timeouts do not allow for its shared modem.
+    earliest_verdict_at: Instant,
     series: Option<Series>,
 }
 
 impl Liveness {
     pub fn new(now: Instant) -> Self {
-        Self { last_received_at: now, series: None }
+        Self { last_received_at: now, earliest_verdict_at: now.add_seconds(MAX_RECEIVE_QUEUE_S), series: None }
     }
 
     pub fn is_responsive(&self) -> bool {
@@ -39,6 +45,11 @@ impl Liveness {
 
     pub fn is_waiting(&self) -> bool {
         self.series.is_some()
+    }
+
+    /// Returns whether the next request makes the peer unresponsive.
+    pub fn is_verdict_pending(&self) -> bool {
+        self.series.as_ref().is_some_and(|series| series.request_count == series.length)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -56,17 +67,27 @@ impl Liveness {
         traffic_at: Option<Instant>,
     ) -> Instant {
         if let Some(series) = &self.series {
-            return series.retry_at;
+            return if self.is_verdict_pending() { self.get_verdict_time(path, series) } else { series.retry_at };
         }
         let idle_s = traffic_at.map_or(f64::INFINITY, |time| self.last_received_at.get_seconds_since(time));
         self.last_received_at.add_seconds(path.get_keep_alive_interval_s(idle_s)).min(content_request_at)
+    }
+
+    fn get_verdict_time(&self, path: &PathEstimate, series: &Series) -> Instant {
+        let timeout_s = path.get_response_timeout_s() + path.get_peer_excess_s();
+        // A peer that is still heard is more likely behind a queue than behind a one-way cut.
+        let is_heard = series.requested_at.get_seconds_since(self.last_received_at) < timeout_s;
+        let may_be_queued = is_heard && path.peer_modem.is_some() || path.had_peer_queue(series.requested_at);
+        let wait_s = if is_heard { 3.0 * timeout_s } else { 0.0 };
+        let queue_s = if may_be_queued { MAX_RECEIVE_QUEUE_S } else { 0.0 };
+        series.retry_at.max(series.requested_at.add_seconds(wait_s.max(queue_s))).max(self.earliest_verdict_at)
     }
 
     pub fn record_request(&mut self, path: &PathEstimate, number: u64, ends_at: Instant) {
         let series = self.series.get_or_insert_with(|| {
             let failure_probability = 1.0 - (1.0 - path.loss.clamp(MIN_ASSUMED_LOSS, 0.5)).powi(2);
             let length = FALSE_ALARM_PROBABILITY.log(failure_probability).min(MAX_SERIES_LENGTH).ceil() as u32;
-            Series { requested_frame: number, request_count: 0, length, retry_at: ends_at }
+            Series { requested_frame: number, request_count: 0, length, retry_at: ends_at, requested_at: ends_at }
         });
         series.request_count += 1;
         let timeout_s = path.get_response_timeout_s() + path.get_peer_excess_s();
@@ -76,13 +97,15 @@ impl Liveness {
             let fade_s = if path.is_half_duplex() { FADE_TIMEOUT_S } else { 0.0 };
             path.get_probe_interval_s().max(fade_s / f64::from(series.length - 2))
         } else if series.request_count == series.length {
-            // A peer that is still heard is more likely behind a queue than behind a one-way cut.
-            let is_heard = ends_at.get_seconds_since(self.last_received_at) < timeout_s;
-            if is_heard { 3.0 * timeout_s } else { 0.6 * timeout_s }
+            0.6 * timeout_s
         } else {
             (4.0 * path.get_probe_interval_s()).max(12.0)
         };
-        series.retry_at = ends_at.add_seconds(interval_s);
+        (series.requested_at, series.retry_at) = (ends_at, ends_at.add_seconds(interval_s));
+    }
+
+    pub fn record_control_batch(&mut self) {
+        self.earliest_verdict_at = Instant::default();
     }
 
     pub fn record_received_frame(&mut self, now: Instant) {

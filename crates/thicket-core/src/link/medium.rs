@@ -40,7 +40,7 @@ impl Medium {
         if !path.is_half_duplex() {
             return;
         }
-        let turn_s = path.get_turnaround_s() + path.get_preamble_s() + path.get_nominal_airtime_s(datagram_bytes);
+        let turn_s = path.get_turnaround_s() + path.get_preamble_s() + path.get_peer_airtime_s(datagram_bytes);
         self.needs_turnaround = self.busy_until.add_seconds(turn_s + path.get_latency_s()) <= now;
         if !self.needs_turnaround {
             // The peer's lost frames took airtime too, and the margin lets a queue drain.

@@ -1,5 +1,6 @@
 //! Authenticated, encrypted and paced sessions with the neighbours.
 
+mod acknowledgement_delay;
 mod cipher;
 mod connection;
 mod control_stream;
@@ -19,6 +20,7 @@ mod static_key;
 mod tail_probe;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
 use std::cell::Cell;
 use std::ops::{Index, IndexMut};
@@ -176,10 +178,7 @@ impl Links {
         rng: &mut ChaCha12Rng,
     ) -> Option<Reception> {
         let (link, modem) = self.split_link(link);
-        if let Some(modem) = modem {
-            modem.record_arrival(now, link.path.get_config().get_wire_bytes(datagram.len()));
-        }
-        link.handle_datagram(now, datagram, rng)
+        link.handle_datagram(now, datagram, modem, rng)
     }
 
     pub fn begin_frame(&mut self, now: Instant, link: LinkId, tree_count: usize) -> Option<FrameBuilder> {

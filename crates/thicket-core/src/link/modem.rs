@@ -47,6 +47,16 @@ impl Modem {
         self.last_arrival_at = now;
     }
 
+    /// Records a datagram that may be a copy which took no wire time, and so says nothing about the queue.
+    pub fn record_replay(&mut self, now: Instant) {
+        self.last_arrival_at = now;
+    }
+
+    /// Returns the longest time for which the last datagram can have waited in the queue.
+    pub fn get_max_receive_wait_s(&self) -> f64 {
+        self.last_arrival_at.get_seconds_since(self.drained_at)
+    }
+
     /// Returns when a frame that reaches the modem by `arrives_at` has been handed over, if no further datagram comes.
     pub fn get_handover_deadline(&self, arrives_at: Instant) -> Instant {
         if arrives_at <= self.drained_at {

@@ -11,6 +11,9 @@ const RATE_MARGIN: f64 = 0.995;
 const UTILIZATION_MEMORY_S: f64 = 60.0;
 /// The line rate permits a burst of two frames. Half a frame is left for scheduling delay.
 const LINE_BURST_FRAMES: f64 = 1.5;
+/// Within this time after a start, the line rate's bucket saves up a full frame. A link that is saturated meanwhile
+/// would otherwise have to pause for it whenever its frames first grow.
+const LINE_SAVING_S: f64 = 120.0;
 
 /// Starts empty, because what the node offered before its start is unknown.
 struct TokenBucket {
@@ -18,6 +21,8 @@ struct TokenBucket {
     capacity_bytes: f64,
     /// No frame is built from fewer tokens than this, so that frames stay efficient when the bucket is the bottleneck.
     threshold_bytes: f64,
+    /// The most tokens that a frame waits for, unless `threshold_bytes` is higher.
+    max_threshold_bytes: f64,
     /// The time at which the bucket was, or would have been, empty.
     empty_at: Instant,
 }
@@ -35,7 +40,7 @@ impl TokenBucket {
     /// Waits for more tokens than the last frame took. Otherwise a busy link, which sends slightly faster than the
     /// bucket fills, would drain it and then send only frames of the smallest size.
     fn get_ready_time(&self, last_frame_bytes: f64) -> Instant {
-        let threshold_bytes = (1.25 * last_frame_bytes).min(0.9 * self.capacity_bytes).max(self.threshold_bytes);
+        let threshold_bytes = (1.25 * last_frame_bytes).min(self.max_threshold_bytes).max(self.threshold_bytes);
         // The added microsecond keeps rounding from leaving the bucket just under its threshold.
         self.empty_at.add_seconds(threshold_bytes / self.bytes_per_s + 1e-6)
     }
@@ -43,6 +48,7 @@ impl TokenBucket {
 
 pub struct Pacer {
     buckets: SmallVec<[TokenBucket; 1]>,
+    started_at: Instant,
     ready_at: Instant,
     /// The recent share of time spent on frames with content, as of `utilization_at`.
     utilization: f64,
@@ -53,10 +59,11 @@ impl Pacer {
     /// `min_frame_bytes` and `max_frame_bytes` are the wire sizes of a handshake and of a full frame.
     pub fn new(now: Instant, bps: f64, budget: Option<Budget>, min_frame_bytes: usize, max_frame_bytes: usize) -> Self {
         let (minimum, maximum) = (min_frame_bytes as f64, max_frame_bytes as f64);
-        let make_bucket = |bytes_per_s: f64, capacity_bytes, threshold_bytes| TokenBucket {
+        let make_bucket = |bytes_per_s: f64, capacity_bytes: f64, threshold_bytes| TokenBucket {
             bytes_per_s: bytes_per_s * RATE_MARGIN,
             capacity_bytes,
             threshold_bytes,
+            max_threshold_bytes: maximum.min(0.9 * capacity_bytes),
             empty_at: now,
         };
         let mut buckets = SmallVec::from_buf([make_bucket(bps / 8.0, LINE_BURST_FRAMES * maximum, minimum)]);
@@ -65,7 +72,7 @@ impl Pacer {
             let threshold = (burst.min(maximum) / 2.0).max(minimum);
             buckets.push(make_bucket((bytes as f64 - burst) / window.as_secs_f64(), burst, threshold));
         }
-        let mut pacer = Self { buckets, ready_at: now, utilization: 0.0, utilization_at: now };
+        let mut pacer = Self { buckets, started_at: now, ready_at: now, utilization: 0.0, utilization_at: now };
         pacer.record_offer(now, 0, 0.0);
         pacer
     }
@@ -106,6 +113,8 @@ impl Pacer {
 
     pub fn record_offer(&mut self, now: Instant, wire_bytes: usize, airtime_s: f64) {
         self.ready_at = now.add_seconds(airtime_s);
+        let (line, saved_share) = (&mut self.buckets[0], now.get_seconds_since(self.started_at) / LINE_SAVING_S);
+        line.threshold_bytes = line.threshold_bytes.max(saved_share.min(1.0) * line.max_threshold_bytes);
         for bucket in &mut self.buckets {
             bucket.spend_tokens(now, wire_bytes as f64);
             self.ready_at = self.ready_at.max(bucket.get_ready_time(wire_bytes as f64));
@@ -129,6 +138,19 @@ mod tests {
             pacer.record_offer(now, bytes, bytes as f64 / 75.0);
         }
         assert_eq!(bytes, 246);
+    }
+
+    #[test]
+    fn does_not_pause_when_frames_grow_on_link_saturated_since_start() {
+        let (mut pacer, mut total_bytes) = (Pacer::new(Instant::default(), 100.0, None, 48, 240), 0);
+        (0..50).for_each(|_| pacer.record_offer(pacer.get_ready_time(), 48, 48.0 / 12.5));
+        let start = pacer.get_ready_time();
+        for _ in 0..20 {
+            let bytes = pacer.get_available_bytes(pacer.get_ready_time()).min(240);
+            pacer.record_offer(pacer.get_ready_time(), bytes, bytes as f64 / 12.5);
+            total_bytes += bytes;
+        }
+        assert!(pacer.get_ready_time().get_seconds_since(start) < total_bytes as f64 / 12.5 / RATE_MARGIN + 0.001);
     }
 
     #[test]

@@ -1,9 +1,14 @@
 //! Estimates of a link's rate, delay and loss, and the intervals derived from them.
 
-use super::rate::RateEstimator;
+use super::acknowledgement_delay::MIN_REPORTED_DELAY_S;
+use super::liveness::MAX_RECEIVE_QUEUE_S;
+use super::rate::{RateEstimator, RoundTrip};
+use super::send_window::SentFrame;
+use super::throttle::Throttle;
 use crate::config::{LinkConfig, MIN_MTU_BYTES};
 use crate::time::Instant;
 use crate::wire::control::ModemSharing;
+use crate::wire::frame::AcknowledgementDelay;
 
 /// The datagram length of a frame that has only a header.
 const EMPTY_FRAME_BYTES: usize = 11;
@@ -19,7 +24,7 @@ pub const TARGET_FRAME_S: f64 = 3.0;
 /// The least target length of a frame, as a multiple of an empty frame.
 const TARGET_OVERHEAD_RATIO: f64 = 6.0;
 /// The scheduling delay of a real process, between reading its clock and reading or writing a datagram.
-const SCHEDULING_LAG_S: f64 = 0.1;
+pub const SCHEDULING_LAG_S: f64 = 0.1;
 /// In saturation intervals: the least idle time before a tail probe or a repeated loss report.
 const OPTIONAL_FRAME_INTERVALS: f64 = 2.0;
 /// In saturation intervals: how long content waits for an acknowledgement, beyond the response timeout.
@@ -32,6 +37,12 @@ const MIN_PARITY_LOSS: f64 = 0.002;
 const ADVISORY_INTERVALS: f64 = 10.0;
 /// On a half-duplex link an optional frame also blocks the peer, so it waits this many times longer.
 const HALF_DUPLEX_DELAY_FACTOR: f64 = 2.0;
+/// A peer's shared modem may delay frames by this much before the sender slows down.
+const TOLERATED_RECEIVE_QUEUE_S: f64 = 5.0;
+const OVERFLOW_WARNING_S: f64 = 0.75 * MAX_RECEIVE_QUEUE_S;
+const PEER_QUEUE_MEMORY_S: f64 = 300.0;
+/// Added to the longest round trip that the configuration explains.
+const TIMEOUT_MARGIN_S: f64 = 0.5;
 
 pub struct PathEstimate {
     config: LinkConfig,
@@ -41,11 +52,24 @@ pub struct PathEstimate {
     budget_bps: f64,
     /// The rate that the shared modem's budget allows in the long run, or infinity without a shared modem.
     modem_bps: f64,
+    /// The line rate of the shared modem, or infinity.
+    modem_line_bps: f64,
     /// The number of active links on the same modem, this one included.
     pub sharing_count: usize,
     pub peer_modem: Option<ModemSharing>,
     /// The lengths of the peer's last two datagrams.
     pub(super) peer_frame_bytes: [usize; 2],
+    /// The longest time for which the peer's last datagram can have waited for this node's shared modem.
+    pub(super) receive_wait_s: f64,
+    /// The total time for which the peer's datagrams have occupied a half-duplex link.
+    pub(super) peer_turns_s: f64,
+    /// By how much recent round trips exceeded the response timeout because of waits at either end.
+    endpoint_delay_s: f64,
+    /// When a queue at the peer's shared modem last made an acknowledgement exceed the response timeout.
+    peer_queue_at: Option<Instant>,
+    /// When the queue that the last round trip showed on a half-duplex link has been sent.
+    half_duplex_drained_at: Instant,
+    pub(super) throttle: Throttle,
     pub(super) rate: RateEstimator,
     /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a queue.
     pub bps: f64,
@@ -58,15 +82,23 @@ pub struct PathEstimate {
 }
 
 impl PathEstimate {
-    pub fn new(config: LinkConfig, nominal_bps: f64, budget_bps: f64, modem_bps: f64) -> Self {
+    pub fn new(config: LinkConfig, budget_bps: f64, modem_line_bps: f64, modem_bps: f64) -> Self {
+        let nominal_bps = config.bps.min(modem_line_bps);
         Self {
             config,
             nominal_bps,
             budget_bps: budget_bps.min(modem_bps),
             modem_bps,
+            modem_line_bps,
             sharing_count: 1,
             peer_modem: None,
             peer_frame_bytes: [0; 2],
+            receive_wait_s: 0.0,
+            peer_turns_s: 0.0,
+            endpoint_delay_s: 0.0,
+            peer_queue_at: None,
+            half_duplex_drained_at: Instant::default(),
+            throttle: Throttle::default(),
             rate: RateEstimator::new(nominal_bps),
             bps: nominal_bps,
             round_trip_s: None,
@@ -81,7 +113,11 @@ impl PathEstimate {
     }
 
     pub fn get_own_modem(&self) -> Option<ModemSharing> {
-        let modem = ModemSharing { bps: (self.modem_bps as u32).max(1), link_count: self.sharing_count as u32 };
+        let modem = ModemSharing {
+            bps: (self.modem_bps as u32).max(1),
+            line_bps: self.modem_line_bps.ceil() as u32,
+            link_count: self.sharing_count as u32,
+        };
         self.config.modem.and(Some(modem))
     }
 
@@ -92,7 +128,9 @@ impl PathEstimate {
         let get_efficiency = |bytes| (bytes - EMPTY_FRAME_BYTES - UNFILLED_BYTES) as f64 / self.get_wire_bits(bytes);
         let mtu_factor = get_efficiency(mtu_bytes.min(ORDINARY_MTU_BYTES)) / get_efficiency(ORDINARY_MTU_BYTES);
         let gap_s = self.get_turnaround_s() + self.get_preamble_s() * self.sharing_count as f64;
-        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps) * mtu_factor
+        let throttle = self.throttle.get_reduced_share().zip(self.peer_modem);
+        let throttled_bps = throttle.map_or(f64::INFINITY, |(share, modem)| share * f64::from(modem.line_bps));
+        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(throttled_bps) * mtu_factor
     }
 
     /// Returns what a frame costs beyond its items, as bits at the line rate.
@@ -127,6 +165,20 @@ impl PathEstimate {
 
     pub fn get_nominal_airtime_s(&self, datagram_bytes: usize) -> f64 {
         self.get_wire_bits(datagram_bytes) / self.nominal_bps
+    }
+
+    /// Returns the time that the peer's shared modem needs for a datagram in either direction, or 0 if it has none.
+    pub fn get_peer_modem_airtime_s(&self, datagram_bytes: usize) -> f64 {
+        self.peer_modem.map_or(0.0, |modem| self.get_wire_bits(datagram_bytes) / f64::from(modem.line_bps))
+    }
+
+    /// Returns the airtime of a datagram from the peer, which does not depend on this node's shared modem.
+    pub fn get_peer_airtime_s(&self, datagram_bytes: usize) -> f64 {
+        (self.get_wire_bits(datagram_bytes) / self.config.bps).max(self.get_peer_modem_airtime_s(datagram_bytes))
+    }
+
+    pub fn get_max_latency_s(&self) -> f64 {
+        self.config.latency.as_secs_f64() * (1.0 + self.config.jitter)
     }
 
     /// Returns the time for which a frame on each link would occupy this node's shared modem, and the peer's.
@@ -170,10 +222,9 @@ impl PathEstimate {
     }
 
     fn get_nominal_timeout_s(&self) -> f64 {
-        let latency_s = self.config.latency.as_secs_f64() * (1.0 + self.config.jitter);
         let peer_frame_s = self.get_wire_bits(self.get_target_frame_bytes()) / self.budget_bps;
         let modem_wait_s: f64 = self.get_modem_cycles_s(TYPICAL_FRAME_BYTES).iter().sum();
-        2.0 * latency_s + peer_frame_s + self.get_peer_turn_s() + modem_wait_s + 0.5
+        2.0 * self.get_max_latency_s() + peer_frame_s + self.get_peer_turn_s() + modem_wait_s + TIMEOUT_MARGIN_S
     }
 
     /// Returns the longest time from the end of a frame to its acknowledgement, if no queue has built up.
@@ -216,11 +267,15 @@ impl PathEstimate {
         ADVISORY_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
     }
 
-    /// Returns how much longer than assumed the peer's recent frames take. An acknowledgement waits for one frame of the
+    /// Returns how much longer than the response timeout an acknowledgement may take. It waits for one frame of the
     /// peer and travels in the next, and either may exceed the target length.
     pub fn get_peer_excess_s(&self) -> f64 {
         let peer_frames_s: f64 = self.peer_frame_bytes.iter().map(|&bytes| self.get_nominal_airtime_s(bytes)).sum();
-        (peer_frames_s - self.get_nominal_airtime_s(self.get_target_frame_bytes())).max(0.0)
+        (peer_frames_s - self.get_nominal_airtime_s(self.get_target_frame_bytes())).max(self.endpoint_delay_s)
+    }
+
+    pub fn had_peer_queue(&self, now: Instant) -> bool {
+        self.peer_queue_at.is_some_and(|time| now.get_seconds_since(time) < PEER_QUEUE_MEMORY_S)
     }
 
     pub fn get_probe_interval_s(&self) -> f64 {
@@ -241,6 +296,33 @@ impl PathEstimate {
         (minimum_s * 1.3f64.powi(attempt_count.min(64) as i32)).min(maximum_s).max(minimum_s)
     }
 
+    /// Returns for how long after an initiation is offered one that the peer sent without knowing of it can arrive.
+    pub fn get_initiation_overlap_s(&self) -> f64 {
+        let transit_s = self.get_turnaround_s() + self.get_preamble_s() + self.get_max_latency_s() + SCHEDULING_LAG_S;
+        (2.0 * (transit_s + self.get_nominal_airtime_s(MIN_MTU_BYTES))).max(0.7 * self.get_response_timeout_s())
+    }
+
+    /// Records a datagram of the peer that is not a copy of an earlier one.
+    pub fn record_arrival(&mut self, datagram_bytes: usize, receive_wait_s: f64) {
+        (self.peer_frame_bytes, self.receive_wait_s) = ([self.peer_frame_bytes[1], datagram_bytes], receive_wait_s);
+        if self.is_half_duplex() {
+            self.peer_turns_s +=
+                2.0 * self.get_turnaround_s() + self.get_preamble_s() + self.get_peer_airtime_s(datagram_bytes);
+        }
+    }
+
+    /// Returns when the queues on the way to the peer are short enough for further content.
+    pub fn get_content_ready_time(&self) -> Instant {
+        self.throttle.get_ready_time().max(self.half_duplex_drained_at)
+    }
+
+    /// Returns the length of the longest datagram that the throttle allows.
+    pub fn get_throttled_frame_bytes(&self) -> usize {
+        let line_bps = self.peer_modem.map_or(f64::INFINITY, |modem| modem.line_bps.into());
+        let wire_bytes = (self.throttle.get_max_reception_s() * line_bps / 8.0) as usize;
+        wire_bytes.saturating_sub(self.config.frame_overhead_bytes).max(MIN_MTU_BYTES)
+    }
+
     /// Returns to the configured rate and delay, since what a failing session measured says little about the next.
     pub fn reset_rate(&mut self) {
         (self.rate, self.bps) = (RateEstimator::new(self.nominal_bps), self.nominal_bps);
@@ -252,6 +334,9 @@ impl PathEstimate {
             self.loss_sample_count = (self.loss_sample_count + 1.0).min(LOSS_MEMORY_FRAMES);
             self.loss += (f64::from(is_lost) - self.loss) / self.loss_sample_count;
         }
+        if let Some(modem) = self.peer_modem.filter(|_| !is_lost) {
+            self.throttle.record_delivery(wire_bytes as f64 * 8.0 / f64::from(modem.line_bps));
+        }
         self.extra_reordering_s *= 0.998;
         self.rate.record_outcome(wire_bytes, is_lost);
     }
@@ -260,16 +345,67 @@ impl PathEstimate {
         self.extra_reordering_s = (self.extra_reordering_s * 1.5 + 0.5).min(60.0);
     }
 
-    /// `round_trip_s` is the age of the newest frame covered by a requested acknowledgement.
-    pub fn record_round_trip(&mut self, now: Instant, round_trip_s: f64, is_drained: bool) {
-        let smoothed_s = self.round_trip_s.get_or_insert(round_trip_s);
-        *smoothed_s += (round_trip_s - *smoothed_s) / 8.0;
-        self.rate.record_round_trip(
-            now,
-            round_trip_s,
-            self.get_nominal_timeout_s() + self.get_peer_excess_s(),
+    /// `frame` is the newest one covered by a requested acknowledgement, which is in the peer's last datagram.
+    pub fn record_round_trip(
+        &mut self,
+        now: Instant,
+        frame: &SentFrame,
+        delay: AcknowledgementDelay,
+        is_drained: bool,
+    ) {
+        let total_s = now.get_seconds_since(frame.end.time);
+        let smoothed_s = self.round_trip_s.get_or_insert(total_s);
+        *smoothed_s += (total_s - *smoothed_s) / 8.0;
+        let endpoint_s = self.compute_endpoint_wait_s(frame, delay).min(total_s);
+        self.endpoint_delay_s =
+            (self.endpoint_delay_s / 2.0).max(endpoint_s.min(total_s - self.get_response_timeout_s()));
+        if delay.has_receive_queue && total_s > self.get_response_timeout_s() {
+            self.peer_queue_at = Some(now);
+        } else if self.is_half_duplex() {
+            // The round trip passed the link's one queue twice, and the peer waits for the other half of it.
+            let queues_s = total_s - f64::from(delay.seconds) - self.receive_wait_s - self.get_response_timeout_s();
+            if queues_s > 0.0 {
+                self.half_duplex_drained_at = now.add_seconds(queues_s.min(endpoint_s) / 4.0);
+            }
+        }
+
+        let tolerated_queue_s = if delay.has_receive_queue { TOLERATED_RECEIVE_QUEUE_S } else { 0.0 };
+        let min_timeout_s =
+            2.0 * self.get_max_latency_s() + MIN_REPORTED_DELAY_S + tolerated_queue_s + TIMEOUT_MARGIN_S;
+        let sample = RoundTrip {
+            round_trip_s: total_s - endpoint_s,
+            nominal_timeout_s: self.get_nominal_timeout_s().max(min_timeout_s),
+            has_receive_queue: delay.has_receive_queue,
             is_drained,
-        );
+        };
+        if let Some(modem) = self.peer_modem {
+            if delay.has_receive_queue && sample.round_trip_s > min_timeout_s {
+                self.throttle.record_queue(now);
+            }
+            let is_at_minimum = self.get_throttled_frame_bytes() == MIN_MTU_BYTES;
+            let delay_ratio = sample.round_trip_s / (sample.nominal_timeout_s + self.rate.extra_delay_s);
+            let delay_ratio = if delay.has_receive_queue { delay_ratio } else { 0.0 };
+            let received_at = frame.end.time.add_seconds(sample.round_trip_s);
+            self.throttle.record_round_trip(received_at, delay_ratio, modem.link_count);
+            // The link pauses only if the shortest frames at the longest interval are still too much.
+            let may_overflow = is_at_minimum && sample.round_trip_s > OVERFLOW_WARNING_S;
+            if delay_ratio > 1.0 && !may_overflow && !self.rate.is_paused() {
+                return;
+            }
+        }
+        self.rate.record_round_trip(now, sample);
         self.bps = self.rate.bps;
+    }
+
+    /// Returns the most that a link with its configured rate adds to the round trip of `frame`, apart from latency.
+    fn compute_endpoint_wait_s(&self, frame: &SentFrame, delay: AcknowledgementDelay) -> f64 {
+        let airtime_s = if self.is_half_duplex() {
+            // Both directions queue behind the peer's frames, and behind this node's frames that those have displaced.
+            2.0 * (self.peer_turns_s - frame.peer_turns_s)
+        } else {
+            self.get_preamble_s() + self.get_peer_airtime_s(self.peer_frame_bytes[1])
+        };
+        // The wait for this node's modem is only an upper bound, which would hide any queue at the peer's.
+        f64::from(delay.seconds) + airtime_s + if delay.has_receive_queue { 0.0 } else { self.receive_wait_s }
     }
 }

@@ -21,8 +21,21 @@ const RATE_INCREASE_INTERVAL_S: f64 = 30.0;
 const MIN_RATE_DECREASE: f64 = 0.4;
 const MAX_RATE_DECREASE: f64 = 0.8;
 
+#[derive(Clone, Copy)]
+pub struct RoundTrip {
+    /// Without the waits at either end that are known.
+    pub round_trip_s: f64,
+    /// The longest round trip that the configuration explains.
+    pub nominal_timeout_s: f64,
+    /// Whether the peer reports that the frame may have waited for its shared modem.
+    pub has_receive_queue: bool,
+    /// Whether all content is acknowledged.
+    pub is_drained: bool,
+}
+
 #[derive(Clone, Copy, Default)]
 struct LateSamples {
+    /// Those that a queue at the peer's shared modem explains are not counted.
     count: u32,
     max_round_trip_s: f64,
     max_delivered_bps: f64,
@@ -31,7 +44,7 @@ struct LateSamples {
 #[derive(Clone, Copy)]
 enum Phase {
     Steady,
-    /// One acknowledgement was slightly late, which the peer's own traffic can explain.
+    /// One acknowledgement was slightly late, which a lost frame can explain.
     Suspecting,
     Draining(LateSamples),
     Measuring {
@@ -69,9 +82,8 @@ impl RateEstimator {
         *(if is_lost { &mut self.lost_bytes } else { &mut self.delivered_bytes }) += wire_bytes;
     }
 
-    /// `nominal_timeout_s` is the longest round trip that the configuration explains. `is_drained` is whether all
-    /// content is acknowledged.
-    pub fn record_round_trip(&mut self, now: Instant, round_trip_s: f64, nominal_timeout_s: f64, is_drained: bool) {
+    pub fn record_round_trip(&mut self, now: Instant, sample: RoundTrip) {
+        let RoundTrip { round_trip_s, nominal_timeout_s, has_receive_queue, is_drained } = sample;
         let interval_s = now.get_seconds_since(self.sampled_at);
         // A frame lost on the air took its airtime. Loss beyond a quarter is more likely an overflow, which took none.
         let transmitted_bytes = self.delivered_bytes + self.lost_bytes.min(self.delivered_bytes / 3);
@@ -98,7 +110,7 @@ impl RateEstimator {
             Phase::Steady | Phase::Suspecting => LateSamples::default(),
             Phase::Draining(late) => late,
         };
-        late.count += u32::from(is_late);
+        late.count += u32::from(is_late && !has_receive_queue);
         late.max_round_trip_s = late.max_round_trip_s.max(round_trip_s);
         late.max_delivered_bps =
             late.max_delivered_bps.max(transmitted_bytes as f64 * 8.0 / interval_s.max(nominal_timeout_s));

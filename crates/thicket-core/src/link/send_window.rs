@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::control_stream::SegmentIndexes;
 use super::parity::ParitySum;
-use super::path::PathEstimate;
+use super::path::{PathEstimate, SCHEDULING_LAG_S};
 use crate::message::Payload;
 use crate::prefetch::prefetch_front;
 use crate::time::Instant;
@@ -35,6 +35,8 @@ impl FrameEnd {
 pub struct SentFrame {
     pub end: FrameEnd,
     pub wire_bytes: usize,
+    /// [`PathEstimate::peer_turns_s`] when the frame was offered.
+    pub peer_turns_s: f64,
     /// When to request an acknowledgement for this frame. Never, unless it has content.
     pub request_at: Instant,
     /// The acknowledgement number in this frame's header.
@@ -79,6 +81,11 @@ impl SendWindow {
         prefetch_front(&self.frames, 32);
     }
 
+    /// Returns the end of the oldest of the last `count` frames, if it is unresolved.
+    pub fn find_recent_end(&self, count: usize) -> Option<Instant> {
+        Some(self.frames.get(self.frames.len().checked_sub(count)?)?.end.time)
+    }
+
     pub fn get_request_time(&self) -> Instant {
         self.frames.iter().map(|frame| frame.request_at).min().unwrap_or(Instant::NEVER)
     }
@@ -89,6 +96,14 @@ impl SendWindow {
             time: starts_at.add_seconds(path.get_airtime_s(datagram_bytes)),
             airtime_s: self.airtime_s + path.get_nominal_airtime_s(datagram_bytes),
         }
+    }
+
+    /// Returns the earliest time for the first bit of a frame whose preamble ends at `starts_at`. A modem omits the
+    /// preamble if it is still transmitting the previous frame.
+    pub fn get_earliest_start(&self, path: &PathEstimate, starts_at: Instant) -> Instant {
+        let previous_end = self.frames.back().map_or(starts_at, |frame| frame.end.time.min(starts_at));
+        let is_adjacent = starts_at.get_seconds_since(previous_end) < path.get_preamble_s() + SCHEDULING_LAG_S;
+        if is_adjacent { previous_end } else { starts_at }
     }
 
     fn list_unexposed(&self) -> std::ops::Range<usize> {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
+use super::acknowledgement_delay::DelayReporter;
 use super::cipher::{ENVELOPE_BYTES, FrameCipher};
 use super::control_stream::{ControlReceiver, ControlSender, SegmentIndexes};
 use super::liveness::Liveness;
@@ -21,6 +22,8 @@ use crate::wire::frame::{ACKNOWLEDGEMENT_BITS, FrameHeader, Segment, expand_numb
 
 /// No content is sent while this many frames are unresolved.
 const CONTENT_WINDOW_FRAMES: usize = 96;
+/// When the window could fill within a round trip, one in this many frames requests an acknowledgement.
+const EXTRA_REQUEST_FRAMES: usize = 8;
 /// The session ends at this many, before an acknowledgement number could be ambiguous.
 const MAX_UNRESOLVED_FRAMES: usize = (1 << ACKNOWLEDGEMENT_BITS) - 1;
 /// The session ends if this many control records wait, or this many losses are unconfirmed, which bounds its memory.
@@ -83,10 +86,11 @@ pub struct Session {
     pub control: ControlSender,
     control_receiver: ControlReceiver,
     liveness: Liveness,
+    delay_reporter: DelayReporter,
     /// When the peer requested an acknowledgement or a loss was declared, if no frame has been sent since.
     acknowledge_at: Instant,
-    /// The first of the peer's requests that an acknowledgement cannot cover yet, because it overtook another frame.
-    unanswered_request: Option<u64>,
+    /// The peer's requests that an acknowledgement cannot cover yet, because they overtook another frame.
+    unanswered_requests: SmallVec<[u64; 2]>,
     /// When the frames that are missing below the given number can no longer arrive, earliest first.
     hole_timers: VecDeque<(Instant, u64)>,
     has_unreported_loss: bool,
@@ -113,8 +117,9 @@ impl Session {
             control: ControlSender::default(),
             control_receiver: ControlReceiver::default(),
             liveness: Liveness::new(now),
+            delay_reporter: DelayReporter::default(),
             acknowledge_at: Instant::NEVER,
-            unanswered_request: None,
+            unanswered_requests: SmallVec::new(),
             hole_timers: VecDeque::new(),
             has_unreported_loss: false,
             repeat_report_at: Instant::NEVER,
@@ -136,6 +141,10 @@ impl Session {
 
     pub fn is_responsive(&self) -> bool {
         self.liveness.is_responsive()
+    }
+
+    pub fn is_verdict_pending(&self) -> bool {
+        self.liveness.is_verdict_pending()
     }
 
     pub fn has_failed(&self) -> bool {
@@ -193,6 +202,7 @@ impl Session {
     ) -> DecodeResult<FrameSummary> {
         let mut reader = BitReader::new(plaintext);
         let (header, mut summary) = (FrameHeader::decode(&mut reader)?, FrameSummary::default());
+        let first_unresolved = self.window.get_first_unresolved();
         self.liveness.record_received_frame(now);
         if Some(number) > self.highest_received {
             self.highest_received = Some(number);
@@ -211,9 +221,12 @@ impl Session {
             }
         }
         if header.requests_acknowledgement {
-            self.unanswered_request.get_or_insert(number);
+            self.unanswered_requests.push(number);
         }
         self.resolve_frames(now, number.saturating_sub(header.reorder_count.into()));
+        if self.window.get_first_unresolved() > first_unresolved {
+            self.delay_reporter.record_advance(now, path.receive_wait_s);
+        }
         if starts_hole_timer(path, &header) && self.window.get_first_unresolved() < number {
             self.hole_timers.push_back((now.add_seconds(path.get_hole_timeout_s()), number));
         }
@@ -224,7 +237,9 @@ impl Session {
     fn resolve_frames(&mut self, now: Instant, first_unexposed: u64) {
         self.has_unreported_loss |= self.window.resolve_frames(first_unexposed);
         let first_unresolved = self.window.get_first_unresolved();
-        if self.unanswered_request.take_if(|number| *number < first_unresolved).is_some() || self.has_unreported_loss {
+        let request_count = self.unanswered_requests.len();
+        self.unanswered_requests.retain(|number| *number >= first_unresolved);
+        if self.unanswered_requests.len() < request_count || self.has_unreported_loss {
             self.acknowledge_at = self.acknowledge_at.min(now);
         }
         self.hole_timers.retain(|&(_, number)| number > first_unresolved);
@@ -244,6 +259,9 @@ impl Session {
         let (mut reader, mut batches) = (BitReader::new(&body), Vec::new());
         while let Some(segment) = Segment::decode(&mut reader)? {
             self.control_receiver.handle_segment(segment, &mut batches)?;
+        }
+        if !batches.is_empty() {
+            self.liveness.record_control_batch();
         }
         let data = reader.read_payload(reader.get_remaining_bits())?;
         self.parity_decoder.add_body(number, body);
@@ -266,22 +284,23 @@ impl Session {
                 *is_lost = true;
             }
         }
-        let mut newest_ends_at = None;
+        let mut newest_received = None;
         for (frame, &(_, is_lost)) in self.sent.resolve_frames(outcomes.len()).zip(&outcomes) {
             path.record_outcome(frame.wire_bytes, is_lost, frame.parity_end.is_some());
             frame.segments.iter().for_each(|&index| self.control.handle_outcome(index, is_lost));
             if !is_lost {
                 self.window.forget_losses(frame.acknowledgement);
-                newest_ends_at = Some(frame.end.time);
+                newest_received = Some(frame);
             }
         }
         self.tail_probe.take_if(|probe| probe.is_below(acknowledgement));
         self.needs_parity = self.sent.needs_parity();
         if !outcomes.is_empty()
             && self.liveness.record_acknowledgement(path, now, acknowledgement)
-            && let Some(ends_at) = newest_ends_at
+            && let Some(frame) = newest_received
         {
-            path.record_round_trip(now, now.get_seconds_since(ends_at), self.sent.get_request_time() == Instant::NEVER);
+            let is_drained = self.sent.get_request_time() == Instant::NEVER;
+            path.record_round_trip(now, &frame, header.acknowledgement_delay, is_drained);
         }
         Ok(outcomes)
     }
@@ -290,6 +309,7 @@ impl Session {
     pub fn begin_frame(
         &mut self,
         path: &PathEstimate,
+        now: Instant,
         limit_bytes: usize,
         has_spare_airtime: bool,
         tree_count: usize,
@@ -298,6 +318,7 @@ impl Session {
         // Both fields start with the values that have the longest codes, and are set when the frame is finished.
         let reorder_count = (number - self.sent.get_first_unexposed()) as u32;
         let mut header = FrameHeader { requests_acknowledgement: true, reorder_count, ..FrameHeader::default() };
+        header.acknowledgement_delay = self.delay_reporter.build_report(now, self.acknowledge_at != Instant::NEVER);
         let acknowledgement = self.window.write_acknowledgement(&mut header);
         let mut body = BitWriter::with_capacity(limit_bytes);
         header.encode(&mut body);
@@ -348,10 +369,20 @@ impl Session {
     }
 
     /// Returns whether a frame that is sent anyway should carry a request that would soon need a frame of its own.
-    fn should_request_early(&self, path: &PathEstimate, now: Instant) -> bool {
+    fn should_request_early(&self, path: &PathEstimate, now: Instant, has_content: bool) -> bool {
         !self.liveness.is_waiting()
             && (self.sent.count_unresolved() >= CONTENT_WINDOW_FRAMES / 2
+                || has_content && path.throttle.needs_feedback(now)
                 || self.sent.get_request_time() <= now.add_seconds(path.get_acknowledgement_delay_s() / 2.0))
+    }
+
+    /// Returns whether frames are sent so fast that the window would fill with only one request a round trip.
+    fn needs_extra_request(&self, path: &PathEstimate, now: Instant) -> bool {
+        let max_interval_s = path.get_response_timeout_s() * 2.0 / CONTENT_WINDOW_FRAMES as f64;
+        self.sent.get_next_number().is_multiple_of(EXTRA_REQUEST_FRAMES as u64)
+            && self.sent.find_recent_end(EXTRA_REQUEST_FRAMES).is_some_and(|ended_at| {
+                now.get_seconds_since(ended_at) < max_interval_s * (EXTRA_REQUEST_FRAMES - 1) as f64
+            })
     }
 
     /// Returns the datagram and its bits by class. Its first bit is transmitted at `starts_at`.
@@ -369,10 +400,12 @@ impl Session {
             && frame.has_spare_airtime
             && body.get_bit_count() + 8 + MAX_PARITY_HEADER_BITS <= frame.limit_bits
             && path.is_parity_useful(min_datagram_bytes);
-        let earliest_end = self.sent.compute_frame_end(path, starts_at, min_datagram_bytes);
-        self.sent.record_parity(header.parity_mask, earliest_end);
+        self.sent.record_parity(header.parity_mask, self.sent.compute_frame_end(path, starts_at, min_datagram_bytes));
+        let earliest_start = self.sent.get_earliest_start(path, starts_at);
+        let earliest_end = self.sent.compute_frame_end(path, earliest_start, min_datagram_bytes);
         header.reorder_count = self.sent.count_reorderable(path, earliest_end, is_protected);
-        header.requests_acknowledgement = is_request || self.should_request_early(path, starts_at);
+        let is_request = is_request || self.should_request_early(path, starts_at, has_content);
+        header.requests_acknowledgement = is_request || has_content && self.needs_extra_request(path, starts_at);
 
         let mut plaintext = BitWriter::with_capacity(body.get_bit_count() / 8 + 8);
         bit_counts.add_bits(BitClass::Acknowledgement, header.encode(&mut plaintext));
@@ -388,8 +421,20 @@ impl Session {
             body.into_payload()
         });
         let wire_bytes = path.get_config().get_wire_bytes(datagram.len());
-        let sent = SentFrame { end, wire_bytes, request_at, acknowledgement, segments, body, parity_end: None };
+        let sent = SentFrame {
+            end,
+            wire_bytes,
+            peer_turns_s: path.peer_turns_s,
+            request_at,
+            acknowledgement,
+            segments,
+            body,
+            parity_end: None,
+        };
         self.sent.push_frame(sent, header.reorder_count);
+        if is_request {
+            self.liveness.record_request(path, number, end.time);
+        }
         self.update_timers(path, &header, number, end.time, is_time_critical);
         (datagram, bit_counts)
     }
@@ -402,9 +447,6 @@ impl Session {
         ends_at: Instant,
         is_time_critical: bool,
     ) {
-        if header.requests_acknowledgement {
-            self.liveness.record_request(path, number, ends_at);
-        }
         let first_undetectable = if starts_hole_timer(path, header) { number } else { self.sent.get_first_unexposed() };
         if header.parity_mask == 0 {
             self.tail_probe.take_if(|probe| probe.record_frame(path, first_undetectable, ends_at));
@@ -415,6 +457,9 @@ impl Session {
             probe.record_parity(path, ends_at);
         }
         self.needs_parity = self.sent.needs_parity();
+        if self.acknowledge_at != Instant::NEVER {
+            self.delay_reporter.record_answer(ends_at, path.get_reordering_s());
+        }
         (self.acknowledge_at, self.repeat_report_at) = (Instant::NEVER, Instant::NEVER);
         if std::mem::take(&mut self.has_unreported_loss) {
             self.repeat_report_at = ends_at.add_seconds(path.get_optional_frame_delay_s());

@@ -65,7 +65,11 @@ impl Replicator {
             };
             let links: Vec<_> =
                 self.channels.list_mut(log).iter().filter(is_deferred).map(|channel| channel.link).collect();
-            links.into_iter().for_each(|link| self.share_extent(context, link, log));
+            for link in links {
+                self.share_extent(context, link, log);
+                // The extent also makes the silence due that this node owes the peer on another replica.
+                context.logs.mark_changed(log);
+            }
         }
     }
 

@@ -145,6 +145,19 @@ impl Replicator {
         messages
     }
 
+    /// Writes the silence that precedes the message of `answer` on the other replicas, which get no copy of their own.
+    /// The peer's children in those trees would otherwise hold it for a round trip. Returns `false` if the frame is full.
+    fn write_replica_silence(&mut self, context: &mut Context, writer: &mut DataWriter, answer: &Answer) -> bool {
+        let Some(message) = &answer.message else { return true };
+        (0..context.config.federation.redundancy).filter(|&replica| replica != answer.lane.replica).all(|replica| {
+            let other = self.build_answer(context, writer.link, super::LaneKey { replica, ..answer.lane }, message);
+            other.filter(|other| other.sequences.len() > 1).is_none_or(|other| {
+                let silence = Answer { sequences: other.sequences.start..message.id.sequence, message: None, ..other };
+                self.write_answer(context, writer, silence, true, false)
+            })
+        })
+    }
+
     /// Writes `answer`, or starts a transfer if no frame can hold its message. Returns `false` if it has to wait.
     pub(super) fn write_answer(
         &mut self,
@@ -154,7 +167,7 @@ impl Replicator {
         is_live: bool,
         is_resend: bool,
     ) -> bool {
-        if writer.get_free_bits() == 0 {
+        if !self.write_replica_silence(context, writer, &answer) || writer.get_free_bits() == 0 {
             return false;
         }
         let (link, Answer { lane, flow, ref sequences, ref message }) = (writer.link, answer);

@@ -25,6 +25,9 @@ const LOOP_TIMEOUT_S: f64 = 45.0;
 const MAJORITY_TIMEOUT_S: f64 = 120.0;
 /// Without traffic the estimates stop changing, so moves that undo each other would continue for ever.
 const MAX_IDLE_MOVES: u32 = 4;
+/// Voluntary moves end this long after the last message or change of a neighbour. A slow radio spaces its moves so
+/// widely that `MAX_IDLE_MOVES` in every tree would last for half a day.
+const IDLE_MOVE_TIMEOUT_S: f64 = 7200.0;
 const CHECK_INTERVAL_S: f64 = 2.0;
 /// The class of 8,192 bps. More capacity does not make a better root.
 const MAX_CAPACITY_CLASS: u8 = 26;
@@ -86,10 +89,6 @@ impl Attachment {
     }
 
     /// `traffic_at` is when the node last saw a live message.
-    pub fn may_move(&self, traffic_at: Option<Instant>) -> bool {
-        self.idle_moves != (traffic_at, MAX_IDLE_MOVES)
-    }
-
     pub fn record_move(&mut self, traffic_at: Option<Instant>) {
         self.idle_moves = (traffic_at, if self.idle_moves.0 == traffic_at { self.idle_moves.1 + 1 } else { 1 });
     }
@@ -141,6 +140,14 @@ impl Forest {
                 tree.attachment.record_loss(now, tree.root);
             }
         }
+    }
+
+    pub(super) fn may_move(&self, now: Instant, index: usize) -> bool {
+        let (attachment, traffic_at) = (&self.trees[index].attachment, self.get_traffic_time());
+        let neighbor_times = self.neighbors.values().map(|neighbor| neighbor.changed_at);
+        let mut change_times = traffic_at.into_iter().chain([attachment.detached_at]).chain(neighbor_times);
+        attachment.idle_moves != (traffic_at, MAX_IDLE_MOVES)
+            && change_times.any(|time| now.get_seconds_since(time) < IDLE_MOVE_TIMEOUT_S)
     }
 
     pub(super) fn list_candidates(&self, index: usize) -> impl Iterator<Item = Candidate> {

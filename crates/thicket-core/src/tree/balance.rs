@@ -100,7 +100,7 @@ impl Forest {
             .iter()
             .enumerate()
             .filter(|(_, tree)| now >= tree.hold_until && !tree.attachment.is_loop_suspected())
-            .filter(|(_, tree)| tree.attachment.may_move(self.get_traffic_time()))
+            .filter(|&(index, _)| self.may_move(now, index))
         {
             let Some(Appraisal { cost, .. }) = appraisals[index].filter(|_| tree.previous_parent.is_none()) else {
                 continue;

@@ -133,6 +133,8 @@ pub struct Forest {
     rebalance_count: usize,
     /// The share of all servers whose live messages are delayed, as `admission` knows it.
     pub delayed_share: f64,
+    /// Rises whenever a parent, a child or an interest may have changed.
+    pub revision: u64,
     pub repair_count: u64,
     pub move_count: u64,
 }
@@ -155,6 +157,7 @@ impl Forest {
             next_check_at: now,
             rebalance_count: 0,
             delayed_share: 0.0,
+            revision: 0,
             repair_count: 0,
             move_count: 0,
         }
@@ -309,6 +312,7 @@ impl Forest {
     }
 
     pub fn take_changed_trees(&mut self) -> u32 {
+        self.revision += u64::from(self.changed_trees != 0);
         std::mem::take(&mut self.changed_trees)
     }
 

@@ -76,6 +76,7 @@ impl BatchCoder {
             Record::Modem(modem) => {
                 writer.write_golomb(modem.bps - 1, 10);
                 writer.write_golomb(modem.link_count, 2);
+                writer.write_golomb(modem.line_bps - 1, 10);
             }
             Record::Tree(tree, record) => {
                 writer.write_bounded(*tree as u32, self.tree_count);
@@ -186,7 +187,8 @@ impl BatchCoder {
             type_code::CONGESTION => return read_level_changes(reader).map(Record::Congestion),
             type_code::MODEM => {
                 let (bps, link_count) = (reader.read_golomb(10)?.saturating_add(1), reader.read_golomb(2)?);
-                return Ok(Record::Modem(ModemSharing { bps, link_count }));
+                let line_bps = reader.read_golomb(10)?.saturating_add(1);
+                return Ok(Record::Modem(ModemSharing { bps, line_bps, link_count }));
             }
             _ => return Err(DecodeError::InvalidValue { field: "record type", value: code.into() }),
         };

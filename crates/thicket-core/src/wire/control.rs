@@ -34,8 +34,10 @@ impl Record {
 /// The sender's shared modem, which also limits what it can receive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ModemSharing {
-    /// At least 1.
+    /// The rate that its budget lets it transmit in the long run. At least 1.
     pub bps: u32,
+    /// At least 1.
+    pub line_bps: u32,
     pub link_count: u32,
 }
 

@@ -27,16 +27,30 @@ pub struct FrameHeader {
     pub loss_distances: SmallVec<[u32; 4]>,
     /// In a parity frame, bit `i` is set if the frame numbered `i + 1` lower is covered. Otherwise 0.
     pub parity_mask: u32,
+    pub acknowledgement_delay: AcknowledgementDelay,
+}
+
+/// What delayed an acknowledgement at its sender. A frame that reports nothing has the default value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AcknowledgementDelay {
+    /// The whole seconds for which it waited for the transmitter.
+    pub seconds: u8,
+    /// The newest acknowledged frame may also have waited in the receive queue of a shared modem, for an unknown time.
+    pub has_receive_queue: bool,
 }
 
 impl FrameHeader {
     /// Returns the number of bits that the acknowledgement and the losses took.
     pub fn encode(&self, writer: &mut BitWriter) -> usize {
-        if writer.write_flag(self.requests_acknowledgement || self.parity_mask != 0)
-            && writer.write_flag(self.parity_mask != 0)
-        {
+        let has_delay = self.acknowledgement_delay != AcknowledgementDelay::default();
+        let is_extended = has_delay || self.parity_mask != 0;
+        if writer.write_flag(self.requests_acknowledgement || is_extended) && writer.write_flag(is_extended) {
             writer.write_flag(self.requests_acknowledgement);
-            writer.write_golomb(self.parity_mask - 1, 3);
+            writer.write_golomb(self.parity_mask, 3);
+            if writer.write_flag(has_delay) {
+                writer.write_golomb(self.acknowledgement_delay.seconds.into(), 2);
+                writer.write_flag(self.acknowledgement_delay.has_receive_queue);
+            }
         }
         writer.write_golomb(self.reorder_count, 0);
         let start = writer.get_bit_count();
@@ -51,13 +65,19 @@ impl FrameHeader {
 
     pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
         let (mut requests_acknowledgement, mut parity_mask) = (reader.read_flag()?, 0);
+        let mut acknowledgement_delay = AcknowledgementDelay::default();
         if requests_acknowledgement && reader.read_flag()? {
             requests_acknowledgement = reader.read_flag()?;
-            parity_mask = check_below("parity_mask", u64::from(reader.read_golomb(3)?) + 1, 1 << PARITY_SPAN)?;
+            parity_mask = check_below("parity_mask", reader.read_golomb(3)?, 1 << PARITY_SPAN)?;
+            if reader.read_flag()? {
+                let seconds = check_below("acknowledgement delay", reader.read_golomb(2)?, 1 << u8::BITS)? as u8;
+                acknowledgement_delay = AcknowledgementDelay { seconds, has_receive_queue: reader.read_flag()? };
+            }
         }
         let mut header = Self {
             requests_acknowledgement,
             parity_mask,
+            acknowledgement_delay,
             reorder_count: reader.read_golomb(0)?,
             acknowledgement: reader.read_bits(ACKNOWLEDGEMENT_BITS)?,
             loss_distances: SmallVec::new(),

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::{FuzzCase, FuzzFailure};
+use super::{FuzzCase, FuzzFailure, FuzzMode};
 
 const WATCHDOG_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,6 +27,7 @@ enum WorkerEvent {
 /// Runs `seeds` on `thread_count` threads, and calls `report_result` for each in order of completion.
 pub fn run_seeds(
     seeds: Range<u64>,
+    mode: FuzzMode,
     thread_count: usize,
     timeout: Duration,
     mut report_result: impl FnMut(u64, Result<(), FuzzFailure>),
@@ -38,7 +39,7 @@ pub fn run_seeds(
             loop {
                 let seed = remaining_seeds.lock().ok()?.next()?;
                 sender.send((seed, WorkerEvent::Started)).ok()?;
-                sender.send((seed, WorkerEvent::Finished(FuzzCase::from_seed(seed).run_case(None)))).ok()?;
+                sender.send((seed, WorkerEvent::Finished(FuzzCase::from_seed(seed, mode).run_case(None)))).ok()?;
             }
         });
     }

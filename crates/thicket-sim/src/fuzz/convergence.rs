@@ -21,6 +21,16 @@ const MAX_PROBE_FRAME_COUNT: u64 = 120;
 /// Runs `simulator` until every message is delivered and the federation is idle, or until the first failure.
 pub fn run_to_convergence(mut simulator: Simulator) -> Result<CheckResult, FuzzFailure> {
     let idle_result = if run_until_complete(&mut simulator)? { run_until_idle(&mut simulator) } else { Ok(()) };
+    finish_run(simulator).and_then(|result| idle_result.map(|()| result))
+}
+
+/// Like [`run_to_convergence`], but ends when every message is delivered.
+pub(super) fn run_to_delivery(mut simulator: Simulator) -> Result<CheckResult, FuzzFailure> {
+    run_until_complete(&mut simulator)?;
+    finish_run(simulator)
+}
+
+fn finish_run(mut simulator: Simulator) -> Result<CheckResult, FuzzFailure> {
     if let Some(violation) = simulator.get_checker_mut().iter_violations().next() {
         return Err(FuzzFailure::Violation(violation.clone()));
     }
@@ -31,7 +41,7 @@ pub fn run_to_convergence(mut simulator: Simulator) -> Result<CheckResult, FuzzF
     let result = simulator.finish().map_err(SimulationError::from)?;
     match result.violations.first() {
         Some(violation) => Err(FuzzFailure::Violation(violation.clone())),
-        None => gap_result.and(idle_result).map(|()| result),
+        None => gap_result.map(|()| result),
     }
 }
 
@@ -57,26 +67,43 @@ fn run_until_complete(simulator: &mut Simulator) -> Result<bool, SimulationError
     Ok(true)
 }
 
-/// Runs until 30 minutes pass with only keep-alive traffic and with every node settled.
+/// Requires an idle window with the links' random loss, and then one without it.
 fn run_until_idle(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
-    // A fade or a run of lost frames is a short cut, and would cause repairs for ever.
+    let mut last_send = (0, simulator.get_time_us());
+    // A fade is a short cut, and rightly causes repairs for ever.
+    simulator.disable_fades().map_err(SimulationError::from)?;
+    if simulator.get_scenario().links.iter().any(|link| link.loss + link.bit_error_rate + link.corrupt > 0.0) {
+        // Each lost keep-alive is followed by a series of requests, so the frames are not limited.
+        wait_for_idle_window(simulator, u64::MAX, &mut last_send)?;
+    }
     simulator.disable_random_loss().map_err(SimulationError::from)?;
-    let (mut sent_count, mut last_sent_us) = (0, simulator.get_time_us());
+    let max_frame_count = if has_permanent_outage(simulator) { MAX_PROBE_FRAME_COUNT } else { MAX_IDLE_FRAME_COUNT };
+    wait_for_idle_window(simulator, max_frame_count, &mut last_send)
+}
+
+/// Runs until 30 minutes pass with only keep-alive traffic and with every node settled. `last_send` is the number
+/// of sent messages and the time at which it last changed.
+fn wait_for_idle_window(
+    simulator: &mut Simulator,
+    max_frame_count: u64,
+    last_send: &mut (u64, u64),
+) -> Result<(), FuzzFailure> {
+    let (sent_count, last_sent_us) = last_send;
     loop {
-        let result = run_idle_window(simulator).and_then(|()| check_settled(simulator));
-        let (now_us, previous_count) = (simulator.get_time_us(), sent_count);
-        sent_count = simulator.compute_totals().sent_messages;
-        if sent_count != previous_count {
-            last_sent_us = now_us;
+        let result = run_idle_window(simulator, max_frame_count).and_then(|()| check_settled(simulator));
+        let (now_us, previous_count) = (simulator.get_time_us(), *sent_count);
+        *sent_count = simulator.compute_totals().sent_messages;
+        if *sent_count != previous_count {
+            *last_sent_us = now_us;
         }
-        let deadline_us = simulator.get_scenario().get_deadline_us().min(last_sent_us + IDLE_TIMEOUT_US);
+        let deadline_us = simulator.get_scenario().get_deadline_us().min(*last_sent_us + IDLE_TIMEOUT_US);
         if now_us >= deadline_us || matches!(result, Ok(()) | Err(FuzzFailure::Simulation(_))) {
             return result;
         }
     }
 }
 
-fn run_idle_window(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
+fn run_idle_window(simulator: &mut Simulator, max_frame_count: u64) -> Result<(), FuzzFailure> {
     let (initial_totals, initial_counters) = (simulator.compute_totals(), simulator.get_link_model().list_counters());
     simulator.run_until_time(simulator.get_time_us() + IDLE_WINDOW_US)?;
     let totals = simulator.compute_totals();
@@ -93,12 +120,11 @@ fn run_idle_window(simulator: &mut Simulator) -> Result<(), FuzzFailure> {
             return Err(FuzzFailure::NotIdle(format!("{name}={count} in the last 30 minutes")));
         }
     }
-    let limit = if has_permanent_outage(simulator) { MAX_PROBE_FRAME_COUNT } else { MAX_IDLE_FRAME_COUNT };
     for (index, (link, initial)) in simulator.get_scenario().links.iter().zip(initial_counters).enumerate() {
         let counters = simulator.get_link_model().get_counters(index);
         let frame_counts =
             [0, 1].map(|direction| counters[direction].offered_frames - initial[direction].offered_frames);
-        if frame_counts.iter().any(|&count| count > limit) {
+        if frame_counts.iter().any(|&count| count > max_frame_count) {
             return Err(FuzzFailure::NotIdle(format!(
                 "link={} frames={frame_counts:?} in the last 30 minutes",
                 link.name

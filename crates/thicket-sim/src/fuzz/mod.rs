@@ -17,7 +17,7 @@ use rand::{RngExt, SeedableRng};
 use thicket_core::DEFAULT_TREE_COUNT;
 
 use crate::checker::Violation;
-use crate::scenario::{Scenario, convert_us_to_seconds};
+use crate::scenario::{Link, MICROSECONDS_PER_SECOND, Scenario, convert_us_to_seconds};
 use crate::simulator::{SimulationError, Simulator, SimulatorOptions};
 pub use campaign::{Hang, run_seeds};
 pub use convergence::run_to_convergence;
@@ -26,6 +26,8 @@ use random::{FuzzRng, choose_value};
 const MAX_NODE_COUNT: usize = 60;
 /// One in this many seeds also changes rooms at run time.
 const ROOM_CHANGE_PERIOD: u64 = 4;
+/// In [`FuzzMode::Healthy`] the workload starts this late, since no path is healthy before its trees have settled.
+const HEALTHY_START_US: u64 = 400 * MICROSECONDS_PER_SECOND;
 /// The time allowed for convergence. A 100 bps modem with a 20% budget may have to send 40 kB to each of 59 peers.
 const DRAIN_S: f64 = 30.0 * 86_400.0;
 
@@ -48,14 +50,24 @@ pub enum FuzzFailure {
     Simulation(#[from] SimulationError),
 }
 
+/// What the seeds of a campaign test.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FuzzMode {
+    Faults,
+    /// The same topology and workload without faults, loss or budgets, and without the idle phase. Many more deliveries
+    /// are then subject to the healthy-path bound.
+    Healthy,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct FuzzCase {
+    pub mode: FuzzMode,
     pub scenario: Scenario,
     pub options: SimulatorOptions,
 }
 
 impl FuzzCase {
-    pub fn from_seed(seed: u64) -> Self {
+    pub fn from_seed(seed: u64, mode: FuzzMode) -> Self {
         let rng = &mut FuzzRng::seed_from_u64(seed);
         let (nodes, links) = topology::draw_topology(rng, MAX_NODE_COUNT);
         let rooms = workload::draw_rooms(rng, nodes.len());
@@ -64,13 +76,20 @@ impl FuzzCase {
         let period_s = choose_value(rng, &[200.0, 600.0, 1500.0, 4000.0]);
         scenario.faults = faults::draw_faults(rng, &scenario, period_s);
         scenario.workload = workload::draw_workload(rng, &scenario, period_s);
+        if mode == FuzzMode::Healthy {
+            remove_impairments(&mut scenario);
+        }
         scenario.duration_s = scenario.workload.last().map_or(0.0, |action| convert_us_to_seconds(action.at_us).ceil());
 
         let tree_count = choose_value(rng, &[1, 2, 3, DEFAULT_TREE_COUNT, DEFAULT_TREE_COUNT]);
         let redundancy = choose_value(rng, &[1, 1, 1, 1, 2, 2, 3]).min(tree_count);
         // The codec takes more CPU time than the rest of a run. It adds payloads that end inside a byte.
         let raw_text = scenario.workload.len() > 40 || rng.random_bool(0.8);
-        Self { scenario, options: SimulatorOptions { seed, tree_count, redundancy, raw_text, ignores_load: false } }
+        Self {
+            mode,
+            scenario,
+            options: SimulatorOptions { seed, tree_count, redundancy, raw_text, ignores_load: false },
+        }
     }
 
     /// Runs the case and returns its first failure. Writes the history and the frames to `output_directory`, if given.
@@ -83,11 +102,23 @@ impl FuzzCase {
             if self.options.seed % ROOM_CHANGE_PERIOD == ROOM_CHANGE_PERIOD - 1 {
                 rooms::run_room_changes(&mut simulator, self.options.seed)?;
             }
-            run_to_convergence(simulator).map(drop)
+            match self.mode {
+                FuzzMode::Faults => run_to_convergence(simulator).map(drop),
+                FuzzMode::Healthy => convergence::run_to_delivery(simulator).map(drop),
+            }
         };
         panic::catch_unwind(AssertUnwindSafe(run_simulator)).unwrap_or_else(|payload| {
             let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
             Err(FuzzFailure::Panic(message.unwrap_or("the payload is not a string").to_owned()))
         })
     }
+}
+
+fn remove_impairments(scenario: &mut Scenario) {
+    scenario.faults.clear();
+    scenario.nodes.iter_mut().flat_map(|node| &mut node.modems).for_each(|modem| modem.budget = None);
+    for link in &mut scenario.links {
+        *link = Link { loss: 0.0, bit_error_rate: 0.0, fade: None, corrupt: 0.0, budget: None, ..link.clone() };
+    }
+    scenario.workload.iter_mut().for_each(|action| action.at_us += HEALTHY_START_US);
 }

@@ -69,6 +69,8 @@ struct Holder {
     path_delay: Delay,
     /// The healthy-path bound of `path_delay`, or `None` if a hop was not healthy.
     bound_us: Option<u64>,
+    /// [`HealthyPathChecker::find_ordered_replicas`] of every hop, intersected.
+    ordered_replicas: u32,
 }
 
 struct Trace {
@@ -93,6 +95,8 @@ pub(super) struct DelayTracer {
     traces: FxHashMap<MessageId, Trace>,
     /// For each origin, when a client or a relay last sent any of its messages, and its last sequence number.
     last_sends: Vec<(u64, u32)>,
+    /// By origin and sequence number: when any node last sent that message.
+    last_offers_us: Vec<Vec<u64>>,
     pub(super) all_deliveries: DelaySum,
     /// At most `slow_capacity` of the slowest deliveries.
     slow_deliveries: BinaryHeap<Reverse<SlowDelivery>>,
@@ -109,6 +113,7 @@ impl DelayTracer {
         Self {
             traces: FxHashMap::default(),
             last_sends: vec![(0, 0); scenario.nodes.len()],
+            last_offers_us: vec![Vec::new(); scenario.nodes.len()],
             all_deliveries: DelaySum::default(),
             slow_deliveries: BinaryHeap::new(),
             slow_capacity: pair_counts.sum::<usize>().div_ceil(100),
@@ -121,7 +126,12 @@ impl DelayTracer {
         // The send times of records, and of messages outside the workload, are unknown.
         let has_recent_predecessor = previous_us + SETTLING_TIME_US > sent_us || previous_sequence + 1 != id.sequence;
         if member_count > 1 {
-            let holder = Holder { hop: None, path_delay: Delay([0, 0, saved_us - sent_us, 0, 0]), bound_us: Some(0) };
+            let holder = Holder {
+                hop: None,
+                path_delay: Delay([0, 0, saved_us - sent_us, 0, 0]),
+                bound_us: Some(0),
+                ordered_replicas: u32::MAX,
+            };
             let holders = [(origin, (holder, true))].into_iter().collect();
             let waiting_member_count = member_count - 1;
             self.traces.insert(
@@ -137,9 +147,17 @@ impl DelayTracer {
         }
     }
 
+    /// Records that `origin` has yet to send the lineage record, which precedes its messages.
+    pub(super) fn record_unwritten_lineage(&mut self, now_us: u64, origin: usize) {
+        self.last_sends[origin].0 = now_us;
+    }
+
     /// `serialization_us` is `None` if the frame is known to be lost.
     pub(super) fn record_offer(&mut self, now_us: u64, id: MessageId, to: usize, serialization_us: Option<u64>) {
         self.last_sends[usize::from(id.log.origin.0)].0 = now_us;
+        let (offers_us, sequence) = (&mut self.last_offers_us[usize::from(id.log.origin.0)], id.sequence as usize);
+        offers_us.resize(offers_us.len().max(sequence + 1), 0);
+        offers_us[sequence] = now_us;
         let Some(trace) = self.traces.get_mut(&id) else { return };
         let attempts = trace.attempts.entry(to).or_insert(Attempts { first_offer_us: now_us, ..Default::default() });
         attempts.serialization_us += serialization_us.unwrap_or(0);
@@ -159,6 +177,9 @@ impl DelayTracer {
         holder.bound_us = sender.bound_us.and_then(|bound_us| {
             Some(bound_us + paths.compute_hop_bound_us(id, trace.sent_us, available_us..now_us, arrival)?)
         });
+        if holder.bound_us.is_some() {
+            holder.ordered_replicas &= paths.find_ordered_replicas(id, trace.sent_us, arrival);
+        }
         trace.holders.insert(arrival.to, (holder, false));
     }
 
@@ -166,10 +187,17 @@ impl DelayTracer {
         let trace = self.traces.get_mut(&id)?;
         let (holder, is_shown) = trace.holders.get_mut(&node).filter(|(_, is_shown)| !is_shown)?;
         *is_shown = true;
-        let (Holder { hop: last_hop, path_delay: mut delay, bound_us }, total_us) = (*holder, now_us - trace.sent_us);
+        let (Holder { hop: last_hop, path_delay: mut delay, bound_us, ordered_replicas }, total_us) =
+            (*holder, now_us - trace.sent_us);
         let iter_path = || iter::successors(last_hop, |hop| trace.holders[&hop.from].0.hop);
         let healthy_delivery = bound_us.map(|bound_us| {
-            let elapsed_us = if trace.has_recent_predecessor { delay.get_total_us() } else { total_us };
+            // An earlier message can wait in a backlog, without being sent, for longer than the settling time.
+            let mut earlier_offers_us =
+                self.last_offers_us[usize::from(id.log.origin.0)].iter().take(id.sequence as usize);
+            let may_be_held = trace.has_recent_predecessor
+                || ordered_replicas == 0
+                || total_us > bound_us && earlier_offers_us.any(|&offer_us| offer_us > trace.sent_us);
+            let elapsed_us = if may_be_held { delay.get_total_us() } else { total_us };
             let path = iter::once(node).chain(iter_path().map(|hop| hop.from)).take_while(|_| elapsed_us > bound_us);
             HealthyDelivery { sent_us: trace.sent_us, elapsed_us, bound_us, path: path.collect() }
         });

@@ -46,6 +46,7 @@ impl Simulator<'_> {
         let host = &mut self.hosts[arrival.to];
         let Some(core) = &mut host.node else { return Ok(()) };
         let link_id = LinkId(host.link_indexes.partition_point(|&index| index < arrival.link));
+        self.healthy_paths.receiver_waits.record_arrival(arrival);
         // A copy made by `duplicate` yields messages only if the node dropped the original, which it then replaces.
         if let Some(ids) = core.handle_datagram(Instant::from_micros(self.now_us), link_id, &arrival.datagram)
             && !(arrival.is_duplicate && ids.is_empty())
@@ -167,6 +168,7 @@ impl Simulator<'_> {
         let Some(core) = &mut self.hosts[node].node else { return Ok(()) };
         // After a failed commit the node rolls back and restarts by itself.
         let _ = core.commit(now);
+        self.observe_node(node);
         while let Some(transmit) = self.hosts[node].node.as_mut().and_then(|core| core.poll_transmit(now)) {
             self.count_activity(node)?;
             self.offer_frame(node, transmit);
@@ -191,7 +193,9 @@ impl Simulator<'_> {
         self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link, event });
         let settings = &self.scenario.links[link];
         let wire_bytes = settings.get_wire_bytes(transmit.datagram.len());
-        self.healthy_paths.record_offer(self.now_us, link, node, wire_bytes);
+        let frame_interval_s = self.get_node(node).map_or(0.0, |core| core.get_frame_interval_s(transmit.link));
+        self.healthy_paths.record_offer(self.now_us, link, node, wire_bytes, frame_interval_s);
+        self.check_failure_verdict(node, transmit.link);
         let serialization_us = compute_serialization_us(wire_bytes, settings.bps);
         let outcome = self.links.offer_frame(self.now_us, link, node, transmit.datagram);
         let peer = settings.get_peer(node);
@@ -204,7 +208,7 @@ impl Simulator<'_> {
     fn record_event(&mut self, node: usize, event: Event) {
         match event {
             Event::Shown(message, _) if message.kind == MessageKind::Directory => {
-                self.healthy_paths.last_room_change_us = self.now_us;
+                self.healthy_paths.record_room_change(self.now_us, node);
             }
             // The history has only the scenario's rooms. `fuzz::rooms` checks those created at run time.
             Event::Shown(message, _) | Event::Held(message) if message.room.is_created() => {}

@@ -38,6 +38,12 @@ impl Simulator<'_> {
         Ok(())
     }
 
+    /// Removes `fade` from every link.
+    pub fn disable_fades(&mut self) -> Result<(), ValidationError> {
+        let mut links = self.scenario.links.iter().enumerate();
+        links.try_for_each(|(index, link)| self.links.set_link(index, Link { fade: None, ..link.clone() }))
+    }
+
     /// Removes `loss`, `bit_error_rate`, `fade` and `corrupt` from every link.
     pub fn disable_random_loss(&mut self) -> Result<(), ValidationError> {
         self.scenario.links.iter().enumerate().try_for_each(|(index, link)| {

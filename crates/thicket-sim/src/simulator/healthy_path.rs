@@ -12,9 +12,10 @@ use rustc_hash::FxHashMap;
 use thicket_core::{Federation, LinkId, MAX_TREE_COUNT, MessageId};
 
 use super::Simulator;
+use super::receiver_wait::ReceiverWaits;
 use crate::checker::ViolationKind;
 use crate::link_model::{Arrival, compute_serialization_us};
-use crate::scenario::{Fault, Link, MICROSECONDS_PER_SECOND, Scenario};
+use crate::scenario::{Fault, Link, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
 
 /// The share of the line rate at which a node paces its frames.
 const PACING_SHARE: f64 = 0.995;
@@ -22,9 +23,6 @@ const PACING_SHARE: f64 = 0.995;
 const TIMER_TOLERANCE_US: u64 = 1000;
 /// A path counts as healthy this long after the last change of its tree at any of its nodes.
 pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
-/// The longest interval between frames that a receiver on a shared modem may request.
-const MAX_BATCHING_INTERVAL_US: u64 = 15 * MICROSECONDS_PER_SECOND;
-const OBSERVATION_INTERVAL_US: u64 = 30 * MICROSECONDS_PER_SECOND;
 const MAX_IDLE_INTERVALS: usize = 64;
 /// A sender leaves a half-duplex link idle for this multiple of the time that a frame of the peer took.
 const PEER_TURN_FACTOR: f64 = 1.2;
@@ -47,6 +45,17 @@ struct Transmitter {
     idle_intervals: VecDeque<Range<u64>>,
 }
 
+/// The latest observation of one node in one tree.
+#[derive(Clone, Default)]
+struct TreeNode {
+    /// An index in the scenario's links.
+    parent_link: Option<usize>,
+    children: Vec<LinkId>,
+    links_changed_us: u64,
+    /// When a node of the subtree last showed a directory record.
+    rooms_changed_us: u64,
+}
+
 pub(super) struct HealthyPathChecker<'a> {
     scenario: &'a Scenario,
     /// Nothing is checked from this time on: the start of the first fault, or 0 if no link is eligible.
@@ -54,18 +63,15 @@ pub(super) struct HealthyPathChecker<'a> {
     is_link_eligible: Vec<bool>,
     /// Like [`Transmitter::paced_until_us`], by link and direction.
     paced_until_us: Vec<[u64; 2]>,
-    /// The same for the receiver of each shared modem, by node and modem.
-    receiving_until_us: FxHashMap<(usize, usize), u64>,
+    pub(super) receiver_waits: ReceiverWaits<'a>,
     transmitters: FxHashMap<TransmitterId, Transmitter>,
     /// The offer time and the airtime of the latest frames on each half-duplex link, by link and sender, newest first.
     turns: FxHashMap<(usize, usize), VecDeque<(u64, u64)>>,
-    /// Each node's parent and children in each tree, and when a change to them was last observed.
-    tree_links: Vec<Vec<(Vec<Option<LinkId>>, u64)>>,
+    /// By node and tree.
+    tree_nodes: Vec<Vec<TreeNode>>,
     federation: Arc<Federation>,
     redundancy: usize,
-    next_observation_us: u64,
-    /// When any node last showed a directory record, which may change the subscriptions of every tree.
-    pub(super) last_room_change_us: u64,
+    tree_revisions: Vec<u64>,
     pub(super) check_count: u64,
 }
 
@@ -78,19 +84,25 @@ impl<'a> HealthyPathChecker<'a> {
             end_us: if is_link_eligible.contains(&true) { first_fault_us } else { 0 },
             is_link_eligible,
             paced_until_us: vec![[0; 2]; scenario.links.len()],
-            receiving_until_us: FxHashMap::default(),
+            receiver_waits: ReceiverWaits::new(scenario),
             transmitters: FxHashMap::default(),
             turns: FxHashMap::default(),
-            tree_links: vec![vec![Default::default(); MAX_TREE_COUNT]; scenario.nodes.len()],
+            tree_nodes: vec![vec![Default::default(); MAX_TREE_COUNT]; scenario.nodes.len()],
             federation,
             redundancy,
-            next_observation_us: 0,
-            last_room_change_us: 0,
+            tree_revisions: vec![0; scenario.nodes.len()],
             check_count: 0,
         }
     }
 
-    pub(super) fn record_offer(&mut self, now_us: u64, link_index: usize, from: usize, wire_bytes: u64) {
+    pub(super) fn record_offer(
+        &mut self,
+        now_us: u64,
+        link_index: usize,
+        from: usize,
+        wire_bytes: u64,
+        frame_interval_s: f64,
+    ) {
         if now_us >= self.end_us {
             return;
         }
@@ -103,12 +115,17 @@ impl<'a> HealthyPathChecker<'a> {
         *link_paced_until_us = now_us.max(*link_paced_until_us) + compute_paced_us(link.bps);
         let turnaround_us = link.half_duplex.map_or(0, |half_duplex| u64::from(half_duplex.turnaround_ms) * 1000);
         let airtime_us = turnaround_us + preamble_us + compute_paced_us(bps);
-        let mut end_us = (now_us + airtime_us).max(*link_paced_until_us);
+        let end_us = (now_us + airtime_us).max(*link_paced_until_us);
         let peer = link.get_peer(from);
         if let Some(modem) = self.scenario.nodes[peer].find_modem(link) {
-            let received_us = self.receiving_until_us.entry((peer, modem)).or_default();
-            *received_us = now_us.max(*received_us) + compute_paced_us(self.scenario.nodes[peer].modems[modem].bps);
-            end_us = end_us.max(*received_us + MAX_BATCHING_INTERVAL_US);
+            let reception_us = compute_paced_us(self.scenario.nodes[peer].modems[modem].bps);
+            self.receiver_waits.record_offer(
+                now_us,
+                link_index,
+                from,
+                reception_us,
+                convert_seconds_to_us(frame_interval_s) + TIMER_TOLERANCE_US,
+            );
         }
         if link.half_duplex.is_some() {
             let turns = self.turns.entry((link_index, from)).or_default();
@@ -142,25 +159,68 @@ impl<'a> HealthyPathChecker<'a> {
             && [arrival.from, arrival.to].iter().all(|&node| self.is_settled(node, id, sent_us));
         let transmitter =
             is_healthy.then(|| &self.transmitters[&self.get_transmitter_id(arrival.link, arrival.from)])?;
-        let get_overlap_us =
-            |idle: &Range<u64>| idle.end.min(arrival.offered_us).saturating_sub(idle.start.max(hop_us.start));
+        let get_overlap_us = |idle: &Range<u64>| {
+            let overlap = idle.start.max(hop_us.start)..idle.end.min(arrival.offered_us);
+            overlap.end.saturating_sub(overlap.start)
+                - self.receiver_waits.sum_allowed_us(arrival.link, arrival.from, &overlap)
+        };
         let idle_us: u64 =
             transmitter.idle_intervals.iter().take_while(|idle| idle.end > hop_us.start).map(get_overlap_us).sum();
         let link = &self.scenario.links[arrival.link];
         let max_latency_us = (f64::from(link.latency_ms) * 1000.0 * (1.0 + link.jitter)).ceil() as u64;
-        let airtime_us = hop_us.end - hop_us.start - arrival.propagation_us - idle_us;
+        // A frame that completes a recovery from parity can be older than the message.
+        let airtime_us = (hop_us.end - hop_us.start).saturating_sub(arrival.propagation_us + idle_us);
         let peer_turns = self.turns.get(&(arrival.link, arrival.to)).into_iter().flatten();
         let peer_us: u64 = peer_turns
             .skip_while(|(offered_us, _)| *offered_us > arrival.offered_us)
             .take_while(|(offered_us, _)| offered_us + PEER_FRAME_TIMEOUT_US > hop_us.start)
             .map(|(_, turn_us)| turn_us)
             .sum();
+        if idle_us > peer_us {
+            let Arrival { from, to, link, .. } = arrival;
+            let intervals = transmitter.idle_intervals.iter().filter(|idle| get_overlap_us(idle) > 0);
+            tracing::trace!(
+                "t_ms={} late hop {id} n{from}->n{to} link={link} idle_ms={} idle_intervals_us={:?}",
+                hop_us.end / 1000,
+                (idle_us - peer_us) / 1000,
+                Vec::from_iter(intervals.clone()),
+            );
+        }
         Some(airtime_us + peer_us.min(idle_us) + max_latency_us)
     }
 
+    /// Iterates over what is known of `node` in each tree that carries message `id`.
+    fn list_tree_nodes(&self, node: usize, id: MessageId) -> impl Iterator<Item = &TreeNode> {
+        let get_tree = move |replica| self.federation.get_tree(id.log.origin, replica);
+        (0..self.redundancy).map(move |replica| &self.tree_nodes[node][get_tree(replica)])
+    }
+
     fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
-        let mut trees = (0..self.redundancy).map(|replica| self.federation.get_tree(id.log.origin, replica));
-        trees.all(|tree| self.tree_links[node][tree].1.max(self.last_room_change_us) + SETTLING_TIME_US <= sent_us)
+        self.list_tree_nodes(node, id).all(|tree_node| tree_node.links_changed_us + SETTLING_TIME_US <= sent_us)
+    }
+
+    /// Returns the bit set of the replicas whose silence has to arrive with the message: those whose tree has the link
+    /// of `arrival`, unless the rooms of that edge have changed. The sender then has to request the silence first.
+    pub(super) fn find_ordered_replicas(&self, id: MessageId, sent_us: u64, arrival: &Arrival) -> u32 {
+        let ends = self.list_tree_nodes(arrival.from, id).zip(self.list_tree_nodes(arrival.to, id));
+        ends.enumerate().fold(0, |replicas, (replica, (sender, receiver))| {
+            let is_ordered = sender.parent_link == Some(arrival.link)
+                || receiver.parent_link == Some(arrival.link)
+                    && receiver.rooms_changed_us + SETTLING_TIME_US <= sent_us;
+            replicas | u32::from(is_ordered) << replica
+        })
+    }
+
+    /// Records that `node` showed a directory record, which may change its subscriptions and those of its ancestors.
+    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize) {
+        for tree in 0..MAX_TREE_COUNT {
+            let mut ancestor = node;
+            while std::mem::replace(&mut self.tree_nodes[ancestor][tree].rooms_changed_us, now_us) != now_us
+                && let Some(link) = self.tree_nodes[ancestor][tree].parent_link
+            {
+                ancestor = self.scenario.links[link].get_peer(ancestor);
+            }
+        }
     }
 
     fn get_transmitter_id(&self, link: usize, from: usize) -> TransmitterId {
@@ -189,33 +249,39 @@ pub(super) struct HealthyDelivery {
 }
 
 impl Simulator<'_> {
-    /// Observes the trees at a fixed interval, while a send remains whose path has to have settled.
-    pub(super) fn poll_trees(&mut self) {
-        if self.now_us >= self.healthy_paths.next_observation_us && !self.remaining_lines.is_empty() {
-            self.healthy_paths.next_observation_us = self.now_us + OBSERVATION_INTERVAL_US;
-            self.observe_trees(0..self.hosts.len());
+    /// Records the changes of `node` that make a path through it unhealthy.
+    pub(super) fn observe_node(&mut self, node: usize) {
+        let (host, checker) = (&self.hosts[node], &mut self.healthy_paths);
+        let Some(core) = host.node.as_ref().filter(|_| self.now_us < checker.end_us) else { return };
+        if !core.is_log_sealed() {
+            self.delays.record_unwritten_lineage(self.now_us, node);
+        }
+        let trees = core.poll_trees(&mut checker.tree_revisions[node]).unwrap_or_default();
+        for (tree, observed) in trees.into_iter().zip(&mut checker.tree_nodes[node]) {
+            let parent_link = tree.parent.map(|link| host.link_indexes[link.0]);
+            if parent_link != observed.parent_link || tree.children != observed.children {
+                (observed.parent_link, observed.children) = (parent_link, tree.children);
+                observed.links_changed_us = self.now_us;
+            }
         }
     }
 
-    /// Records which of `nodes` have changed a parent or a child since the previous call.
-    fn observe_trees(&mut self, nodes: impl Iterator<Item = usize>) {
-        if self.now_us >= self.healthy_paths.end_us {
-            return;
-        }
-        for node in nodes {
-            let trees = self.get_status(node).unwrap_or_default().trees.into_iter();
-            for (tree, observed) in trees.zip(&mut self.healthy_paths.tree_links[node]) {
-                let links: Vec<_> = tree.children.into_iter().map(Some).chain([tree.parent]).collect();
-                if links != observed.0 {
-                    *observed = (links, self.now_us);
-                }
-            }
+    /// Checks that `node` does not take a working link as failed, which would exempt its paths from the bound.
+    pub(super) fn check_failure_verdict(&mut self, node: usize, link_id: LinkId) {
+        let (checker, link) = (&self.healthy_paths, self.hosts[node].link_indexes[link_id.0]);
+        if self.now_us < checker.end_us
+            && checker.is_link_eligible[link]
+            && self.get_node(node).is_some_and(|core| core.is_peer_unresponsive(link_id))
+            && !checker.receiver_waits.is_congested(self.now_us, link)
+        {
+            let (node, link) = (&self.scenario.nodes[node].name, &self.scenario.links[link].name);
+            let example = format!("t_ms={} node={node} takes working link={link} as unresponsive", self.now_us / 1000);
+            self.get_checker_mut().report_violation(ViolationKind::HealthyPathExceeded, example);
         }
     }
 
     pub(super) fn check_healthy_delivery(&mut self, id: MessageId, delivery: HealthyDelivery) {
         let HealthyDelivery { sent_us, elapsed_us, bound_us, path } = delivery;
-        self.observe_trees(path.iter().copied());
         let checker = &mut self.healthy_paths;
         if self.now_us >= checker.end_us || !path.iter().all(|&node| checker.is_settled(node, id, sent_us)) {
             return;

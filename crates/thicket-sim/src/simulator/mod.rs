@@ -8,6 +8,7 @@ mod driver;
 mod faults;
 mod figures;
 mod healthy_path;
+mod receiver_wait;
 mod text;
 mod totals;
 mod utilization;
@@ -226,7 +227,6 @@ impl<'a> Simulator<'a> {
                 return Ok(false);
             };
             self.now_us = time_us;
-            self.poll_trees();
             match source {
                 EventSource::Fault => self.process_fault_step()?,
                 EventSource::Arrival => self.process_arrival()?,

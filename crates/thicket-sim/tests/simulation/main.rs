@@ -5,6 +5,7 @@ mod defective_nodes;
 mod disk_loss;
 mod faults;
 mod healthy_network;
+mod healthy_path;
 mod hints;
 mod link_reports;
 mod operations;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use thicket_sim::fuzz::{FuzzCase, run_seeds};
+use thicket_sim::fuzz::{FuzzCase, FuzzMode, run_seeds};
 use thicket_sim::progress::create_progress_bar;
 use thicket_sim::simulator::SimulatorOptions;
 use tracing::Level;
@@ -20,6 +20,9 @@ pub struct FuzzArguments {
     /// The number of consecutive seeds
     #[arg(long = "count", value_name = "N", default_value_t = 1000, conflicts_with = "output_directory")]
     seed_count: u64,
+    /// Remove faults, loss and budgets from each scenario, to check the healthy-path bound on more deliveries
+    #[arg(long)]
+    healthy: bool,
     /// The number of threads [default: the number of cores]
     #[arg(long = "jobs", value_name = "N")]
     thread_count: Option<NonZero<usize>>,
@@ -42,6 +45,10 @@ impl FuzzArguments {
         }
     }
 
+    fn get_mode(&self) -> FuzzMode {
+        if self.healthy { FuzzMode::Healthy } else { FuzzMode::Faults }
+    }
+
     fn run_campaign(&self) -> anyhow::Result<()> {
         let Self { first_seed, seed_count, .. } = *self;
         let end_seed = first_seed.checked_add(seed_count);
@@ -50,14 +57,21 @@ impl FuzzArguments {
         let thread_count = self.thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
         let progress = create_progress_bar(seed_count, "seeds");
         let mut failure_count = 0;
-        run_seeds(first_seed..end_seed, thread_count.get(), Duration::from_secs(self.timeout_s), |seed, result| {
-            progress.inc(1);
-            if let Err(failure) = result {
-                failure_count += 1;
-                let replay_command = format!("thicket sim fuzz --seed {seed} --out fuzz-{seed}");
-                progress.suspend(|| println!("seed {seed}: {failure}\n  replay: {replay_command}"));
-            }
-        })?;
+        run_seeds(
+            first_seed..end_seed,
+            self.get_mode(),
+            thread_count.get(),
+            Duration::from_secs(self.timeout_s),
+            |seed, result| {
+                progress.inc(1);
+                if let Err(failure) = result {
+                    failure_count += 1;
+                    let mode_option = if self.healthy { " --healthy" } else { "" };
+                    let replay_command = format!("thicket sim fuzz{mode_option} --seed {seed} --out fuzz-{seed}");
+                    progress.suspend(|| println!("seed {seed}: {failure}\n  replay: {replay_command}"));
+                }
+            },
+        )?;
         drop(progress);
         ensure!(failure_count == 0, "{failure_count} of {seed_count} seeds failed");
         println!("{seed_count} seeds passed");
@@ -65,7 +79,7 @@ impl FuzzArguments {
     }
 
     fn replay_seed(&self, output_directory: &Path) -> anyhow::Result<()> {
-        let mut case = FuzzCase::from_seed(self.first_seed);
+        let mut case = FuzzCase::from_seed(self.first_seed, self.get_mode());
         if self.shrink
             && let Err(failure) = case.run_case(None)
         {

@@ -175,7 +175,7 @@ impl End {
     }
 
     fn handle_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) {
-        let reception = self.link.handle_datagram(now, datagram, rng);
+        let reception = self.link.handle_datagram(now, datagram, None, rng);
         let Some((number, plaintext)) = reception.and_then(|reception| reception.frame) else { return };
         let summary = self.link.read_frame(now, number, &plaintext).expect("the peer sends valid frames");
         for (number, is_lost) in summary.outcomes {

@@ -1,0 +1,40 @@
+//! Tells the peer which part of a round trip passed at this node, so that it does not take that part for a slow link.
+
+use crate::time::Instant;
+use crate::wire::frame::AcknowledgementDelay;
+
+/// A shorter delay is not worth its bits, so the peer always allows for it.
+pub const MIN_REPORTED_DELAY_S: f64 = 2.0;
+/// A shorter possible wait for the shared modem is reported as part of the delay, and so does not slow the peer down.
+const MIN_RECEIVE_QUEUE_S: f64 = 5.0;
+
+#[derive(Default)]
+pub struct DelayReporter {
+    /// When the acknowledgement number last advanced, and how long that frame can have waited for the shared modem.
+    advanced_at: Instant,
+    receive_wait_s: f64,
+    /// A frame that starts before this time can overtake the answer to the peer's last request.
+    reporting_until: Instant,
+}
+
+impl DelayReporter {
+    pub fn record_advance(&mut self, now: Instant, receive_wait_s: f64) {
+        (self.advanced_at, self.receive_wait_s) = (now, receive_wait_s);
+    }
+
+    pub fn record_answer(&mut self, ends_at: Instant, reordering_s: f64) {
+        self.reporting_until = ends_at.add_seconds(reordering_s);
+    }
+
+    /// Returns the report for a frame that is built at `now`. It `is_answer` if the peer is waiting for it.
+    pub fn build_report(&self, now: Instant, is_answer: bool) -> AcknowledgementDelay {
+        let has_receive_queue = self.receive_wait_s >= MIN_RECEIVE_QUEUE_S;
+        let delay_s =
+            now.get_seconds_since(self.advanced_at) + if has_receive_queue { 0.0 } else { self.receive_wait_s };
+        if (is_answer || now < self.reporting_until) && (has_receive_queue || delay_s >= MIN_REPORTED_DELAY_S) {
+            AcknowledgementDelay { seconds: delay_s as u8, has_receive_queue }
+        } else {
+            AcknowledgementDelay::default()
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Limits a link to the share of the peer's shared modem that the peer's other links leave.
+//!
+//! While that modem has a queue, the shares at which its links deliver add up to 1. Each sender takes its own, and
+//! corrects it by the distance of the round trip from a target, so that the queue neither overflows nor runs empty.
+
+use super::path::TARGET_FRAME_S;
+use crate::time::Instant;
+
+/// The limits of the correction by one round trip.
+const MIN_CORRECTION: f64 = 0.6;
+const MAX_CORRECTION: f64 = 1.25;
+/// The links of a modem can always divide this much of it equally.
+const GUARANTEED_SHARE: f64 = 0.6;
+/// The whole modem is available again this long after the last sign of a queue.
+const THROTTLE_TIMEOUT_S: f64 = 150.0;
+/// The longest pause after a frame, which is part of the healthy-path bound. A lower share shortens the frames instead.
+const MAX_PAUSE_S: f64 = 15.0;
+
+pub struct Throttle {
+    share: f64,
+    expires_at: Instant,
+    /// When the peer's modem will have received the offered frames, at `share` of its rate.
+    receiving_until: Instant,
+    ready_at: Instant,
+    /// When the peer received the frame of the last round trip, and the time that its modem has spent on this link since.
+    sampled_at: Instant,
+    delivered_s: f64,
+}
+
+impl Default for Throttle {
+    fn default() -> Self {
+        let (expires_at, receiving_until, ready_at, sampled_at) = Default::default();
+        Self { share: 1.0, expires_at, receiving_until, ready_at, sampled_at, delivered_s: 0.0 }
+    }
+}
+
+impl Throttle {
+    /// Returns `None` if the link may use the whole modem.
+    pub fn get_reduced_share(&self) -> Option<f64> {
+        (self.share < 1.0).then_some(self.share)
+    }
+
+    pub fn expire_reduction(&mut self, now: Instant) {
+        if now >= self.expires_at {
+            self.share = 1.0;
+        }
+    }
+
+    /// Returns when the next frame may have content.
+    pub fn get_ready_time(&self) -> Instant {
+        self.ready_at
+    }
+
+    /// Returns whether the link fills its share or has a reduced one, so that it should measure every round trip.
+    pub fn needs_feedback(&self, now: Instant) -> bool {
+        self.share < 1.0 || now < self.receiving_until && now < self.ready_at.add_seconds(TARGET_FRAME_S)
+    }
+
+    /// Returns the longest time that the peer's modem should need for one frame. It is infinite at the full share.
+    pub fn get_max_reception_s(&self) -> f64 {
+        MAX_PAUSE_S / (1.0 / self.share - 1.0)
+    }
+
+    /// Records a frame that the peer's modem needs `reception_s` for.
+    pub fn record_offer(&mut self, now: Instant, reception_s: f64, has_content: bool) {
+        let pause_s = if has_content { MAX_PAUSE_S.min(reception_s / self.share - reception_s) } else { 0.0 };
+        let queue_s = self.receiving_until.get_seconds_since(now) + reception_s + pause_s;
+        self.receiving_until = now.add_seconds(queue_s);
+        if queue_s > TARGET_FRAME_S {
+            self.ready_at = now.add_seconds(queue_s - TARGET_FRAME_S);
+        }
+    }
+
+    pub fn record_delivery(&mut self, reception_s: f64) {
+        self.delivered_s += reception_s;
+    }
+
+    /// Records that a round trip showed a queue, which keeps a reduction from expiring.
+    pub fn record_queue(&mut self, now: Instant) {
+        self.expires_at = now.add_seconds(THROTTLE_TIMEOUT_S);
+    }
+
+    /// `delay_ratio` is the round trip divided by its target. `link_count` is the number of links on the peer's modem.
+    pub fn record_round_trip(&mut self, received_at: Instant, delay_ratio: f64, link_count: u32) {
+        let delivered_share = self.delivered_s / received_at.get_seconds_since(self.sampled_at);
+        (self.sampled_at, self.delivered_s) = (received_at, 0.0);
+        let correction = ((1.0 + 1.0 / delay_ratio) / 2.0).clamp(MIN_CORRECTION, MAX_CORRECTION);
+        // The link may have been idle for a part of the interval.
+        let share = if delay_ratio > 1.0 { delivered_share.max(self.share / 2.0).min(self.share) } else { self.share };
+        self.share = (correction * share).clamp(GUARANTEED_SHARE / f64::from(link_count.max(1)), 1.0);
+    }
+}

@@ -1,0 +1,120 @@
+//! Links and replicas without faults, on which an estimate or a timeout could wrongly delay messages.
+
+use std::time::Duration;
+
+use thicket_core::LinkState;
+use thicket_sim::fuzz::{FuzzMode, run_seeds};
+use thicket_sim::scenario::{HalfDuplex, Link, Modem, Priority, Room, Scenario};
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
+
+use crate::support::*;
+
+fn build_pair(bps: u32, edit_link: impl Fn(Link) -> Link) -> Scenario {
+    let mut scenario = build_chain(2, bps);
+    scenario.links[0] = edit_link(scenario.links[0].clone());
+    scenario
+}
+
+fn add_modem(scenario: &mut Scenario, node: usize, bps: u32) {
+    scenario.nodes[node].modems.push(Modem { name: "modem".to_owned(), bps, budget: None });
+    for link in scenario.links.iter_mut().filter(|link| link.get_ends().contains(&node)) {
+        link.modem = Some("modem".to_owned());
+    }
+}
+
+/// Returns a ring in which each node also has a room with the node two further on.
+fn build_ring(node_count: usize, bps: u32) -> Scenario {
+    let mut scenario = build_network(bps, (0..node_count).map(|node| (node, (node + 1) % node_count)));
+    let build_room = |node| Room { name: format!("pair{node}"), nodes: vec![node, (node + 2) % node_count] };
+    scenario.rooms.extend((0..node_count).map(build_room));
+    scenario
+}
+
+/// Requires that every delivery is checked against the bound and meets it, and that no frame is declared lost.
+#[track_caller]
+fn assert_healthy(scenario: &Scenario) {
+    let mut lost_count = 0;
+    let count_losses = |simulator: &mut Simulator| lost_count = simulator.compute_totals().lost_frames;
+    let report = start_simulator(scenario).run_to_report(1.0, count_losses).unwrap();
+    assert_eq!(report.check.violations, []);
+    assert_eq!((report.protocol.healthy_path_check_count, lost_count), (report.check.latency.all.count, 0));
+}
+
+#[test]
+fn frame_without_preamble_causes_no_false_loss() {
+    let mut scenario = build_pair(2000, |link| Link { jitter: 0.2, preamble_ms: 1000, block_bytes: 32, ..link });
+    scenario.add_load(START_S..START_S + 1800.0, 1.1, 0..1);
+    assert_healthy(&scenario);
+}
+
+#[test]
+fn duplicated_datagrams_take_no_turn_on_half_duplex_link() {
+    let half_duplex = Some(HalfDuplex { turnaround_ms: 0 });
+    let mut scenario = build_pair(100, |link| Link { half_duplex, duplicate: 0.5, mtu_bytes: 64, ..link });
+    scenario.add_message(START_S, 0, &"x".repeat(8000));
+    assert_healthy(&scenario);
+}
+
+#[test]
+fn short_frames_on_long_link_do_not_fill_window() {
+    let mut scenario = build_pair(2000, |link| Link { latency_ms: 5000, jitter: 0.2, mtu_bytes: 48, ..link });
+    scenario.add_message(START_S, 0, &"x".repeat(8000));
+    assert_healthy(&scenario);
+}
+
+#[test]
+fn acknowledgements_behind_long_frames_do_not_pause_link() {
+    let mut scenario = build_pair(2000, |link| Link { latency_ms: 50, ..link });
+    add_modem(&mut scenario, 0, 100);
+    scenario.add_message(START_S, 1, &"x".repeat(8000));
+    scenario.add_load(START_S..START_S + 600.0, 5.0, 0..2);
+    assert_healthy(&scenario);
+}
+
+#[test]
+fn three_senders_share_slow_receiving_modem_and_regain_it() {
+    let mut scenario = build_network(2000, (1..4).map(|node| (0, node)));
+    add_modem(&mut scenario, 0, 600);
+    for node in 1..4 {
+        let room = scenario.rooms.len();
+        scenario.rooms.push(Room { name: format!("pair{node}"), nodes: vec![0, node] });
+        for at_s in [START_S, START_S + 900.0 * node as f64] {
+            scenario.add_room_message(at_s, node, room, Priority::Normal, &"x".repeat(8000));
+        }
+    }
+    // The modem needs 370 s for the first three messages.
+    assert_at_most(run_scenario(&scenario).0.latency.all.max, 500.0);
+}
+
+#[test]
+fn simultaneous_initiations_that_outlast_response_timeout_give_session() {
+    let edit_link = |link| Link { latency_ms: 300, jitter: 0.0, mtu_bytes: 49, block_bytes: 32, ..link };
+    let scenario = build_pair(100, edit_link);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, 40.0);
+    assert_eq!(simulator.get_status(0).unwrap().links[0].state, LinkState::Up);
+}
+
+#[test]
+fn silence_of_each_replica_arrives_with_message_and_at_end_of_log() {
+    for (node_count, seed) in (5..9).flat_map(|node_count| (0..4).map(move |seed| (node_count, seed))) {
+        let mut scenario = build_ring(node_count, 1200);
+        for node in 0..node_count {
+            for (index, room) in [2 + node, ALL_NODES_ROOM, 2 + node].into_iter().enumerate() {
+                let at_s = START_S + 400.0 * index as f64 + 30.0 * node as f64;
+                scenario.add_room_message(at_s, node, room, Priority::Normal, "report");
+            }
+        }
+        let options = SimulatorOptions { seed, redundancy: 2, ..build_options() };
+        assert_convergence(Simulator::new(&scenario, options).unwrap());
+    }
+}
+
+#[test]
+fn fixed_healthy_fuzz_seeds_pass() {
+    let mut failures = Vec::new();
+    let record_result =
+        |seed, result: Result<(), _>| failures.extend(result.err().map(|error| format!("seed {seed}: {error}")));
+    run_seeds(0..100, FuzzMode::Healthy, 2, Duration::MAX, record_result).unwrap();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
