@@ -88,6 +88,15 @@ impl Federation {
         self.rooms_by_server.get(usize::from(server.0))
     }
 
+    /// Returns `rooms` without the configured rooms that have none of `servers` as a member.
+    pub(crate) fn restrict_rooms(&self, rooms: &RoomSet, servers: &[ServerId]) -> RoomSet {
+        let mut restricted = rooms.get_created_rooms();
+        let configured = servers.iter().filter_map(|&server| self.get_configured_rooms(server));
+        configured.for_each(|server_rooms| restricted.union_with(server_rooms));
+        restricted.intersect_with(rooms);
+        restricted
+    }
+
     /// Returns the tree that carries copy `replica` (below the redundancy) of the messages of `origin`.
     pub fn get_tree(&self, origin: ServerId, replica: usize) -> usize {
         let offset = if replica == 0 { 0 } else { replica * (self.tree_count / self.redundancy) };

@@ -245,6 +245,7 @@ impl Engine {
         replicator.advance_searches(&mut context);
         if is_audit_due {
             replicator.request_deferred_answers(&mut context);
+            replicator.release_scopes();
             self.next_audit_at = now.add_seconds(AUDIT_INTERVAL_S);
         }
         if now >= self.next_compaction_at {

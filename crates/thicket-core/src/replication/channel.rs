@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use super::scopes::PendingScope;
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::range_set::RangeSet;
@@ -32,6 +33,8 @@ pub struct Lane {
     pub outgoing: Option<Flow>,
     /// The sequence numbers that the peer has requested and that this node has not answered.
     pub pending: RangeSet,
+    /// The parts of `pending` that the peer has requested for only some servers.
+    pub scopes: Vec<PendingScope>,
     /// Whether the lane is in one of the peer's scan queues.
     pub is_scheduled: bool,
 }

@@ -11,12 +11,14 @@ mod expiry;
 mod fair_queue;
 mod handover;
 mod prefetch;
+mod needs;
 mod progress;
 mod reassembly;
 mod receiving;
 mod recovery;
 mod requests;
 mod scheduler;
+mod scopes;
 mod sending;
 mod supply;
 mod transfers;
@@ -84,6 +86,7 @@ struct Peer {
     awaits_barrier_echo: bool,
     compressor: Compressor,
     decompressor: Decompressor,
+    scopes: scopes::SessionScopes,
     queues: SendQueues,
     transfers: Transfers,
     /// The data sections of the unresolved frames, in ascending order of frame number.
@@ -187,6 +190,7 @@ impl Replicator {
         for log in context.logs.take_changed() {
             self.announce_log(context, log);
             self.announce_expiry(context, log);
+            self.answer_scopes(context, log);
             self.update_requests(context, log);
             self.schedule_due_silence(context, log);
         }

@@ -8,7 +8,7 @@ use crate::range_set::{OPEN_END, RangeSet};
 use crate::time::Instant;
 
 impl Replicator {
-    fn list_channels(&self, log: LogIndex) -> &[Channel] {
+    pub(super) fn list_channels(&self, log: LogIndex) -> &[Channel] {
         self.channels.0.get(log).map_or(&[], Vec::as_slice)
     }
 

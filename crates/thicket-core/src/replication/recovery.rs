@@ -110,7 +110,7 @@ impl Replicator {
             let origin = context.logs[log].id.origin;
             let needs = search
                 .unsupplied_since
-                .map(|_| self.find_needs(context, log, 0, &RangeSet::default()))
+                .map(|_| self.find_needs(context, log))
                 .unwrap_or_default();
             if !search.is_top && !needs.is_empty() {
                 let is_absent = search

@@ -1,19 +1,16 @@
 //! Announces logs, requests what this node and its requesters lack, and records the requests of peers.
 
-use std::ops::Range;
-
 use super::channel::{Channel, Flow};
 use super::compression::FlowTarget;
+use super::needs::NeededSpan;
 use super::scheduler::{LaneKey, MAX_REPAIR_BACKLOG};
-use super::{Context, Replicator, get_supply_filter};
+use super::{Context, Replicator};
 use crate::log::LogIndex;
-use crate::message::LinkId;
+use crate::message::{LinkId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::{LogName, LogRecord};
 
-/// Needed ranges this close together go into one `Want`.
-const MAX_SPAN_DISTANCE: u32 = 4;
 /// A `Want` lists at most this many held messages, and no long one is added while this many numbers are unanswered.
 const MAX_LISTED_MESSAGES: usize = 512;
 /// The limit on a session's names and flows, which bounds what a peer can make this node allocate.
@@ -132,31 +129,6 @@ impl Replicator {
         }
     }
 
-    /// Returns the uncovered sequence numbers outside `excluded` that this node or its requesters on `replica` need.
-    pub(super) fn find_needs(
-        &mut self,
-        context: &Context,
-        log: LogIndex,
-        replica: usize,
-        excluded: &RangeSet,
-    ) -> RangeSet {
-        let (mut needs, tree) = (context.logs.find_own_needs(log), context.get_tree(log, replica));
-        needs.subtract(excluded);
-        for channel in self.channels.list_mut(log) {
-            let lane = &channel.lanes[replica];
-            if let Some(rooms) = lane
-                .outgoing
-                .and_then(|flow| get_supply_filter(context.forest, &self.all_rooms, channel.link, tree, flow))
-            {
-                let mut pending = lane.pending.get_difference(excluded);
-                context.logs[log].coverage.remove_covered(&mut pending, rooms);
-                needs.union_with(&pending);
-            }
-        }
-        needs.remove(context.logs[log].get_request_end()..OPEN_END);
-        needs
-    }
-
     fn request_needs(&mut self, context: &mut Context, link: LinkId, target: FlowTarget) {
         let channel = self.channels.list_mut(target.log).iter().find(|channel| channel.link == link);
         // If the trees change faster than the link carries records, each change would queue a `Want` and a `Cancel`.
@@ -165,16 +137,10 @@ impl Replicator {
             return;
         }
         let requested = channel.map(|channel| channel.lanes[target.replica].requested.clone()).unwrap_or_default();
-        let mut spans: Vec<Range<u32>> = Vec::new();
-        for range in self.find_needs(context, target.log, target.replica, &requested).iter() {
-            match spans.last_mut() {
-                Some(span) if range.start - span.end <= MAX_SPAN_DISTANCE => span.end = range.end,
-                _ => spans.push(range),
-            }
-        }
+        let spans = self.list_needed_spans(context, target, &requested);
         let (id, known_end) = (context.logs[target.log].id, context.logs[target.log].state.known_end);
         let mut is_saturated = !spans.is_empty() && requested.count_below(known_end) as usize >= MAX_LISTED_MESSAGES;
-        for mut span in spans {
+        for NeededSpan { sequences: mut span, servers } in spans {
             while !span.is_empty() {
                 let limit = if is_saturated { MAX_LISTED_MESSAGES / 16 } else { MAX_LISTED_MESSAGES };
                 let stored = context.store.read_messages(id, span.start..span.end.min(known_end), limit);
@@ -190,20 +156,24 @@ impl Replicator {
                 edges.iter().for_each(|edge| context.logs.add_coverage(target.log, edge, &self.all_rooms));
                 if !missing.is_empty() {
                     is_saturated |= end < span.end;
-                    self.send_want(context, link, target, missing);
+                    self.send_want(context, link, target, missing, &servers);
                 }
                 span.start = end;
             }
         }
     }
 
-    fn send_want(&mut self, context: &mut Context, link: LinkId, target: FlowTarget, missing: RangeSet) {
+    fn send_want(&mut self, context: &mut Context, link: LinkId, target: FlowTarget, missing: RangeSet, servers: &[ServerId]) {
         let flow = self.open_flow(context, link, target);
         let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
         lane.incoming = Some(flow);
         lane.requested.insert(missing.get_span());
         self.report_partial_messages(context, link, target.log, flow.index, &missing);
-        context.send_record(link, LogRecord::Want { flow: flow.index, missing });
+        if !servers.is_empty() {
+            let lane = LaneKey { log: target.log, replica: target.replica };
+            self.add_requested_scope(context, link, lane, missing.get_span(), servers);
+        }
+        context.send_record(link, LogRecord::Want { flow: flow.index, missing, servers: servers.to_vec() });
     }
 
     /// Appends `log` to this node's names or to the peer's, because of a record from the peer.
@@ -260,10 +230,12 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 self.peers.get_mut(link).compressor.add_flow(FlowTarget { log, replica, is_unfiltered });
             }
-            LogRecord::Want { flow, missing } => {
+            LogRecord::Want { flow, missing, servers } => {
                 let target = peer.compressor.get_target(flow)?;
                 self.handle_want(context, link, flow, target, &missing);
+                self.set_pending_scope(context, link, target, missing.get_span(), servers)?;
             }
+            LogRecord::Covered { scope, sequences } => self.handle_covered(context, link, scope, &sequences),
             LogRecord::Cancel { flow } => {
                 let target = peer.compressor.get_target(flow)?;
                 let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];

@@ -26,7 +26,7 @@ pub struct Answer {
 
 /// Returns the numbers in `window` that cannot be skipped for a requester of `rooms`: the messages that it needs, and
 /// the numbers of which this node knows nothing. `stored` lists all stored messages in `window`.
-fn find_unskippable(
+pub fn find_unskippable(
     log: &Log,
     channel: &Channel,
     rooms: &RoomSet,

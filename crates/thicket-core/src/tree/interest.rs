@@ -29,6 +29,10 @@ impl Interest {
         self.servers.contains(server.0.into())
     }
 
+    pub fn list_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.servers.ones().map(|index| ServerId(index as u16))
+    }
+
     pub fn count_servers(&self) -> usize {
         self.server_count
     }

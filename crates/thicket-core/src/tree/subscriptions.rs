@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::interest::Interest;
 use super::{Forest, LinkList, Route};
 use crate::link::Links;
-use crate::message::{LinkId, RoomId};
+use crate::message::{LinkId, RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::wire::control::{Record, TreeRecord};
 
@@ -79,6 +79,20 @@ impl Forest {
 
     pub fn get_child_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {
         self.trees[index].children.get(&link).map(|child| &child.rooms)
+    }
+
+    /// Like [`Self::get_child_rooms`], but `None` for an unresponsive child, whose rooms this node does not subscribe to.
+    pub fn get_fetched_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {
+        self.get_child_rooms(index, link).filter(|_| self.neighbors[&link].is_responsive)
+    }
+
+    /// Returns the rooms of this node and of its responsive children.
+    pub fn get_subtree_rooms(&self, index: usize) -> &RoomSet {
+        &self.trees[index].rooms
+    }
+
+    pub fn list_child_servers(&self, index: usize, link: LinkId) -> impl Iterator<Item = ServerId> {
+        self.trees[index].children.get(&link).into_iter().flat_map(|child| child.interest.list_servers())
     }
 
     /// Returns the rooms for which the statements in the parent's frame `frame_number` are certain to hold.

@@ -9,7 +9,8 @@ use super::fields::{
     write_ranges, write_server, write_servers, write_text_model,
 };
 use super::receipt::{read_receipt_record, write_receipt_record};
-use crate::message::LogId;
+use crate::message::{LogId, ServerId};
+use crate::range_set::OPEN_END;
 
 /// The width of a logarithmic code of `tree::metric`.
 const METRIC_BITS: u32 = 6;
@@ -42,6 +43,7 @@ mod type_code {
     pub const DIGEST_REPLY: u32 = 21;
     pub const FLUSH: u32 = 22;
     pub const RELEASE: u32 = 23;
+    pub const COVERED: u32 = 24;
     pub const BARRIER: u32 = 25;
     pub const BARRIER_ECHO: u32 = 26;
     pub const MODEM: u32 = 27;
@@ -55,11 +57,14 @@ pub struct BatchCoder {
     tree_count: u32,
     next_name: u32,
     next_flow: u32,
+    next_scope: u32,
+    /// The last list of servers in a `Want`.
+    scope_servers: Vec<ServerId>,
 }
 
 impl BatchCoder {
     pub fn new(tree_count: usize) -> Self {
-        Self { tree_count: tree_count as u32, next_name: 0, next_flow: 0 }
+        Self { tree_count: tree_count as u32, next_name: 0, next_flow: 0, next_scope: 0, scope_servers: Vec::new() }
     }
 
     pub fn encode(&mut self, record: &Record, writer: &mut BitWriter) {
@@ -120,7 +125,19 @@ impl BatchCoder {
                 self.write_name(*log, writer);
                 writer.write_unary(*replica as u32 * 2 + u32::from(*is_unfiltered));
             }
-            LogRecord::Want { flow, missing: sequences } | LogRecord::Fetch { flow, sequences } => {
+            LogRecord::Want { flow, missing, servers } => {
+                write_index(*flow, &mut self.next_flow, writer);
+                write_ranges(missing, writer);
+                if missing.get_span().end != OPEN_END && writer.write_flag(*servers != self.scope_servers) {
+                    write_servers(servers, writer);
+                    self.scope_servers.clone_from(servers);
+                }
+            }
+            LogRecord::Covered { scope, sequences } => {
+                write_index(*scope, &mut self.next_scope, writer);
+                write_ranges(sequences, writer);
+            }
+            LogRecord::Fetch { flow, sequences } => {
                 write_index(*flow, &mut self.next_flow, writer);
                 write_ranges(sequences, writer);
             }
@@ -140,7 +157,15 @@ impl BatchCoder {
     pub fn decode(&mut self, reader: &mut BitReader) -> DecodeResult<Record> {
         let code = reader.read_golomb(1)?;
         let record = match code {
-            type_code::WANT => LogRecord::Want { flow: self.read_flow(reader)?, missing: read_ranges(reader)? },
+            type_code::WANT => {
+                let (flow, missing) = (self.read_flow(reader)?, read_ranges(reader)?);
+                let is_closed = missing.get_span().end != OPEN_END;
+                if is_closed && reader.read_flag()? {
+                    self.scope_servers = read_servers(reader)?;
+                }
+                LogRecord::Want { flow, missing, servers: if is_closed { self.scope_servers.clone() } else { Vec::new() } }
+            }
+            type_code::COVERED => LogRecord::Covered { scope: read_index(&mut self.next_scope, reader)?, sequences: read_ranges(reader)? },
             type_code::OPEN => {
                 let (log, variant) = (self.read_name(reader)?, reader.read_unary(2 * crate::MAX_REDUNDANCY)?);
                 LogRecord::Open { log, replica: variant as usize / 2, is_unfiltered: variant % 2 == 1 }
@@ -212,6 +237,7 @@ impl BatchCoder {
 fn get_type_code(record: &Record) -> u32 {
     match record {
         Record::Log(LogRecord::Want { .. }) => type_code::WANT,
+        Record::Log(LogRecord::Covered { .. }) => type_code::COVERED,
         Record::Log(LogRecord::Open { .. }) => type_code::OPEN,
         Record::Log(LogRecord::Name { .. }) => type_code::NAME,
         Record::Log(LogRecord::Cancel { .. }) => type_code::CANCEL,

@@ -150,6 +150,14 @@ pub enum LogRecord {
     Want {
         flow: u32,
         missing: RangeSet,
+        /// Unless it is empty, the configured rooms of other servers are not needed. It is in ascending order.
+        servers: Vec<ServerId>,
+    },
+    /// The servers of a `Want` need nothing in `sequences`. An empty set declines what remains of that `Want`.
+    Covered {
+        /// The index of the `Want` among those of this session that list servers.
+        scope: u32,
+        sequences: RangeSet,
     },
     /// Withdraws all requests of the flow.
     Cancel {

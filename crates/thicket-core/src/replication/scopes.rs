@@ -1,0 +1,136 @@
+//! Requests for old sequence numbers on behalf of only some servers of a subtree.
+//!
+//! A server that changes its parent needs a part of each log that the new path carried for other rooms. An ordinary
+//! request for that part would also fetch old messages for the rest of the subtree, and more of them at each hop.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::compression::FlowTarget;
+use super::scheduler::LaneKey;
+use crate::wire::bits::{DecodeResult, check_below};
+use super::supply::find_unskippable;
+use super::{Context, Replicator};
+use crate::log::LogIndex;
+use crate::message::{LinkId, ServerId};
+use crate::range_set::RangeSet;
+use crate::room_set::RoomSet;
+use crate::wire::control::LogRecord;
+
+/// The longest span of a scoped request. The supplier reads it whole each time that the log changes.
+pub const MAX_SCOPE_LENGTH: usize = 256;
+
+/// A `Want` with a list of servers, as its supplier stores it.
+#[derive(Clone)]
+pub struct PendingScope {
+    /// The number of earlier such requests from the peer in this session.
+    pub index: u32,
+    /// The unanswered sequence numbers.
+    pub sequences: RangeSet,
+    pub servers: Vec<ServerId>,
+    pub rooms: RoomSet,
+}
+
+/// A `Want` with a list of servers, as its requester stores it.
+struct RequestedScope {
+    lane: LaneKey,
+    sequences: RangeSet,
+    rooms: Arc<RoomSet>,
+}
+
+#[derive(Default)]
+pub struct SessionScopes {
+    /// This node's scoped requests, by index.
+    requested: BTreeMap<u32, RequestedScope>,
+    sent_count: u32,
+    received_count: u32,
+}
+
+impl Replicator {
+    pub(super) fn add_requested_scope(&mut self, context: &Context, link: LinkId, lane: LaneKey, span: Range<u32>, servers: &[ServerId]) {
+        // The `Want` follows the `Graft` records for these rooms, so the supplier derives the same set.
+        let subtree_rooms = context.forest.get_subtree_rooms(context.get_tree(lane.log, lane.replica));
+        let rooms = Arc::new(context.config.federation.restrict_rooms(subtree_rooms, servers));
+        let scopes = &mut self.peers.get_mut(link).scopes;
+        scopes.requested.insert(scopes.sent_count, RequestedScope { lane, sequences: span.into(), rooms });
+        scopes.sent_count = scopes.sent_count.wrapping_add(1);
+    }
+
+    /// Records for which `servers` the peer has just requested `span`. An empty list stands for its whole subtree.
+    pub(super) fn set_pending_scope(&mut self, context: &Context, link: LinkId, target: FlowTarget, span: Range<u32>, servers: Vec<ServerId>) -> DecodeResult<()> {
+        let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
+        lane.scopes.iter_mut().for_each(|scope| scope.sequences.remove(span.clone()));
+        if servers.is_empty() {
+            return Ok(());
+        }
+        check_below("scope length", span.len() as u64, MAX_SCOPE_LENGTH + 1)?;
+        let count = &mut self.peers.get_mut(link).scopes.received_count;
+        let index = std::mem::replace(count, count.wrapping_add(1));
+        let child_rooms = context.forest.get_child_rooms(context.get_tree(target.log, target.replica), link);
+        if let Some(child_rooms) = child_rooms.filter(|_| !span.is_empty()) {
+            let rooms = context.config.federation.restrict_rooms(child_rooms, &servers);
+            lane.scopes.push(PendingScope { index, sequences: span.into(), servers, rooms });
+        }
+        Ok(())
+    }
+
+    /// Sends a `Covered` for each scoped request of `log` for which silence could not skip as much.
+    pub(super) fn answer_scopes(&mut self, context: &mut Context, log: LogIndex) {
+        for channel in self.channels.list_mut(log) {
+            for replica in 0..channel.lanes.len() {
+                if channel.lanes[replica].scopes.is_empty() {
+                    continue;
+                }
+                let mut scopes = std::mem::take(&mut channel.lanes[replica].scopes);
+                scopes.retain_mut(|scope| {
+                    scope.sequences = scope.sequences.get_intersection(&channel.lanes[replica].pending);
+                    let span = scope.sequences.get_span();
+                    let child_rooms = context.forest.get_child_rooms(context.get_tree(log, replica), channel.link);
+                    let mut covered = RangeSet::default();
+                    let mut answered = scope.sequences.clone();
+                    // Otherwise one of the servers has left the subtree, and this node no longer fetches its rooms.
+                    if let Some(child_rooms) = child_rooms.filter(|rooms| rooms.is_superset(&scope.rooms)) {
+                        let stored = context.store.read_messages(context.logs[log].id, span.clone(), span.len());
+                        let find_needed =
+                            |rooms| find_unskippable(&context.logs[log], channel, rooms, span.clone(), &stored);
+                        covered = scope.sequences.get_difference(&find_needed(&scope.rooms));
+                        if covered.get_intersection(&find_needed(child_rooms)).is_empty() {
+                            return !scope.sequences.is_empty();
+                        }
+                        answered.clone_from(&covered);
+                    }
+                    if !answered.is_empty() {
+                        context.send_record(channel.link, LogRecord::Covered { scope: scope.index, sequences: covered });
+                    }
+                    channel.lanes[replica].pending.subtract(&answered);
+                    scope.sequences.subtract(&answered);
+                    !scope.sequences.is_empty()
+                });
+                channel.lanes[replica].scopes = if scopes.is_empty() { Vec::new() } else { scopes };
+            }
+        }
+    }
+
+    pub(super) fn handle_covered(&mut self, context: &mut Context, link: LinkId, index: u32, sequences: &RangeSet) {
+        let Some(scope) = self.peers.get_mut(link).scopes.requested.get_mut(&index) else { return };
+        let (log, covered) = (scope.lane.log, scope.sequences.get_intersection(sequences));
+        covered.iter().for_each(|sequences| context.logs.add_coverage(log, sequences, &scope.rooms));
+        let answered = if sequences.is_empty() { scope.sequences.clone() } else { covered };
+        scope.sequences.subtract(&answered);
+        self.channels.find_or_add(context, link, log).lanes[scope.lane.replica].requested.subtract(&answered);
+        context.logs.mark_changed(log);
+        context.logs.show_messages(context.store, log, None);
+    }
+
+    /// Forgets this node's scoped requests that are answered or cancelled.
+    pub fn release_scopes(&mut self) {
+        for (link, peer) in self.peers.0.iter_mut().enumerate() {
+            let Some(peer) = peer else { continue };
+            peer.scopes.requested.retain(|_, RequestedScope { lane, sequences, .. }| {
+                let channel = self.channels.list_mut(lane.log).iter().find(|channel| channel.link == LinkId(link));
+                channel.is_some_and(|channel| !channel.lanes[lane.replica].requested.get_intersection(sequences).is_empty())
+            });
+        }
+    }
+}
