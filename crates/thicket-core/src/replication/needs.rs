@@ -58,6 +58,7 @@ impl Replicator {
             } else if !pending.is_empty()
                 && let Some(rooms) = context.forest.get_fetched_rooms(tree, channel.link)
             {
+                pending.subtract(&channel.peer_holds);
                 for scope in &lane.scopes {
                     let scoped = pending.get_intersection(&scope.sequences);
                     pending.subtract(&scoped);
@@ -80,16 +81,21 @@ impl Replicator {
         // No answer on a filtered flow can satisfy an unfiltered request.
         needs.retain(|(requester, _)| target.is_unfiltered || *requester != Requester::Unfiltered);
         let mut spans: Vec<NeededSpan> = Vec::new();
+        let tree = context.get_tree(target.log, target.replica);
+        // A gap that is not covered may have messages that nobody needs.
+        let is_bridgeable = |gap: Range<u32>| {
+            let (coverage, rooms) = (&context.logs[target.log].coverage, context.forest.get_subtree_rooms(tree));
+            gap.len() as u32 <= MAX_SPAN_DISTANCE && (target.is_unfiltered || coverage.find_first_uncovered(gap.start, rooms) >= gap.end)
+        };
         for sequences in merge_needs(&needs).iter() {
             match spans.last_mut() {
-                Some(span) if sequences.start - span.sequences.end <= MAX_SPAN_DISTANCE => span.sequences.end = sequences.end,
+                Some(span) if is_bridgeable(span.sequences.end..sequences.start) => span.sequences.end = sequences.end,
                 _ => spans.push(NeededSpan { sequences, servers: Vec::new() }),
             }
         }
         if target.is_unfiltered || spans.is_empty() {
             return spans;
         }
-        let tree = context.get_tree(target.log, target.replica);
         for span in &mut spans {
             span.servers = find_scope(context, tree, &needs, span.sequences.clone());
         }

@@ -25,7 +25,7 @@ const MAX_URGENT_LEAD_S: f64 = 60.0;
 const FULL_FRAME_WAIT_S: f64 = 20.0;
 /// The share of a link's rate that is typically left for live messages.
 const LIVE_EFFICIENCY: f64 = 0.8;
-/// See [`Replicator::enqueue_recent_messages`]. A wrong wall clock only changes the priority of a few messages.
+/// See [`is_recent`]. A wrong wall clock only changes the priority of a few messages.
 const RECENT_MINUTES: u32 = 10;
 const MAX_RECENT_COUNT: u32 = 256;
 /// Catch-up is guaranteed one bit for this many bits of other data.
@@ -44,6 +44,8 @@ enum ScanOutcome {
     Written,
     FrameFull,
     Exhausted,
+    /// The next answer is no repair.
+    Demoted,
 }
 
 #[derive(Default)]
@@ -108,15 +110,26 @@ impl SendQueues {
         self.live.remove_lane(lane);
     }
 
-    /// Schedules a scan of a lane: as a repair if `may_repair` and its backlog is short, otherwise as catch-up.
+    /// Schedules a scan of a lane. A repair becomes catch-up at its first old message, or if its backlog is long.
     pub fn schedule_lane(&mut self, context: &Context, channel: &mut Channel, key: LaneKey, may_repair: bool) {
         self.waiting_since.get_or_insert(context.now);
         let lane = &mut channel.lanes[key.replica];
         if !std::mem::replace(&mut lane.is_scheduled, true) {
-            let backlog = lane.pending.count_below(context.logs[key.log].state.known_end);
-            self.get_lane_queue(may_repair && backlog <= MAX_REPAIR_BACKLOG).push_back(key);
+            self.get_lane_queue(may_repair).push_back(key);
         }
     }
+}
+
+/// Returns whether `message` was sent shortly before the wall clock's `minute`, at a time when it could reach `link`.
+fn is_recent(context: &Context, link: LinkId, message: &Message, minute: u32) -> bool {
+    message.sent_minute.abs_diff(minute) < RECENT_MINUTES && !predates_link(context, link, message, minute)
+}
+
+/// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
+pub fn predates_link(context: &Context, link: LinkId, message: &Message, minute: u32) -> bool {
+    let age_minutes = minute.saturating_sub(message.sent_minute);
+    (2..2 * RECENT_MINUTES).contains(&age_minutes)
+        && f64::from(age_minutes - 1) * 60.0 > context.forest.get_uptime_s(context.now, link)
 }
 
 impl Replicator {
@@ -160,14 +173,13 @@ impl Replicator {
         missing: &RangeSet,
     ) {
         let (id, known_end) = (context.logs[lane.log].id, context.logs[lane.log].state.known_end);
-        let uptime_minutes = (context.forest.get_uptime_s(context.now, link) / 60.0) as u32;
         let rooms = context.forest.get_child_rooms(context.get_tree(lane.log, lane.replica), link);
         let span = missing.get_span();
         let sequences = span.start.max(known_end.saturating_sub(MAX_RECENT_COUNT))..span.end.min(known_end);
         for message in context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize) {
             if missing.contains(message.id.sequence)
                 && rooms.is_none_or(|rooms| rooms.contains(message.room))
-                && message.sent_minute.abs_diff(self.minute) < RECENT_MINUTES.min(uptime_minutes)
+                && is_recent(context, link, &message, self.minute)
             {
                 self.peers.get_mut(link).queues.enqueue_message(context, link, lane, &message);
             }
@@ -262,7 +274,7 @@ impl Replicator {
             queues.catch_up_credit -= written_bits as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
             channel.lanes[lane.replica].is_scheduled = false;
             if outcome != ScanOutcome::Exhausted {
-                queues.schedule_lane(context, channel, lane, is_repair);
+                queues.schedule_lane(context, channel, lane, is_repair && outcome != ScanOutcome::Demoted);
             }
             if outcome == ScanOutcome::FrameFull {
                 return false;
@@ -279,6 +291,14 @@ impl Replicator {
         is_repair: bool,
     ) -> ScanOutcome {
         let Some(answer) = self.scan_lane(context, writer.link, lane) else { return ScanOutcome::Exhausted };
+        if is_repair && let Some(message) = answer.message.as_ref().filter(|message| message.kind == MessageKind::Text) {
+            let pending = &self.channels.find_or_add(context, writer.link, lane.log).lanes[lane.replica].pending;
+            if !is_recent(context, writer.link, message, self.minute)
+                || pending.count_below(context.logs[lane.log].state.known_end) - pending.count_below(message.id.sequence) > MAX_REPAIR_BACKLOG
+            {
+                return ScanOutcome::Demoted;
+            }
+        }
         // A live message that the scan reaches first stays live, or the next hop would send it after its backlog.
         let live_index = self.peers.get_mut(writer.link).queues.live.find_message(lane, answer.sequences.end - 1);
         if !self.write_answer(context, writer, answer, is_repair || live_index.is_some(), false) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::channel::Channel;
-use super::scheduler::LaneKey;
+use super::scheduler::{LaneKey, predates_link};
 use super::{Context, Replicator, get_supply_filter};
 use crate::log::{Log, LogIndex};
 use crate::message::{LinkId, Message};
@@ -77,6 +77,7 @@ impl Replicator {
                 );
                 if rooms.is_some_and(|rooms| rooms.contains(message.room)) {
                     let queues = &mut self.peers.get_mut(channel.link).queues;
+                    let is_live = is_live && !predates_link(context, channel.link, message, self.minute);
                     if !(is_live && queues.enqueue_message(context, channel.link, key, message)) {
                         queues.schedule_lane(context, channel, key, false);
                     }

@@ -30,7 +30,7 @@ impl Interest {
     }
 
     pub fn list_servers(&self) -> impl Iterator<Item = ServerId> {
-        self.servers.ones().map(|index| ServerId(index as u16))
+        self.servers.iter().map(|index| ServerId(index as u16))
     }
 
     pub fn count_servers(&self) -> usize {

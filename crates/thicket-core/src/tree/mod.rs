@@ -35,6 +35,8 @@ use crate::wire::control::{Load, Root, Summary, TreeRecord};
 
 /// The limit on the run-time rooms that a peer mentions in one session, which bounds what it can make this node allocate.
 const MAX_GRAFTED_ROOMS: usize = 1 << 18;
+/// The messages that a node misses in a longer partition than this are catch-up, however recent they are.
+const LONG_PARTITION_S: f64 = 300.0;
 /// The bit set that contains every tree.
 const ALL_TREES: u32 = u32::MAX;
 
@@ -131,6 +133,9 @@ pub struct Forest {
     /// The earliest `attachment.check_at` of all trees.
     next_check_at: Instant,
     rebalance_count: usize,
+    /// Since when [`Self::is_in_minority`] holds, and when it last ended after more than [`LONG_PARTITION_S`].
+    minority_since: Option<Instant>,
+    rejoined_at: Instant,
     /// The share of all servers whose live messages are delayed, as `admission` knows it.
     pub delayed_share: f64,
     /// Rises whenever a parent, a child or an interest may have changed.
@@ -156,6 +161,7 @@ impl Forest {
             changed_trees: 0,
             next_check_at: now,
             rebalance_count: 0,
+ minority_since: None, rejoined_at: now,
             delayed_share: 0.0,
             revision: 0,
             repair_count: 0,
@@ -172,12 +178,13 @@ impl Forest {
         self.neighbors.contains_key(&link)
     }
 
-    /// Returns for how long the peer on `link` has been responsive without interruption.
+    /// Returns for how long messages have been able to reach the peer on `link`: the time since it became responsive,
+    /// or since the end of this node's last long partition.
     pub fn get_uptime_s(&self, now: Instant, link: LinkId) -> f64 {
         self.neighbors
             .get(&link)
             .filter(|neighbor| neighbor.is_responsive)
-            .map_or(0.0, |neighbor| now.get_seconds_since(neighbor.changed_at))
+            .map_or(0.0, |neighbor| now.get_seconds_since(neighbor.changed_at.max(self.rejoined_at)))
     }
 
     pub fn add_neighbor(&mut self, now: Instant, link: LinkId, server: ServerId) {
@@ -292,6 +299,11 @@ impl Forest {
                 self.advertise_root(links, index);
                 self.answer_verifications(links, index);
             }
+        }
+        if self.is_in_minority() {
+            self.minority_since.get_or_insert(now);
+        } else if self.minority_since.take().is_some_and(|since| now.get_seconds_since(since) > LONG_PARTITION_S) {
+            self.rejoined_at = now;
         }
         self.next_check_at = self.trees.iter().map(|tree| tree.attachment.check_at).min().unwrap_or(Instant::NEVER);
     }
