@@ -243,6 +243,7 @@ impl Engine {
         let is_audit_due = now >= self.next_audit_at;
         let (replicator, mut context) = self.split_context(now, store);
         replicator.advance_searches(&mut context);
+        replicator.expire_detours(&mut context);
         if is_audit_due {
             replicator.request_deferred_answers(&mut context);
             replicator.release_scopes();

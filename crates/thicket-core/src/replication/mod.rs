@@ -7,11 +7,12 @@
 
 mod channel;
 mod compression;
+mod detours;
 mod expiry;
 mod fair_queue;
 mod handover;
-mod prefetch;
 mod needs;
+mod prefetch;
 mod progress;
 mod reassembly;
 mod receiving;
@@ -87,6 +88,7 @@ struct Peer {
     compressor: Compressor,
     decompressor: Decompressor,
     scopes: scopes::SessionScopes,
+    recent_arrivals: detours::RecentArrivals,
     queues: SendQueues,
     transfers: Transfers,
     /// The data sections of the unresolved frames, in ascending order of frame number.
@@ -135,6 +137,7 @@ pub struct Replicator {
     /// This server's own messages that were unacknowledged when their session ended.
     unconfirmed: FxHashMap<(LinkId, LogIndex), RangeSet>,
     searches: BTreeMap<LogIndex, recovery::LogSearch>,
+    detours: detours::Detours,
     all_rooms: Arc<RoomSet>,
     /// The wall clock when the last frame was built.
     minute: u32,
@@ -149,6 +152,7 @@ impl Replicator {
             reassemblers: FxHashMap::default(),
             unconfirmed: FxHashMap::default(),
             searches: BTreeMap::new(),
+            detours: detours::Detours::default(),
             all_rooms: Arc::new(RoomSet::new_universal()),
             minute: 0,
             duplicate_count: 0,
@@ -157,9 +161,8 @@ impl Replicator {
 
     /// Forgets everything about the session on `link`, because the peer may come back with another disk.
     pub fn end_session(&mut self, logs: &mut Logs, link: LinkId) {
-        if self.peers.0[link.0].take().is_none() {
-            return;
-        }
+        let Some(peer) = self.peers.0[link.0].take() else { return };
+        self.detours.end_session(link, peer.recent_arrivals);
         for (log, channels) in self.channels.0.iter_mut().enumerate() {
             for channel in channels.extract_if(.., |channel| channel.link == link) {
                 logs.mark_changed(log);

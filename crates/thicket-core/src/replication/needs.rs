@@ -76,7 +76,12 @@ impl Replicator {
     }
 
     /// Returns what to request on a flow for `target`, in ascending order, given what it has `requested` already.
-    pub(super) fn list_needed_spans(&self, context: &Context, target: FlowTarget, requested: &RangeSet) -> Vec<NeededSpan> {
+    pub(super) fn list_needed_spans(
+        &self,
+        context: &Context,
+        target: FlowTarget,
+        requested: &RangeSet,
+    ) -> Vec<NeededSpan> {
         let mut needs = self.list_needs(context, target.log, target.replica, requested);
         // No answer on a filtered flow can satisfy an unfiltered request.
         needs.retain(|(requester, _)| target.is_unfiltered || *requester != Requester::Unfiltered);
@@ -85,7 +90,8 @@ impl Replicator {
         // A gap that is not covered may have messages that nobody needs.
         let is_bridgeable = |gap: Range<u32>| {
             let (coverage, rooms) = (&context.logs[target.log].coverage, context.forest.get_subtree_rooms(tree));
-            gap.len() as u32 <= MAX_SPAN_DISTANCE && (target.is_unfiltered || coverage.find_first_uncovered(gap.start, rooms) >= gap.end)
+            gap.len() as u32 <= MAX_SPAN_DISTANCE
+                && (target.is_unfiltered || coverage.find_first_uncovered(gap.start, rooms) >= gap.end)
         };
         for sequences in merge_needs(&needs).iter() {
             match spans.last_mut() {

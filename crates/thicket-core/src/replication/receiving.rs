@@ -22,6 +22,9 @@ impl Replicator {
         reader: &mut BitReader,
         arrivals: &mut Vec<MessageId>,
     ) -> DecodeResult<()> {
+        let path = &context.links[link].path;
+        let max_flight_s = path.get_response_timeout_s() + path.get_peer_excess_s();
+        self.peers.get_mut(link).recent_arrivals.record_frame(context.now, max_flight_s);
         let Some(code) = ContextCode::decode(reader)? else { return Ok(()) };
         let frame_context = self.peers.get_mut(link).decompressor.decode_context(frame_number, code)?;
         let mut run = None;
@@ -101,6 +104,7 @@ impl Replicator {
         if channel.lanes.iter().any(|lane| lane.outgoing.is_some()) {
             channel.peer_holds.insert(message.id.sequence..message.id.sequence + 1);
         }
+        self.peers.get_mut(link).recent_arrivals.record_arrival(context.now, log, message.id.sequence);
         let is_new = context.logs.store_message(context.store, log, message);
         self.duplicate_count += u64::from(!is_new);
         is_new

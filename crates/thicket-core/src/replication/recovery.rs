@@ -108,10 +108,7 @@ impl Replicator {
         for log in self.searches.keys().copied().collect::<Vec<_>>() {
             let mut search = self.searches.remove(&log).unwrap_or_default();
             let origin = context.logs[log].id.origin;
-            let needs = search
-                .unsupplied_since
-                .map(|_| self.find_needs(context, log))
-                .unwrap_or_default();
+            let needs = search.unsupplied_since.map(|_| self.find_needs(context, log)).unwrap_or_default();
             if !search.is_top && !needs.is_empty() {
                 let is_absent = search
                     .unsupplied_since
@@ -158,6 +155,7 @@ impl Replicator {
             if let (Some(search), Some(name)) = (&mut channel.search, channel.name)
                 && !std::mem::take(&mut search.sought).is_empty()
             {
+                (search.offered, search.fetching) = Default::default();
                 context.send_record(channel.link, LogRecord::Seek { log: name, sequences: RangeSet::default() });
             }
             channel.search.take_if(|search| search.peer_seeks.is_empty() && search.peer_fetches.is_empty());

@@ -163,7 +163,14 @@ impl Replicator {
         }
     }
 
-    fn send_want(&mut self, context: &mut Context, link: LinkId, target: FlowTarget, missing: RangeSet, servers: &[ServerId]) {
+    fn send_want(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        target: FlowTarget,
+        missing: RangeSet,
+        servers: &[ServerId],
+    ) {
         let flow = self.open_flow(context, link, target);
         let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
         lane.incoming = Some(flow);
@@ -232,6 +239,7 @@ impl Replicator {
             }
             LogRecord::Want { flow, missing, servers } => {
                 let target = peer.compressor.get_target(flow)?;
+                self.start_detours(context, link, target.log, &missing);
                 self.handle_want(context, link, flow, target, &missing);
                 self.set_pending_scope(context, link, target, missing.get_span(), servers)?;
             }
@@ -257,6 +265,7 @@ impl Replicator {
             }
             LogRecord::Fetch { flow, sequences } => {
                 let log = peer.compressor.get_target(flow)?.log;
+                self.start_detours(context, link, log, &sequences);
                 self.handle_fetch(context, link, log, flow, &sequences);
             }
         }

@@ -291,10 +291,13 @@ impl Replicator {
         is_repair: bool,
     ) -> ScanOutcome {
         let Some(answer) = self.scan_lane(context, writer.link, lane) else { return ScanOutcome::Exhausted };
-        if is_repair && let Some(message) = answer.message.as_ref().filter(|message| message.kind == MessageKind::Text) {
+        if is_repair && let Some(message) = answer.message.as_ref().filter(|message| message.kind == MessageKind::Text)
+        {
             let pending = &self.channels.find_or_add(context, writer.link, lane.log).lanes[lane.replica].pending;
             if !is_recent(context, writer.link, message, self.minute)
-                || pending.count_below(context.logs[lane.log].state.known_end) - pending.count_below(message.id.sequence) > MAX_REPAIR_BACKLOG
+                || pending.count_below(context.logs[lane.log].state.known_end)
+                    - pending.count_below(message.id.sequence)
+                    > MAX_REPAIR_BACKLOG
             {
                 return ScanOutcome::Demoted;
             }

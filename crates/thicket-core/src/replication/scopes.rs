@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use super::compression::FlowTarget;
 use super::scheduler::LaneKey;
-use crate::wire::bits::{DecodeResult, check_below};
 use super::supply::find_unskippable;
 use super::{Context, Replicator};
 use crate::log::LogIndex;
 use crate::message::{LinkId, ServerId};
 use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
+use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::LogRecord;
 
 /// The longest span of a scoped request. The supplier reads it whole each time that the log changes.
@@ -48,7 +48,14 @@ pub struct SessionScopes {
 }
 
 impl Replicator {
-    pub(super) fn add_requested_scope(&mut self, context: &Context, link: LinkId, lane: LaneKey, span: Range<u32>, servers: &[ServerId]) {
+    pub(super) fn add_requested_scope(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        lane: LaneKey,
+        span: Range<u32>,
+        servers: &[ServerId],
+    ) {
         // The `Want` follows the `Graft` records for these rooms, so the supplier derives the same set.
         let subtree_rooms = context.forest.get_subtree_rooms(context.get_tree(lane.log, lane.replica));
         let rooms = Arc::new(context.config.federation.restrict_rooms(subtree_rooms, servers));
@@ -58,7 +65,14 @@ impl Replicator {
     }
 
     /// Records for which `servers` the peer has just requested `span`. An empty list stands for its whole subtree.
-    pub(super) fn set_pending_scope(&mut self, context: &Context, link: LinkId, target: FlowTarget, span: Range<u32>, servers: Vec<ServerId>) -> DecodeResult<()> {
+    pub(super) fn set_pending_scope(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        target: FlowTarget,
+        span: Range<u32>,
+        servers: Vec<ServerId>,
+    ) -> DecodeResult<()> {
         let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
         lane.scopes.iter_mut().for_each(|scope| scope.sequences.remove(span.clone()));
         if servers.is_empty() {
@@ -101,7 +115,8 @@ impl Replicator {
                         answered.clone_from(&covered);
                     }
                     if !answered.is_empty() {
-                        context.send_record(channel.link, LogRecord::Covered { scope: scope.index, sequences: covered });
+                        context
+                            .send_record(channel.link, LogRecord::Covered { scope: scope.index, sequences: covered });
                     }
                     channel.lanes[replica].pending.subtract(&answered);
                     scope.sequences.subtract(&answered);
@@ -129,7 +144,9 @@ impl Replicator {
             let Some(peer) = peer else { continue };
             peer.scopes.requested.retain(|_, RequestedScope { lane, sequences, .. }| {
                 let channel = self.channels.list_mut(lane.log).iter().find(|channel| channel.link == LinkId(link));
-                channel.is_some_and(|channel| !channel.lanes[lane.replica].requested.get_intersection(sequences).is_empty())
+                channel.is_some_and(|channel| {
+                    !channel.lanes[lane.replica].requested.get_intersection(sequences).is_empty()
+                })
             });
         }
     }

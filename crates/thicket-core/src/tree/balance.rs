@@ -55,6 +55,7 @@ impl Forest {
             self.update_traffic(index);
         }
         for (&link, neighbor) in self.neighbors.iter_mut() {
+            neighbor.expire_avoidance(now);
             let is_congested = !self.federation.ignores_load
                 && get_queue_delay_s(link) > CONGESTED_QUEUE_S + 2000.0 / links[link].path.get_sustained_bps();
             neighbor.rate_share = (neighbor.rate_share

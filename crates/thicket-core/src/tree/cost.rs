@@ -236,6 +236,7 @@ impl Forest {
             cost: demand.weight * delay_s
                 + external_cost
                 + backlog_cost
+                + self.neighbors[&link].get_avoidance_cost(index)
                 + UPSTREAM_PRICE_FACTOR * novel_bps * upstream_price,
             price: resources.iter().map(get_price).sum::<f64>()
                 + backlog_cost / (UPSTREAM_PRICE_FACTOR * demand.bps.max(1.0))

@@ -4,6 +4,7 @@
 
 mod advertising;
 mod attachment;
+mod avoidance;
 mod backlog;
 mod balance;
 mod cost;
@@ -68,6 +69,9 @@ struct Neighbor {
     next_summary_at: Instant,
     /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
     rate_share: f64,
+    /// The bit set of the trees that should use another link, and until when.
+    avoided_trees: u32,
+    avoided_until: Instant,
     /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
     own_rooms: IndexSet<RoomId, FxBuildHasher>,
     peer_rooms: IndexSet<RoomId, FxBuildHasher>,
@@ -161,7 +165,8 @@ impl Forest {
             changed_trees: 0,
             next_check_at: now,
             rebalance_count: 0,
- minority_since: None, rejoined_at: now,
+            minority_since: None,
+            rejoined_at: now,
             delayed_share: 0.0,
             revision: 0,
             repair_count: 0,
@@ -200,6 +205,8 @@ impl Forest {
             advertised_load: Load::default(),
             next_summary_at: now,
             rate_share: 1.0,
+            avoided_trees: 0,
+            avoided_until: now,
             novelties: vec![0.0; self.trees.len()],
             own_rooms: IndexSet::default(),
             peer_rooms: IndexSet::default(),
@@ -266,6 +273,7 @@ impl Forest {
                 self.changed_trees |= 1 << index;
             }
             TreeRecord::Refuse => self.undo_move(link, index),
+            TreeRecord::Avoid => neighbor.avoid_tree(now, index),
             TreeRecord::Verify => tree.attachment.record_verify(link),
             TreeRecord::Confirm => tree.attachment.record_confirm(now, link),
         }

@@ -17,7 +17,7 @@ const METRIC_BITS: u32 = 6;
 const CAPACITY_CLASS_BITS: u32 = 5;
 const NOVELTY_BITS: u32 = 3;
 
-/// The Exp-Golomb code that starts each record, so lower values are shorter. The tree records are consecutive.
+/// The Exp-Golomb code that starts each record, so lower values are shorter. The common tree records are consecutive.
 mod type_code {
     pub const WANT: u32 = 0;
     pub const OPEN: u32 = 1;
@@ -49,6 +49,7 @@ mod type_code {
     pub const MODEM: u32 = 27;
     pub const CONGESTION: u32 = 28;
     pub const EXPIRED: u32 = 29;
+    pub const AVOID: u32 = 39;
     pub const RECEIPT: u32 = 40;
 }
 
@@ -163,9 +164,15 @@ impl BatchCoder {
                 if is_closed && reader.read_flag()? {
                     self.scope_servers = read_servers(reader)?;
                 }
-                LogRecord::Want { flow, missing, servers: if is_closed { self.scope_servers.clone() } else { Vec::new() } }
+                LogRecord::Want {
+                    flow,
+                    missing,
+                    servers: if is_closed { self.scope_servers.clone() } else { Vec::new() },
+                }
             }
-            type_code::COVERED => LogRecord::Covered { scope: read_index(&mut self.next_scope, reader)?, sequences: read_ranges(reader)? },
+            type_code::COVERED => {
+                LogRecord::Covered { scope: read_index(&mut self.next_scope, reader)?, sequences: read_ranges(reader)? }
+            }
             type_code::OPEN => {
                 let (log, variant) = (self.read_name(reader)?, reader.read_unary(2 * crate::MAX_REDUNDANCY)?);
                 LogRecord::Open { log, replica: variant as usize / 2, is_unfiltered: variant % 2 == 1 }
@@ -175,7 +182,7 @@ impl BatchCoder {
                 text_model: read_text_model(reader)?,
             },
             type_code::CANCEL => LogRecord::Cancel { flow: self.read_flow(reader)? },
-            type_code::SUMMARY..=type_code::CONFIRM => {
+            type_code::SUMMARY..=type_code::CONFIRM | type_code::AVOID => {
                 let tree = reader.read_bounded(self.tree_count)? as usize;
                 return Ok(Record::Tree(tree, decode_tree_record(code, reader)?));
             }
@@ -248,6 +255,7 @@ fn get_type_code(record: &Record) -> u32 {
         Record::Tree(_, TreeRecord::Refuse) => type_code::REFUSE,
         Record::Tree(_, TreeRecord::Verify) => type_code::VERIFY,
         Record::Tree(_, TreeRecord::Confirm) => type_code::CONFIRM,
+        Record::Tree(_, TreeRecord::Avoid) => type_code::AVOID,
         Record::Load(_) => type_code::LOAD,
         Record::Log(LogRecord::Extent { .. }) => type_code::EXTENT,
         Record::Log(LogRecord::NameDigest { .. }) => type_code::NAME_DIGEST,
@@ -292,7 +300,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
             writer.write_golomb(rooms.len() as u32, 0);
             rooms.iter().for_each(|&room| write_created_room(room, writer));
         }
-        TreeRecord::Prune | TreeRecord::Refuse | TreeRecord::Verify | TreeRecord::Confirm => {}
+        TreeRecord::Prune | TreeRecord::Avoid | TreeRecord::Refuse | TreeRecord::Verify | TreeRecord::Confirm => {}
     }
 }
 
@@ -317,6 +325,7 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
         type_code::ROOT => TreeRecord::Root(None),
         type_code::PRUNE => TreeRecord::Prune,
         type_code::REFUSE => TreeRecord::Refuse,
+        type_code::AVOID => TreeRecord::Avoid,
         type_code::VERIFY => TreeRecord::Verify,
         _ => TreeRecord::Confirm,
     })

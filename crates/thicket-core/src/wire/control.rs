@@ -55,6 +55,8 @@ pub enum TreeRecord {
     Prune,
     /// The sender is overloaded, and asks the child that has just grafted to return to its previous parent.
     Refuse,
+    /// Whichever end is the child should choose another parent for a while, if it has one.
+    Avoid,
     /// Asks for a `Confirm` from the root.
     Verify,
     Confirm,

@@ -13,4 +13,4 @@ pub mod receipt;
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record
 /// are the same in all versions, so that a mismatch can be reported.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;

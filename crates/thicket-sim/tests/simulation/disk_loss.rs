@@ -2,6 +2,7 @@
 
 use thicket_core::Event;
 use thicket_sim::scenario::{NodeFault, Scenario};
+use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
 
@@ -87,4 +88,34 @@ fn log_whose_lineage_record_was_destroyed_still_follows_older_log() {
     scenario.add_message(START_S + 302.0, 0, "newer");
     scenario.add_node_fault(START_S + 345.0, Some(1.0), 0, NodeFault::Restore { snapshot_at_s: START_S + 200.0 });
     assert!(run_scenario(&scenario).1.find_shown_time_s(2, "newer").is_some());
+}
+
+/// Node 0 is wiped while its message is in flight. Returns how often the message crossed each link that node 0 has.
+fn count_crossings_around_disk_loss(mut scenario: Scenario) -> Vec<u64> {
+    let count_sent_messages = |simulator: &Simulator, from: usize, to: usize| {
+        let links = simulator.get_status(from).unwrap().links;
+        links.iter().find(|link| usize::from(link.peer.0) == to).unwrap().counters.sent_messages
+    };
+    scenario.add_message(START_S, 0, "in flight");
+    scenario.add_node_fault(START_S + 1.0, Some(10.0), 0, NodeFault::Wipe);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 0.9);
+    let peers: Vec<_> = simulator.get_status(0).unwrap().links.iter().map(|link| usize::from(link.peer.0)).collect();
+    let mut counts: Vec<_> = peers.iter().map(|&peer| count_sent_messages(&simulator, 0, peer)).collect();
+    run_until_second(&mut simulator, START_S + 1200.0);
+    for (count, &peer) in counts.iter_mut().zip(&peers) {
+        *count += count_sent_messages(&simulator, 0, peer) + count_sent_messages(&simulator, peer, 0);
+    }
+    assert_convergence(simulator);
+    counts
+}
+
+#[test]
+fn message_in_flight_at_disk_loss_returns_over_another_link() {
+    assert_eq!(count_crossings_around_disk_loss(build_network(1200, [(0, 1), (1, 2), (2, 0), (1, 3), (2, 3)])), [1, 1]);
+}
+
+#[test]
+fn message_in_flight_at_disk_loss_returns_over_only_link() {
+    assert_eq!(count_crossings_around_disk_loss(build_chain(3, 1200)), [2]);
 }
