@@ -20,6 +20,8 @@ use crate::time::Instant;
 
 /// The interval between attempts to restart after a storage failure.
 const RESTART_INTERVAL_S: f64 = 3.0;
+/// A catch-up can show thousands of held messages in one commit. The event buffers then shrink to this capacity.
+const RETAINED_EVENT_CAPACITY: usize = 64;
 
 /// A datagram to offer to a link now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -180,6 +182,7 @@ impl<S: Storage + 'static> Node<S> {
         store.run_operation(|storage| storage.commit());
         if store.error.is_none() {
             self.events.extend(engine.logs.events.drain(..));
+            engine.logs.events.shrink_to(RETAINED_EVENT_CAPACITY);
         }
         self.check_store(now)
     }
@@ -205,6 +208,9 @@ impl<S: Storage + 'static> Node<S> {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
+        if self.events.is_empty() {
+            self.events.shrink_to(RETAINED_EVENT_CAPACITY);
+        }
         self.events.pop_front()
     }
 
@@ -257,6 +263,11 @@ impl<S: Storage + 'static> Node<S> {
     /// Returns whether the node has written the lineage record that precedes all its messages since the start.
     pub fn is_log_sealed(&self) -> bool {
         self.engine.as_ref().is_ok_and(|engine| engine.logs.is_sealed())
+    }
+
+    /// Returns [`Status::trees`] alone, in a time that does not depend on the number of logs.
+    pub fn list_trees(&self) -> Vec<TreeStatus> {
+        self.engine.as_ref().map(|engine| engine.forest.get_status()).unwrap_or_default()
     }
 
     pub fn get_storage(&self) -> &S {

@@ -172,7 +172,7 @@ impl Engine {
         if std::mem::take(&mut self.logs.have_rooms_changed) {
             self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
         }
-        self.forest.apply_changes(now, &mut self.links);
+        self.update_trees(now, store);
         let (Services { replicator, admission, receipts, .. }, mut context) = self.split_services(now, store);
         receipts.apply_changes(&mut context);
         replicator.apply_changes(&mut context);
@@ -180,6 +180,17 @@ impl Engine {
         self.update_shedding(now);
         self.logs.events.extend(self.hints.take_drop_event());
         self.logs.save(store);
+    }
+
+    fn update_trees(&mut self, now: Instant, store: &mut Store) {
+        let updated_trees = self.forest.apply_changes(now, &mut self.links);
+        let (replicator, mut context) = self.split_context(now, store);
+        for tree in updated_trees {
+            if let Some(parent) = context.forest.get_new_parent(tree) {
+                replicator.prepare_graft(&mut context, tree, parent);
+            }
+            context.forest.send_updates(context.links, tree);
+        }
     }
 
     /// Returns whether every neighbour has said what it knows of this node's earlier logs, or has had time to.
@@ -231,7 +242,7 @@ impl Engine {
         }
         let (Services { catch_up, .. }, mut context) = self.split_services(now, store);
         catch_up.update_progress(&mut context);
-        self.forest.apply_changes(now, &mut self.links);
+        self.update_trees(now, store);
         self.logs.advance_membership_recovery(store);
         self.logs.age_logs(now);
         self.logs.close_retired_gaps(now, store, is_connected);
@@ -251,7 +262,9 @@ impl Engine {
         }
         if now >= self.next_compaction_at {
             self.next_compaction_at = now.add_seconds(COMPACTION_INTERVAL_S * self.rng.random_range(0.5..1.5));
-            self.replicator.send_barriers(&mut self.links);
+            let (replicator, mut context) = self.split_context(now, store);
+            replicator.release_settled_logs(&mut context);
+            self.replicator.send_barriers(&mut self.links, &self.logs);
             self.logs.compact_coverage();
         }
     }

@@ -88,15 +88,28 @@ impl Coverage {
         start
     }
 
-    /// Bounds the memory used for the sequence numbers below `settled_end`, by forgetting rooms.
-    pub fn compact(&mut self, settled_end: u32) {
+    /// Bounds the memory used for the sequence numbers below `settled_end`, by forgetting rooms. Returns whether it did.
+    pub fn compact(&mut self, settled_end: u32) -> bool {
+        let initial_count = self.0.len();
         while self.0.len() > MAX_SETTLED_SEGMENTS && self.0[1].sequences.end <= settled_end {
             let oldest = self.0.remove(0);
             let next = &mut self.0[0];
             if oldest.sequences.end == next.sequences.start {
                 next.sequences.start = oldest.sequences.start;
-                Arc::make_mut(&mut next.rooms).intersect_with(&oldest.rooms);
+                if next.rooms.is_superset(&oldest.rooms) {
+                    next.rooms = oldest.rooms;
+                } else if !oldest.rooms.is_superset(&next.rooms) {
+                    Arc::make_mut(&mut next.rooms).intersect_with(&oldest.rooms);
+                }
             }
+        }
+        self.0.len() < initial_count
+    }
+
+    /// Forgets the other rooms of each segment that covers all of `rooms`, which merges those segments.
+    pub fn restrict_rooms(&mut self, rooms: &Arc<RoomSet>) {
+        for segment in std::mem::take(&mut self.0) {
+            self.append(segment.sequences, if segment.rooms.is_superset(rooms) { rooms } else { &segment.rooms });
         }
     }
 }
@@ -118,13 +131,20 @@ mod tests {
 
     proptest! {
         #[test]
-        fn matches_per_sequence_model(insertions in prop::collection::vec((0..30u32, 1..10u32, 0..8u8), 0..12), query in 0..8u8) {
+        fn matches_per_sequence_model(
+            insertions in prop::collection::vec((0..30u32, 1..10u32, 0..8u8), 0..12),
+            query in 0..8u8,
+            is_restricted: bool,
+        ) {
             let (mut coverage, mut model) = (Coverage::default(), [None::<u8>; 41]);
             for (start, length, mask) in insertions {
                 coverage.insert(start..start + length, &make_rooms(mask));
                 (start..start + length).for_each(|sequence| *model[sequence as usize].get_or_insert(0) |= mask);
             }
             let expected: RangeSet = (0..41).filter(|&sequence| model[sequence as usize].is_none_or(|mask| mask & query != query)).collect();
+            if is_restricted {
+                coverage.restrict_rooms(&make_rooms(query));
+            }
             let mut uncovered = RangeSet::from(0..41);
             coverage.remove_covered(&mut uncovered, &make_rooms(query));
             prop_assert_eq!(coverage.find_first_uncovered(0, &make_rooms(query)), expected.get_span().start);

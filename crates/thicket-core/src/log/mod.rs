@@ -258,7 +258,18 @@ impl Logs {
     }
 
     pub fn compact_coverage(&mut self) {
-        self.logs.iter_mut().for_each(|log| log.coverage.compact(log.state.shown_end));
+        for (index, log) in self.logs.iter_mut().enumerate() {
+            // A requester may be waiting for what was forgotten, which then has to be requested again.
+            self.changed.extend(log.coverage.compact(log.state.shown_end).then_some(index));
+        }
+    }
+
+    /// Forgets the coverage that only requesters of log `index` could use, as a restart does. It must have none.
+    pub fn release_coverage(&mut self, index: LogIndex) {
+        // An origin has no supplier to ask again.
+        if self[index].id.origin != self.server {
+            self.logs[index].coverage.restrict_rooms(&self.own_rooms);
+        }
     }
 }
 

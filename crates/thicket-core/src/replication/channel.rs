@@ -120,11 +120,23 @@ impl Channel {
         }
     }
 
-    /// Marks the entries of `peer_holds` for expiry, and returns whether expiry would free memory.
-    pub fn mark_holdings(&mut self) -> bool {
+    /// Marks the entries of `peer_holds` for expiry, and returns whether expiry would free memory. If the log
+    /// `is_settled`, even one entry keeps the whole channel in memory.
+    pub fn mark_holdings(&mut self, is_settled: bool) -> bool {
         self.expiring_holds = self.peer_holds.clone();
         self.lanes.iter().for_each(|lane| self.expiring_holds.subtract(&lane.pending));
-        self.expiring_holds.iter().len() > 1
+        self.expiring_holds.iter().len() > usize::from(!is_settled)
+    }
+
+    /// Returns whether neither end has a request or a search, and nothing is kept to prevent a second crossing.
+    pub fn is_unused(&self, links: &Links) -> bool {
+        let is_closed = |lane: &Lane| {
+            lane.incoming.is_none() && lane.outgoing.is_none() && links.is_processed(self.link, lane.cancel_ticket)
+        };
+        self.lanes.iter().all(|lane| is_closed(lane) && !lane.is_scheduled)
+            && self.peer_holds.is_empty()
+            && self.in_flight.is_empty()
+            && self.search.is_none()
     }
 
     /// Forgets the marked entries of `peer_holds`, except those that a request lists or that are in `unresolved` answers.

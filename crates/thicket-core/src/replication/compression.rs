@@ -23,7 +23,7 @@ use crate::wire::item::{ContextCode, NEAR_MINUTE_BITS, NEAR_START_BITS, StartCod
 const MAX_USER_COUNT: usize = 1 << 14;
 
 /// What an `Open` record defines.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct FlowTarget {
     pub log: LogIndex,
     pub replica: usize,
@@ -162,6 +162,10 @@ impl Decompressor {
     pub fn add_flow(&mut self, target: FlowTarget) -> u32 {
         self.flows.push((target, 0));
         self.flows.len() as u32 - 1
+    }
+
+    pub fn find_flow(&self, target: FlowTarget) -> Option<u32> {
+        (0..self.flows.len() as u32).rfind(|&flow| self.get_target(flow) == target)
     }
 
     /// `flow` is less than the `flow_count` of a decoded context.

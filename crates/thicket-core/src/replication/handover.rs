@@ -1,11 +1,12 @@
-//! Makes a voluntary change of parent cheap, in the time between the `Graft` and the requests that follow it.
+//! Makes a change of parent cheap.
 //!
-//! The old parent reports its deferred silence, so that the requests start from current positions. From stale ones, the
-//! new parent would fetch old messages that nobody needs. The new parent receives a digest in place of the logs' names.
+//! The new parent receives a digest in place of the logs' names. In a voluntary move, the old parent also reports its
+//! deferred silence, so that the requests start from current positions. From stale ones, the new parent would fetch old
+//! messages that nobody needs.
 
 use sha2::{Digest, Sha256};
 
-use super::{Context, Replicator};
+use super::{Context, Peer, Replicator};
 use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::tree::Move;
@@ -14,6 +15,23 @@ use crate::wire::control::LogRecord;
 
 /// A digest and its reply are shorter than this many `Name` records.
 const MIN_DIGEST_LOGS: usize = 3;
+/// The typical length of a `Name` record.
+const NAME_BITS: f64 = 48.0;
+
+/// An unanswered `NameDigest`.
+pub struct SentDigest {
+    tree: usize,
+    logs: Vec<LogIndex>,
+    /// The number of `Name` records that a match saves.
+    unnamed_count: usize,
+}
+
+impl Peer {
+    /// Returns whether the logs of `tree` are neither named nor requested until a `DigestReply` arrives.
+    pub(super) fn awaits_digest_reply(&self, tree: usize) -> bool {
+        self.awaits_digest_replies && self.sent_digests.iter().any(|digest| digest.tree == tree)
+    }
+}
 
 /// Returns the logs of `tree` that are announced on its links, in the order of their IDs, and their digest.
 fn digest_logs(context: &Context, tree: usize) -> (Vec<LogIndex>, u64) {
@@ -28,15 +46,26 @@ fn digest_logs(context: &Context, tree: usize) -> (Vec<LogIndex>, u64) {
 }
 
 impl Replicator {
-    /// Must be called before the move's `Graft` is sent.
-    pub fn prepare_move(&mut self, context: &mut Context, Move { tree, old_parent, new_parent }: Move) {
+    pub fn prepare_move(&mut self, context: &mut Context, Move { tree, old_parent }: Move) {
         context.send_record(old_parent, LogRecord::Flush { tree });
-        let (logs, digest) = digest_logs(context, tree);
-        let unnamed = logs.iter().filter(|&&log| self.channels.find_or_add(context, new_parent, log).name.is_none());
-        if unnamed.count() >= MIN_DIGEST_LOGS {
-            context.send_record(new_parent, LogRecord::NameDigest { tree, digest });
-            self.peers.get_mut(new_parent).digested_logs.push_back(logs);
+    }
+
+    /// Must be called before the first `Graft` to `parent` is sent.
+    pub fn prepare_graft(&mut self, context: &mut Context, tree: usize, parent: LinkId) {
+        let is_unnamed = |&log: &LogIndex| {
+            !context.logs[log].is_settled() && self.channels.find_or_add(context, parent, log).name.is_none()
+        };
+        let unnamed_count = context.list_tree_logs(1 << tree).filter(is_unnamed).count();
+        if unnamed_count < MIN_DIGEST_LOGS {
+            return;
         }
+        let (logs, digest) = digest_logs(context, tree);
+        context.send_record(parent, LogRecord::NameDigest { tree, digest });
+        let (peer, path) = (self.peers.get_mut(parent), &context.links[parent].path);
+        peer.sent_digests.push_back(SentDigest { tree, logs, unnamed_count });
+        let name_count: usize = peer.sent_digests.iter().map(|digest| digest.unnamed_count).sum();
+        peer.awaits_digest_replies |=
+            name_count as f64 * NAME_BITS / path.get_sustained_bps() > 2.0 * path.get_latency_s();
     }
 
     pub(super) fn handle_flush(&mut self, context: &mut Context, link: LinkId, tree: usize) {
@@ -61,9 +90,19 @@ impl Replicator {
         logs.into_iter().filter(|_| is_match).try_for_each(|log| self.add_name(context, link, log, true))
     }
 
-    pub(super) fn handle_digest_reply(&mut self, context: &Context, link: LinkId, is_match: bool) -> DecodeResult<()> {
-        let logs = self.peers.get_mut(link).digested_logs.pop_front();
-        let logs = logs.ok_or(DecodeError::InvalidValue { field: "unanswered digest count", value: 0 })?;
+    pub(super) fn handle_digest_reply(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        is_match: bool,
+    ) -> DecodeResult<()> {
+        let peer = self.peers.get_mut(link);
+        let error = DecodeError::InvalidValue { field: "unanswered digest count", value: 0 };
+        let SentDigest { tree, logs, .. } = peer.sent_digests.pop_front().ok_or(error)?;
+        peer.awaits_digest_replies &= !peer.sent_digests.is_empty();
+        for log in context.list_tree_logs(1 << tree).collect::<Vec<_>>() {
+            context.logs.mark_changed(log);
+        }
         logs.into_iter().filter(|_| is_match).try_for_each(|log| self.add_name(context, link, log, false))
     }
 }

@@ -17,6 +17,7 @@ mod progress;
 mod reassembly;
 mod receiving;
 mod recovery;
+mod release;
 mod requests;
 mod scheduler;
 mod scopes;
@@ -37,6 +38,7 @@ use sending::SentData;
 pub use sending::encode_room;
 use transfers::Transfers;
 
+use crate::bit_set::BitSet;
 use crate::config::Config;
 use crate::link::Links;
 use crate::log::{LogIndex, Logs};
@@ -81,8 +83,11 @@ struct Peer {
     /// The logs in the order of this node's `Name` records, and of the peer's.
     own_names: Vec<LogIndex>,
     peer_names: Vec<LogIndex>,
-    /// The logs in each of this node's unanswered `NameDigest` records.
-    digested_logs: VecDeque<Vec<LogIndex>>,
+    sent_digests: VecDeque<handover::SentDigest>,
+    /// Set if the names that `sent_digests` may save would take longer to send than the replies take to arrive.
+    awaits_digest_replies: bool,
+    /// The logs whose channel `release` has dropped.
+    released_logs: BitSet<1>,
     is_ready: bool,
     awaits_barrier_echo: bool,
     compressor: Compressor,
@@ -201,11 +206,13 @@ impl Replicator {
 
     /// Starts to forget which messages each peer holds, which bounds the memory of a long session. A request that was
     /// written before a message arrived may be delayed without limit, so the entries stay until a `BarrierEcho`.
-    pub fn send_barriers(&mut self, links: &mut Links) {
+    pub fn send_barriers(&mut self, links: &mut Links, logs: &Logs) {
         let mut marked_links = BTreeSet::new();
-        for channel in self.channels.0.iter_mut().flatten() {
-            if !self.peers.get_mut(channel.link).awaits_barrier_echo && channel.mark_holdings() {
-                marked_links.insert(channel.link);
+        for (channels, log) in self.channels.0.iter_mut().zip(logs.iter()) {
+            for channel in channels {
+                if !self.peers.get_mut(channel.link).awaits_barrier_echo && channel.mark_holdings(log.is_settled()) {
+                    marked_links.insert(channel.link);
+                }
             }
         }
         for link in marked_links {

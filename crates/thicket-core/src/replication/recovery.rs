@@ -47,7 +47,9 @@ impl Replicator {
         self.channels.find_or_add(context, link, log).search.get_or_insert_default()
     }
 
-    pub(super) fn handle_seek(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: RangeSet) {
+    pub(super) fn handle_seek(&mut self, context: &mut Context, link: LinkId, log: LogIndex, sequences: RangeSet) {
+        // A released channel has lost the name that `announce_stored` needs.
+        self.name_log(context, link, log);
         let search = self.get_search(context, link, log);
         search.announced = search.announced.get_intersection(&sequences);
         search.peer_seeks = sequences;

@@ -1,10 +1,10 @@
 //! Announces logs, requests what this node and its requesters lack, and records the requests of peers.
 
-use super::channel::{Channel, Flow};
+use super::channel::{Channel, Flow, Lane};
 use super::compression::FlowTarget;
 use super::needs::NeededSpan;
 use super::scheduler::{LaneKey, MAX_REPAIR_BACKLOG};
-use super::{Context, Replicator};
+use super::{Context, Peer, Replicator};
 use crate::log::LogIndex;
 use crate::message::{LinkId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
@@ -15,6 +15,16 @@ use crate::wire::control::{LogName, LogRecord};
 const MAX_LISTED_MESSAGES: usize = 512;
 /// The limit on a session's names and flows, which bounds what a peer can make this node allocate.
 const MAX_TABLE_LENGTH: usize = 1 << 18;
+
+impl Peer {
+    /// Withdraws this node's request on `lane`, if it has one.
+    pub(super) fn cancel_request(&mut self, context: &mut Context, link: LinkId, key: LaneKey, lane: &mut Lane) {
+        let Some(flow) = lane.incoming.take() else { return };
+        lane.requested = RangeSet::default();
+        lane.cancel_ticket = context.send_record(link, LogRecord::Cancel { flow: flow.index });
+        self.cancelled_lanes.push_back((lane.cancel_ticket, key));
+    }
+}
 
 impl Replicator {
     /// Tells a new peer what this node knows of the peer's own logs, in case it has lost its disk.
@@ -30,7 +40,11 @@ impl Replicator {
     /// Returns the name of `log` in this session, after sending a `Name` if it has none.
     pub(super) fn name_log(&mut self, context: &mut Context, link: LinkId, log: LogIndex) -> LogName {
         *self.channels.find_or_add(context, link, log).name.get_or_insert_with(|| {
-            let names = &mut self.peers.get_mut(link).own_names;
+            let peer = self.peers.get_mut(link);
+            if let Some(name) = peer.find_released_name(log) {
+                return name;
+            }
+            let names = &mut peer.own_names;
             names.push(log);
             let record = LogRecord::Name { log: context.logs[log].id, text_model: context.logs[log].state.text_model };
             context.send_record(link, record);
@@ -76,7 +90,11 @@ impl Replicator {
             return;
         }
         for replica in 0..context.config.federation.redundancy {
-            for link in context.forest.list_tree_links(context.get_tree(log, replica)) {
+            let tree = context.get_tree(log, replica);
+            for link in context.forest.list_tree_links(tree) {
+                if self.peers.get_mut(link).awaits_digest_reply(tree) {
+                    continue;
+                }
                 self.name_log(context, link, log);
                 if context.logs[log].state.declared_end.is_some() {
                     self.share_extent(context, link, log);
@@ -90,8 +108,11 @@ impl Replicator {
         let name = self.name_log(context, link, log);
         let lane = &mut self.channels.find_or_add(context, link, log).lanes[replica];
         let index = *lane.opened_flows[usize::from(is_unfiltered)].get_or_insert_with(|| {
-            context.send_record(link, LogRecord::Open { log: name, replica, is_unfiltered });
-            self.peers.get_mut(link).decompressor.add_flow(target)
+            let peer = self.peers.get_mut(link);
+            peer.find_released_flow(target).unwrap_or_else(|| {
+                context.send_record(link, LogRecord::Open { log: name, replica, is_unfiltered });
+                peer.decompressor.add_flow(target)
+            })
         });
         Flow { index, is_unfiltered }
     }
@@ -109,12 +130,8 @@ impl Replicator {
             let mut awaits_cancel = false;
             for channel in self.channels.list_mut(log) {
                 let (link, lane) = (channel.link, &mut channel.lanes[replica]);
-                if let Some(flow) =
-                    lane.incoming.take_if(|flow| flow.is_unfiltered != is_unfiltered || !suppliers.contains(&link))
-                {
-                    lane.requested = RangeSet::default();
-                    lane.cancel_ticket = context.send_record(link, LogRecord::Cancel { flow: flow.index });
-                    self.peers.get_mut(link).cancelled_lanes.push_back((lane.cancel_ticket, LaneKey { log, replica }));
+                if lane.incoming.is_some_and(|flow| flow.is_unfiltered != is_unfiltered || !suppliers.contains(&link)) {
+                    self.peers.get_mut(link).cancel_request(context, link, LaneKey { log, replica }, lane);
                 }
                 awaits_cancel |= has_backlog
                     && context.links.is_responsive(link)
@@ -130,6 +147,9 @@ impl Replicator {
     }
 
     fn request_needs(&mut self, context: &mut Context, link: LinkId, target: FlowTarget) {
+        if self.peers.get_mut(link).awaits_digest_reply(context.get_tree(target.log, target.replica)) {
+            return;
+        }
         let channel = self.channels.list_mut(target.log).iter().find(|channel| channel.link == link);
         // If the trees change faster than the link carries records, each change would queue a `Want` and a `Cancel`.
         if channel.is_some_and(|channel| !context.links.is_processed(link, channel.lanes[target.replica].cancel_ticket))
@@ -278,6 +298,8 @@ impl Replicator {
         context.logs.raise_known_end(log, if last.end == OPEN_END { last.start } else { last.end });
         context.logs.mark_changed(log);
         self.confirm_forwarding(context, link, log, missing);
+        // A released channel has lost the name that `announce_expiry` needs.
+        self.name_log(context, link, log);
 
         let (channel, span) = (self.channels.find_or_add(context, link, log), RangeSet::from(missing.get_span()));
         channel.peer_holds.union_with(&span.get_difference(missing));

@@ -52,6 +52,11 @@ impl MemoryStorage {
         &self.timeline[..self.committed_timeline_length]
     }
 
+    /// Returns the number of logs of which a message has been inserted.
+    pub fn count_logs(&self) -> usize {
+        self.logs.len()
+    }
+
     /// Returns the rows of the log of `id`, and the result of a binary search for `id` in them.
     fn find_row(&mut self, id: MessageId) -> (&mut Vec<Row>, Result<usize, usize>) {
         let rows = self.logs.entry(id.log).or_default();

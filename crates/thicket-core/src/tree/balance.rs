@@ -38,7 +38,6 @@ const REFUSAL_MARGIN: f64 = 0.08;
 pub struct Move {
     pub tree: usize,
     pub old_parent: LinkId,
-    pub new_parent: LinkId,
 }
 
 impl Forest {
@@ -83,7 +82,7 @@ impl Forest {
             let hold_until = now.add_seconds(SHARED_HOLD_BITS / links[new_parent].path.get_sustained_bps());
             self.trees.iter_mut().for_each(|tree| tree.hold_until = tree.hold_until.max(hold_until));
         }
-        Some(Move { tree: index, old_parent, new_parent })
+        Some(Move { tree: index, old_parent })
     }
 
     fn find_best_move(

@@ -294,18 +294,17 @@ impl Forest {
     }
 
     /// Acts on the inputs since the last call, and on the timers of `attachment`.
-    pub fn apply_changes(&mut self, now: Instant, links: &mut Links) {
-        let stale_trees = std::mem::take(&mut self.stale_trees);
+    /// Returns the trees that the caller must pass to [`Self::send_updates`].
+    pub fn apply_changes(&mut self, now: Instant, links: &mut Links) -> Vec<usize> {
+        let (stale_trees, mut updated_trees) = (std::mem::take(&mut self.stale_trees), Vec::new());
         if stale_trees == 0 && now < self.next_check_at {
-            return;
+            return updated_trees;
         }
         for index in 0..self.trees.len() {
             if stale_trees >> index & 1 == 1 || self.trees[index].attachment.check_at <= now {
                 self.update_interest(index);
                 self.update_attachment(now, links, index);
-                self.update_subscriptions(links, index);
-                self.advertise_root(links, index);
-                self.answer_verifications(links, index);
+                updated_trees.push(index);
             }
         }
         if self.is_in_minority() {
@@ -314,6 +313,18 @@ impl Forest {
             self.rejoined_at = now;
         }
         self.next_check_at = self.trees.iter().map(|tree| tree.attachment.check_at).min().unwrap_or(Instant::NEVER);
+        updated_trees
+    }
+
+    /// Returns the parent in tree `index` if it has not been sent a `Graft` yet.
+    pub fn get_new_parent(&self, index: usize) -> Option<LinkId> {
+        self.trees[index].parent.filter(|link| !self.trees[index].subscriptions.contains_key(link))
+    }
+
+    pub fn send_updates(&mut self, links: &mut Links, index: usize) {
+        self.update_subscriptions(links, index);
+        self.advertise_root(links, index);
+        self.answer_verifications(links, index);
     }
 
     pub fn get_timeout(&self) -> Instant {

@@ -115,7 +115,7 @@ impl<'a> RunOutput<'a> {
         let (mut trees, mut protocol_totals) = (vec![Tree::default(); tree_count], ProtocolTotals::default());
         let links_by_node = self.scenario.list_links_by_node();
         for (&node, status) in &self.statuses {
-            add_to_trees(&mut trees, node, &links_by_node[node], status);
+            add_to_trees(&mut trees, node, &links_by_node[node], &status.trees);
             protocol_totals.add_status(status);
         }
         let details = ProtocolDetails {

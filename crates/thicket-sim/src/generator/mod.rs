@@ -24,7 +24,7 @@ const DEMO_WARMUP_S: f64 = 60.0;
 const DRAIN_S: f64 = 86_400.0;
 const REFERENCE_NODE_COUNT: usize = 300;
 const REFERENCE_MESSAGES_PER_S: f64 = 5.0;
-const MAX_NODE_COUNT: usize = 2000;
+const MAX_NODE_COUNT: usize = 3000;
 /// Limits the memory of a generated workload to a few gigabytes.
 const MAX_ACTION_COUNT: f64 = 40e6;
 const MAX_DURATION_S: f64 = 366.0 * 86_400.0;

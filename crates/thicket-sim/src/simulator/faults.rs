@@ -70,7 +70,8 @@ impl Simulator<'_> {
         Ok(())
     }
 
-    fn stop_node(&mut self, node: usize) {
+    /// Kills `node` without recording a fault, so the checker does not excuse the outage.
+    pub fn stop_node(&mut self, node: usize) {
         let host = &mut self.hosts[node];
         host.socket_buffer.clear();
         if let Some(core) = host.node.take() {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::fmt;
 
 use serde::Serialize;
-use thicket_core::{BitClass, Status};
+use thicket_core::{BitClass, Node, TreeStatus};
 
 use super::delay::{CAUSE_NAMES, DelaySum};
 use super::utilization::AirtimeSample;
@@ -96,15 +96,20 @@ impl Simulator<'_> {
     pub fn list_trees(&self) -> Vec<Tree> {
         let mut trees = vec![Tree::default(); self.options.tree_count];
         for (node, host) in self.hosts.iter().enumerate() {
-            add_to_trees(&mut trees, node, &host.link_indexes, &self.get_status(node).unwrap_or_default());
+            add_to_trees(
+                &mut trees,
+                node,
+                &host.link_indexes,
+                &self.get_node(node).map(Node::list_trees).unwrap_or_default(),
+            );
         }
         trees
     }
 }
 
 /// Adds `node` or its parent link to each tree. `link_indexes` has the scenario's index of each of its links.
-pub(crate) fn add_to_trees(trees: &mut [Tree], node: usize, link_indexes: &[usize], status: &Status) {
-    for (tree, tree_status) in trees.iter_mut().zip(&status.trees) {
+pub(crate) fn add_to_trees(trees: &mut [Tree], node: usize, link_indexes: &[usize], statuses: &[TreeStatus]) {
+    for (tree, tree_status) in trees.iter_mut().zip(statuses) {
         match tree_status.parent {
             Some(link) => tree.links.push(link_indexes[link.0]),
             None => tree.roots.push(node),

@@ -11,5 +11,6 @@ mod link_reports;
 mod operations;
 mod overload;
 mod room_recovery;
+mod scale;
 mod support;
 mod tree_reports;

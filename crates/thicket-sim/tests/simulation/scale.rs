@@ -1,0 +1,70 @@
+//! Costs that must not grow with the age or the size of a federation.
+
+use thicket_core::BitClass;
+use thicket_sim::scenario::{NodeFault, Scenario};
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+const RESTART_COUNT: usize = 120;
+const RESTART_INTERVAL_S: f64 = 120.0;
+/// Every node has released the restarted node's logs by this time.
+const RELEASED_AT_S: f64 = START_S + RESTART_COUNT as f64 * RESTART_INTERVAL_S + 6.0 * 3600.0;
+
+/// Returns a star around node 0, in which node 1 sends a message and restarts `restart_count` times.
+fn build_restarting_star(restart_count: usize) -> Scenario {
+    let mut scenario = build_network(1200, (1..5).map(|node| (0, node)));
+    for index in 0..restart_count {
+        let at_s = START_S + index as f64 * RESTART_INTERVAL_S;
+        scenario.add_message(at_s, 1, &format!("run {index}"));
+        scenario.add_node_fault(at_s + 20.0, Some(5.0), 1, NodeFault::Kill);
+    }
+    scenario.duration_s = RELEASED_AT_S;
+    scenario
+}
+
+#[test]
+fn releases_channels_of_settled_logs() {
+    let [initial_bytes, final_bytes] = [1, RESTART_COUNT].map(|restart_count| {
+        let scenario = build_restarting_star(restart_count);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, RELEASED_AT_S);
+        -allocation_counter::measure(|| simulator.stop_node(0)).bytes_current as f64
+    });
+    // The three channels of a log would add over 700 bytes.
+    assert_at_most((final_bytes - initial_bytes) / RESTART_COUNT as f64, 500.0);
+}
+
+#[test]
+fn supplies_released_logs_to_nodes_that_lost_their_disks() {
+    let mut scenario = build_restarting_star(10);
+    scenario.links[3].a = 3;
+    for (index, node) in [4, 0, 1].into_iter().enumerate() {
+        let at_s = RELEASED_AT_S * (index + 1) as f64;
+        scenario.add_node_fault(at_s, Some(5.0), node, NodeFault::Wipe);
+        scenario.add_message(at_s + 600.0, 1, &format!("after wipe {index}"));
+    }
+    assert_eq!(run_scenario(&scenario).0.lost_with_origin_disk, 0);
+}
+
+#[test]
+fn repairs_trees_over_thin_link_without_receiving_names() {
+    const NODE_COUNT: usize = 160;
+    let mut scenario =
+        build_network(2000, (1..NODE_COUNT).map(|node| ((node - 1) / 4, node)).chain([(0, NODE_COUNT - 1)]));
+    scenario.links[NODE_COUNT - 1].bps = 100;
+    scenario.links[NODE_COUNT - 1].latency_ms = 20_000;
+    scenario.add_cut(START_S, 7200.0, NODE_COUNT - 2);
+    scenario.add_load(START_S..START_S + 1200.0, 30.0, NODE_COUNT - 1..NODE_COUNT);
+    let count_control_bits = |simulator: &Simulator| {
+        simulator.get_status(0).unwrap().links[4].counters.sent_bits.get(BitClass::TreeControl) as f64
+    };
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S);
+    let initial_bits = count_control_bits(&simulator);
+    run_until_second(&mut simulator, START_S + 1200.0);
+    let trees = simulator.list_trees();
+    assert!(trees.iter().all(|tree| tree.links.contains(&(NODE_COUNT - 1))));
+    // A `Name` takes 46 bits.
+    assert_at_most((count_control_bits(&simulator) - initial_bits) / NODE_COUNT as f64, 20.0);
+}
