@@ -60,6 +60,21 @@ first 10 minutes. The link carries about 500. The constants were chosen on this 
 | 0.002 | 330 to 652 | **411 to 565** |
 | 0.003 | 239 to 606 | 372 to 594 |
 
+That was one seed, and a lucky one. An unrelated change made the test fail, and 6 of simulator seeds 1 to 12 then did. The
+queue and the smoothed price are two integrators in one loop, so it had a limit cycle of about 10 minutes. Slower
+constants only lengthened it. A proportional term, the smoothed price times (target / smoothed)^gain, damps it:
+
+| Change | Range over 12 seeds | Mean | Seeds that fail the test |
+|---|---|---|---|
+| None | 239 to 729 | | 6 |
+| Rate increase 0.0005 or 0.001 | 274 to 697 | 490, 514 | 12, 9 |
+| Rise time 25, 50, 70 or 200 s | 197 to 834 | 477 to 530 | 9 to 12 |
+| No rise while the target falls | 200 to 768 | 488 | 6 |
+| Gain 0.1 | 279 to 667 | 498 | 6 |
+| Gain 0.2 | 342 to 626 | 500 | 0 |
+| **Gain 0.3** | **391 to 579** | 508 | 0 |
+| Gain 0.3, and smoothing slowed near the target (not kept: one more constant) | 406 to 577 | 519 | 0 |
+
 ## Not tried
 
 A derivative term in the delay (estimated to save 12 s of the 90 s before the onset), and shortest-first order. Queueing

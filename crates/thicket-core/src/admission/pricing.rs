@@ -32,6 +32,9 @@ const BINDING_S: f64 = 60.0;
 /// In messages a second, per second.
 const MAX_RATE_INCREASE: f64 = 0.002;
 const MIN_RISE_TIME_S: f64 = 100.0;
+/// The smoothed price is multiplied by this power of the target's ratio to it. That ratio is limited in both directions.
+const PROPORTIONAL_GAIN: f64 = 0.3;
+const MAX_TARGET_RATIO: f64 = 20.0;
 /// Members that have fallen behind are ignored while they are less than this share of the room.
 const MAX_BEHIND_SHARE: f64 = 0.35;
 /// In a room of this size, the slowest member is ignored, and one more for each hundred.
@@ -42,11 +45,18 @@ const OUTBOUND_DELAY_RANGE_S: Range<f64> = 180.0..900.0;
 const DELAYED_SHARE_RANGE: Range<f64> = 0.25..0.45;
 
 #[derive(Default)]
+struct CongestedRoom {
+    price_s: f64,
+    /// The result of [`limit_change`], before [`apply_proportional_term`].
+    smoothed_price_s: f64,
+    expires_at: Instant,
+}
+
+#[derive(Default)]
 pub struct Prices {
     /// The members of rooms that were created at run time, in ascending order.
     created_rooms: BTreeMap<RoomId, Vec<ServerId>>,
-    /// The price of each congested room, and when its congestion times out.
-    congested_rooms: BTreeMap<RoomId, (f64, Instant)>,
+    congested_rooms: BTreeMap<RoomId, CongestedRoom>,
     /// The highest price in `congested_rooms`.
     highest_room_price_s: f64,
     outbound_price_s: f64,
@@ -78,7 +88,7 @@ impl Prices {
         own_rooms: &RoomSet,
         delayed_servers: &[(ServerId, f64)],
     ) {
-        self.congested_rooms.retain(|&room, (_, expires_at)| now < *expires_at && own_rooms.contains(room));
+        self.congested_rooms.retain(|&room, state| now < state.expires_at && own_rooms.contains(room));
         if self.congested_rooms.is_empty()
             && delayed_servers.iter().map(|(_, delay_s)| delay_s).sum::<f64>() < ONSET_MARGIN_S
         {
@@ -96,7 +106,7 @@ impl Prices {
             delays.extend(delayed_servers.iter().filter(|(server, _)| is_member(*server)).map(|&(_, delay_s)| delay_s));
             self.update_room(now, room, self.count_members(federation, room), &mut delays);
         }
-        self.highest_room_price_s = self.congested_rooms.values().map(|&(price_s, _)| price_s).fold(0.0, f64::max);
+        self.highest_room_price_s = self.congested_rooms.values().map(|state| state.price_s).fold(0.0, f64::max);
         self.updated_at = now;
     }
 
@@ -123,18 +133,18 @@ impl Prices {
         if delays.iter().filter(|&&delay_s| delay_s >= ONSET_DELAY_S).count() as f64 >= onset_count
             && delays.iter().sum::<f64>() >= onset_count * ONSET_DELAY_S + ONSET_MARGIN_S
         {
-            self.congested_rooms.entry(room).or_default().1 = now.add_seconds(CONGESTION_TIMEOUT_S);
+            self.congested_rooms.entry(room).or_default().expires_at = now.add_seconds(CONGESTION_TIMEOUT_S);
         }
-        if let Some((price_s, _)) = self.congested_rooms.get_mut(&room) {
+        if let Some(CongestedRoom { price_s, smoothed_price_s, .. }) = self.congested_rooms.get_mut(&room) {
             let square_sum: f64 = delays.iter().map(|delay_s| delay_s * delay_s).sum();
             let full_price_s = square_sum / (PRICE_SCALE_S * (member_count as f64).sqrt());
             let target_s = (full_price_s * (full_price_s / LOW_PRICE_S).min(1.0)).min(MAX_PRICE_S);
-            let is_binding = now < self.binding_until && *price_s > 0.0;
-            *price_s = if is_binding {
-                limit_change(*price_s, target_s, now.get_seconds_since(self.updated_at))
+            if now < self.binding_until && *smoothed_price_s > 0.0 {
+                *smoothed_price_s = limit_change(*smoothed_price_s, target_s, now.get_seconds_since(self.updated_at));
+                *price_s = apply_proportional_term(*smoothed_price_s, target_s);
             } else {
-                target_s
-            };
+                (*price_s, *smoothed_price_s) = (target_s, target_s);
+            }
         }
     }
 
@@ -143,7 +153,7 @@ impl Prices {
     }
 
     pub fn get_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
-        let price_s = self.congested_rooms.get(&room).map_or(0.0, |&(price_s, _)| price_s).max(self.outbound_price_s);
+        let price_s = self.congested_rooms.get(&room).map_or(0.0, |state| state.price_s).max(self.outbound_price_s);
         if self.count_members(federation, room) >= LARGE_ROOM_SIZE {
             price_s.max(self.general_price_s)
         } else {
@@ -161,4 +171,11 @@ impl Prices {
 fn limit_change(price_s: f64, target_s: f64, elapsed_s: f64) -> f64 {
     let floor_s = 1.0 / (1.0 / price_s + MAX_RATE_INCREASE * elapsed_s);
     target_s.max(floor_s).min(price_s * (1.0 + elapsed_s / MIN_RISE_TIME_S))
+}
+
+/// Moves `smoothed_price_s` part of the way to `target_s` at once. The queue and [`limit_change`] are both integrators, so
+/// without this term the accepted rate oscillates with a period of about 10 minutes.
+fn apply_proportional_term(smoothed_price_s: f64, target_s: f64) -> f64 {
+    let ratio = (target_s / smoothed_price_s).clamp(1.0 / MAX_TARGET_RATIO, MAX_TARGET_RATIO);
+    smoothed_price_s * ratio.powf(PROPORTIONAL_GAIN)
 }
