@@ -67,6 +67,8 @@ pub struct Link {
     pub frame_interval_s: f64,
     /// When that interval ends.
     next_data_at: Instant,
+    /// On a shared modem, this link goes ahead of those that have waited up to this much longer.
+    pub backlog_lead_s: f64,
 }
 
 impl Link {
@@ -93,6 +95,7 @@ impl Link {
             dial_count: 0,
             frame_interval_s: 0.0,
             next_data_at: now,
+            backlog_lead_s: 0.0,
         }
     }
 
@@ -290,8 +293,8 @@ impl Link {
         let modem_bytes = modem.map_or(usize::MAX, |modem| modem.pacer.get_available_bytes(now));
         let wire_bytes = self.pacer.get_available_bytes(now).min(modem_bytes);
         let limit_bytes = (wire_bytes - wire_bytes % config.block_bytes - config.frame_overhead_bytes)
-            .min(config.mtu_bytes)
             .min(self.path.get_throttled_frame_bytes())
+            .min(self.path.get_max_frame_bytes())
             .min(UNRESTRICTED_DATAGRAM_BYTES.max(2 * self.path.get_target_frame_bytes()));
         let limit_bytes = if now < self.path.get_content_ready_time() { 0 } else { limit_bytes };
         let has_spare_airtime = self.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION

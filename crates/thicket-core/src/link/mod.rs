@@ -44,6 +44,8 @@ use crate::wire::control::Record;
 const OPTIONAL_FRAME_TIMEOUT_S: f64 = 10.0;
 /// On a shared modem, a link with a resend goes ahead of those that have waited up to this much longer.
 const RESEND_LEAD_S: f64 = 20.0;
+/// The limit on any such lead, so that no link misses its turn for longer.
+const MAX_LEAD_S: f64 = 40.0;
 
 /// A result of [`Links::compute_turn`] for one link, and the inputs for which it is valid.
 #[derive(Clone, Copy)]
@@ -106,9 +108,16 @@ impl Links {
         self[link].path.get_config().modem.map(|index| &self.modems[index])
     }
 
-    /// Returns the rate that the shared modem of `link` sustains, given its budget, preambles and turnarounds.
+    /// Returns the rate that the shared modem of `link` would sustain on that link alone, given its budget and the
+    /// preamble and MTU of the link.
     pub fn get_modem_bps(&self, link: LinkId) -> Option<f64> {
-        self.get_modem(link).map(Modem::get_sustained_bps)
+        let modem = self.get_modem(link)?;
+        Some(self[link].path.get_modem_equivalent_bps(modem.bps).min(modem.pacer.get_sustained_bps()))
+    }
+
+    /// Returns the line rate of the shared modem of `link`. No budget or preamble reduces what it receives.
+    pub fn get_receiver_bps(&self, link: LinkId) -> Option<f64> {
+        self.get_modem(link).map(|modem| modem.bps)
     }
 
     /// Returns the longest frame body after which no message would wait for the budget of `link` or its modem.
@@ -154,7 +163,8 @@ impl Links {
         // Until the peer has the first records, its timeouts do not allow for the other links of a shared modem.
         let required_at = if self[link].is_session_starting() { Instant::default() } else { required_at };
         let due_at = required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S));
-        (send_at, if self[link].has_resend { due_at } else { due_at.add_seconds(RESEND_LEAD_S) })
+        let lead_s = self[link].backlog_lead_s.max(if self[link].has_resend { RESEND_LEAD_S } else { 0.0 });
+        (send_at, due_at.add_seconds((MAX_LEAD_S - lead_s).max(0.0)))
     }
 
     pub fn prefetch_turn(&self, link: LinkId) {

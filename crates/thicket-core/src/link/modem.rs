@@ -1,7 +1,6 @@
 //! A modem that several links share: the pacing of its transmitter, and the queue of its receiver.
 
 use super::pacer::Pacer;
-use super::path::TARGET_FRAME_S;
 use crate::config::{Config, MIN_MTU_BYTES};
 use crate::time::Instant;
 
@@ -12,8 +11,6 @@ pub struct Modem {
     pub bps: f64,
     pub pacer: Pacer,
     max_frame_bytes: usize,
-    /// The share of the airtime that preambles and turnarounds leave when frames are full.
-    efficiency: f64,
     last_arrival_at: Instant,
     /// Everything that reached the modem before this time has been handed to the node.
     drained_at: Instant,
@@ -24,16 +21,9 @@ impl Modem {
     pub fn new(now: Instant, config: &Config, index: usize) -> Self {
         let (modem, links) = (&config.modems[index], config.links.iter().filter(|link| link.modem == Some(index)));
         let min_frame_bytes = links.clone().map(|link| link.get_wire_bytes(MIN_MTU_BYTES)).max().unwrap_or(0);
-        let key_up = links.clone().map(|link| link.preamble + link.turnaround.unwrap_or_default()).max();
-        let efficiency = TARGET_FRAME_S / (TARGET_FRAME_S + key_up.unwrap_or_default().as_secs_f64());
         let max_frame_bytes = links.map(|link| link.get_wire_bytes(link.mtu_bytes)).max().unwrap_or(0);
         let pacer = Pacer::new(now, modem.bps, modem.budget, min_frame_bytes, max_frame_bytes);
-        Self { bps: modem.bps, pacer, max_frame_bytes, efficiency, last_arrival_at: now, drained_at: now }
-    }
-
-    /// Returns the rate of an ordinary modem that would carry as many messages as this one.
-    pub fn get_sustained_bps(&self) -> f64 {
-        self.pacer.get_sustained_bps().min(self.bps * self.efficiency)
+        Self { bps: modem.bps, pacer, max_frame_bytes, last_arrival_at: now, drained_at: now }
     }
 
     pub fn get_airtime_s(&self, wire_bytes: usize) -> f64 {

@@ -43,6 +43,12 @@ const OVERFLOW_WARNING_S: f64 = 0.75 * MAX_RECEIVE_QUEUE_S;
 const PEER_QUEUE_MEMORY_S: f64 = 300.0;
 /// Added to the longest round trip that the configuration explains.
 const TIMEOUT_MARGIN_S: f64 = 0.5;
+/// A half-duplex link is a radio. Each frame needs a preamble, so its target length is this many times longer.
+const RADIO_TARGET_FACTOR: f64 = 1.5;
+const MAX_RADIO_FRAME_BYTES: f64 = 380.0;
+/// The assumed share of a radio's frames that are lost whatever their length is, and its assumed bit error rate.
+const RADIO_BASE_LOSS: f64 = 0.15;
+const RADIO_BIT_ERROR_RATE: f64 = 5e-5;
 
 pub struct PathEstimate {
     config: LinkConfig,
@@ -133,6 +139,33 @@ impl PathEstimate {
         (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(throttled_bps) * mtu_factor
     }
 
+    /// Returns the rate of an ordinary modem that would carry as many messages as a shared modem of `modem_bps` that
+    /// sends only full frames of this link. A preamble takes the same time however small the MTU is.
+    pub fn get_modem_equivalent_bps(&self, modem_bps: f64) -> f64 {
+        let get_goodput = |bytes: usize, preamble_s: f64| {
+            (bytes - EMPTY_FRAME_BYTES - UNFILLED_BYTES) as f64 / (self.get_wire_bits(bytes) / modem_bps + preamble_s)
+        };
+        let bytes = self.get_target_frame_bytes().max(ORDINARY_MTU_BYTES).min(self.config.mtu_bytes);
+        let efficiency = get_goodput(bytes, self.get_preamble_s()) / get_goodput(ORDINARY_MTU_BYTES, 0.0);
+        let loss =
+            if self.is_half_duplex() { RADIO_BASE_LOSS + RADIO_BIT_ERROR_RATE * 8.0 * bytes as f64 } else { 0.0 };
+        modem_bps * efficiency.min(1.0) * (1.0 - loss)
+    }
+
+    pub fn get_empty_frame_bits(&self) -> f64 {
+        self.get_wire_bits(EMPTY_FRAME_BYTES)
+    }
+
+    /// Returns the time for which an empty frame occupies a transmitter of `modem_bps`.
+    pub fn get_empty_frame_s(&self, modem_bps: f64) -> f64 {
+        self.get_preamble_s() + self.get_empty_frame_bits() / modem_bps
+    }
+
+    /// Returns the datagram length beyond which a radio's bit errors cost more than its preambles, or else the MTU.
+    pub fn get_max_frame_bytes(&self) -> usize {
+        self.config.mtu_bytes.min(if self.is_half_duplex() { MAX_RADIO_FRAME_BYTES as usize } else { usize::MAX })
+    }
+
     /// Returns what a frame costs beyond its items, as bits at the line rate.
     pub fn get_frame_overhead_bits(&self) -> f64 {
         let key_up_s = self.get_preamble_s() + self.get_turnaround_s() / 2.0;
@@ -199,7 +232,8 @@ impl PathEstimate {
     /// Returns the datagram length from which a frame takes no further item, which would delay its earlier items.
     pub fn get_target_frame_bytes(&self) -> usize {
         let bits = (TARGET_FRAME_S * self.bps).max(TARGET_OVERHEAD_RATIO * self.get_wire_bits(EMPTY_FRAME_BYTES));
-        ((bits / 8.0) as usize).min(self.config.mtu_bytes)
+        let bits = if self.is_half_duplex() { bits * RADIO_TARGET_FACTOR } else { bits };
+        ((bits / 8.0) as usize).min(self.get_max_frame_bytes())
     }
 
     /// Returns the longest time for which one of the peer's frames occupies a half-duplex link, or else 0.

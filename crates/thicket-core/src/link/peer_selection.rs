@@ -18,12 +18,14 @@ const MAX_LINKS_WITHOUT_SELECTION: usize = 24;
 const MAX_DIAL_COUNT: u32 = 3;
 /// While its trees span only a minority of the servers, a node selects one more peer at this interval.
 const EXPLORATION_INTERVAL_S: f64 = 120.0;
+/// The interval is at least the time that a modem needs for this many bits, since it learns of a majority no sooner.
+const EXPLORATION_INTERVAL_BITS: f64 = 36_000.0;
 /// A modem below this rate is slow: it has little capacity for relaying, and each session takes a noticeable share.
 const MIN_RELAY_BPS: f64 = 1000.0;
 /// In search of fast peers, a node with a slow modem exceeds its target by at most this many sessions.
 const MAX_EXTRA_PEERS: usize = 3;
 /// A node releases slow peers only for this long after its start. A later session may be the peer's only way in.
-const RELEASE_PERIOD_S: f64 = 300.0;
+const RELEASE_PERIOD_S: f64 = 600.0;
 
 #[derive(Default)]
 pub(super) struct PeerSelection {
@@ -67,7 +69,8 @@ impl Links {
     pub fn select_peers(&mut self, now: Instant, is_in_minority: bool, rng: &mut ChaCha12Rng) {
         let should_explore = is_in_minority && now >= self.selection.next_exploration_at;
         if should_explore || !is_in_minority {
-            self.selection.next_exploration_at = now.add_seconds(EXPLORATION_INTERVAL_S);
+            let intervals_s = self.modems.iter().map(|modem| EXPLORATION_INTERVAL_BITS / modem.bps);
+            self.selection.next_exploration_at = now.add_seconds(intervals_s.fold(EXPLORATION_INTERVAL_S, f64::max));
         }
         for modem in std::iter::once(None).chain((0..self.modems.len()).map(Some)) {
             let links: Vec<_> =

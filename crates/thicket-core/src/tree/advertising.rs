@@ -2,7 +2,8 @@
 
 use super::cost::{Appraisal, Loads};
 use super::metric::{
-    DELAY_SCALE, FRAME_COUNT_SCALE, INTERVAL_SCALE, PRICE_SCALE, RATE_SCALE, TRAFFIC_SCALE, Usage, WEIGHT_SCALE,
+    DELAY_SCALE, FRAME_COUNT_SCALE, INTERVAL_SCALE, PRICE_SCALE, RATE_SCALE, TRAFFIC_SCALE, UTILIZATION_SCALE, Usage,
+    WEIGHT_SCALE,
 };
 use super::{Forest, LinkList, Route};
 use crate::link::Links;
@@ -12,11 +13,13 @@ use crate::wire::control::{Load, MAX_NOVELTY, Record, Summary, TreeRecord};
 
 /// The share of a link's rate that changes of cost may use.
 const SUMMARY_BUDGET: f64 = 0.04;
+/// The sustained rate of a radio link is a small part of its line rate, and would allow an update only every few minutes.
+const RADIO_SUMMARY_BUDGET: f64 = 0.12;
 const SUMMARY_BITS: f64 = 34.0;
 
 fn is_summary_outdated(old: Summary, new: Summary) -> bool {
-    old.delay.abs_diff(new.delay) >= 2
-        || old.price.abs_diff(new.price) >= 4
+    old.delay.abs_diff(new.delay) >= 3
+        || old.price.abs_diff(new.price) >= 3
         || old.traffic.abs_diff(new.traffic) >= 4
         || old.novelty.abs_diff(new.novelty) >= 2
         || new.depth > old.depth
@@ -78,7 +81,7 @@ impl Forest {
                 .encode(links[link].path.get_sustained_bps() * self.neighbors[&link].rate_share)
                 .max(1),
             modem_rate: links.get_modem_bps(link).map_or(0, |bps| RATE_SCALE.encode(bps).max(1)),
-            modem_traffic: RATE_SCALE.encode(demand.bps),
+            modem_traffic: links.get_modem_bps(link).map_or(0, |bps| UTILIZATION_SCALE.encode(demand.bps / bps)),
             modem_frames: FRAME_COUNT_SCALE.encode(frame_count),
             frame_interval: INTERVAL_SCALE.encode(loads.compute_frame_interval_s(links, link)),
             modem_weight: WEIGHT_SCALE.encode(demand.weight),
@@ -120,8 +123,12 @@ impl Forest {
                 let path = &links[link].path;
                 let bits = records.len() as f64 * SUMMARY_BITS + path.get_frame_overhead_bits() / 2.0;
                 let modem_share_bps = links.get_modem_bps(link).unwrap_or(f64::INFINITY) / path.sharing_count as f64;
-                neighbor.next_summary_at =
-                    now.add_seconds(bits / (SUMMARY_BUDGET * path.get_sustained_bps().min(modem_share_bps)));
+                let peer_share_bps = path
+                    .peer_modem
+                    .map_or(f64::INFINITY, |modem| f64::from(modem.line_bps) / f64::from(modem.link_count));
+                let bps = path.get_sustained_bps().min(modem_share_bps).min(peer_share_bps);
+                let budget = if path.is_half_duplex() { RADIO_SUMMARY_BUDGET } else { SUMMARY_BUDGET };
+                neighbor.next_summary_at = now.add_seconds(bits / (budget * bps));
             }
             for record in records {
                 links.enqueue_record(link, record);

@@ -185,7 +185,10 @@ impl Forest {
         if tree.parent.is_none() && !is_root && (!has_candidates || detached_s >= VERIFY_TIMEOUT_S) {
             tree.root = None;
         }
-        self.hold_election(now, index);
+        let awaits_deferred_route = has_candidates && tree.root.is_none() && self.is_starting(now);
+        if !awaits_deferred_route {
+            self.hold_election(now, index);
+        }
 
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let is_stable =
@@ -237,6 +240,7 @@ impl Forest {
             return false;
         }
         let loads = self.compute_loads(links);
+        candidates.retain(|candidate| !self.is_deferred(now, links, &loads, candidate.link));
         candidates.sort_by_cached_key(|candidate| {
             let cost = self.appraise_parent(links, &loads, index, candidate.link).cost;
             (std::cmp::Reverse((candidate.root.has_majority, compute_rank(candidate.root, index))), cost.to_bits())

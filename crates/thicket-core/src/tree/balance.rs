@@ -3,7 +3,7 @@
 use super::Forest;
 use super::attachment::Candidate;
 use super::cost::{Appraisal, Loads};
-use super::metric::{DELAY_SCALE, RATE_SCALE};
+use super::metric::{DELAY_SCALE, RATE_SCALE, UTILIZATION_SCALE};
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::time::Instant;
@@ -15,13 +15,15 @@ const MOVE_BITS_PER_LOG: f64 = 20.0;
 /// The required gain rises by this times the share of servers that report a delay. In a general overload a move only
 /// shifts a queue, and costs bytes.
 const OVERLOAD_GAIN: f64 = 3.0;
+/// Servers on radios report a delay long before an overload.
+const RADIO_OVERLOAD_GAIN: f64 = 0.6;
 /// The factor by which the memory of earlier moves fades at each call of `rebalance`.
 const MOVE_PENALTY_DECAY: f64 = 0.98;
 /// The least time between two moves in one tree.
 const HOLD_S: f64 = 35.0;
 /// After a move onto a half-duplex link or a shared modem, where its records delay other traffic, the node makes no
 /// other for the time that this many bits take on that link.
-const SHARED_HOLD_BITS: f64 = 10_000.0;
+const SHARED_HOLD_BITS: f64 = 5000.0;
 /// The old parent keeps supplying for this long, while the subscription spreads above the new one.
 const PREPARATION_S: f64 = 16.0;
 /// A link counts as congested when messages wait this long, plus the time that a full frame takes.
@@ -29,9 +31,19 @@ const CONGESTED_QUEUE_S: f64 = 15.0;
 /// The factors by which the advertised rate of a link changes at each call of `rebalance`.
 const RATE_SHARE_DECREASE: f64 = 0.985;
 const RATE_SHARE_INCREASE: f64 = 1.0015;
+/// The least share of its rate that a link advertises. A radio link's queue is mostly due to its modem, whose load is known.
+pub(super) const MIN_RATE_SHARE: f64 = 0.5;
+const MIN_RADIO_RATE_SHARE: f64 = 0.85;
+/// See [`Forest::update_backlog_leads`]: the lead for each server beyond the link, and as a share of the queue's age.
+const LEAD_PER_SERVER_S: f64 = 6.0;
+const QUEUE_LEAD_SHARE: f64 = 0.4;
 /// A modem above this utilization refuses a graft, if it is `REFUSAL_MARGIN` above what the child was told.
 const REFUSAL_UTILIZATION: f64 = 0.35;
 const REFUSAL_MARGIN: f64 = 0.08;
+/// See [`Forest::is_deferred`]. A radio link is deferred by the time that these bits take more than on the fastest link.
+const DEFERRAL_BITS: f64 = 7000.0;
+const MIN_DEFERRED_PENALTY: f64 = 0.5;
+const START_PERIOD_S: f64 = 220.0;
 
 /// A voluntary change of parent.
 #[derive(Clone, Copy)]
@@ -56,11 +68,14 @@ impl Forest {
         for (&link, neighbor) in self.neighbors.iter_mut() {
             neighbor.expire_avoidance(now);
             let is_congested = !self.federation.ignores_load
-                && get_queue_delay_s(link) > CONGESTED_QUEUE_S + 2000.0 / links[link].path.get_sustained_bps();
+                && get_queue_delay_s(link) - links[link].frame_interval_s
+                    > CONGESTED_QUEUE_S + 2000.0 / links[link].path.get_sustained_bps();
+            let min_share = if links[link].path.is_half_duplex() { MIN_RADIO_RATE_SHARE } else { MIN_RATE_SHARE };
             neighbor.rate_share = (neighbor.rate_share
                 * if is_congested { RATE_SHARE_DECREASE } else { RATE_SHARE_INCREASE })
-            .clamp(0.5, 1.0);
+            .clamp(min_share, 1.0);
         }
+        self.update_backlog_leads(links, get_queue_delay_s);
         let loads = self.compute_loads(links);
         let appraisals: Vec<_> =
             (0..self.trees.len()).map(|index| self.appraise_current_parent(links, &loads, index)).collect();
@@ -83,6 +98,19 @@ impl Forest {
             self.trees.iter_mut().for_each(|tree| tree.hold_until = tree.hold_until.max(hold_until));
         }
         Some(Move { tree: index, old_parent })
+    }
+
+    /// Gives a link with a queue more turns on its shared modem, the more servers wait for each of its messages. With equal
+    /// turns, the link that feeds a subtree would fall behind first.
+    fn update_backlog_leads(&self, links: &mut Links, get_queue_delay_s: impl Fn(LinkId) -> f64) {
+        for (&link, _) in self.neighbors.iter() {
+            let children = self.trees.iter().filter_map(|tree| tree.children.get(&link));
+            let (bps, delivered_bps) = children.fold((0.0, 0.0), |(bps, delivered_bps), child| {
+                (bps + child.bps, delivered_bps + child.bps * child.interest.count_servers() as f64)
+            });
+            let max_lead_s = LEAD_PER_SERVER_S * delivered_bps / f64::max(bps, 1e-9);
+            links[link].backlog_lead_s = (QUEUE_LEAD_SHARE * get_queue_delay_s(link)).min(max_lead_s);
+        }
     }
 
     fn find_best_move(
@@ -108,7 +136,8 @@ impl Forest {
             for Candidate { link, .. } in
                 self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root)
             {
-                let move_cost = (MIN_RELATIVE_GAIN + OVERLOAD_GAIN * self.delayed_share) * cost
+                let overload_gain = if links[link].path.is_half_duplex() { RADIO_OVERLOAD_GAIN } else { OVERLOAD_GAIN };
+                let move_cost = (MIN_RELATIVE_GAIN + overload_gain * self.delayed_share) * cost
                     + move_bits / links[link].path.get_sustained_bps();
                 let max_cost = cost - move_cost * (1.0 + tree.move_penalty);
                 let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
@@ -125,13 +154,34 @@ impl Forest {
         best_move
     }
 
+    pub(super) fn is_starting(&self, now: Instant) -> bool {
+        now.get_seconds_since(self.started_at) < START_PERIOD_S
+    }
+
+    /// Returns whether a node that has just started ignores the routes of `link`, since a cheaper link may yet offer them.
+    /// The first graft in a tree transfers the names of all its logs, and a move would repeat that.
+    pub(super) fn is_deferred(&self, now: Instant, links: &Links, loads: &Loads, link: LinkId) -> bool {
+        let get_transfer_s = |link: LinkId| {
+            let code = self.neighbors.get(&link).map_or(0, |neighbor| neighbor.load.link_rate);
+            let peer_bps = if code == 0 { f64::INFINITY } else { RATE_SCALE.decode(code) };
+            DEFERRAL_BITS / links[link].path.get_sustained_bps().min(peer_bps)
+        };
+        let get_deferral_s = || {
+            get_transfer_s(link)
+                - links.get_active().iter().map(|&other| get_transfer_s(other)).fold(f64::INFINITY, f64::min)
+        };
+        self.is_starting(now)
+            && (loads.get_dispersal_penalty(links, link) > MIN_DEFERRED_PENALTY
+                || links[link].path.is_half_duplex() && now.get_seconds_since(self.started_at) < get_deferral_s())
+    }
+
     /// Asks a new child to undo its move if the shared modem is much busier than the child was told. Several children
     /// can choose the same parent at once.
     pub(super) fn refuse_if_overloaded(&self, links: &mut Links, link: LinkId, index: usize) {
         let Some(modem_bps) = links.get_modem_bps(link) else { return };
         let ([_, actual], advertised) =
             (self.compute_loads(links).get_modem_usage(links, link), self.neighbors[&link].advertised_load);
-        let expected_bps = RATE_SCALE.decode(advertised.modem_traffic) + REFUSAL_MARGIN * modem_bps;
+        let expected_bps = (UTILIZATION_SCALE.decode(advertised.modem_traffic) + REFUSAL_MARGIN) * modem_bps;
         if actual.demand.bps > (REFUSAL_UTILIZATION * modem_bps).max(expected_bps) {
             links.enqueue_record(link, Record::Tree(index, TreeRecord::Refuse));
         }

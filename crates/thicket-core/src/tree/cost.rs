@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::Forest;
+use super::balance::MIN_RATE_SHARE;
 use super::metric::{
     DELAY_SCALE, Demand, FRAME_COUNT_SCALE, INTERVAL_SCALE, MESSAGE_BITS, PRICE_SCALE, RATE_SCALE, Resource,
-    TRAFFIC_SCALE, Usage, WEIGHT_SCALE, estimate_frame_count,
+    TRAFFIC_SCALE, UTILIZATION_SCALE, Usage, WEIGHT_SCALE, estimate_frame_count,
 };
 use crate::link::Links;
 use crate::link_map::LinkMap;
@@ -20,6 +21,9 @@ const TAIL_EXPONENT: f64 = 0.6;
 const LINK_QUEUEING_FACTOR: f64 = 2.6;
 const RECEIVER_QUEUEING_FACTOR: f64 = 2.0;
 const SENDER_QUEUEING_FACTOR: f64 = 0.8;
+/// On a radio, a slow message waits for several rounds of the parent's modem, because frames are often lost.
+const RADIO_LINK_QUEUEING_FACTOR: f64 = 1.3;
+const RADIO_SENDER_QUEUEING_FACTOR: f64 = 3.3;
 /// The slowest messages see jitter and resends, and are longer than average.
 const LATENCY_FACTOR: f64 = 2.0;
 const SERIALIZATION_FACTOR: f64 = 1.6;
@@ -29,6 +33,9 @@ const UPSTREAM_PRICE_FACTOR: f64 = 0.35;
 const RECEIVER_OVERHEAD_SHARE: f64 = 0.5;
 /// The code of the longest frame interval that a receiver requests, 36 s.
 const MAX_INTERVAL_CODE: u8 = 26;
+/// A receiver that takes this long for an empty frame has the full penalty; see [`Loads::get_dispersal_penalty`].
+const SLOW_EMPTY_FRAME_S: f64 = 3.0;
+const MAX_DISPERSAL_PENALTY: f64 = 1.0;
 const TYPICAL_DELAY_S: f64 = 20.0;
 const MAX_DELAY_RATIO: f64 = 3.0;
 /// The share of the catch-up delay that children see. It is small because they add no load for rooms that are fetched anyway.
@@ -46,6 +53,7 @@ pub(super) struct Loads {
     /// What each tree puts on its parent link.
     pub trees: Vec<Demand>,
     links: LinkMap<LinkDemand>,
+    /// The inbound and the outbound usage. The `bps` of the latter is a share of the airtime, since links differ in cost.
     modems: BTreeMap<usize, [Usage; 2]>,
 }
 
@@ -55,7 +63,7 @@ impl Loads {
     /// A sender with spare airtime puts each message in a frame of its own. Several such senders overload a receiver
     /// with frame overhead alone.
     pub fn compute_frame_interval_s(&self, links: &Links, link: LinkId) -> f64 {
-        let (Some(modem_bps), modem) = (links.get_modem_bps(link), links[link].path.get_config().modem) else {
+        let (Some(modem_bps), modem) = (links.get_receiver_bps(link), links[link].path.get_config().modem) else {
             return 0.0;
         };
         let payload_bps = self.get_modem_usage(links, link)[0].demand.bps;
@@ -64,7 +72,7 @@ impl Loads {
             let sharing = self.links.iter().filter(|(other, _)| links[**other].path.get_config().modem == modem);
             sharing
                 .map(|(&other, demand)| {
-                    links[other].path.get_frame_overhead_bits() / interval_s.hypot(MESSAGE_BITS / demand.inbound.bps)
+                    links[other].path.get_empty_frame_bits() / interval_s.hypot(MESSAGE_BITS / demand.inbound.bps)
                 })
                 .sum::<f64>()
         };
@@ -75,9 +83,42 @@ impl Loads {
     }
 
     /// Returns the inbound and the outbound usage of the shared modem of `link`, or none if it has no such modem.
+    /// The outbound traffic is the traffic of `link` that would take as much airtime.
     pub fn get_modem_usage(&self, links: &Links, link: LinkId) -> [Usage; 2] {
-        links[link].path.get_config().modem.and_then(|modem| self.modems.get(&modem)).copied().unwrap_or_default()
+        let usage = links[link].path.get_config().modem.and_then(|modem| self.modems.get(&modem));
+        let [inbound, mut outbound] = usage.copied().unwrap_or_default();
+        outbound.demand.bps *= links.get_modem_bps(link).unwrap_or(0.0);
+        [inbound, outbound]
     }
+
+    /// Returns the share by which a parent on `link` costs more because another link of its modem has more traffic.
+    ///
+    /// A slow receiver is best served by one parent, whose frames are full and cannot overflow it. The round model shows
+    /// that gain only for the last tree that leaves a link, so single moves would never reach it.
+    pub fn get_dispersal_penalty(&self, links: &Links, link: LinkId) -> f64 {
+        let modem @ Some(_) = links[link].path.get_config().modem else { return 0.0 };
+        let sharing = self.links.iter().filter(|(other, _)| links[**other].path.get_config().modem == modem);
+        let main = sharing.max_by(|(_, left), (_, right)| left.inbound.bps.total_cmp(&right.inbound.bps));
+        if main.is_some_and(|(&main, _)| main != link) {
+            MAX_DISPERSAL_PENALTY * get_slowness(links, link)
+        } else {
+            0.0
+        }
+    }
+}
+
+/// Returns 1 for a shared modem that needs [`SLOW_EMPTY_FRAME_S`] to receive an empty frame, and nearly 0 for a fast one.
+fn get_slowness(links: &Links, link: LinkId) -> f64 {
+    let frame_s = links.get_receiver_bps(link).map_or(0.0, |bps| links[link].path.get_empty_frame_bits() / bps);
+    (frame_s / SLOW_EMPTY_FRAME_S).min(1.0).powi(2)
+}
+
+/// Returns how much the queue of a link of `link_bps` counts beside that of this node's modem. If a slow modem causes the
+/// queue, moving to another link would not shorten it, and the move's records would lengthen it.
+fn get_link_relevance(links: &Links, link: LinkId, link_bps: f64) -> f64 {
+    let rate_ratio = links.get_receiver_bps(link).map_or(0.0, |receiver_bps| link_bps / receiver_bps);
+    // A sender reduces the rate that it advertises whatever the cause of its queue is.
+    1.0 - get_slowness(links, link) * (rate_ratio / (0.9 * MIN_RATE_SHARE)).min(1.0)
 }
 
 /// What having one neighbour as the parent in one tree implies.
@@ -132,17 +173,19 @@ impl Forest {
             }
         }
         for (&link, demand) in loads.links.iter() {
-            let (Some(modem), Some(modem_bps)) = (links[link].path.get_config().modem, links.get_modem_bps(link))
+            let path = &links[link].path;
+            let (Some(modem), Some(receiver_bps), Some(sender_bps)) =
+                (path.get_config().modem, links.get_receiver_bps(link), links.get_modem_bps(link))
             else {
                 continue;
             };
-            for (usage, demand) in
-                loads.modems.entry(modem).or_default().iter_mut().zip([demand.inbound, demand.outbound])
-            {
-                usage.demand = usage.demand.add_scaled(demand, 1.0);
-                usage.frame_count +=
-                    estimate_frame_count(demand.bps, links[link].path.get_frame_overhead_bits(), modem_bps);
-            }
+            let [inbound, outbound] = loads.modems.entry(modem).or_default();
+            inbound.demand = inbound.demand.add_scaled(demand.inbound, 1.0);
+            inbound.frame_count += estimate_frame_count(demand.inbound.bps, path.get_empty_frame_bits(), receiver_bps);
+            let airtime = Demand { bps: demand.outbound.bps / sender_bps, ..demand.outbound };
+            let overhead_bits = path.get_empty_frame_s(receiver_bps) * sender_bps;
+            outbound.demand = outbound.demand.add_scaled(airtime, 1.0);
+            outbound.frame_count += estimate_frame_count(demand.outbound.bps, overhead_bits, sender_bps);
         }
         loads
     }
@@ -154,44 +197,66 @@ impl Forest {
             (loads.links.get(&link).copied().unwrap_or_default(), loads.trees[index], self.trees[index].parent);
         let remaining = current.inbound.add_scaled(own, -f64::from(parent == Some(link)));
         let frame_overhead_bits = path.get_frame_overhead_bits();
-        let make_resource = |bps, other: Usage, factor| {
+        let make_resource = |bps, frame_overhead_bits, other: Usage, factor| {
             let demand = Demand { weight: other.demand.weight + remaining.weight, ..other.demand };
             Resource { bps, frame_overhead_bits, link_bps: remaining.bps, other: Usage { demand, ..other }, factor }
         };
         // `total` includes the link's current inbound traffic.
-        let make_modem_resource = |bps, total: Usage, factor| {
+        let make_modem_resource = |bps, frame_overhead_bits, total: Usage, factor| {
             let frame_count =
                 (total.frame_count - estimate_frame_count(current.inbound.bps, frame_overhead_bits, bps)).max(0.0);
-            make_resource(bps, Usage { demand: total.demand.add_scaled(current.inbound, -1.0), frame_count }, factor)
+            make_resource(
+                bps,
+                frame_overhead_bits,
+                Usage { demand: total.demand.add_scaled(current.inbound, -1.0), frame_count },
+                factor,
+            )
         };
 
         let bps = if load.link_rate == 0 { path.get_sustained_bps() } else { RATE_SCALE.decode(load.link_rate) };
         let reverse = if path.get_config().turnaround.is_some() { current.outbound } else { Demand::default() };
+        let link_factor = if path.is_half_duplex() {
+            RADIO_LINK_QUEUEING_FACTOR
+        } else {
+            LINK_QUEUEING_FACTOR * get_link_relevance(links, link, bps)
+        };
         let mut resources = SmallVec::new();
         resources.push(make_resource(
             bps,
+            frame_overhead_bits,
             Usage { demand: reverse, frame_count: estimate_frame_count(reverse.bps, frame_overhead_bits, bps) },
-            LINK_QUEUEING_FACTOR,
+            link_factor,
         ));
-        if let Some(modem_bps) = links.get_modem_bps(link) {
+        if let Some(modem_bps) = links.get_receiver_bps(link) {
             let [mut total, _] = loads.get_modem_usage(links, link);
             if let Some(parent) = parent
                 .filter(|&parent| parent != link && links[parent].path.get_config().modem == path.get_config().modem)
             {
                 let count_frames =
-                    |bps| estimate_frame_count(bps, links[parent].path.get_frame_overhead_bits(), modem_bps);
+                    |bps| estimate_frame_count(bps, links[parent].path.get_empty_frame_bits(), modem_bps);
                 let parent_demand = loads.links[&parent].inbound;
                 total.frame_count -=
                     count_frames(parent_demand.bps) - count_frames(parent_demand.add_scaled(own, -1.0).bps);
                 total.demand = total.demand.add_scaled(own, -1.0);
             }
-            resources.push(make_modem_resource(modem_bps, total, RECEIVER_QUEUEING_FACTOR));
+            resources.push(make_modem_resource(
+                modem_bps,
+                path.get_empty_frame_bits(),
+                total,
+                RECEIVER_QUEUEING_FACTOR,
+            ));
         }
         if load.modem_rate > 0 {
-            let demand =
-                Demand { bps: RATE_SCALE.decode(load.modem_traffic), weight: WEIGHT_SCALE.decode(load.modem_weight) };
+            let sender_bps = RATE_SCALE.decode(load.modem_rate);
+            let demand = Demand {
+                bps: UTILIZATION_SCALE.decode(load.modem_traffic) * sender_bps,
+                weight: WEIGHT_SCALE.decode(load.modem_weight),
+            };
             let total = Usage { demand, frame_count: FRAME_COUNT_SCALE.decode(load.modem_frames) };
-            resources.push(make_modem_resource(RATE_SCALE.decode(load.modem_rate), total, SENDER_QUEUEING_FACTOR));
+            let line_bps = path.peer_modem.map_or(sender_bps, |modem| modem.line_bps.into());
+            let overhead_bits = path.get_empty_frame_s(line_bps) * sender_bps;
+            let factor = if path.is_half_duplex() { RADIO_SENDER_QUEUEING_FACTOR } else { SENDER_QUEUEING_FACTOR };
+            resources.push(make_modem_resource(sender_bps, overhead_bits, total, factor));
         }
         resources
     }
@@ -217,7 +282,8 @@ impl Forest {
         }
         let queueing_s: f64 = resources.iter().map(|resource| resource.compute_queueing_s(demand.bps)).sum();
         let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s + queueing_s;
-        let backlog_delay_s = self.compute_backlog_delay_s(index, link, &resources[0]);
+        let backlog_delay_s = self.compute_backlog_delay_s(index, link, &resources[0])
+            * get_link_relevance(links, link, resources[0].bps);
         let (delay_s, backlog_cost) =
             (delay_s.max(INHERITED_BACKLOG_SHARE * backlog_delay_s), demand.weight * backlog_delay_s);
 
@@ -231,13 +297,12 @@ impl Forest {
                 * (resource.compute_queueing_s(demand.bps + step_bps) - resource.compute_queueing_s(demand.bps))
                 / step_bps
         };
+        let cost =
+            demand.weight * delay_s + external_cost + backlog_cost + UPSTREAM_PRICE_FACTOR * novel_bps * upstream_price;
         Appraisal {
             delay_s,
-            cost: demand.weight * delay_s
-                + external_cost
-                + backlog_cost
-                + self.neighbors[&link].get_avoidance_cost(index)
-                + UPSTREAM_PRICE_FACTOR * novel_bps * upstream_price,
+            cost: cost * (1.0 + loads.get_dispersal_penalty(links, link))
+                + self.neighbors[&link].get_avoidance_cost(index),
             price: resources.iter().map(get_price).sum::<f64>()
                 + backlog_cost / (UPSTREAM_PRICE_FACTOR * demand.bps.max(1.0))
                 + novelty.max(0.1) * upstream_price,

@@ -4,8 +4,10 @@
 const TYPICAL_ROUND_FRAMES: f64 = 14.0;
 /// The share of a rate that full frames, resends and control records leave for messages.
 const USABLE_SHARE: f64 = 0.77;
-/// Above this utilization the delay is continued as a straight line, so that overloads remain comparable.
+/// Above this utilization the delay is continued as a power of this degree. It stays finite, and traffic still
+/// moves from a greater overload to a smaller one.
 const MAX_UTILIZATION: f64 = 0.76;
+const OVERLOAD_EXPONENT: f64 = 3.0;
 /// The share of a round that a message waits for its frame.
 const ROUND_SHARE: f64 = 0.43;
 /// The assumed size of a message with its header.
@@ -20,10 +22,12 @@ pub struct LogScale {
 /// Seconds.
 pub const DELAY_SCALE: LogScale = LogScale { unit: 8.0, steps_per_doubling: 10.0 };
 /// Server-seconds for each added bit a second.
-pub const PRICE_SCALE: LogScale = LogScale { unit: 0.02, steps_per_doubling: 4.0 };
+pub const PRICE_SCALE: LogScale = LogScale { unit: 0.02, steps_per_doubling: 2.5 };
 /// Bits a second.
 pub const TRAFFIC_SCALE: LogScale = LogScale { unit: 8.0, steps_per_doubling: 7.0 };
 pub const RATE_SCALE: LogScale = LogScale { unit: 50.0, steps_per_doubling: 8.0 };
+/// A share of a rate.
+pub const UTILIZATION_SCALE: LogScale = LogScale { unit: 0.4, steps_per_doubling: 17.0 };
 /// Servers, summed over trees.
 pub const WEIGHT_SCALE: LogScale = LogScale { unit: 2.0, steps_per_doubling: 4.0 };
 pub const FRAME_COUNT_SCALE: LogScale = LogScale { unit: 2.0, steps_per_doubling: 12.0 };
@@ -90,7 +94,8 @@ impl Resource {
         let link_bps = self.link_bps + added_bps;
         let utilization = (self.other.demand.bps + link_bps) / (self.bps * USABLE_SHARE);
         let idle = 1.0 - utilization.min(MAX_UTILIZATION);
-        let slowdown = 1.0 / idle + (utilization - MAX_UTILIZATION).max(0.0) / (idle * idle);
+        let excess = (utilization - MAX_UTILIZATION) / (idle * OVERLOAD_EXPONENT);
+        let slowdown = if excess > 0.0 { (1.0 + excess).powf(OVERLOAD_EXPONENT) } else { 1.0 } / idle;
         let frame_count = self.other.frame_count + estimate_frame_count(link_bps, self.frame_overhead_bits, self.bps);
         self.factor
             * slowdown

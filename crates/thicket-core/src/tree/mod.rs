@@ -136,6 +136,7 @@ pub struct Forest {
     changed_trees: u32,
     /// The earliest `attachment.check_at` of all trees.
     next_check_at: Instant,
+    started_at: Instant,
     rebalance_count: usize,
     /// Since when [`Self::is_in_minority`] holds, and when it last ended after more than [`LONG_PARTITION_S`].
     minority_since: Option<Instant>,
@@ -160,10 +161,11 @@ impl Forest {
             own_interest,
             trees: std::iter::repeat_with(make_tree).take(config.federation.tree_count).collect(),
             neighbors: LinkMap::default(),
-            traffic: TrafficEstimate::new(&config.federation),
+            traffic: TrafficEstimate::new(config),
             stale_trees: ALL_TREES,
             changed_trees: 0,
             next_check_at: now,
+            started_at: now,
             rebalance_count: 0,
             minority_since: None,
             rejoined_at: now,

@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 
 use super::metric::MESSAGE_BITS;
-use crate::federation::Federation;
+use crate::config::Config;
 use crate::message::{Message, RoomId};
 use crate::prefetch::prefetch_value;
 use crate::room_set::RoomSet;
@@ -15,9 +15,11 @@ use crate::time::Instant;
 /// The time constant with which observations fade.
 const MEMORY_S: f64 = 900.0;
 /// The assumption that a tree is average counts as much as this many observed messages.
-const TREE_PRIOR_MESSAGES: f64 = 40.0;
+const TREE_PRIOR_MESSAGES: f64 = 80.0;
 /// The assumed send rate of a server before anything is observed.
 const PRIOR_MESSAGES_PER_S: f64 = 0.022;
+/// A federation on half-duplex radios can carry only this share of that rate.
+const RADIO_PRIOR_SHARE: f64 = 0.4;
 /// The guess counts as much as an observation of this length.
 const PRIOR_WEIGHT_S: f32 = 20.0;
 const QUIET_TIMEOUT_S: f64 = 60.0;
@@ -56,9 +58,11 @@ pub struct TrafficEstimate {
 }
 
 impl TrafficEstimate {
-    pub fn new(federation: &Federation) -> Self {
+    pub fn new(config: &Config) -> Self {
+        let (federation, has_radio) = (&config.federation, config.links.iter().any(|link| link.turnaround.is_some()));
+        let messages_per_s = PRIOR_MESSAGES_PER_S * if has_radio { RADIO_PRIOR_SHARE } else { 1.0 };
         let weights = federation.get_rooms().iter().map(|members| (members.len() as f64).powf(1.5));
-        let total_bps = federation.get_founder_count() as f64 * PRIOR_MESSAGES_PER_S * MESSAGE_BITS;
+        let total_bps = federation.get_founder_count() as f64 * messages_per_s * MESSAGE_BITS;
         let bps_per_weight = total_bps / weights.clone().sum::<f64>().max(1.0);
         let configured = weights.map(|weight| RoomRate {
             bits: (weight * bps_per_weight) as f32 * PRIOR_WEIGHT_S,
