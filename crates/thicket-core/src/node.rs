@@ -253,16 +253,9 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().map_or(0.0, |engine| engine.links[link].frame_interval_s)
     }
 
-    /// Returns whether `link` has a session whose requests have timed out.
-    pub fn is_peer_unresponsive(&self, link: LinkId) -> bool {
-        self.engine
-            .as_ref()
-            .is_ok_and(|engine| engine.links[link].session.is_some() && !engine.links.is_responsive(link))
-    }
-
-    /// Returns whether the node has written the lineage record that precedes all its messages since the start.
-    pub fn is_log_sealed(&self) -> bool {
-        self.engine.as_ref().is_ok_and(|engine| engine.logs.is_sealed())
+    /// Returns whether the peer on `link` answers requests, or `None` without a session.
+    pub fn is_peer_responsive(&self, link: LinkId) -> Option<bool> {
+        Some(self.engine.as_ref().ok()?.links[link].session.as_ref()?.is_responsive())
     }
 
     /// Returns [`Status::trees`] alone, in a time that does not depend on the number of logs.

@@ -112,6 +112,7 @@ impl Link {
         // A copy of a datagram took no airtime.
         if self.counters.replayed_datagrams == replay_count {
             let receive_wait_s = modem.map_or(0.0, |modem| {
+                modem.transmit_queue.max_wait_s += self.path.compute_turn_s(datagram.len());
                 modem.record_arrival(now, self.path.get_config().get_wire_bytes(datagram.len()));
                 modem.get_max_receive_wait_s()
             });
@@ -289,6 +290,9 @@ impl Link {
             self.request_at = modem.get_handover_deadline(timeout_at).min(timeout_at.add_seconds(MAX_RECEIVE_QUEUE_S));
         }
         self.path.throttle.expire_reduction(now);
+        if let Some(modem) = modem {
+            self.path.transmit_queue = modem.transmit_queue;
+        }
         let config = self.path.get_config();
         let modem_bytes = modem.map_or(usize::MAX, |modem| modem.pacer.get_available_bytes(now));
         let wire_bytes = self.pacer.get_available_bytes(now).min(modem_bytes);
@@ -322,7 +326,7 @@ impl Link {
     }
 
     /// Charges a datagram that is offered at `now` to the link and its modem.
-    pub fn record_offer(&mut self, now: Instant, datagram_bytes: usize, modem: Option<&mut Modem>) {
+    pub fn record_offer(&mut self, now: Instant, datagram_bytes: usize, mut modem: Option<&mut Modem>) {
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram_bytes);
         self.counters.sent_bits.add_bits(BitClass::ModemOverhead, (wire_bytes - datagram_bytes) * 8);
         self.medium.record_offer(&self.path, now, datagram_bytes);
@@ -331,11 +335,18 @@ impl Link {
         let interval_s = self.frame_interval_s.min(reception_s + MAX_FRAME_GAP_S);
         self.next_data_at = if self.last_fill.is_full { now } else { now.add_seconds(interval_s) };
         let link_s = self.medium.busy_until.get_seconds_since(now);
-        let modem = modem.map(|modem| (self.path.get_preamble_s() + modem.get_airtime_s(wire_bytes), &mut modem.pacer));
-        for (airtime_s, pacer) in std::iter::once((link_s, &mut self.pacer)).chain(modem) {
+        let modem_s = modem.as_ref().map_or(0.0, |modem| self.path.get_preamble_s() + modem.get_airtime_s(wire_bytes));
+        let modem_pacer = modem.as_mut().map(|modem| (modem_s, &mut modem.pacer));
+        for (airtime_s, pacer) in std::iter::once((link_s, &mut self.pacer)).chain(modem_pacer) {
             pacer.record_offer(now, wire_bytes, airtime_s);
             if self.last_fill.has_content {
                 pacer.record_content(now, airtime_s);
+            }
+        }
+        if let Some(modem) = modem {
+            modem.transmit_queue.record_offer(now, modem_s);
+            if let Some((earlier, wait_s)) = self.path.transmit_wait.take() {
+                modem.pacer.postpone_offers(modem.transmit_queue.get_drain_time(earlier, wait_s));
             }
         }
     }

@@ -1,17 +1,20 @@
 //! Delivers control records reliably and in order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
 
 use smallvec::SmallVec;
 
 use crate::message::Payload;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter, DecodeResult, check_below};
-use crate::wire::control::Record;
+use crate::wire::control::{Record, TreeRecord};
 use crate::wire::frame::{MAX_SEGMENT_BITS, SEGMENT_HEADER_BITS, SEGMENT_INDEX_BITS, Segment, expand_number};
 
 /// A batch takes no further record once it has this length, because none of it is usable until all has arrived.
 const TARGET_BATCH_BITS: usize = 4 * MAX_SEGMENT_BITS;
+/// Bounds the time of [`ControlSender::find_superseded`].
+const MAX_SUPERSEDED_DISTANCE: usize = 512;
 const MAX_BATCH_BITS: usize = 1 << 19;
 
 pub type SegmentIndexes = SmallVec<[u64; 2]>;
@@ -40,8 +43,28 @@ pub struct ControlSender {
 impl ControlSender {
     /// Returns the value that [`Self::get_acknowledged_count`] reaches when the peer has processed `record`.
     pub fn enqueue_record(&mut self, record: Record) -> u64 {
-        self.records.push_back(record);
+        if let Some(index) = self.find_superseded(&record) {
+            self.records[index] = record;
+        } else {
+            self.records.push_back(record);
+        }
         self.batched_count + self.records.len() as u64
+    }
+
+    /// Returns the index of a waiting record whose value `record` replaces. On a link that is slower than the trees
+    /// change, outdated routes would otherwise delay the requests behind them by many minutes.
+    fn find_superseded(&self, record: &Record) -> Option<usize> {
+        let mut newest_first = self.records.iter().enumerate().rev().take(MAX_SUPERSEDED_DISTANCE);
+        let &Record::Tree(tree, ref new @ (TreeRecord::Root(Some(_)) | TreeRecord::Summary(_))) = record else {
+            return None;
+        };
+        // A `Root` is followed by a `Summary`, which then replaces the one that follows the old `Root`.
+        let (index, old) = newest_first.find_map(|(index, old)| match (old, new) {
+            (Record::Tree(_, TreeRecord::Summary(_)), TreeRecord::Root(_)) => None,
+            (Record::Tree(old_tree, old), _) if *old_tree == tree => Some((index, old)),
+            _ => None,
+        })?;
+        (discriminant(old) == discriminant(new)).then_some(index)
     }
 
     pub fn get_acknowledged_count(&self) -> u64 {
@@ -141,5 +164,29 @@ impl ControlReceiver {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::ServerId;
+    use crate::wire::control::{Root, Summary};
+
+    fn build_route(tree: usize, server: u16) -> Vec<Record> {
+        let root = Root { server: ServerId(server), capacity_class: 0, has_majority: false };
+        let summary = Summary { depth: server.into(), ..Summary::default() };
+        vec![Record::Tree(tree, TreeRecord::Root(Some(root))), Record::Tree(tree, TreeRecord::Summary(summary))]
+    }
+
+    #[test]
+    fn route_replaces_waiting_route_unless_other_record_of_tree_follows_it() {
+        let (mut sender, confirm) = (ControlSender::default(), vec![Record::Tree(1, TreeRecord::Confirm)]);
+        for record in
+            [build_route(0, 1), build_route(1, 1), confirm.clone(), build_route(0, 2), build_route(1, 2)].concat()
+        {
+            sender.enqueue_record(record);
+        }
+        assert_eq!(sender.records, [build_route(0, 2), build_route(1, 1), confirm, build_route(1, 2)].concat());
     }
 }

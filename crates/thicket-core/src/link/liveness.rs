@@ -23,20 +23,21 @@ struct Series {
     /// The peer is unresponsive once this many requests have timed out.
     length: u32,
     retry_at: Instant,
-    /// The end of the last request.
+    /// The ends of the first and of the last request.
+    started_at: Instant,
     requested_at: Instant,
 }
 
 pub struct Liveness {
     last_received_at: Instant,
-    /// Until the peer's first records arrive, the timeouts do not allow for its shared modem.
-    earliest_verdict_at: Instant,
+    started_at: Instant,
+    has_control_batch: bool,
     series: Option<Series>,
 }
 
 impl Liveness {
     pub fn new(now: Instant) -> Self {
-        Self { last_received_at: now, earliest_verdict_at: now.add_seconds(MAX_RECEIVE_QUEUE_S), series: None }
+        Self { last_received_at: now, started_at: now, has_control_batch: false, series: None }
     }
 
     pub fn is_responsive(&self) -> bool {
@@ -80,14 +81,25 @@ impl Liveness {
         let may_be_queued = is_heard && path.peer_modem.is_some() || path.had_peer_queue(series.requested_at);
         let wait_s = if is_heard { 3.0 * timeout_s } else { 0.0 };
         let queue_s = if may_be_queued { MAX_RECEIVE_QUEUE_S } else { 0.0 };
-        series.retry_at.max(series.requested_at.add_seconds(wait_s.max(queue_s))).max(self.earliest_verdict_at)
+        let round_end = series.started_at.add_seconds(timeout_s + path.get_longest_peer_round_s());
+        let queue_end = series.requested_at.add_seconds(wait_s.max(queue_s));
+        // At first the peer's shared modem is unknown, or is still gaining links because the peer has just started.
+        let start_s = if self.has_control_batch && path.peer_modem.is_none() { 0.0 } else { MAX_RECEIVE_QUEUE_S };
+        series.retry_at.max(round_end).max(queue_end).max(self.started_at.add_seconds(start_s))
     }
 
     pub fn record_request(&mut self, path: &PathEstimate, number: u64, ends_at: Instant) {
         let series = self.series.get_or_insert_with(|| {
             let failure_probability = 1.0 - (1.0 - path.loss.clamp(MIN_ASSUMED_LOSS, 0.5)).powi(2);
             let length = FALSE_ALARM_PROBABILITY.log(failure_probability).min(MAX_SERIES_LENGTH).ceil() as u32;
-            Series { requested_frame: number, request_count: 0, length, retry_at: ends_at, requested_at: ends_at }
+            Series {
+                requested_frame: number,
+                request_count: 0,
+                length,
+                retry_at: ends_at,
+                started_at: ends_at,
+                requested_at: ends_at,
+            }
         });
         series.request_count += 1;
         let timeout_s = path.get_response_timeout_s() + path.get_peer_excess_s();
@@ -105,7 +117,7 @@ impl Liveness {
     }
 
     pub fn record_control_batch(&mut self) {
-        self.earliest_verdict_at = Instant::default();
+        self.has_control_batch = true;
     }
 
     pub fn record_received_frame(&mut self, now: Instant) {
@@ -115,6 +127,7 @@ impl Liveness {
     /// Records that the peer's acknowledgement has advanced to `acknowledgement`. Returns whether it answers a request.
     pub fn record_acknowledgement(&mut self, path: &PathEstimate, now: Instant, acknowledgement: u64) -> bool {
         if let Some(series) = &mut self.series {
+            series.started_at = now;
             (series.request_count, series.retry_at) = (1, now.add_seconds(path.get_response_timeout_s()));
         }
         self.series.take_if(|series| series.requested_frame < acknowledgement).is_some()

@@ -21,6 +21,7 @@ mod tail_probe;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod transmit_queue;
 
 use std::cell::Cell;
 use std::ops::{Index, IndexMut};

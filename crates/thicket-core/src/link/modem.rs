@@ -1,6 +1,7 @@
 //! A modem that several links share: the pacing of its transmitter, and the queue of its receiver.
 
 use super::pacer::Pacer;
+use super::transmit_queue::TransmitQueue;
 use crate::config::{Config, MIN_MTU_BYTES};
 use crate::time::Instant;
 
@@ -10,6 +11,7 @@ const ARRIVAL_MARGIN_S: f64 = 0.1;
 pub struct Modem {
     pub bps: f64,
     pub pacer: Pacer,
+    pub transmit_queue: TransmitQueue,
     max_frame_bytes: usize,
     last_arrival_at: Instant,
     /// Everything that reached the modem before this time has been handed to the node.
@@ -23,7 +25,14 @@ impl Modem {
         let min_frame_bytes = links.clone().map(|link| link.get_wire_bytes(MIN_MTU_BYTES)).max().unwrap_or(0);
         let max_frame_bytes = links.map(|link| link.get_wire_bytes(link.mtu_bytes)).max().unwrap_or(0);
         let pacer = Pacer::new(now, modem.bps, modem.budget, min_frame_bytes, max_frame_bytes);
-        Self { bps: modem.bps, pacer, max_frame_bytes, last_arrival_at: now, drained_at: now }
+        Self {
+            bps: modem.bps,
+            pacer,
+            max_frame_bytes,
+            last_arrival_at: now,
+            drained_at: now,
+            transmit_queue: TransmitQueue::default(),
+        }
     }
 
     pub fn get_airtime_s(&self, wire_bytes: usize) -> f64 {

@@ -82,6 +82,10 @@ impl Pacer {
         self.ready_at
     }
 
+    pub fn postpone_offers(&mut self, until: Instant) {
+        self.ready_at = self.ready_at.max(until);
+    }
+
     pub fn get_available_bytes(&self, now: Instant) -> usize {
         self.buckets.iter().map(|bucket| bucket.get_tokens(now) as usize).min().unwrap_or(0)
     }

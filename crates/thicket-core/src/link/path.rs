@@ -5,6 +5,7 @@ use super::liveness::MAX_RECEIVE_QUEUE_S;
 use super::rate::{RateEstimator, RoundTrip};
 use super::send_window::SentFrame;
 use super::throttle::Throttle;
+use super::transmit_queue::TransmitQueue;
 use crate::config::{LinkConfig, MIN_MTU_BYTES};
 use crate::time::Instant;
 use crate::wire::control::ModemSharing;
@@ -14,6 +15,8 @@ use crate::wire::frame::AcknowledgementDelay;
 const EMPTY_FRAME_BYTES: usize = 11;
 /// The datagram length of a frame with one or two messages.
 const TYPICAL_FRAME_BYTES: usize = 45;
+/// The assumed length of a full frame on another link of the peer, with an overhead that this link may not have.
+const FULL_FRAME_BYTES: usize = 270;
 /// The mean space at the end of a full frame that the next message does not fit into.
 const UNFILLED_BYTES: usize = 12;
 const ORDINARY_MTU_BYTES: usize = 200;
@@ -75,6 +78,10 @@ pub struct PathEstimate {
     peer_queue_at: Option<Instant>,
     /// When the queue that the last round trip showed on a half-duplex link has been sent.
     half_duplex_drained_at: Instant,
+    /// The state of this node's shared modem when the latest frame was begun.
+    pub(super) transmit_queue: TransmitQueue,
+    /// The state of that modem when a frame was offered, and how long its round trip shows it to have waited there.
+    pub(super) transmit_wait: Option<(TransmitQueue, f64)>,
     pub(super) throttle: Throttle,
     pub(super) rate: RateEstimator,
     /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a queue.
@@ -104,6 +111,8 @@ impl PathEstimate {
             endpoint_delay_s: 0.0,
             peer_queue_at: None,
             half_duplex_drained_at: Instant::default(),
+            transmit_queue: TransmitQueue::default(),
+            transmit_wait: None,
             throttle: Throttle::default(),
             rate: RateEstimator::new(nominal_bps),
             bps: nominal_bps,
@@ -308,6 +317,11 @@ impl PathEstimate {
         (peer_frames_s - self.get_nominal_airtime_s(self.get_target_frame_bytes())).max(self.endpoint_delay_s)
     }
 
+    /// Returns the time that the peer's shared modem needs to send a full frame on each of its links.
+    pub fn get_longest_peer_round_s(&self) -> f64 {
+        self.get_modem_cycles_s(FULL_FRAME_BYTES.max(self.config.mtu_bytes))[1]
+    }
+
     pub fn had_peer_queue(&self, now: Instant) -> bool {
         self.peer_queue_at.is_some_and(|time| now.get_seconds_since(time) < PEER_QUEUE_MEMORY_S)
     }
@@ -339,10 +353,14 @@ impl PathEstimate {
     /// Records a datagram of the peer that is not a copy of an earlier one.
     pub fn record_arrival(&mut self, datagram_bytes: usize, receive_wait_s: f64) {
         (self.peer_frame_bytes, self.receive_wait_s) = ([self.peer_frame_bytes[1], datagram_bytes], receive_wait_s);
-        if self.is_half_duplex() {
-            self.peer_turns_s +=
-                2.0 * self.get_turnaround_s() + self.get_preamble_s() + self.get_peer_airtime_s(datagram_bytes);
-        }
+        self.peer_turns_s += self.compute_turn_s(datagram_bytes);
+    }
+
+    /// Returns the longest time for which a datagram of the peer keeps this node from transmitting on the link.
+    pub fn compute_turn_s(&self, datagram_bytes: usize) -> f64 {
+        self.config.turnaround.map_or(0.0, |turnaround| {
+            2.0 * turnaround.as_secs_f64() + self.get_preamble_s() + self.get_peer_airtime_s(datagram_bytes)
+        })
     }
 
     /// Returns when the queues on the way to the peer are short enough for further content.
@@ -397,7 +415,10 @@ impl PathEstimate {
             self.peer_queue_at = Some(now);
         } else if self.is_half_duplex() {
             // The round trip passed the link's one queue twice, and the peer waits for the other half of it.
-            let queues_s = total_s - f64::from(delay.seconds) - self.receive_wait_s - self.get_response_timeout_s();
+            let queues_s = total_s
+                - f64::from(delay.seconds)
+                - self.receive_wait_s
+                - self.get_response_timeout_s().max(2.0 * self.get_max_latency_s() + 2.0 * self.get_full_frame_s());
             if queues_s > 0.0 {
                 self.half_duplex_drained_at = now.add_seconds(queues_s.min(endpoint_s) / 4.0);
             }
@@ -406,8 +427,12 @@ impl PathEstimate {
         let tolerated_queue_s = if delay.has_receive_queue { TOLERATED_RECEIVE_QUEUE_S } else { 0.0 };
         let min_timeout_s =
             2.0 * self.get_max_latency_s() + MIN_REPORTED_DELAY_S + tolerated_queue_s + TIMEOUT_MARGIN_S;
+        let transmit_wait_s = (total_s - endpoint_s - min_timeout_s).clamp(0.0, frame.transmit_queue.max_wait_s);
+        let transmit_wait_s = if delay.has_receive_queue { 0.0 } else { transmit_wait_s };
+        // On a half-duplex link the acknowledgement has passed the same queue.
+        self.transmit_wait = (transmit_wait_s > 0.0).then_some((frame.transmit_queue, transmit_wait_s / 2.0));
         let sample = RoundTrip {
-            round_trip_s: total_s - endpoint_s,
+            round_trip_s: total_s - endpoint_s - transmit_wait_s,
             nominal_timeout_s: self.get_nominal_timeout_s().max(min_timeout_s),
             has_receive_queue: delay.has_receive_queue,
             is_drained,
@@ -431,11 +456,16 @@ impl PathEstimate {
         self.bps = self.rate.bps;
     }
 
+    fn get_full_frame_s(&self) -> f64 {
+        self.get_nominal_airtime_s(self.config.mtu_bytes.min(FULL_FRAME_BYTES.max(2 * self.get_target_frame_bytes())))
+    }
+
     /// Returns the most that a link with its configured rate adds to the round trip of `frame`, apart from latency.
     fn compute_endpoint_wait_s(&self, frame: &SentFrame, delay: AcknowledgementDelay) -> f64 {
         let airtime_s = if self.is_half_duplex() {
-            // Both directions queue behind the peer's frames, and behind this node's frames that those have displaced.
-            2.0 * (self.peer_turns_s - frame.peer_turns_s)
+            // Both directions queue behind the peer's frames, behind this node's frames that those have displaced,
+            // and behind the one in progress.
+            2.0 * (self.peer_turns_s - frame.peer_turns_s) + self.get_full_frame_s()
         } else {
             self.get_preamble_s() + self.get_peer_airtime_s(self.peer_frame_bytes[1])
         };

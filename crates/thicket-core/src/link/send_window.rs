@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::control_stream::SegmentIndexes;
 use super::parity::ParitySum;
 use super::path::{PathEstimate, SCHEDULING_LAG_S};
+use super::transmit_queue::TransmitQueue;
 use crate::message::Payload;
 use crate::prefetch::prefetch_front;
 use crate::time::Instant;
@@ -37,6 +38,7 @@ pub struct SentFrame {
     pub wire_bytes: usize,
     /// [`PathEstimate::peer_turns_s`] when the frame was offered.
     pub peer_turns_s: f64,
+    pub transmit_queue: TransmitQueue,
     /// When to request an acknowledgement for this frame. Never, unless it has content.
     pub request_at: Instant,
     /// The acknowledgement number in this frame's header.

@@ -425,6 +425,7 @@ impl Session {
             end,
             wire_bytes,
             peer_turns_s: path.peer_turns_s,
+            transmit_queue: path.transmit_queue,
             request_at,
             acknowledgement,
             segments,

@@ -197,14 +197,12 @@ impl Replicator {
         if writer.write_item(&item, SentItem::Answer { answer, is_live, defined_user }, is_resend).is_err() {
             let needs_fragments =
                 |message: &&Arc<Message>| !writer.has_content() || message.payload.bit_count > writer.frame.limit_bits;
-            let is_started = message
-                .as_ref()
-                .filter(needs_fragments)
-                .is_some_and(|message| self.start_transfer(context, link, lane.log, message, is_live));
+            let Some(message) = message.as_ref().filter(needs_fragments) else { return false };
             // Fragments skip no sequence numbers, so without this silence the message would be held for a round trip.
+            let silence = Answer { lane, flow, sequences: sequences.start..sequences.end - 1, message: None };
+            let is_started = (skipped_count == 0 || self.write_answer(context, writer, silence, is_live, false))
+                && self.start_transfer(context, link, lane.log, message, is_live);
             if is_started && skipped_count > 0 {
-                let silence = Answer { lane, flow, sequences: sequences.start..sequences.end - 1, message: None };
-                self.write_answer(context, writer, silence, is_live, false);
                 let channel = self.channels.find_or_add(context, link, lane.log);
                 self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, true);
             }

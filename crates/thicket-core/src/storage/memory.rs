@@ -47,6 +47,11 @@ pub struct MemoryStorage {
 }
 
 impl MemoryStorage {
+    pub fn has_message(&self, id: MessageId) -> bool {
+        let rows = self.logs.get(&id.log).map_or(&[][..], Vec::as_slice);
+        rows.get(find_first_row(rows, id.sequence)).is_some_and(|row| row.sequence == id.sequence)
+    }
+
     /// Returns the committed timeline, oldest entry first.
     pub fn get_timeline(&self) -> &[TimelineEntry] {
         &self.timeline[..self.committed_timeline_length]

@@ -59,7 +59,9 @@ impl Simulator<'_> {
     fn record_arrival(&mut self, arrival: &Arrival, ids: &[MessageId]) {
         for &id in ids {
             intern_id(&mut self.id_strings, id);
-            self.delays.record_arrival(self.now_us, id, arrival, &self.healthy_paths);
+            let has_lineage = self.now_us < self.healthy_paths.end_us
+                && self.get_disk(arrival.to).contents.has_message(MessageId { sequence: 0, ..id });
+            self.delays.record_arrival(self.now_us, id, arrival, has_lineage, &self.healthy_paths);
         }
         let messages: SmallVec<[&str; 16]> = ids.iter().map(|id| &*self.id_strings[id]).collect();
         let event = FrameEvent::Arrive { to: arrival.to, messages: &messages, offered_us: Some(arrival.offered_us) };
@@ -198,6 +200,7 @@ impl Simulator<'_> {
         self.check_failure_verdict(node, transmit.link);
         let serialization_us = compute_serialization_us(wire_bytes, settings.bps);
         let outcome = self.links.offer_frame(self.now_us, link, node, transmit.datagram);
+        self.healthy_paths.record_transmission_end(self.now_us, link, node, self.links.get_busy_until_us(link, node));
         let peer = settings.get_peer(node);
         let is_lost = outcome.drop_reason.is_some() || self.links.is_cut(link, node) || self.get_node(peer).is_none();
         for id in transmit.messages {

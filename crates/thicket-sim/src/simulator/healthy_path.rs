@@ -145,6 +145,14 @@ impl<'a> HealthyPathChecker<'a> {
         transmitter.busy_until_us = transmitter.busy_until_us.max(end_us);
     }
 
+    /// Records when the last frame that `from` offered on `link` really ends. It may have waited for a half-duplex peer.
+    pub(super) fn record_transmission_end(&mut self, now_us: u64, link: usize, from: usize, end_us: u64) {
+        if now_us < self.end_us {
+            let transmitter = self.transmitters.entry(self.get_transmitter_id(link, from)).or_default();
+            transmitter.busy_until_us = transmitter.busy_until_us.max(end_us);
+        }
+    }
+
     /// Returns the time allowed for a hop that lasted for `hop_us` and ended with `arrival`, or `None` if the hop was
     /// not healthy for a message sent at `sent_us`.
     pub(super) fn compute_hop_bound_us(
@@ -253,9 +261,6 @@ impl Simulator<'_> {
     pub(super) fn observe_node(&mut self, node: usize) {
         let (host, checker) = (&self.hosts[node], &mut self.healthy_paths);
         let Some(core) = host.node.as_ref().filter(|_| self.now_us < checker.end_us) else { return };
-        if !core.is_log_sealed() {
-            self.delays.record_unwritten_lineage(self.now_us, node);
-        }
         let trees = core.poll_trees(&mut checker.tree_revisions[node]).unwrap_or_default();
         for (tree, observed) in trees.into_iter().zip(&mut checker.tree_nodes[node]) {
             let parent_link = tree.parent.map(|link| host.link_indexes[link.0]);
@@ -266,12 +271,17 @@ impl Simulator<'_> {
         }
     }
 
-    /// Checks that `node` does not take a working link as failed, which would exempt its paths from the bound.
+    /// Checks that `node` does not take a working session as failed, which would exempt its paths from the bound.
     pub(super) fn check_failure_verdict(&mut self, node: usize, link_id: LinkId) {
         let (checker, link) = (&self.healthy_paths, self.hosts[node].link_indexes[link_id.0]);
+        let is_peer_responsive = |node: usize| {
+            let link_id = LinkId(self.hosts[node].link_indexes.partition_point(|&index| index < link));
+            self.get_node(node)?.is_peer_responsive(link_id)
+        };
         if self.now_us < checker.end_us
             && checker.is_link_eligible[link]
-            && self.get_node(node).is_some_and(|core| core.is_peer_unresponsive(link_id))
+            && is_peer_responsive(node) == Some(false)
+            && is_peer_responsive(self.scenario.links[link].get_peer(node)).is_some()
             && !checker.receiver_waits.is_congested(self.now_us, link)
         {
             let (node, link) = (&self.scenario.nodes[node].name, &self.scenario.links[link].name);
