@@ -23,6 +23,7 @@ impl Engine {
         self.links.activate_link(link);
         if reception.is_new_session {
             self.forget_peer(now, link);
+            self.links.cancel_release(link);
             self.links.enqueue_record(
                 link,
                 Record::Hello { wire_version: WIRE_VERSION, federation_digest: self.config.federation.digest },

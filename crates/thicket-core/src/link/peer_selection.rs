@@ -52,6 +52,12 @@ impl Links {
         }
     }
 
+    /// A `Release` belongs to its session. A peer that has started another one needs it.
+    pub fn cancel_release(&mut self, link: LinkId) {
+        self.selection.releasing.remove(&link);
+        self.selection.released_by_peer.remove(&link);
+    }
+
     pub fn handle_release(&mut self, link: LinkId) {
         self.selection.released_by_peer.insert(link);
     }
