@@ -53,6 +53,13 @@ pub(crate) fn sum_counts(records: &[Record]) -> u64 {
     records.iter().map(|record| COUNT_LEVELS[usize::from(record[0]) % COUNT_LEVELS.len()]).sum()
 }
 
+/// Splits `records`, whose counts sum to `total`, before token `middle`. Returns both parts and their sums.
+pub(crate) fn split_records(records: &[Record], total: u64, middle: usize) -> ([&[Record]; 2], [u64; 2]) {
+    let (lower, upper) = records.split_at(records.partition_point(|record| get_token(record) < middle));
+    let lower_total = if lower.len() <= upper.len() { sum_counts(lower) } else { total - sum_counts(upper) };
+    ([lower, upper], [lower_total, total - lower_total])
+}
+
 fn get_bucket(table: &[Record], bucket_index: usize) -> Option<&[Record]> {
     let (starts, records) = table.split_at_checked(INDEX_LENGTH)?;
     let [start, end] = [bucket_index, bucket_index + 1].map(|index| u32::from_le_bytes(starts[index]) as usize);
@@ -73,7 +80,10 @@ pub(crate) fn validate_table(table: &[Record]) -> Result<(), FormatError> {
 pub(crate) fn find_table_records<'a>(table: &'a [Record], text: &[u8], context: Context) -> &'a [Record] {
     let hash = hash_context(text, context);
     let (bucket, check) = (get_bucket(table, (hash >> 32) as usize).unwrap_or_default(), hash as u32 >> CHECK_SHIFT);
-    let find_start = |check: u32| bucket.partition_point(|&record| u32::from_le_bytes(record) >> CHECK_SHIFT < check);
+    // A binary search would wait for one cache miss after another.
+    let find_start = |check: u32| {
+        bucket.iter().map(|&record| u32::from(u32::from_le_bytes(record) >> CHECK_SHIFT < check)).sum::<u32>() as usize
+    };
     &bucket[find_start(check)..find_start(check + 1)]
 }
 

@@ -55,17 +55,21 @@ impl<'a> Predictor<'a> {
             Some(&context) => counts::find_table_records(self.sections.table, &self.text, context),
             None => &recent_records[index - TABLE_CONTEXTS.len()],
         });
+        let mut totals = contexts.map(counts::sum_counts);
         let (mut start, mut end) = (0, cumulative_weights.len() - 1);
         while end - start > 1 {
             let middle = (start + end) / 2;
-            let halves = contexts
-                .map(|records| records.split_at(records.partition_point(|record| counts::get_token(record) < middle)));
+            let (mut halves, mut counts) = ([[&[][..]; 2]; CONTEXT_COUNT], [[0; 2]; CONTEXT_COUNT]);
+            for (index, records) in contexts.iter().enumerate().filter(|(_, records)| !records.is_empty()) {
+                (halves[index], counts[index]) = counts::split_records(records, totals[index], middle);
+            }
             let network_logit = compute_log2(cumulative_weights[middle] - cumulative_weights[start])
                 - compute_log2(cumulative_weights[end] - cumulative_weights[middle]);
-            let counts = halves.map(|(lower, upper)| [counts::sum_counts(lower), counts::sum_counts(upper)]);
             self.mixer_input.compute_features(self.classify_decision(start, end), network_logit, &counts);
             let bit = code_bit((middle - start) as Token, &self.mixer_input);
-            contexts = halves.map(|(lower, upper)| if bit { upper } else { lower });
+            for index in 0..CONTEXT_COUNT {
+                (contexts[index], totals[index]) = (halves[index][usize::from(bit)], counts[index][usize::from(bit)]);
+            }
             (start, end) = if bit { (middle, end) } else { (start, middle) };
         }
         self.history.push(start as Token);
