@@ -263,6 +263,11 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().map(|engine| engine.forest.get_status()).unwrap_or_default()
     }
 
+    /// Returns [`Status::is_catching_up`] without the cost of a whole status.
+    pub fn is_catching_up(&self) -> bool {
+        self.engine.as_ref().is_ok_and(|engine| engine.is_catching_up())
+    }
+
     pub fn get_storage(&self) -> &S {
         &self.store.storage
     }

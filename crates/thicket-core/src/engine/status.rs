@@ -6,12 +6,16 @@ use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
 use crate::time::Instant;
 
 impl Engine {
+    pub fn is_catching_up(&self) -> bool {
+        !self.logs.is_sealed() || self.catch_up.is_active()
+    }
+
     pub fn get_status(&self, now: Instant) -> Status {
         let missing_count = self.logs.count_missing();
         Status {
             links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
             trees: self.forest.get_status(),
-            is_catching_up: !self.logs.is_sealed() || self.catch_up.is_active(),
+            is_catching_up: self.is_catching_up(),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
             unsent_count: self.admission.backlog.count_messages(),

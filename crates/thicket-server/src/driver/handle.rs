@@ -72,7 +72,7 @@ impl NodeHandle {
         Ok(self.call_driver(|driver, now| operation(&driver.node, now)).await?.0)
     }
 
-    /// Returns the events from now on, each after its commit. A receiver that lags reads the timeline instead.
+    /// Returns later events except `HintsDropped`, each after its commit. A receiver that lags reads the timeline.
     pub fn subscribe_events(&self) -> broadcast::Receiver<Event> {
         self.events.upgrade().map_or_else(|| broadcast::channel(1).1, |events| events.subscribe())
     }

@@ -169,8 +169,11 @@ impl Driver {
                     self.unknown_text_model = Some(message.text_model);
                 }
             }
-            // Sending fails only if there is no subscriber.
-            drop(self.events.send(event));
+            // Dropped hints are frequent and only counted, so they do not wake the subscribers.
+            if !matches!(event, Event::HintsDropped(_)) {
+                // Sending fails only if there is no subscriber.
+                drop(self.events.send(event));
+            }
         }
     }
 

@@ -118,9 +118,13 @@ impl Service {
         let _guard = self.publishing_lock.lock().await;
         loop {
             let end = self.feed.borrow().end;
-            let page = self.read_page(PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT)).await?;
-            // Read after the page, so that no client gets an entry that was saved after it lost access.
-            let account_version = self.read_database(|_, connection| get_access_version(connection)).await?;
+            // Both are from one snapshot, so no client gets an entry that was saved after it lost access.
+            let snapshot = self.read_database(move |service, connection| {
+                let page = service.query_page(connection, &PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT))?;
+                Ok((page, get_access_version(connection)?))
+            });
+            let (page, account_version) = snapshot.await?;
+            let page = page?;
             let directory_version = self.get_directory_version();
             self.feed.send_if_modified(|feed| {
                 let previous = (feed.end, feed.access_version);

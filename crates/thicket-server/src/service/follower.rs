@@ -24,11 +24,13 @@ struct Follower {
     forwarded_ids: BTreeSet<MessageId>,
     /// The position of the last body that was written to the cache.
     cached_position: u64,
+    /// Whether the database may have changed since the feed last read it.
+    is_feed_stale: bool,
 }
 
 pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Event>) {
     let shutdown = service.context.shutdown.clone();
-    let mut follower = Follower { service, forwarded_ids: BTreeSet::new(), cached_position: 0 };
+    let mut follower = Follower { service, forwarded_ids: BTreeSet::new(), cached_position: 0, is_feed_stale: true };
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut was_failing = false;
@@ -39,17 +41,19 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
             event = events.recv() => {
                 match event {
                     Ok(event) => follower.handle_event(event),
-                    Err(RecvError::Lagged(_)) => {}
+                    Err(RecvError::Lagged(_)) => follower.is_feed_stale = true,
                     Err(RecvError::Closed) => break,
                 }
                 false
             }
         };
         for _ in 0..events.len() {
-            if let Ok(event) = events.try_recv() {
-                follower.handle_event(event);
+            match events.try_recv() {
+                Ok(event) => follower.handle_event(event),
+                Err(_) => follower.is_feed_stale = true,
             }
         }
+        follower.is_feed_stale |= is_tick;
         let mut result = follower.publish_changes().await;
         if is_tick {
             result = result.and(follower.run_tick().await);
@@ -64,6 +68,7 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
 
 impl Follower {
     fn handle_event(&mut self, event: Event) {
+        self.is_feed_stale |= matches!(event, Event::Shown(..) | Event::Gap(_) | Event::Forwarded(_));
         match event {
             Event::Shown(message, _) => self.service.clear_typing(&message),
             Event::Held(message) if message.kind == MessageKind::Text => {
@@ -76,14 +81,17 @@ impl Follower {
     }
 
     async fn publish_changes(&mut self) -> Result<()> {
-        self.service.publish_timeline().await?;
+        if self.is_feed_stale {
+            self.service.publish_timeline().await?;
+            self.is_feed_stale = false;
+        }
         self.service.update_changed_subscriptions().await?;
         self.write_pending_rows(BODY_BATCH_COUNT).await
     }
 
     async fn run_tick(&mut self) -> Result<()> {
         self.service.expire_hints();
-        let is_catching_up = self.service.fetch_status().await?.catching_up;
+        let is_catching_up = self.service.context.node.inspect(|node, _| node.is_catching_up()).await?;
         if is_catching_up != self.service.is_catching_up() {
             self.service.feed.send_modify(|feed| feed.is_catching_up = is_catching_up);
             self.service.publish_notice(Notice::CatchingUp(is_catching_up));

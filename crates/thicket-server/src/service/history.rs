@@ -54,11 +54,14 @@ impl Service {
     }
 
     pub(super) async fn read_page(self: &Arc<Self>, query: PageQuery) -> Result<Page> {
-        let page = self.read_database(move |service, connection| match query.from {
+        self.read_database(move |service, connection| service.query_page(connection, &query)).await?
+    }
+
+    pub(super) fn query_page(&self, connection: &Connection, query: &PageQuery) -> rusqlite::Result<Result<Page>> {
+        match query.from {
             Some(cursor) if !timeline::is_cursor_valid(connection, cursor)? => Ok(Err(Error::StaleCursor(cursor))),
-            _ => service.collect_page(connection, &query).map(Ok),
-        });
-        page.await?
+            _ => self.collect_page(connection, query).map(Ok),
+        }
     }
 
     fn collect_page(&self, connection: &Connection, query: &PageQuery) -> rusqlite::Result<Page> {

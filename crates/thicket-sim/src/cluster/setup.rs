@@ -20,7 +20,7 @@ use super::ports::{PortReservation, reserve_ports};
 use super::{ClusterOptions, RunSettings};
 use crate::emulator::{Endpoint, Proxies};
 use crate::node_config::build_node_configs;
-use crate::scenario::Scenario;
+use crate::scenario::{FaultKind, NodeFault, Scenario};
 
 /// The part of a scenario that one host runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +75,10 @@ impl Setup {
 
         let (event_sender, client_events) = mpsc::unbounded_channel();
         let (http_client, token) = (create_http_client()?, generate_token());
+        // A node reads its fault file for every input, which would inflate the reported CPU time.
+        let needs_fault_file = scenario.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Node { fault: NodeFault::DiskFull | NodeFault::ClockJump { .. }, .. })
+        });
         let mut nodes = BTreeMap::new();
         for (node, port) in share.iter_nodes(scenario).zip(&ports) {
             let name = &scenario.nodes[node].name;
@@ -87,7 +91,7 @@ impl Setup {
             config.testing = TestingConfig {
                 time_scale: options.time_scale,
                 trace_file: Some(files.trace.clone()),
-                fault_file: Some(files.faults.clone()),
+                fault_file: needs_fault_file.then(|| files.faults.clone()),
             };
             config.save(&files.config)?;
             let client = NodeClient::new(node, http_client.clone(), port.address, &token, event_sender.clone());
