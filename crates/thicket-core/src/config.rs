@@ -50,7 +50,9 @@ pub struct LinkConfig {
 
 impl LinkConfig {
     pub fn get_wire_bytes(&self, datagram_bytes: usize) -> usize {
-        (datagram_bytes + self.frame_overhead_bytes).next_multiple_of(self.block_bytes)
+        let bytes = datagram_bytes + self.frame_overhead_bytes;
+        // Every estimate calls this, so the usual block size avoids the division.
+        if self.block_bytes <= 1 { bytes } else { bytes.next_multiple_of(self.block_bytes) }
     }
 }
 

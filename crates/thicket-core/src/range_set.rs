@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use crate::prefetch::prefetch_value;
+
 /// The end of a range that has no upper bound. It is never a valid sequence number.
 pub(crate) const OPEN_END: u32 = u32::MAX;
 
@@ -39,6 +41,10 @@ impl RangeSet {
         self.0.chunks_exact(2).map(|pair| pair[0]..pair[1])
     }
 
+    pub fn prefetch_end(&self) {
+        self.0.last().map(prefetch_value);
+    }
+
     pub fn get_first(&self) -> Option<Range<u32>> {
         self.iter().next()
     }
@@ -54,7 +60,7 @@ impl RangeSet {
     /// Returns the maximal range that contains `value`.
     pub fn find_range(&self, value: u32) -> Option<Range<u32>> {
         let boundaries = self.0.as_slice();
-        let index = boundaries.partition_point(|&boundary| boundary <= value);
+        let index = count_boundaries(boundaries, |boundary| boundary <= value);
         (index % 2 == 1).then(|| boundaries[index - 1]..boundaries[index])
     }
 
@@ -74,8 +80,8 @@ impl RangeSet {
         if range.is_empty() {
             return;
         }
-        let mut replaced = self.0.partition_point(|&boundary| boundary < range.start)
-            ..self.0.partition_point(|&boundary| boundary <= range.end);
+        let mut replaced = count_boundaries(&self.0, |boundary| boundary < range.start)
+            ..count_boundaries(&self.0, |boundary| boundary <= range.end);
         // A value is a member if an odd number of boundaries precedes it.
         for (preceding_count, boundary) in [(replaced.start, range.start), (replaced.end, range.end)] {
             if (preceding_count % 2 == 1) != is_member {
@@ -126,8 +132,8 @@ impl RangeSet {
         // `other` is often a long history, of which only the part that overlaps `self` matters.
         if !is_member(false, true) {
             let span = self.get_span();
-            other = &other[..other.partition_point(|&boundary| boundary < span.end).next_multiple_of(2)];
-            other = &other[other.partition_point(|&boundary| boundary <= span.start) / 2 * 2..];
+            other = &other[..count_boundaries(other, |boundary| boundary < span.end).next_multiple_of(2)];
+            other = &other[count_boundaries(other, |boundary| boundary <= span.start) / 2 * 2..];
         }
         while let Some(&boundary) = own.first().into_iter().chain(other.first()).min() {
             own = &own[usize::from(own.first() == Some(&boundary))..];
@@ -137,6 +143,16 @@ impl RangeSet {
             }
         }
         Self(merged)
+    }
+}
+
+/// Returns the length of the prefix of `boundaries` for which `is_before` holds. Most searches end among the newest
+/// sequence numbers, and then read only the last cache line.
+fn count_boundaries(boundaries: &[u32], is_before: impl Fn(u32) -> bool) -> usize {
+    let (older, newest) = boundaries.split_at(boundaries.len().saturating_sub(4));
+    match newest.iter().filter(|&&boundary| is_before(boundary)).count() {
+        0 => older.partition_point(|&boundary| is_before(boundary)),
+        count => older.len() + count,
     }
 }
 

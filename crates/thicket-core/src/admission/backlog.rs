@@ -61,6 +61,7 @@ impl Backlog {
 
     pub fn remove_forwarded(&mut self, logs: &Logs, replicator: &Replicator) {
         self.messages_by_log.retain(|&log, messages| {
+            replicator.prefetch_channels(log);
             let forwarded_end = replicator.find_forwarded_end(logs, log);
             while let Some(UnsentMessage { bit_count, user, .. }) =
                 messages.pop_front_if(|unsent| unsent.sequence < forwarded_end)

@@ -198,6 +198,7 @@ impl Hints {
         reader: &mut BitReader,
     ) -> DecodeResult<()> {
         while let Some(HintItem { code, origin, age_steps, user }) = HintItem::decode(reader)? {
+            context.forest.prefetch_tree(context.config.federation.get_tree(origin, 0), link);
             let kind = match code {
                 HintCode::Typing(room) => HintKind::Typing(resolve_room(context, link, room)?),
                 HintCode::Presence(presence) => HintKind::Presence(presence),

@@ -34,6 +34,7 @@ use peer_selection::PeerSelection;
 use rand_chacha::ChaCha12Rng;
 pub use receive_window::RECEIVE_WINDOW_FRAMES;
 pub use session::FrameBuilder;
+use smallvec::SmallVec;
 
 use crate::config::Config;
 use crate::message::LinkId;
@@ -65,7 +66,7 @@ pub struct Links {
     /// Counts the mutable accesses to `modems`.
     modem_version: u64,
     /// The links that have a session or try to get one; see `peer_selection`.
-    active: Vec<LinkId>,
+    active: SmallVec<[LinkId; 8]>,
     selection: PeerSelection,
 }
 
@@ -82,7 +83,7 @@ impl Links {
             modems,
             cached_turns,
             modem_version: 0,
-            active: Vec::new(),
+            active: SmallVec::new(),
             selection: PeerSelection::new(now),
         }
     }

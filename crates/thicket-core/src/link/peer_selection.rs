@@ -138,7 +138,7 @@ impl Links {
         for &link in links {
             if self[link].dial_count > MAX_DIAL_COUNT {
                 self[link].dial_count = 0;
-                self.active.retain(|&other| other != link);
+                self.active.retain(|other| *other != link);
             }
         }
         for _ in 0..target_count.saturating_sub(self.count_active(links)).max(should_explore.into()) {

@@ -1,6 +1,7 @@
 //! What replication reads for each kind of event; see [`crate::prefetch`].
 
 use super::compression::FlowTarget;
+use super::scheduler::LaneKey;
 use super::sending::SentItem;
 use super::{Context, Replicator};
 use crate::log::LogIndex;
@@ -39,6 +40,7 @@ impl Replicator {
         context.logs.prefetch_origin(target.log);
         context.forest.prefetch_tree(context.get_tree(target.log, target.replica), link);
         context.store.storage.prefetch_log(context.logs[target.log].id);
+        self.list_channels(target.log).iter().for_each(|channel| channel.peer_holds.prefetch_end());
     }
 
     pub(super) fn prefetch_for_outcome(&self, link: LinkId, item: &SentItem) {
@@ -49,12 +51,19 @@ impl Replicator {
         answer.message.as_ref().map(|message| message.payload.bytes.as_slice()).map(prefetch_value);
     }
 
-    pub(super) fn prefetch_log(&self, context: &Context, log: LogIndex) {
+    pub(super) fn prefetch_for_answer(&self, context: &Context, link: LinkId, lane: LaneKey) {
+        self.prefetch_log(context, lane.log);
+        let (Some(peer), Some(channel)) = (&self.peers.0[link.0], self.find_channel(lane.log, link)) else { return };
+        channel.lanes[lane.replica].outgoing.iter().for_each(|flow| peer.compressor.prefetch_flow(flow.index));
+        channel.peer_holds.prefetch_end();
+    }
+
+    fn prefetch_log(&self, context: &Context, log: LogIndex) {
         prefetch_value(&context.logs[log]);
         self.prefetch_channels(log);
     }
 
-    fn prefetch_channels(&self, log: LogIndex) {
+    pub fn prefetch_channels(&self, log: LogIndex) {
         self.channels.0.get(log).map(Vec::as_slice).map(prefetch_value);
     }
 }

@@ -12,7 +12,7 @@ impl Replicator {
         self.channels.0.get(log).map_or(&[], Vec::as_slice)
     }
 
-    fn find_channel(&self, log: LogIndex, link: LinkId) -> Option<&Channel> {
+    pub(super) fn find_channel(&self, log: LogIndex, link: LinkId) -> Option<&Channel> {
         self.list_channels(log).iter().find(|channel| channel.link == link)
     }
 

@@ -14,11 +14,15 @@ impl Forest {
         let tree = &self.trees[index];
         prefetch_value(&tree.children);
         prefetch_value(&tree.interest);
+        self.traffic.prefetch_tree(index);
         prefetch_value(&tree.parent);
         prefetch_value(&tree.previous_parent);
         self.neighbors.get(&link).map(|neighbor| &neighbor.grafts[index]).map(prefetch_value);
         prefetch_value(&*tree.rooms);
-        tree.children.prefetch_entries();
+        tree.children.values().for_each(|child| {
+            prefetch_value(&child.rooms);
+            prefetch_value(&child.interest);
+        });
     }
 
     pub fn prefetch_tree_links(&self) {

@@ -82,6 +82,10 @@ impl TrafficEstimate {
         prefetch_value(self.trees.as_slice());
     }
 
+    pub fn prefetch_tree(&self, tree: usize) {
+        prefetch_value(&self.trees[tree]);
+    }
+
     fn get_rate_mut(&mut self, room: RoomId) -> &mut RoomRate {
         match room.get_configured_index() {
             Some(index) => &mut self.configured[index],

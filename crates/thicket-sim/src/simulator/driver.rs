@@ -7,6 +7,7 @@ use thicket_core::{
     RoomId, SendError, Transmit, prefetch_value,
 };
 
+use super::observations::Observation;
 use super::{SimulationError, Simulator};
 use crate::history::{self, FrameEvent, FrameRecord, HistoryEvent};
 use crate::link_model::{Arrival, compute_serialization_us};
@@ -22,7 +23,7 @@ const MAX_EVENTS_PER_SECOND: u32 = 50_000;
 impl Simulator<'_> {
     pub(super) fn process_arrival(&mut self) -> Result<(), SimulationError> {
         if let Some(frame) = self.links.peek_frame() {
-            self.prefetch_link(frame.link);
+            self.links.prefetch_link(frame.link);
             prefetch_value(frame.datagram.as_slice());
             prefetch_value(&self.hosts[frame.to]);
             prefetch_value(self.hosts[frame.to].link_indexes.as_slice());
@@ -51,12 +52,15 @@ impl Simulator<'_> {
         if let Some(ids) = core.handle_datagram(Instant::from_micros(self.now_us), link_id, &arrival.datagram)
             && !(arrival.is_duplicate && ids.is_empty())
         {
-            self.record_arrival(arrival, &ids);
+            self.add_observation(Observation::Arrival(
+                Arrival { datagram: Vec::new(), ..*arrival },
+                SmallVec::from_slice(&ids),
+            ));
         }
         self.flush_node(arrival.to)
     }
 
-    fn record_arrival(&mut self, arrival: &Arrival, ids: &[MessageId]) {
+    pub(super) fn record_arrival(&mut self, arrival: &Arrival, ids: &[MessageId]) {
         for &id in ids {
             intern_id(&mut self.id_strings, id);
             let has_lineage = self.now_us < self.healthy_paths.end_us
@@ -108,7 +112,7 @@ impl Simulator<'_> {
         let Some(line) = self.blocked_lines.pop_front() else { return };
         let action = &self.scenario.workload[line];
         if matches!(action.kind, ActionKind::Message { .. }) {
-            self.recorder.record_history(self.now_us, HistoryEvent::Error { node: action.node, line });
+            self.add_observation(Observation::History(HistoryEvent::Error { node: action.node, line }));
         }
     }
 
@@ -146,19 +150,17 @@ impl Simulator<'_> {
         });
         match result {
             Some(Ok(id)) => {
-                self.delays.record_send(id, self.scenario.workload[line].at_us, self.now_us, member_count);
-                let message_id = intern_id(&mut self.id_strings, id);
-                self.recorder.record_history(self.now_us, HistoryEvent::Ack { node, line, message_id });
+                self.add_observation(Observation::Send { line, id, member_count });
                 self.flush_node(node)
             }
             Some(Err(SendError::Busy { .. })) => {
                 // The `shedding` record that this send caused precedes its reply.
                 self.flush_node(node)?;
-                self.recorder.record_history(self.now_us, HistoryEvent::Busy { node, line });
+                self.add_observation(Observation::History(HistoryEvent::Busy { node, line }));
                 Ok(())
             }
             Some(Err(_)) | None => {
-                self.recorder.record_history(self.now_us, HistoryEvent::Error { node, line });
+                self.add_observation(Observation::History(HistoryEvent::Error { node, line }));
                 self.flush_node(node)
             }
         }
@@ -177,10 +179,10 @@ impl Simulator<'_> {
         }
         while let Some(event) = self.hosts[node].node.as_mut().and_then(Node::poll_event) {
             match &mut self.event_filter {
-                Some(filter) => {
-                    filter(self.now_us, node, event).into_iter().for_each(|event| self.record_event(node, event))
-                }
-                None => self.record_event(node, event),
+                Some(filter) => filter(self.now_us, node, event)
+                    .into_iter()
+                    .for_each(|event| self.add_observation(Observation::Event { node, event })),
+                None => self.add_observation(Observation::Event { node, event }),
             }
         }
         let timeout = self.get_node(node).map_or(Instant::NEVER, Node::poll_timeout);
@@ -190,25 +192,32 @@ impl Simulator<'_> {
 
     fn offer_frame(&mut self, node: usize, transmit: Transmit) {
         let link = self.hosts[node].link_indexes[transmit.link.0];
-        self.prefetch_link(link);
-        let event = FrameEvent::Offer { from: node, bytes: transmit.datagram.len() };
-        self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link, event });
-        let settings = &self.scenario.links[link];
+        self.links.prefetch_link(link);
+        self.add_observation(Observation::FrameOffer { link, from: node, bytes: transmit.datagram.len() });
+        let settings = &self.links.get_links()[link];
         let wire_bytes = settings.get_wire_bytes(transmit.datagram.len());
         let frame_interval_s = self.get_node(node).map_or(0.0, |core| core.get_frame_interval_s(transmit.link));
         self.healthy_paths.record_offer(self.now_us, link, node, wire_bytes, frame_interval_s);
-        self.check_failure_verdict(node, transmit.link);
         let serialization_us = compute_serialization_us(wire_bytes, settings.bps);
+        let peer = settings.get_peer(node);
+        self.check_failure_verdict(node, transmit.link);
         let outcome = self.links.offer_frame(self.now_us, link, node, transmit.datagram);
         self.healthy_paths.record_transmission_end(self.now_us, link, node, self.links.get_busy_until_us(link, node));
-        let peer = settings.get_peer(node);
         let is_lost = outcome.drop_reason.is_some() || self.links.is_cut(link, node) || self.get_node(peer).is_none();
         for id in transmit.messages {
-            self.delays.record_offer(self.now_us, id, peer, (!is_lost).then_some(serialization_us));
+            let serialization_us = (!is_lost).then_some(serialization_us);
+            self.add_observation(Observation::MessageOffer { id, to: peer, serialization_us });
         }
     }
 
-    fn record_event(&mut self, node: usize, event: Event) {
+    pub(super) fn record_send(&mut self, line: usize, id: MessageId, member_count: usize) {
+        let node = self.scenario.workload[line].node;
+        self.delays.record_send(id, self.scenario.workload[line].at_us, self.now_us, member_count);
+        let message_id = intern_id(&mut self.id_strings, id);
+        self.recorder.record_history(self.now_us, HistoryEvent::Ack { node, line, message_id });
+    }
+
+    pub(super) fn record_event(&mut self, node: usize, event: Event) {
         match event {
             Event::Shown(message, _) if message.kind == MessageKind::Directory => {
                 self.healthy_paths.record_room_change(self.now_us, node);
@@ -247,11 +256,6 @@ impl Simulator<'_> {
             recovered: delivery == Delivery::Recovered,
         };
         self.recorder.record_history(self.now_us, HistoryEvent::Deliver(delivery));
-    }
-
-    fn prefetch_link(&self, link: usize) {
-        prefetch_value(&self.scenario.links[link]);
-        self.links.prefetch_link(link);
     }
 
     fn count_activity(&mut self, node: usize) -> Result<(), SimulationError> {

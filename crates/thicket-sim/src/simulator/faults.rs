@@ -5,6 +5,7 @@ use std::mem;
 use rand::RngExt;
 use thicket_core::{ConfigError, Instant, MemoryStorage, Node};
 
+use super::observations::Observation;
 use super::{Disk, SimulationError, Simulator};
 use crate::fault_schedule::{FaultPhase, FaultStep};
 use crate::history::HistoryEvent;
@@ -25,7 +26,7 @@ impl Simulator<'_> {
                 return Ok(());
             }
             FaultPhase::Start => {
-                self.recorder.record_history(self.now_us, HistoryEvent::Fault { index, node });
+                self.add_observation(Observation::History(HistoryEvent::Fault { index, node }));
                 self.links.start_fault(index, &self.scenario.faults[index].kind);
             }
             FaultPhase::End => self.links.end_fault(self.now_us, index),

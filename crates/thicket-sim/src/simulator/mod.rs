@@ -8,6 +8,7 @@ mod driver;
 mod faults;
 mod figures;
 mod healthy_path;
+mod observations;
 mod receiver_wait;
 mod text;
 mod totals;
@@ -35,6 +36,7 @@ pub use disk::Disk;
 pub(crate) use figures::add_to_trees;
 pub use figures::{SimulatorFigures, TailLink};
 use healthy_path::HealthyPathChecker;
+use observations::Observation;
 use text::TextCache;
 pub use totals::ProtocolTotals;
 pub use utilization::AirtimeSample;
@@ -123,6 +125,9 @@ pub struct Simulator<'a> {
     text: TextCache<'a>,
     /// The text form of each message ID, so that it is formatted once.
     id_strings: FxHashMap<MessageId, Box<str>>,
+    /// The unrecorded observations with their times. Empty unless `is_batching`.
+    observations: Vec<(u64, Observation)>,
+    is_batching: bool,
     recorder: Recorder<'a>,
     delays: DelayTracer,
     healthy_paths: HealthyPathChecker<'a>,
@@ -178,6 +183,8 @@ impl<'a> Simulator<'a> {
             blocked_lines: VecDeque::new(),
             text: TextCache::new(scenario.get_actions(), options.raw_text),
             id_strings: FxHashMap::default(),
+            observations: Vec::new(),
+            is_batching: false,
             recorder: Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true }),
             delays: DelayTracer::new(scenario),
             healthy_paths,
@@ -242,7 +249,7 @@ impl<'a> Simulator<'a> {
     pub fn run_to_end(&mut self, mut observe: impl FnMut(&mut Self)) -> Result<(), SimulationError> {
         let deadline_us = self.scenario.get_deadline_us();
         loop {
-            self.run_until_time(deadline_us.min(self.now_us + COMPLETION_POLL_INTERVAL_US))?;
+            self.run_batch(deadline_us.min(self.now_us + COMPLETION_POLL_INTERVAL_US))?;
             observe(self);
             if self.now_us >= deadline_us || self.is_complete() {
                 return Ok(());

@@ -1,0 +1,77 @@
+//! Passes what happens in a run to the checker, the files and the delay figures, in batches where possible.
+//!
+//! The nodes evict the state of those from the CPU cache between events, whereas a batch loads it once.
+
+use smallvec::SmallVec;
+use thicket_core::{Event, MessageId};
+
+use super::{SimulationError, Simulator};
+use crate::history::{FrameEvent, FrameRecord, HistoryEvent};
+use crate::link_model::Arrival;
+
+pub(super) enum Observation {
+    Send {
+        line: usize,
+        id: MessageId,
+        member_count: usize,
+    },
+    FrameOffer {
+        link: usize,
+        from: usize,
+        bytes: usize,
+    },
+    MessageOffer {
+        id: MessageId,
+        to: usize,
+        serialization_us: Option<u64>,
+    },
+    /// An arrival without its datagram, and the messages in that datagram.
+    Arrival(Arrival, SmallVec<[MessageId; 2]>),
+    Event {
+        node: usize,
+        event: Event,
+    },
+    History(HistoryEvent<'static>),
+}
+
+impl Simulator<'_> {
+    /// Equivalent to [`Self::run_until_time`], but holds the observations in memory until `time_us`.
+    pub(super) fn run_batch(&mut self, time_us: u64) -> Result<(), SimulationError> {
+        // The healthy-path checker compares each observation with the current state of the nodes.
+        self.is_batching = self.now_us >= self.healthy_paths.end_us;
+        let result = self.run_until_time(time_us);
+        self.is_batching = false;
+        let (end_us, mut observations) = (self.now_us, std::mem::take(&mut self.observations));
+        for (time_us, observation) in observations.drain(..) {
+            self.now_us = time_us;
+            self.record_observation(observation);
+        }
+        (self.now_us, self.observations) = (end_us, observations);
+        result
+    }
+
+    #[inline]
+    pub(super) fn add_observation(&mut self, observation: Observation) {
+        if self.is_batching {
+            self.observations.push((self.now_us, observation));
+        } else {
+            self.record_observation(observation);
+        }
+    }
+
+    fn record_observation(&mut self, observation: Observation) {
+        match observation {
+            Observation::Send { line, id, member_count } => self.record_send(line, id, member_count),
+            Observation::FrameOffer { link, from, bytes } => {
+                let event = FrameEvent::Offer { from, bytes };
+                self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link, event });
+            }
+            Observation::MessageOffer { id, to, serialization_us } => {
+                self.delays.record_offer(self.now_us, id, to, serialization_us)
+            }
+            Observation::Arrival(arrival, ids) => self.record_arrival(&arrival, &ids),
+            Observation::Event { node, event } => self.record_event(node, event),
+            Observation::History(event) => self.recorder.record_history(self.now_us, event),
+        }
+    }
+}
