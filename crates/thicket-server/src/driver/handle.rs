@@ -1,10 +1,11 @@
 //! How other threads reach the node.
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use thicket_core::{Event, Instant, StorageError};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
+use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 
+use super::inputs::InputSender;
 use super::{Clock, Driver, SqliteNode};
 use crate::links::DatagramSink;
 use crate::roster::Roster;
@@ -31,12 +32,10 @@ pub(super) enum Input {
     Stop,
 }
 
-pub(super) type QueuedInput = (Input, OwnedSemaphorePermit);
-
 /// A cloneable handle to the node's thread.
 #[derive(Clone)]
 pub struct NodeHandle {
-    inputs: mpsc::Sender<QueuedInput>,
+    inputs: Arc<InputSender>,
     queue_permits: Arc<Semaphore>,
     events: broadcast::WeakSender<Event>,
     roster: watch::Receiver<Arc<Roster>>,
@@ -44,9 +43,9 @@ pub struct NodeHandle {
 }
 
 impl NodeHandle {
-    pub(super) fn new(driver: &Driver, inputs: mpsc::Sender<QueuedInput>) -> Self {
+    pub(super) fn new(driver: &Driver, inputs: InputSender) -> Self {
         Self {
-            inputs,
+            inputs: Arc::new(inputs),
             queue_permits: Arc::new(Semaphore::new(MAX_QUEUED_INPUTS)),
             events: driver.events.downgrade(),
             roster: driver.roster.subscribe(),
@@ -108,7 +107,7 @@ impl NodeHandle {
     /// Drops `input` if the node's thread has exited.
     async fn send_input(&self, input: Input) {
         let permit = self.queue_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-        drop(self.inputs.send((input, permit)));
+        self.inputs.send_input(input, permit);
     }
 }
 

@@ -4,31 +4,30 @@
 
 mod clock;
 mod handle;
+mod inputs;
 mod roster;
 mod status;
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use clock::Clock;
+use handle::Input;
 pub use handle::{CallError, NodeHandle};
-use handle::{Input, QueuedInput};
+use inputs::{InputReceiver, create_input_channel};
 use thicket_core::{Event, Instant, LinkId, MessageKind, Node, StorageError};
 use thicket_store::SqliteStorage;
 use tokio::sync::{broadcast, watch};
 
 use crate::config::{LoadedFiles, ResolvedConfig};
 use crate::keys::generate_secret;
-use crate::links::LinkSender;
+use crate::links::{LinkSender, UdpSockets};
 use crate::roster::Roster;
 use crate::testing::{InjectedFaults, TraceEvent, TraceWriter};
 
 pub type SqliteNode = Node<SqliteStorage>;
 
-/// The most inputs in one transaction, which bounds the delay of the first.
-const MAX_BATCH_INPUTS: usize = 256;
 const EVENT_CAPACITY: usize = 1024;
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -79,20 +78,16 @@ impl Driver {
     }
 
     /// Returns a handle, and the blocking function that runs the node until the handle stops it.
-    pub fn into_runner(self) -> (NodeHandle, impl FnOnce() -> Result<()> + Send) {
-        let (sender, receiver) = mpsc::channel();
-        (NodeHandle::new(&self, sender), move || self.run_until_stopped(&receiver))
+    pub fn into_runner(self, udp_sockets: UdpSockets) -> Result<(NodeHandle, impl FnOnce() -> Result<()> + Send)> {
+        let (sender, receiver) = create_input_channel(udp_sockets).context("cannot create the node's input channel")?;
+        Ok((NodeHandle::new(&self, sender), move || self.run_until_stopped(receiver)))
     }
 
-    fn run_until_stopped(mut self, inputs: &mpsc::Receiver<QueuedInput>) -> Result<()> {
+    fn run_until_stopped(mut self, mut inputs: InputReceiver) -> Result<()> {
         let mut timeout = Duration::ZERO;
         loop {
-            let first_input = match inputs.recv_timeout(timeout) {
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
-                result => result.ok(),
-            };
-            let batch = first_input.into_iter().chain(inputs.try_iter()).take(MAX_BATCH_INPUTS);
-            if self.process_batch(batch.map(|(input, _permit)| input)) {
+            let batch = inputs.wait_for_batch(timeout).context("cannot wait for the node's inputs")?;
+            if batch.is_none_or(|batch| self.process_batch(batch)) {
                 return Ok(());
             }
             if self.is_roster_stale {

@@ -8,11 +8,11 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
+pub(crate) use udp::UdpSockets;
 
 use crate::config::LinkConfig;
 
-/// Receives the datagrams of all adapters.
+/// Receives the datagrams of the TNCs.
 pub(crate) trait DatagramSink: Clone + Send + Sync + 'static {
     /// `link_index` is an index in `ServerConfig::links`.
     fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) -> impl Future<Output = ()> + Send;
@@ -71,8 +71,8 @@ impl LinkSender {
 /// The receiving halves of all links.
 #[derive(Default)]
 pub(crate) struct Adapters {
-    udp_sockets: udp::UdpSockets,
-    tncs: kiss::Tncs,
+    pub udp_sockets: UdpSockets,
+    pub tncs: kiss::Tncs,
 }
 
 impl Adapters {
@@ -86,10 +86,5 @@ impl Adapters {
         };
         let senders = links.iter().enumerate().map(open_link).collect::<Result<_>>()?;
         Ok((adapters, senders))
-    }
-
-    pub fn spawn_tasks(self, sink: &impl DatagramSink, tasks: &mut JoinSet<Result<()>>) {
-        self.udp_sockets.spawn_tasks(sink, tasks);
-        self.tncs.spawn_tasks(sink, tasks);
     }
 }

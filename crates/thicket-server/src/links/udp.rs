@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tokio::task::JoinSet;
 
-use super::{AdapterState, DatagramSink};
+use super::AdapterState;
 use crate::config::UdpConfig;
 
 pub(crate) struct UdpSender {
@@ -25,15 +26,41 @@ impl UdpSender {
     }
 }
 
-struct SharedSocket {
+pub(crate) struct SharedSocket {
     socket: Arc<UdpSocket>,
     link_indexes: HashMap<SocketAddr, usize>,
     state: Arc<AdapterState>,
 }
 
+impl SharedSocket {
+    /// Reads at most `limit` datagrams without blocking, and yields those of a link with its index.
+    pub fn receive_datagrams(&self, buffer: &mut [u8], limit: usize) -> impl Iterator<Item = (usize, Vec<u8>)> {
+        let mut attempts = 0..limit;
+        std::iter::from_fn(move || {
+            for _ in &mut attempts {
+                match self.socket.recv_from(buffer) {
+                    Ok((length, source)) => match self.link_indexes.get(&source) {
+                        Some(&link_index) => return Some((link_index, buffer[..length].to_vec())),
+                        None => self.state.lock_status().unmatched_datagrams += 1,
+                    },
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                    Err(error) => tracing::debug!(%error, "cannot receive a datagram"),
+                }
+            }
+            None
+        })
+    }
+}
+
+impl AsFd for SharedSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
 /// The sockets by their configured `bind` address.
 #[derive(Default)]
-pub(super) struct UdpSockets(HashMap<SocketAddr, SharedSocket>);
+pub(crate) struct UdpSockets(HashMap<SocketAddr, SharedSocket>);
 
 impl UdpSockets {
     pub fn add_link(&mut self, link_index: usize, config: UdpConfig) -> Result<UdpSender> {
@@ -51,23 +78,7 @@ impl UdpSockets {
         Ok(UdpSender { socket: shared.socket.clone(), remote: config.remote, state: shared.state.clone() })
     }
 
-    pub fn spawn_tasks(self, sink: &impl DatagramSink, tasks: &mut JoinSet<Result<()>>) {
-        for shared in self.0.into_values() {
-            tasks.spawn(receive_datagrams(shared, sink.clone()));
-        }
-    }
-}
-
-async fn receive_datagrams(shared: SharedSocket, sink: impl DatagramSink) -> Result<()> {
-    let socket = tokio::net::UdpSocket::from_std(shared.socket.try_clone()?)?;
-    let mut buffer = vec![0; 65_536];
-    loop {
-        match socket.recv_from(&mut buffer).await {
-            Ok((length, source)) => match shared.link_indexes.get(&source) {
-                Some(&link_index) => sink.deliver_datagram(link_index, buffer[..length].to_vec()).await,
-                None => shared.state.lock_status().unmatched_datagrams += 1,
-            },
-            Err(error) => tracing::debug!(%error, "cannot receive a datagram"),
-        }
+    pub fn iter(&self) -> impl Iterator<Item = &SharedSocket> {
+        self.0.values()
     }
 }

@@ -49,7 +49,7 @@ impl KissSender {
 
 /// The TNCs by their endpoint, each with the sending half of its queue.
 #[derive(Default)]
-pub(super) struct Tncs(HashMap<Endpoint, (Tnc, mpsc::Sender<Vec<u8>>)>);
+pub(crate) struct Tncs(HashMap<Endpoint, (Tnc, mpsc::Sender<Vec<u8>>)>);
 
 impl Tncs {
     pub fn add_link(&mut self, link_index: usize, config: &KissConfig) -> Result<KissSender> {

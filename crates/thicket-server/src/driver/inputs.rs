@@ -1,0 +1,109 @@
+//! Waits for the inputs of the node's thread. That thread reads the UDP sockets itself, so a datagram wakes no other.
+
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::mpsc::{self, TryRecvError};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::handle::Input;
+use crate::links::UdpSockets;
+
+/// The most inputs that one transaction takes from the queue, and from each socket. It bounds the delay of the first.
+const MAX_BATCH_INPUTS: usize = 256;
+const MAX_UDP_DATAGRAM_BYTES: usize = 65_536;
+
+type QueuedInput = (Input, OwnedSemaphorePermit);
+
+pub(super) struct InputSender {
+    queue: mpsc::Sender<QueuedInput>,
+    wake_socket: UnixStream,
+}
+
+impl InputSender {
+    /// Drops `input` if the node's thread has exited. `permit` is released when that thread takes `input`.
+    pub fn send_input(&self, input: Input, permit: OwnedSemaphorePermit) {
+        drop(self.queue.send((input, permit)));
+        // If the socket is full, its earlier bytes wake the thread.
+        drop((&self.wake_socket).write_all(&[0]));
+    }
+}
+
+pub(super) struct InputReceiver {
+    queue: mpsc::Receiver<QueuedInput>,
+    wake_socket: UnixStream,
+    udp_sockets: UdpSockets,
+    buffer: Vec<u8>,
+}
+
+pub(super) fn create_input_channel(udp_sockets: UdpSockets) -> io::Result<(InputSender, InputReceiver)> {
+    let ((sender, receiver), (writer, reader)) = (mpsc::channel(), UnixStream::pair()?);
+    [&writer, &reader].iter().try_for_each(|socket| socket.set_nonblocking(true))?;
+    let buffer = vec![0; MAX_UDP_DATAGRAM_BYTES];
+    Ok((
+        InputSender { queue: sender, wake_socket: writer },
+        InputReceiver { queue: receiver, wake_socket: reader, udp_sockets, buffer },
+    ))
+}
+
+impl InputReceiver {
+    /// Waits for at most `timeout`. The batch may be empty even before that. Returns `None` once the sender is dropped.
+    pub fn wait_for_batch(&mut self, timeout: Duration) -> io::Result<Option<impl Iterator<Item = Input>>> {
+        let first_input = match self.queue.try_recv() {
+            Err(TryRecvError::Disconnected) => return Ok(None),
+            result => result.ok(),
+        };
+        let is_readable = self.poll_sockets(if first_input.is_some() { Duration::ZERO } else { timeout })?;
+        // The queue is read after this, so no input remains in it unnoticed.
+        if is_readable[0] {
+            drop(self.wake_socket.read(&mut self.buffer));
+        }
+        let mut datagrams = Vec::new();
+        for (socket, _) in self.udp_sockets.iter().zip(&is_readable[1..]).filter(|(_, is_readable)| **is_readable) {
+            let received = socket.receive_datagrams(&mut self.buffer, MAX_BATCH_INPUTS);
+            datagrams.extend(received.map(|(link_index, datagram)| Input::Datagram { link_index, datagram }));
+        }
+        let queued = first_input.into_iter().chain(self.queue.try_iter()).take(MAX_BATCH_INPUTS);
+        Ok(Some(datagrams.into_iter().chain(queued.map(|(input, _permit)| input))))
+    }
+
+    /// Returns whether `wake_socket`, and then each of `udp_sockets`, is readable.
+    fn poll_sockets(&self, timeout: Duration) -> io::Result<Vec<bool>> {
+        let descriptors = std::iter::once(self.wake_socket.as_fd()).chain(self.udp_sockets.iter().map(AsFd::as_fd));
+        let mut requests: Vec<_> =
+            descriptors.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN)).collect();
+        match poll(&mut requests, Some(&Timespec::try_from(timeout).map_err(io::Error::other)?)) {
+            Ok(_) | Err(Errno::INTR) => Ok(requests.iter().map(|request| !request.revents().is_empty()).collect()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    #[test]
+    fn returns_queued_inputs_beyond_one_batch_without_waiting() {
+        let (sender, mut receiver) = create_input_channel(UdpSockets::default()).unwrap();
+        let (permits, timeout) = (Arc::new(Semaphore::new(4 * MAX_BATCH_INPUTS)), Duration::from_secs(60));
+        while let Ok(permit) = permits.clone().try_acquire_owned() {
+            sender.send_input(Input::Stop, permit);
+        }
+        let start = std::time::Instant::now();
+        for _ in 0..4 {
+            assert_eq!(receiver.wait_for_batch(timeout).unwrap().unwrap().count(), MAX_BATCH_INPUTS);
+        }
+        drop(sender);
+        assert!(receiver.wait_for_batch(timeout).unwrap().is_none());
+        assert!(start.elapsed() < timeout);
+    }
+}
