@@ -4,15 +4,13 @@
 //! [`Scenario::list_links_by_node`]. A node is not told the other links, the loss rates, the faults or the workload.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use thicket_core::{
-    Budget, Config, ConfigError, Federation, Key, LinkConfig, ModemConfig, ServerId, derive_public_key,
-};
+use thicket_core::{Config, ConfigError, Federation, Key, ServerId, derive_public_key};
+use thicket_server::config::{LinkConfig, ModemConfig};
 
-use crate::scenario::{self, Link, Scenario};
+use crate::scenario::{Link, Scenario};
 
 /// Returns the configuration of every node. The keys are derived from `seed`, so they are not secret.
 pub fn build_node_configs(
@@ -35,17 +33,19 @@ pub fn build_node_configs(
     let public_keys: Vec<Key> = private_keys.iter().map(derive_public_key).collect();
 
     let build_config = |(node, link_indexes): (usize, Vec<usize>)| {
-        let links = link_indexes.iter().map(|&index| &scenario.links[index]);
-        let modems = scenario.nodes[node].modems.iter();
+        let modems = &scenario.nodes[node].modems;
+        let links = link_indexes.iter().map(|&index| {
+            let link = &scenario.links[index];
+            let peer = link.get_peer(node);
+            build_link_config(scenario, node, link).to_core_config(ServerId(peer as u16), public_keys[peer], modems)
+        });
         let config = Config {
             server: ServerId(node as u16),
             private_key: private_keys[node],
             previous_private_key: None,
             federation: federation.clone(),
-            links: links.map(|link| build_link_config(scenario, node, link, &public_keys)).collect(),
-            modems: modems
-                .map(|modem| ModemConfig { bps: modem.bps.into(), budget: modem.budget.map(convert_budget) })
-                .collect(),
+            links: links.collect(),
+            modems: modems.iter().map(ModemConfig::to_core_config).collect(),
             text_model: 0,
         };
         let node_name = &scenario.nodes[node].name;
@@ -55,24 +55,17 @@ pub fn build_node_configs(
     scenario.list_links_by_node().into_iter().enumerate().map(build_config).collect()
 }
 
-fn build_link_config(scenario: &Scenario, node: usize, link: &Link, public_keys: &[Key]) -> LinkConfig {
-    let peer = link.get_peer(node);
+/// Returns the settings of `link` as the configuration file of `node` has them, without an adapter.
+pub(crate) fn build_link_config(scenario: &Scenario, node: usize, link: &Link) -> LinkConfig {
     LinkConfig {
-        peer: ServerId(peer as u16),
-        peer_public_key: public_keys[peer],
-        bps: link.bps.into(),
-        latency: Duration::from_millis(link.latency_ms.into()),
         jitter: link.jitter,
-        frame_overhead_bytes: link.frame_overhead_bytes as usize,
-        mtu_bytes: link.mtu_bytes as usize,
-        block_bytes: link.block_bytes as usize,
-        preamble: Duration::from_millis(link.preamble_ms.into()),
-        turnaround: link.half_duplex.map(|half_duplex| Duration::from_millis(half_duplex.turnaround_ms.into())),
-        budget: link.budget.map(convert_budget),
-        modem: scenario.nodes[node].find_modem(link),
+        frame_overhead_bytes: link.frame_overhead_bytes,
+        mtu_bytes: link.mtu_bytes,
+        block_bytes: link.block_bytes,
+        preamble_ms: link.preamble_ms,
+        modem: scenario.nodes[node].find_modem(link).and(link.modem.clone()),
+        budget: link.budget,
+        half_duplex: link.half_duplex,
+        ..LinkConfig::new(&link.name, &scenario.nodes[link.get_peer(node)].name, link.bps, link.latency_ms)
     }
-}
-
-fn convert_budget(budget: scenario::Budget) -> Budget {
-    Budget { bytes: budget.bytes, window: Duration::from_micros(scenario::convert_seconds_to_us(budget.window_s)) }
 }

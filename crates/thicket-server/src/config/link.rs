@@ -2,13 +2,15 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use thicket_core::{Budget, Key, ServerId};
 
 use super::is_default;
 
-const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
-const DEFAULT_MTU_BYTES: u32 = 240;
+pub const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
+pub const DEFAULT_MTU_BYTES: u32 = 240;
 
 /// At most `bytes` wire bytes are offered in any interval of `window_s`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,9 +20,16 @@ pub struct BudgetConfig {
     pub window_s: f64,
 }
 
+impl From<BudgetConfig> for Budget {
+    fn from(budget: BudgetConfig) -> Self {
+        Self { bytes: budget.bytes, window: Duration::try_from_secs_f64(budget.window_s).unwrap_or_default() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HalfDuplexConfig {
+    /// The cost of each change of direction.
     pub turnaround_ms: u32,
 }
 
@@ -30,7 +39,14 @@ pub struct HalfDuplexConfig {
 pub struct ModemConfig {
     pub name: String,
     pub bps: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub budget: Option<BudgetConfig>,
+}
+
+impl ModemConfig {
+    pub fn to_core_config(&self) -> thicket_core::ModemConfig {
+        thicket_core::ModemConfig { bps: self.bps.into(), budget: self.budget.map(Budget::from) }
+    }
 }
 
 /// Links with the same `bind` share a socket. A datagram belongs to the link whose `remote` is its source address.
@@ -102,6 +118,29 @@ impl LinkConfig {
             half_duplex: None,
             udp: None,
             kiss: None,
+        }
+    }
+
+    /// `modems` are those of the link's server.
+    pub fn to_core_config(
+        &self,
+        peer: ServerId,
+        peer_public_key: Key,
+        modems: &[ModemConfig],
+    ) -> thicket_core::LinkConfig {
+        thicket_core::LinkConfig {
+            peer,
+            peer_public_key,
+            bps: self.bps.into(),
+            latency: Duration::from_millis(self.latency_ms.into()),
+            jitter: self.jitter,
+            frame_overhead_bytes: self.frame_overhead_bytes as usize,
+            mtu_bytes: self.mtu_bytes as usize,
+            block_bytes: self.block_bytes as usize,
+            preamble: Duration::from_millis(self.preamble_ms.into()),
+            turnaround: self.half_duplex.map(|half_duplex| Duration::from_millis(half_duplex.turnaround_ms.into())),
+            budget: self.budget.map(Budget::from),
+            modem: modems.iter().position(|modem| Some(&modem.name) == self.modem.as_ref()),
         }
     }
 }

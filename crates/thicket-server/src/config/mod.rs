@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 pub use client::*;
-pub use link::{BudgetConfig, HalfDuplexConfig, KissConfig, LinkConfig, ModemConfig, UdpConfig};
+pub use link::*;
 pub use loaded::LoadedFiles;
 pub(crate) use resolve::ResolvedConfig;
 use serde::{Deserialize, Serialize};

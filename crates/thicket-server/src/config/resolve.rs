@@ -1,13 +1,11 @@
 //! Combines a configuration file, a roster and a key into the core's configuration.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use thicket_core::{Budget, Config, ConfigError, Federation, ServerId};
+use thicket_core::{Config, ConfigError, Federation, ServerId};
 
-use super::{BudgetConfig, LinkConfig, LoadedFiles, ModemConfig};
-use crate::keys::PublicKey;
+use super::{LinkConfig, LoadedFiles, ModemConfig};
 use crate::roster::Roster;
 
 pub(crate) struct ResolvedConfig {
@@ -27,12 +25,12 @@ impl ResolvedConfig {
             if let Some(peer) = roster.find_server(&link.peer)
                 && let Some(entry) = roster.get_server(peer).filter(|entry| !entry.retired)
             {
-                links.push(convert_link(link, peer, entry.public_key, &config.modems));
+                links.push(link.to_core_config(peer, entry.public_key.0, &config.modems));
                 link_indexes.push(index);
             }
         }
         let federation = Arc::new(roster.build_federation()?);
-        let modems = config.modems.iter().map(convert_modem).collect();
+        let modems = config.modems.iter().map(ModemConfig::to_core_config).collect();
         let core = Config {
             server,
             private_key: files.key.0,
@@ -55,34 +53,9 @@ pub(super) fn validate_link(link: &LinkConfig, modem: Option<&ModemConfig>) -> R
         private_key: [0; 32],
         previous_private_key: None,
         federation: Arc::new(Federation::new(Vec::new(), 1, 1)?),
-        links: vec![convert_link(link, ServerId(1), PublicKey([0; 32]), modems)],
-        modems: modems.iter().map(convert_modem).collect(),
+        links: vec![link.to_core_config(ServerId(1), [0; 32], modems)],
+        modems: modems.iter().map(ModemConfig::to_core_config).collect(),
         text_model: 0,
     };
     config.validate().map_err(|error| ConfigError { field: error.field.replace("links[0].", ""), ..error })
-}
-
-fn convert_budget(budget: BudgetConfig) -> Budget {
-    Budget { bytes: budget.bytes, window: Duration::try_from_secs_f64(budget.window_s).unwrap_or_default() }
-}
-
-fn convert_modem(modem: &ModemConfig) -> thicket_core::ModemConfig {
-    thicket_core::ModemConfig { bps: modem.bps.into(), budget: modem.budget.map(convert_budget) }
-}
-
-fn convert_link(link: &LinkConfig, peer: ServerId, key: PublicKey, modems: &[ModemConfig]) -> thicket_core::LinkConfig {
-    thicket_core::LinkConfig {
-        peer,
-        peer_public_key: key.0,
-        bps: link.bps.into(),
-        latency: Duration::from_millis(link.latency_ms.into()),
-        jitter: link.jitter,
-        frame_overhead_bytes: link.frame_overhead_bytes as usize,
-        mtu_bytes: link.mtu_bytes as usize,
-        block_bytes: link.block_bytes as usize,
-        preamble: Duration::from_millis(link.preamble_ms.into()),
-        turnaround: link.half_duplex.map(|half_duplex| Duration::from_millis(half_duplex.turnaround_ms.into())),
-        budget: link.budget.map(convert_budget),
-        modem: modems.iter().position(|modem| Some(&modem.name) == link.modem.as_ref()),
-    }
 }

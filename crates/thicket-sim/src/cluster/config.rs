@@ -4,13 +4,14 @@
 
 use std::net::SocketAddr;
 
-use thicket_server::config::{BudgetConfig, HalfDuplexConfig, LinkConfig, ModemConfig, ServerConfig, UdpConfig};
+use thicket_server::config::{LinkConfig, ServerConfig, UdpConfig};
 use thicket_server::keys::ServerKey;
 use thicket_server::roster::{Roster, RosterRoom, RosterServer};
 
 use super::directory::NodeFiles;
 use crate::emulator::Proxies;
-use crate::scenario::{Budget, Modem, Room, Scenario};
+use crate::node_config::build_link_config;
+use crate::scenario::{Room, Scenario};
 
 /// Returns a roster with the default tree count and redundancy. `keys` has one entry for each node.
 pub fn build_roster(scenario: &Scenario, keys: &[ServerKey]) -> Roster {
@@ -34,32 +35,16 @@ pub fn build_server_config(
 ) -> ServerConfig {
     let links = scenario.links.iter().enumerate().filter(|(_, link)| link.get_ends().contains(&node));
     let links = links.map(|(index, link)| LinkConfig {
-        jitter: link.jitter,
-        frame_overhead_bytes: link.frame_overhead_bytes,
-        mtu_bytes: link.mtu_bytes,
-        block_bytes: link.block_bytes,
-        preamble_ms: link.preamble_ms,
-        modem: scenario.nodes[node].find_modem(link).and(link.modem.clone()),
-        budget: link.budget.map(convert_budget),
-        half_duplex: link.half_duplex.map(|settings| HalfDuplexConfig { turnaround_ms: settings.turnaround_ms }),
         udp: Some(UdpConfig { bind: address, remote: proxies.get_peer_address(index, node) }),
-        ..LinkConfig::new(&link.name, &scenario.nodes[link.get_peer(node)].name, link.bps, link.latency_ms)
+        ..build_link_config(scenario, node, link)
     });
     ServerConfig {
         key_file: files.key.clone(),
         roster_file: files.roster.clone(),
         data_directory: files.data.clone(),
         listen: address,
-        modems: scenario.nodes[node].modems.iter().map(convert_modem).collect(),
+        modems: scenario.nodes[node].modems.clone(),
         links: links.collect(),
         ..ServerConfig::new(&scenario.nodes[node].name)
     }
-}
-
-fn convert_modem(modem: &Modem) -> ModemConfig {
-    ModemConfig { name: modem.name.clone(), bps: modem.bps, budget: modem.budget.map(convert_budget) }
-}
-
-fn convert_budget(Budget { bytes, window_s }: Budget) -> BudgetConfig {
-    BudgetConfig { bytes, window_s }
 }

@@ -1,9 +1,9 @@
 //! Nodes, modems, links and rooms. `NodeId` is a name in files and an index in memory.
 
 use serde::{Deserialize, Serialize};
+pub use thicket_server::config::{BudgetConfig as Budget, HalfDuplexConfig as HalfDuplex, ModemConfig as Modem};
+use thicket_server::config::{DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES};
 
-const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
-const DEFAULT_MTU_BYTES: u32 = 240;
 const DEFAULT_BLOCK_BYTES: u32 = 1;
 const DEFAULT_BUFFER_BYTES: u32 = 1024;
 
@@ -27,37 +27,12 @@ impl Node {
     }
 }
 
-/// A modem that all of a node's links with this `modem` name share.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Modem {
-    pub name: String,
-    pub bps: u32,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub budget: Option<Budget>,
-}
-
-/// A node may offer at most `bytes` wire bytes in any interval of `window_s`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Budget {
-    pub bytes: u64,
-    pub window_s: f64,
-}
-
 /// Clear intervals and fades alternate, both with exponentially distributed durations.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fade {
     pub mean_interval_s: f64,
     pub mean_duration_s: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct HalfDuplex {
-    /// The cost of each change of direction.
-    pub turnaround_ms: u32,
 }
 
 /// A link between nodes `a` and `b`. Each value applies to each direction.
