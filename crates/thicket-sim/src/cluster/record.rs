@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use thicket_core::Status;
 
@@ -9,6 +10,10 @@ use super::ClusterFigures;
 use crate::history::{Delivery, FrameEvent, FrameRecord, HistoryEvent};
 use crate::link_model::LinkCounters;
 use crate::recorder::{HintOutcome, Recorder};
+use crate::scenario::Scenario;
+
+/// Far beyond any run, and low enough that adding an interval cannot overflow.
+pub(super) const MAX_TIME_US: u64 = 1 << 60;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -78,6 +83,44 @@ pub(super) struct Totals {
 }
 
 impl Record {
+    /// Checks that a record from a file refers only to what `scenario` has, and that its numbers are in range.
+    pub fn validate(&self, scenario: &Scenario) -> Result<()> {
+        let check_node = |node: &usize| check_below("node", *node, scenario.nodes.len());
+        let check_link_end = |link: usize, node: &usize| {
+            check_below("link", link, scenario.links.len())?;
+            ensure!(scenario.links[link].get_ends().contains(node), "node {node} is not an end of link {link}");
+            Ok(())
+        };
+        check_below("time_us", self.time_us, MAX_TIME_US)?;
+        match &self.event {
+            Event::Ack { node, line, .. } | Event::Busy { node, line } | Event::Error { node, line } => {
+                check_node(node).and(check_below("line", *line, scenario.workload.len()))
+            }
+            Event::Deliver(ShownMessage { node, origin, room, .. }) => {
+                check_node(node).and(check_node(origin)).and(check_below("room", *room, scenario.rooms.len()))
+            }
+            Event::HintDropped { node, count } => check_node(node).and(check_below("count", *count, u32::MAX.into())),
+            Event::Held { node, .. }
+            | Event::Shedding { node, .. }
+            | Event::HintShown { node }
+            | Event::Host(HostEvent::Status { node, .. }) => check_node(node),
+            Event::Fault { index, node } => {
+                check_below("index", *index, scenario.faults.len()).and(node.iter().try_for_each(check_node))
+            }
+            Event::Offer { link, from, bytes } => {
+                check_link_end(*link, from).and(check_below("bytes", *bytes, u32::MAX as usize))
+            }
+            Event::Arrive { link, to, .. } => check_link_end(*link, to),
+            Event::Host(HostEvent::Reachability { since_us, .. }) => check_below("since_us", *since_us, MAX_TIME_US),
+            Event::Host(HostEvent::Totals(totals)) => {
+                totals.link_counters.iter().try_for_each(|&(link, direction, _)| {
+                    check_below("link", link, scenario.links.len()).and(check_below("direction", direction, 2))
+                })
+            }
+            Event::Host(HostEvent::Alive | HostEvent::Finished) => Ok(()),
+        }
+    }
+
     /// Passes the record to the checker and the result files. Ignores a [`HostEvent`].
     pub fn write_to(&self, recorder: &mut Recorder) {
         let time_us = self.time_us;
@@ -114,6 +157,11 @@ impl Record {
         };
         recorder.record_history(time_us, event);
     }
+}
+
+pub(super) fn check_below<T: PartialOrd + std::fmt::Display>(field: &str, value: T, limit: T) -> Result<()> {
+    ensure!(value < limit, "{field} is {value}, but must be less than {limit}");
+    Ok(())
 }
 
 /// Sorts the records of the clients, the emulator and the nodes' traces, which are collected at different times.

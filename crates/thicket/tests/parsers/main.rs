@@ -2,6 +2,8 @@
 
 mod targets;
 
+use std::cell::RefCell;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -9,6 +11,9 @@ use targets::*;
 
 const OPERATOR_FILES: [&str; 3] =
     [include_str!("samples/server.toml"), include_str!("samples/roster.toml"), include_str!("samples/federation.toml")];
+const REQUESTS: &str = include_str!("samples/requests.txt");
+const LINK_COMMANDS: &str = include_str!("samples/link_commands.jsonl");
+const HOST_LOG: &str = include_str!("samples/host_log.jsonl");
 const BOUNDARY_VALUES: [&str; 11] =
     ["", "0", "1", "-1", "0.0001", "1e308", "4294967295", "18446744073709551615", "null", "hq", "é"];
 
@@ -23,12 +28,47 @@ fn mutate_sample(sample: &'static str) -> impl Strategy<Value = String> {
     })
 }
 
+fn mutate_line(samples: &'static str) -> impl Strategy<Value = String> {
+    select(Vec::from_iter(samples.lines())).prop_flat_map(mutate_sample)
+}
+
 #[test]
-fn unmodified_run_files_parse() {
+fn client_apis_accept_samples_and_do_not_fail_on_mutated_requests() {
+    let target = RefCell::new(ApiTarget::start());
+    for request in REQUESTS.lines() {
+        let status = target.borrow_mut().send_request(request.as_bytes());
+        assert!(status.is_some_and(|status| status.is_success()), "{request} returned {status:?}");
+    }
+    proptest!(ProptestConfig::with_cases(4000), |(request in mutate_line(REQUESTS))| {
+        target.borrow_mut().send_request(request.as_bytes());
+    });
+}
+
+#[test]
+fn unmodified_samples_are_valid() {
+    assert!(merge_host_log(HOST_LOG.as_bytes()));
+    assert!(LINK_COMMANDS.lines().all(|line| apply_link_command(line.as_bytes())));
+    assert!(send_tunnel_datagram(&[0; 12]) && !send_tunnel_datagram(&[1; 12]));
     assert!(parse_run_file(0, RUN_FILES[0].1.as_bytes()));
 }
 
 proptest! {
+    #[test]
+    fn tunnel_accepts_any_datagram(input in vec(prop_oneof![8 => Just(0), 1 => any::<u8>()], 0..20)) {
+        // The run ID and the only link's index are 0.
+        prop_assert_eq!(send_tunnel_datagram(&input), input.starts_with(&[0; 8]));
+    }
+
+    #[test]
+    fn mutated_link_command_causes_no_panic(command in mutate_line(LINK_COMMANDS)) {
+        apply_link_command(command.as_bytes());
+    }
+
+    #[test]
+    fn mutated_host_log_causes_no_panic(text in mutate_sample(HOST_LOG)) {
+        merge_host_log(text.as_bytes());
+    }
+
     #[test]
     fn text_codec_accepts_any_bytes(input in vec(any::<u8>(), 0..40)) {
         check_text_codec(&input);

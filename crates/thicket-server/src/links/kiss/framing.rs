@@ -62,11 +62,25 @@ impl FrameDecoder {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
     fn decode_frames(bytes: &[u8]) -> Vec<DataFrame> {
         let mut decoder = FrameDecoder::default();
         bytes.iter().filter_map(|&byte| decoder.decode_byte(byte)).collect()
+    }
+
+    fn generate_bytes() -> impl Strategy<Value = Vec<u8>> {
+        prop::collection::vec(prop_oneof![any::<u8>(), prop::sample::select(&[0, FEND, FESC, TFEND, TFESC][..])], 0..40)
+    }
+
+    proptest! {
+        #[test]
+        fn any_frame_is_decoded_after_any_bytes(noise in generate_bytes(), port in 0..16u8, data in generate_bytes()) {
+            let frame = DataFrame { port, data };
+            prop_assert_eq!(decode_frames(&[noise, encode_frame(&frame)].concat()).pop(), Some(frame));
+        }
     }
 
     #[test]

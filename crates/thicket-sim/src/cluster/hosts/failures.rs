@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::log::{HostLog, LogHeader};
 use crate::cluster::record::{Event, HostEvent, Record, Totals};
@@ -47,7 +47,7 @@ pub(super) struct LogSummary {
 }
 
 impl LogSummary {
-    pub fn read_log(log: &HostLog, mut observe_record: impl FnMut(&Record)) -> Result<Self> {
+    pub fn read_log(scenario: &Scenario, log: &HostLog, mut observe_record: impl FnMut(&Record)) -> Result<Self> {
         let mut summary = Self {
             header: log.header,
             last_record_us: log.header.start_us,
@@ -57,8 +57,9 @@ impl LogSummary {
             unreachable_intervals: Vec::new(),
         };
         let mut unreachable_since_us = BTreeMap::new();
-        for record in log.read_records()? {
+        for (record, line_number) in log.read_records()?.zip(2u64..) {
             let record = record?;
+            record.validate(scenario).with_context(|| format!("line {line_number} of {}", log.path.display()))?;
             observe_record(&record);
             summary.last_record_us = record.time_us;
             match record.event {
@@ -131,7 +132,7 @@ fn find_cuts(receiver: &LogSummary, summaries: &[LogSummary]) -> Vec<HostFailure
         for sender in summaries.iter().filter(|summary| summary.header.host == *sender_host) {
             let start_us = interval_us.start.max(sender.header.start_us);
             let observed_end_us = interval_us.end.min(sender.last_record_us);
-            if observed_end_us > start_us + timeout_us {
+            if observed_end_us > start_us.saturating_add(timeout_us) {
                 let end_us = if sender.is_finished { interval_us.end } else { observed_end_us };
                 let kind = HostFailureKind::Cut { sender: *sender_host };
                 cuts.push(HostFailure { host: receiver.header.host, kind, interval_us: start_us..end_us });

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
-use crate::cluster::record::{Event, HostEvent, Record};
+use crate::cluster::record::{Event, HostEvent, MAX_TIME_US, Record, check_below};
 use crate::cluster::runner::RecordSink;
 use crate::cluster::{ClusterOptions, RunSettings};
 use crate::scenario::Scenario;
@@ -43,7 +43,7 @@ impl RunIdentity {
 }
 
 /// Excludes `drain_s`, which the command line may override.
-pub(super) fn compute_scenario_crc32(scenario: &Scenario) -> u32 {
+pub fn compute_scenario_crc32(scenario: &Scenario) -> u32 {
     let Scenario { nodes, links, rooms, faults, .. } = scenario;
     crc32fast::hash(format!("{:?}", (nodes, links, rooms, faults, scenario.get_actions())).as_bytes())
 }
@@ -137,7 +137,10 @@ impl HostLog {
         let file = File::open(path)?;
         let byte_count = file.metadata()?.len();
         let Some(line) = BufReader::new(file).lines().next() else { return Ok(None) };
-        Ok(Some(Self { path: path.to_owned(), header: serde_json::from_str(&line?)?, byte_count }))
+        let header: LogHeader = serde_json::from_str(&line?)?;
+        check_below("host", header.host, header.run.host_count)?;
+        check_below("start_us", header.start_us, MAX_TIME_US)?;
+        Ok(Some(Self { path: path.to_owned(), header, byte_count }))
     }
 
     /// Ends at an unterminated last line or at a block of zeros, which are what a power loss leaves of unsynced writes.

@@ -38,7 +38,8 @@ impl MergePlan {
             Event::Fault { index, .. } => is_fault_recorded[index] = true,
             _ => audit.observe_record(record),
         };
-        let summaries: Vec<_> = logs.iter().map(|log| LogSummary::read_log(log, &mut observe_record)).try_collect()?;
+        let summaries: Vec<_> =
+            logs.iter().map(|log| LogSummary::read_log(scenario, log, &mut observe_record)).try_collect()?;
         let failures = find_failures(scenario, &summaries);
         let mut derived_scenario = scenario.clone();
         derived_scenario

@@ -23,6 +23,7 @@ use crate::emulator::{ScenarioClock, Tunnel};
 use crate::interrupt::listen_for_interrupt;
 use crate::scenario::{FaultKind, NodeFault, NodeSelector, Scenario};
 pub use failures::{HostFailure, HostFailureKind};
+pub use log::compute_scenario_crc32;
 use log::{HostLog, LogHeader, LogWriter, RunIdentity};
 pub use merge::MergePlan;
 pub use placeholders::PlaceholderCounts;
