@@ -8,7 +8,7 @@ use thicket_store::client::accounts::get_access_version;
 use thicket_store::timeline::Cursor;
 
 use super::session::AccessVersion;
-use super::{Entry, PageQuery, PresenceView, Result, Service, Session};
+use super::{Entry, Item, PageQuery, PresenceView, Result, Service, Session};
 
 const ENTRY_CAPACITY: usize = 256;
 const NOTICE_CAPACITY: usize = 1024;
@@ -54,7 +54,7 @@ impl Notice {
 pub(super) struct Feed {
     /// `entries` holds every entry after `start`, up to `end`.
     start: Cursor,
-    end: Cursor,
+    pub end: Cursor,
     pub entries: VecDeque<Arc<Entry>>,
     notices: VecDeque<Notice>,
     /// The number of notices ever published.
@@ -121,6 +121,11 @@ impl Service {
             // Both are from one snapshot, so no client gets an entry that was saved after it lost access.
             let snapshot = self.read_database(move |service, connection| {
                 let page = service.query_page(connection, &PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT))?;
+                for entry in page.iter().flat_map(|page| &page.entries) {
+                    if let Item::Message(message) = &entry.item {
+                        service.refresh_recent_messages(connection, message.room_id)?;
+                    }
+                }
                 Ok((page, get_access_version(connection)?))
             });
             let (page, account_version) = snapshot.await?;
@@ -172,7 +177,10 @@ impl Service {
         let feed = self.feed.borrow();
         let unread_count = feed.notice_count.saturating_sub(position.notice_count) as usize;
         let notices = feed.notices.range(feed.notices.len().saturating_sub(unread_count)..);
-        let notices = notices.filter(|notice| notice.is_visible(session)).cloned().collect();
+        let notices: Vec<_> = notices.filter(|notice| notice.is_visible(session)).cloned().collect();
+        if notices.iter().any(|notice| matches!(notice, Notice::Read { .. })) {
+            session.read_positions = None;
+        }
         *position = FeedPosition { cursor, notice_count: feed.notice_count };
         Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version })
     }

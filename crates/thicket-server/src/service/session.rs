@@ -29,6 +29,8 @@ pub struct Session {
     /// The rooms that the client has joined or is invited to. A service token has joined all of the server's rooms.
     pub rooms: BTreeMap<RoomId, Membership>,
     pub access_version: AccessVersion,
+    /// `None` once the feed has reported that one of them changed.
+    pub(super) read_positions: Option<BTreeMap<RoomId, u64>>,
 }
 
 impl Session {
@@ -84,7 +86,8 @@ impl Service {
             } else {
                 return Ok(None);
             };
-            Ok(Some(Session { token_hash, user, device, rooms, access_version }))
+            let read_positions = user.as_ref().map(|user| rooms::list_read_positions(connection, user)).transpose()?;
+            Ok(Some(Session { token_hash, user, device, rooms, access_version, read_positions }))
         });
         session.await?.ok_or(Error::UnknownToken)
     }

@@ -1,5 +1,6 @@
 //! Read positions and unread counts.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -15,8 +16,8 @@ use super::{Notice, Result, Service, Session, lock_mutex};
 const MAX_UNREAD_COUNT: usize = 100;
 const CACHED_ROOM_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
-/// Each room's latest messages as of a timeline position. All clients that one message wakes share one query.
-pub(super) struct RecentMessages(LruCache<RoomId, (u64, Vec<MessageSummary>)>);
+/// Each room's latest messages as of a timeline position.
+pub(super) struct RecentMessages(LruCache<RoomId, (u64, Arc<[MessageSummary]>)>);
 
 impl Default for RecentMessages {
     fn default() -> Self {
@@ -24,34 +25,73 @@ impl Default for RecentMessages {
     }
 }
 
+impl RecentMessages {
+    /// Returns `None` unless the messages of `room` are cached as of `position` or later.
+    fn find_messages(&mut self, room: RoomId, position: u64) -> Option<Arc<[MessageSummary]>> {
+        self.0
+            .get(&room)
+            .filter(|(cached_position, _)| *cached_position >= position)
+            .map(|(_, messages)| messages.clone())
+    }
+}
+
+/// Returns the number of unread messages from others among `messages` of `room`, and how many of those are urgent.
+fn count_messages(
+    messages: &[MessageSummary],
+    user: &str,
+    room: RoomId,
+    read_positions: &BTreeMap<RoomId, u64>,
+) -> (u32, u32) {
+    let read_position = read_positions.get(&room).copied().unwrap_or(0);
+    let unread = messages
+        .iter()
+        .filter(|message| message.position > read_position && message.local_sender.as_deref() != Some(user));
+    unread.fold((0, 0), |(count, urgent_count), message| (count + 1, urgent_count + u32::from(message.is_urgent)))
+}
+
 impl Service {
     /// Returns for each of `room_ids` the number of unread messages from others, and how many of those are urgent.
     pub async fn count_unread(self: &Arc<Self>, session: &Session, room_ids: Vec<RoomId>) -> Result<Vec<(u32, u32)>> {
+        if let Some(counts) = room_ids.iter().map(|&room| self.count_cached_unread(session, room)).collect() {
+            return Ok(counts);
+        }
         let session = session.clone();
         self.run_lookup(move |service, connection| {
-            let count_room = |room| match session.user.as_ref().filter(|_| session.has_joined(room)) {
-                Some(user) => service.count_room_unread(connection, user, room),
-                None => Ok((0, 0)),
+            let Some(user) = &session.user else { return Ok(vec![(0, 0); room_ids.len()]) };
+            let read_positions = rooms::list_read_positions(connection, user)?;
+            let count_room = |room| match session.has_joined(room) {
+                true => {
+                    Ok(count_messages(&service.load_recent_messages(connection, room)?, user, room, &read_positions))
+                }
+                false => Ok((0, 0)),
             };
             room_ids.into_iter().map(count_room).collect()
         })
         .await
     }
 
-    fn count_room_unread(&self, connection: &Connection, user: &str, room: RoomId) -> rusqlite::Result<(u32, u32)> {
-        let (last_position, read_position) =
-            (get_last_position(connection)?, rooms::get_read_position(connection, user, room)?);
-        let mut cache = lock_mutex(&self.recent_messages);
-        let (cached_position, messages) = cache.0.get_or_insert_mut(room, Default::default);
-        if *cached_position < last_position {
-            *messages = rooms::list_recent_messages(connection, self.context.server_id, room, MAX_UNREAD_COUNT)?;
-            *cached_position = last_position;
+    fn count_cached_unread(&self, session: &Session, room: RoomId) -> Option<(u32, u32)> {
+        let user = session.user.as_ref().filter(|_| session.has_joined(room))?;
+        let feed_end = self.feed.borrow().end;
+        let messages = lock_mutex(&self.recent_messages).find_messages(room, feed_end.position)?;
+        Some(count_messages(&messages, user, room, session.read_positions.as_ref()?))
+    }
+
+    fn load_recent_messages(&self, connection: &Connection, room: RoomId) -> rusqlite::Result<Arc<[MessageSummary]>> {
+        let last_position = get_last_position(connection)?;
+        if let Some(messages) = lock_mutex(&self.recent_messages).find_messages(room, last_position) {
+            return Ok(messages);
         }
-        let unread = messages
-            .iter()
-            .filter(|message| message.position > read_position && message.local_sender.as_deref() != Some(user));
-        Ok(unread
-            .fold((0, 0), |(count, urgent_count), message| (count + 1, urgent_count + u32::from(message.is_urgent))))
+        let messages: Arc<[_]> =
+            rooms::list_recent_messages(connection, self.context.server_id, room, MAX_UNREAD_COUNT)?.into();
+        lock_mutex(&self.recent_messages).0.put(room, (last_position, messages.clone()));
+        Ok(messages)
+    }
+
+    /// Reloads `room` if it is cached, so that the clients that its new message wakes need no query.
+    pub(super) fn refresh_recent_messages(&self, connection: &Connection, room: RoomId) -> rusqlite::Result<()> {
+        let is_cached = lock_mutex(&self.recent_messages).0.contains(&room);
+        if is_cached { self.load_recent_messages(connection, room).map(drop) } else { Ok(()) }
     }
 
     /// Marks the messages of `room` up to `message_id` as read.

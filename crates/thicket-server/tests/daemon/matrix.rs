@@ -53,6 +53,24 @@ async fn transaction_id_is_idempotent_and_echoed_only_to_its_sender() {
 }
 
 #[tokio::test]
+async fn waiting_sync_reports_the_unread_count_after_each_message_and_read_marker() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| add_matrix_user(&server, name));
+    let mut response = jean.fetch_json("/sync").await;
+    let pointer = "/rooms/join/!1:thicket/unread_notifications/notification_count";
+    for transaction_id in ["t1", "t2", "t3"] {
+        let (count, event_id) = tokio::join!(
+            sync_until(&jean, &mut response, pointer),
+            send_event(&amina, OPERATIONS, transaction_id, "text")
+        );
+        assert_eq!(count, 1);
+        let mark_read = jean.call_api("POST /rooms/!1:thicket/read_markers", json!({"m.read": event_id}));
+        assert_eq!(tokio::join!(sync_until(&jean, &mut response, pointer), mark_read).0, 0);
+    }
+}
+
+#[tokio::test]
 async fn sync_reports_an_invitation_a_join_and_a_leave() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;

@@ -1,6 +1,6 @@
 //! Local memberships, read positions and directory records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::{Connection, Result, params};
 use thicket_core::{Message, RoomId, ServerId};
@@ -33,10 +33,12 @@ pub fn advance_read_position(connection: &Connection, user: &str, room: RoomId, 
     connection.prepare_cached(sql)?.execute(params![user, room.0 as i64, position as i64]).map(drop)
 }
 
-/// Returns 0 if `user` has read nothing in `room`.
-pub fn get_read_position(connection: &Connection, user: &str, room: RoomId) -> Result<u64> {
-    let sql = "SELECT coalesce(max(position), 0) FROM read_positions WHERE user = ? AND room = ?";
-    connection.prepare_cached(sql)?.query_row(params![user, room.0 as i64], |row| Ok(row.get::<_, i64>(0)? as u64))
+/// Omits the rooms in which `user` has read nothing.
+pub fn list_read_positions(connection: &Connection, user: &str) -> Result<BTreeMap<RoomId, u64>> {
+    let mut statement = connection.prepare_cached("SELECT room, position FROM read_positions WHERE user = ?")?;
+    statement
+        .query_map([user], |row| Ok((RoomId(row.get::<_, i64>(0)? as u64), row.get::<_, i64>(1)? as u64)))?
+        .collect()
 }
 
 /// What an unread count needs to know of a message.

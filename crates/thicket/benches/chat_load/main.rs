@@ -12,6 +12,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use fixture::{Fixture, PASSWORD, build_body, choose_room, is_member};
 use reqwest::{Method, RequestBuilder};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -59,7 +61,38 @@ struct Load {
     send_count: usize,
 }
 
+/// The fields of a Matrix sync that a waiting client checks.
+#[derive(Deserialize)]
+struct SyncResponse {
+    next_batch: String,
+    rooms: Rooms,
+}
+
+#[derive(Deserialize)]
+struct Rooms {
+    join: BTreeMap<String, JoinedRoom>,
+}
+
+#[derive(Deserialize)]
+struct JoinedRoom {
+    timeline: Timeline,
+}
+
+#[derive(Deserialize)]
+struct Timeline {
+    events: Vec<Event>,
+}
+
+#[derive(Deserialize)]
+struct Event {
+    content: Value,
+}
+
 async fn fetch_json(request: RequestBuilder) -> Result<Value> {
+    fetch_reply(request).await
+}
+
+async fn fetch_reply<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
     Ok(request.send().await?.error_for_status()?.json().await?)
 }
 
@@ -133,14 +166,12 @@ impl Load {
                 }
             }
             Api::Matrix => {
-                let mut response = fetch_json(self.build_request(user, Method::GET, "sync")).await?;
+                let mut response: SyncResponse = fetch_reply(self.build_request(user, Method::GET, "sync")).await?;
                 while samples.len() < expected_count {
-                    let path =
-                        format!("sync?timeout=30000&since={}", response["next_batch"].as_str().unwrap_or_default());
-                    response = fetch_json(self.build_request(user, Method::GET, &path)).await?;
-                    let rooms = response["rooms"]["join"].as_object().into_iter().flatten();
-                    for event in rooms.filter_map(|(_, room)| room["timeline"]["events"].as_array()).flatten() {
-                        samples.push(measure_arrival(&event["content"])?);
+                    let path = format!("sync?timeout=30000&since={}", response.next_batch);
+                    response = fetch_reply(self.build_request(user, Method::GET, &path)).await?;
+                    for event in response.rooms.join.into_values().flat_map(|room| room.timeline.events) {
+                        samples.push(measure_arrival(&event.content)?);
                     }
                 }
             }
@@ -187,7 +218,8 @@ async fn measure_api(api: Api, fixture: &Arc<Fixture>, arguments: &Arguments) ->
     Ok(())
 }
 
-#[tokio::main(worker_threads = 2)]
+// Real clients each have a device. With 2 threads, the 500 here wait longer for each other than for the server.
+#[tokio::main(worker_threads = 8)]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     if !arguments.bench {

@@ -9,7 +9,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::operator_client::ConfigArgument;
 
-const WORKER_THREAD_COUNT: usize = 2;
+/// One message can wake hundreds of clients. More workers cost memory, and idle ones no CPU time.
+const WORKER_THREAD_COUNT: usize = 4;
 /// The node's thread, plus database reads, text decoding and password hashing. Idle threads exit.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8;
 
@@ -43,6 +44,8 @@ impl Command {
         let config = self.config.load_config()?;
         tokio::runtime::Builder::new_multi_thread()
             .worker_threads(WORKER_THREAD_COUNT)
+            // Woken clients wait in the global queue. They get their responses before new requests are parsed.
+            .global_queue_interval(1)
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
             .enable_all()
             .build()?
