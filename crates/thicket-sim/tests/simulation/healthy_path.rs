@@ -87,6 +87,27 @@ fn three_senders_share_slow_receiving_modem_and_regain_it() {
 }
 
 #[test]
+fn hub_that_sends_full_frames_to_every_peer_stays_responsive() {
+    let mut scenario = build_network(2000, (1..21).map(|node| (0, node)));
+    scenario.links.iter_mut().for_each(|link| (link.latency_ms, link.frame_overhead_bytes) = (50, 0));
+    add_modem(&mut scenario, 0, 600);
+    scenario.add_load(START_S..START_S + 5.0, 0.02, 0..1);
+    scenario.add_load(START_S..START_S + 1200.0, 30.0, 1..21);
+    run_scenario(&scenario);
+}
+
+#[test]
+fn turns_of_half_duplex_peer_do_not_pause_other_link_of_saturated_modem() {
+    let mut scenario = build_network(1200, [(0, 1), (0, 2)]);
+    scenario.links[0].half_duplex = Some(HalfDuplex { turnaround_ms: 1500 });
+    scenario.links[1].latency_ms = 50;
+    add_modem(&mut scenario, 0, 300);
+    (0..3).for_each(|_| scenario.add_message(START_S, 0, &"x".repeat(8000)));
+    scenario.add_load(START_S..START_S + 1200.0, 20.0, 1..2);
+    assert_healthy(&scenario);
+}
+
+#[test]
 fn simultaneous_initiations_that_outlast_response_timeout_give_session() {
     let edit_link = |link| Link { latency_ms: 300, jitter: 0.0, mtu_bytes: 49, block_bytes: 32, ..link };
     let scenario = build_pair(100, edit_link);
