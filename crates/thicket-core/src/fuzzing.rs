@@ -108,7 +108,7 @@ fn get_peer(node: usize, link: LinkId) -> (usize, LinkId) {
     ((node + 1 + link.0) % NODE_COUNT, LinkId(1 - link.0))
 }
 
-fn build_config(node: usize, federation: &Arc<Federation>) -> Config {
+pub(crate) fn build_config(node: usize, federation: &Arc<Federation>) -> Config {
     let get_private_key = |node: usize| [node as u8 + 1; 32];
     let build_link = |link| LinkConfig {
         peer: ServerId(get_peer(node, link).0 as u16),

@@ -166,7 +166,10 @@ impl Links {
         let required_at = if self[link].is_session_starting() { Instant::default() } else { required_at };
         let due_at = required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S));
         let lead_s = self[link].backlog_lead_s.max(if self[link].has_resend { RESEND_LEAD_S } else { 0.0 });
-        (send_at, due_at.add_seconds((MAX_LEAD_S - lead_s).max(0.0)))
+        // An acknowledgement has the whole lead, because the peer's timeouts allow for only one round of the modem.
+        let session = self[link].session.as_ref();
+        let acknowledge_at = session.map_or(Instant::NEVER, |session| session.get_acknowledgement_time());
+        (send_at, due_at.add_seconds((MAX_LEAD_S - lead_s).max(0.0)).min(acknowledge_at))
     }
 
     pub fn prefetch_turn(&self, link: LinkId) {

@@ -331,3 +331,21 @@ impl Forest {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::federation::Federation;
+
+    #[test]
+    fn idle_node_stops_moving_until_neighbor_changes() {
+        let config = crate::fuzzing::build_config(0, &Arc::new(Federation::new(Vec::new(), 1, 1).unwrap()));
+        let [start, later] = [0.0, IDLE_MOVE_TIMEOUT_S].map(|time_s| Instant::default().add_seconds(time_s));
+        let mut forest = Forest::new(start, &config);
+        assert_eq!([start, later].map(|now| forest.may_move(now, 0)), [true, false]);
+        forest.add_neighbor(later, LinkId(0), ServerId(1));
+        assert!(forest.may_move(later, 0));
+    }
+}

@@ -180,9 +180,9 @@ impl DelayTracer {
         let mut holder =
             Holder { hop: Some(Hop { link: arrival.link, from: arrival.from, delay }), has_lineage, ..sender };
         holder.path_delay.add_delay(&delay);
-        holder.bound_us = sender.bound_us.and_then(|bound_us| {
-            Some(bound_us + paths.compute_hop_bound_us(id, trace.sent_us, available_us..now_us, arrival)?)
-        });
+        holder.bound_us = sender
+            .bound_us
+            .and_then(|bound_us| Some(bound_us + paths.compute_hop_bound_us(id, available_us..now_us, arrival)?));
         if holder.bound_us.is_some() {
             holder.ordered_replicas &= paths.find_ordered_replicas(id, trace.sent_us, arrival);
         }

@@ -153,18 +153,10 @@ impl<'a> HealthyPathChecker<'a> {
         }
     }
 
-    /// Returns the time allowed for a hop that lasted for `hop_us` and ended with `arrival`, or `None` if the hop was
-    /// not healthy for a message sent at `sent_us`.
-    pub(super) fn compute_hop_bound_us(
-        &self,
-        id: MessageId,
-        sent_us: u64,
-        hop_us: Range<u64>,
-        arrival: &Arrival,
-    ) -> Option<u64> {
-        let is_healthy = hop_us.end < self.end_us
-            && self.is_link_eligible[arrival.link]
-            && [arrival.from, arrival.to].iter().all(|&node| self.is_settled(node, id, sent_us));
+    /// Returns the time allowed for a hop that lasted for `hop_us` and ended with `arrival`, or `None` if its link was
+    /// not healthy. A change of the tree exempts only a delivery that exceeds the bound.
+    pub(super) fn compute_hop_bound_us(&self, id: MessageId, hop_us: Range<u64>, arrival: &Arrival) -> Option<u64> {
+        let is_healthy = hop_us.end < self.end_us && self.is_link_eligible[arrival.link];
         let transmitter =
             is_healthy.then(|| &self.transmitters[&self.get_transmitter_id(arrival.link, arrival.from)])?;
         let get_overlap_us = |idle: &Range<u64>| {
