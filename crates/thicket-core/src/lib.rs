@@ -7,6 +7,7 @@ mod config;
 pub mod directory;
 mod engine;
 mod event;
+mod failure_notices;
 mod federation;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;

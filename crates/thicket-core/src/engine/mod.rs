@@ -13,6 +13,7 @@ use crate::admission::Admission;
 use crate::catch_up::CatchUp;
 use crate::config::Config;
 use crate::event::{Event, SendError};
+use crate::failure_notices::FailureNotices;
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
@@ -46,6 +47,7 @@ pub(crate) struct Engine {
     pub forest: Forest,
     replicator: Replicator,
     hints: Hints,
+    failure_notices: FailureNotices,
     catch_up: CatchUp,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
@@ -81,6 +83,7 @@ impl Engine {
             replicator: Replicator::new(config.links.len()),
             admission: Admission::load(now, config.federation.tree_count, &logs, store),
             catch_up: CatchUp::default(),
+            failure_notices: FailureNotices::default(),
             hints: Hints::new(&config),
             receipts: ReceiptQueries::default(),
             config,
@@ -281,8 +284,8 @@ impl Engine {
                 let (byte_count, messages, state) = (transmit.datagram.len(), &transmit.messages, &self.links[link]);
                 let description = format_args!("sent bytes={byte_count} messages={} {state}", messages.len());
                 trace_link_event(now, &self.config, link, description);
-                if !self.links.is_responsive(link) {
-                    self.forest.set_responsive(now, link, false);
+                if !self.links.is_responsive(link) && self.forest.set_responsive(now, link, false) {
+                    self.failure_notices.report_failure(now, &mut self.links, link);
                 }
                 return Some(transmit);
             }

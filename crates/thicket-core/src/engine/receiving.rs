@@ -86,6 +86,7 @@ impl Engine {
             }
             (Record::Hello { .. }, true) | (_, false) => {}
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
+            (Record::Failure(notice), _) => self.failure_notices.handle_notice(now, &mut self.links, link, notice),
             (Record::Congestion(changes), _) => self.admission.handle_changes(link, &changes),
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
             (Record::Release, _) => self.links.handle_release(link),

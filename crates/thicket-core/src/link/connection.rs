@@ -214,6 +214,14 @@ impl Link {
         }
     }
 
+    /// Probes a silent peer at once, because another node has found it unresponsive. A radio's silence may be a fade.
+    pub fn suspect_peer(&mut self, now: Instant) {
+        if let Some(session) = self.session.as_mut().filter(|_| !self.path.is_half_duplex()) {
+            session.suspect_peer(now);
+            self.set_traffic_time(self.traffic_at);
+        }
+    }
+
     /// Shortens the wait for the next handshake attempt, because the node has traffic.
     pub fn expedite_dial(&mut self, now: Instant) {
         self.dial_at = self.dial_at.min(now.add_seconds(self.path.get_dial_interval_s(self.dial_count, true)));

@@ -15,6 +15,10 @@ pub const MAX_RECEIVE_QUEUE_S: f64 = 60.0;
 /// The session ends after this many further requests to an unresponsive peer.
 const FINAL_REQUEST_COUNT: u32 = 12;
 
+/// A peer that another node has found unresponsive gets a series of this length, if it has been silent for this long.
+const SUSPECT_SERIES_LENGTH: u32 = 3;
+const SUSPECT_SILENCE_S: f64 = 12.0;
+
 /// The requests since an acknowledgement last advanced.
 struct Series {
     /// The number of the first frame whose request is unanswered.
@@ -33,15 +37,27 @@ pub struct Liveness {
     started_at: Instant,
     has_control_batch: bool,
     series: Option<Series>,
+    /// The limit on the length of the series, from [`Self::suspect_peer`] until the next frame arrives.
+    max_length: Option<u32>,
 }
 
 impl Liveness {
     pub fn new(now: Instant) -> Self {
-        Self { last_received_at: now, started_at: now, has_control_batch: false, series: None }
+        Self { last_received_at: now, started_at: now, has_control_batch: false, series: None, max_length: None }
     }
 
     pub fn is_responsive(&self) -> bool {
-        self.series.as_ref().is_none_or(|series| series.request_count <= series.length)
+        self.series
+            .as_ref()
+            .is_none_or(|series| series.request_count <= series.length.min(self.max_length.unwrap_or(u32::MAX)))
+    }
+
+    pub fn suspect_peer(&mut self, now: Instant) {
+        if self.max_length.is_none() && now.get_seconds_since(self.last_received_at) >= SUSPECT_SILENCE_S {
+            let request_count = self.series.as_ref().map_or(0, |series| series.request_count);
+            self.max_length = Some(SUSPECT_SERIES_LENGTH.max(request_count));
+            self.series.iter_mut().filter(|_| request_count == 1).for_each(|series| series.retry_at = now);
+        }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -69,6 +85,9 @@ impl Liveness {
     ) -> Instant {
         if let Some(series) = &self.series {
             return if self.is_verdict_pending() { self.get_verdict_time(path, series) } else { series.retry_at };
+        }
+        if self.max_length.is_some() {
+            return self.last_received_at;
         }
         let idle_s = traffic_at.map_or(f64::INFINITY, |time| self.last_received_at.get_seconds_since(time));
         self.last_received_at.add_seconds(path.get_keep_alive_interval_s(idle_s)).min(content_request_at)
@@ -103,7 +122,9 @@ impl Liveness {
         });
         series.request_count += 1;
         let timeout_s = path.get_response_timeout_s() + path.get_peer_excess_s();
-        let interval_s = if series.request_count == 1 {
+        let interval_s = if let Some(length) = self.max_length.filter(|&length| series.request_count <= length) {
+            if series.request_count < length { path.get_probe_interval_s() } else { 0.8 * timeout_s }
+        } else if series.request_count == 1 {
             timeout_s
         } else if series.request_count < series.length {
             let fade_s = if path.is_half_duplex() { FADE_TIMEOUT_S } else { 0.0 };
@@ -121,7 +142,7 @@ impl Liveness {
     }
 
     pub fn record_received_frame(&mut self, now: Instant) {
-        self.last_received_at = now;
+        (self.last_received_at, self.max_length) = (now, None);
     }
 
     /// Records that the peer's acknowledgement has advanced to `acknowledgement`. Returns whether it answers a request.

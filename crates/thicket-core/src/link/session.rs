@@ -147,6 +147,10 @@ impl Session {
         self.liveness.is_verdict_pending()
     }
 
+    pub fn suspect_peer(&mut self, now: Instant) {
+        self.liveness.suspect_peer(now);
+    }
+
     pub fn has_failed(&self) -> bool {
         self.liveness.has_failed()
             || self.sent.count_unresolved() >= MAX_UNRESOLVED_FRAMES

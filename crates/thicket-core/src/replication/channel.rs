@@ -35,8 +35,8 @@ pub struct Lane {
     pub pending: RangeSet,
     /// The parts of `pending` that the peer has requested for only some servers.
     pub scopes: Vec<PendingScope>,
-    /// Whether the lane is in one of the peer's scan queues.
-    pub is_scheduled: bool,
+    /// Whether the lane is in the peer's catch-up queue, and in its repair queue.
+    pub is_scheduled: [bool; 2],
 }
 
 /// The state of a search for messages that no supplier has; see `recovery`.
@@ -133,7 +133,7 @@ impl Channel {
         let is_closed = |lane: &Lane| {
             lane.incoming.is_none() && lane.outgoing.is_none() && links.is_processed(self.link, lane.cancel_ticket)
         };
-        self.lanes.iter().all(|lane| is_closed(lane) && !lane.is_scheduled)
+        self.lanes.iter().all(|lane| is_closed(lane) && !lane.is_scheduled.contains(&true))
             && self.peer_holds.is_empty()
             && self.in_flight.is_empty()
             && self.search.is_none()

@@ -193,6 +193,7 @@ impl Replicator {
             for log in context.list_tree_logs(changed_trees).collect::<Vec<_>>() {
                 context.logs.mark_changed(log);
                 self.schedule_all_lanes(context, log);
+                self.enqueue_added_rooms(context, log);
             }
         }
         for log in context.logs.take_changed() {
@@ -237,7 +238,10 @@ impl Replicator {
             Some((channels.iter().find(|channel| channel.link == link)?, log.state.known_end))
         });
         let lanes = channels.flat_map(|(channel, end)| channel.lanes.iter().map(move |lane| (lane, end)));
-        lanes.filter(|(lane, _)| lane.is_scheduled).map(|(lane, end)| u64::from(lane.pending.count_below(end))).sum()
+        lanes
+            .filter(|(lane, _)| lane.is_scheduled.contains(&true))
+            .map(|(lane, end)| u64::from(lane.pending.count_below(end)))
+            .sum()
     }
 }
 

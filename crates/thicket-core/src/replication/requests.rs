@@ -306,7 +306,7 @@ impl Replicator {
         channel.lanes[replica].pending.union_with(&span);
         channel.lanes[replica].outgoing = Some(Flow { index, is_unfiltered });
         self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica }, true);
-        self.enqueue_recent_messages(context, link, LaneKey { log, replica }, missing);
+        self.enqueue_recent_messages(context, link, LaneKey { log, replica });
         // The extent lets the requester report its progress.
         if last.end == OPEN_END && context.logs[log].state.known_end - last.start > MAX_REPAIR_BACKLOG {
             self.share_extent(context, link, log);

@@ -5,10 +5,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::channel::Channel;
+use super::channel::{Channel, Lane};
 use super::fair_queue::{FairQueue, advance_clock};
 use super::sending::DataWriter;
-use super::{Context, Replicator};
+use super::{Context, Replicator, get_supply_filter};
 use crate::link::{FrameBuilder, Links};
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageKind, Priority};
@@ -17,7 +17,8 @@ use crate::time::Instant;
 
 /// A lane that is at most this far behind is repaired ahead of live traffic, which would be held without it.
 pub const MAX_REPAIR_BACKLOG: u32 = 24;
-/// Repairs go ahead of live messages until those have waited this long. They then share the guarantee of catch-up.
+/// Repairs go ahead of live messages until those have waited this long. After that only silence does, which is short
+/// and releases held messages.
 const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
 /// An origin's urgent messages are queued as normal ones while they exceed its share of the link by this much.
 const MAX_URGENT_LEAD_S: f64 = 60.0;
@@ -27,6 +28,8 @@ const FULL_FRAME_WAIT_S: f64 = 20.0;
 const LIVE_EFFICIENCY: f64 = 0.8;
 /// See [`is_recent`]. A wrong wall clock only changes the priority of a few messages.
 const RECENT_MINUTES: u32 = 10;
+/// A message that was delayed on its way here goes ahead of those that were queued up to this much earlier.
+const LEAD_PER_MINUTE_S: f64 = 0.0;
 const MAX_RECENT_COUNT: u32 = 256;
 /// Catch-up is guaranteed one bit for this many bits of other data.
 const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 4;
@@ -44,8 +47,6 @@ enum ScanOutcome {
     Written,
     FrameFull,
     Exhausted,
-    /// The next answer is no repair.
-    Demoted,
 }
 
 #[derive(Default)]
@@ -73,19 +74,33 @@ impl SendQueues {
         self.live.prefetch_head();
     }
 
+    /// Returns whether a repair may carry a message, and not only silence.
+    pub fn may_repair_messages(&self, now: Instant) -> bool {
+        self.live.get_wait_s(now) < MAX_WAIT_FOR_REPAIRS_S
+    }
+
     fn get_lane_queue(&mut self, is_repair: bool) -> &mut VecDeque<LaneKey> {
         if is_repair { &mut self.repair } else { &mut self.catch_up }
     }
 
     /// Returns `false` if the queue is full. The message is then read from the log as catch-up.
-    pub fn enqueue_message(&mut self, context: &Context, link: LinkId, lane: LaneKey, message: &Arc<Message>) -> bool {
+    pub fn enqueue_message(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        lane: LaneKey,
+        message: &Arc<Message>,
+        minute: u32,
+    ) -> bool {
         let (now, link_bps) = (context.now, context.links[link].path.get_sustained_bps());
         self.waiting_since.get_or_insert(now);
+        let age_minutes = minute.checked_sub(message.sent_minute).filter(|age| (1..RECENT_MINUTES).contains(age));
+        let lead_s = age_minutes.map_or(0.0, |age| f64::from(age - 1) * LEAD_PER_MINUTE_S);
         let is_urgent = message.priority == Priority::Urgent || message.kind != MessageKind::Text;
         is_urgent
             && self.charge_urgent_clock(now, lane, message, link_bps)
-            && self.urgent.insert_message(now, lane, message, link_bps)
-            || self.live.insert_message(now, lane, message, link_bps)
+            && self.urgent.insert_message(now, 0.0, lane, message, link_bps)
+            || self.live.insert_message(now, lead_s, lane, message, link_bps)
     }
 
     /// Returns `false` if `lane` has exceeded its share of urgent messages.
@@ -110,18 +125,18 @@ impl SendQueues {
         self.live.remove_lane(lane);
     }
 
-    /// Schedules a scan of a lane. A repair becomes catch-up at its first old message, or if its backlog is long.
-    pub fn schedule_lane(&mut self, context: &Context, channel: &mut Channel, key: LaneKey, may_repair: bool) {
+    /// Schedules a scan of a lane. A repair scan schedules a catch-up scan for what it leaves.
+    pub fn schedule_lane(&mut self, context: &Context, channel: &mut Channel, key: LaneKey, is_repair: bool) {
         self.waiting_since.get_or_insert(context.now);
         let lane = &mut channel.lanes[key.replica];
-        if !std::mem::replace(&mut lane.is_scheduled, true) {
-            self.get_lane_queue(may_repair).push_back(key);
+        if !std::mem::replace(&mut lane.is_scheduled[usize::from(is_repair)], true) {
+            self.get_lane_queue(is_repair).push_back(key);
         }
     }
 }
 
 /// Returns whether `message` was sent shortly before the wall clock's `minute`, at a time when it could reach `link`.
-fn is_recent(context: &Context, link: LinkId, message: &Message, minute: u32) -> bool {
+pub fn is_recent(context: &Context, link: LinkId, message: &Message, minute: u32) -> bool {
     message.sent_minute.abs_diff(minute) < RECENT_MINUTES && !predates_link(context, link, message, minute)
 }
 
@@ -165,23 +180,26 @@ impl Replicator {
 
     /// Queues the recent ones of the messages that a peer lacks as live, unless the link was down when they were sent.
     /// A change of supplier would otherwise turn a long live queue into catch-up, and hold all that follows it.
-    pub(super) fn enqueue_recent_messages(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        lane: LaneKey,
-        missing: &RangeSet,
-    ) {
+    pub(super) fn enqueue_recent_messages(&mut self, context: &mut Context, link: LinkId, lane: LaneKey) {
         let (id, known_end) = (context.logs[lane.log].id, context.logs[lane.log].state.known_end);
-        let rooms = context.forest.get_child_rooms(context.get_tree(lane.log, lane.replica), link);
-        let span = missing.get_span();
-        let sequences = span.start.max(known_end.saturating_sub(MAX_RECENT_COUNT))..span.end.min(known_end);
-        for message in context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize) {
-            if missing.contains(message.id.sequence)
-                && rooms.is_none_or(|rooms| rooms.contains(message.room))
-                && is_recent(context, link, &message, self.minute)
-            {
-                self.peers.get_mut(link).queues.enqueue_message(context, link, lane, &message);
+        let (channel, tree) =
+            (self.channels.find_or_add(context, link, lane.log), context.get_tree(lane.log, lane.replica));
+        let Lane { outgoing: Some(flow), pending, .. } = &channel.lanes[lane.replica] else { return };
+        let Some(rooms) = get_supply_filter(context.forest, &self.all_rooms, link, tree, *flow) else { return };
+        let queues = &mut self.peers.get_mut(link).queues;
+        for sequences in
+            pending.get_intersection(&(known_end.saturating_sub(MAX_RECENT_COUNT)..known_end).into()).iter()
+        {
+            for message in context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize) {
+                if rooms.contains(message.room)
+                    && is_recent(context, link, &message, self.minute)
+                    && channel.is_unsent(message.id.sequence)
+                    && [&queues.urgent, &queues.live]
+                        .iter()
+                        .all(|queue| queue.find_message(lane, message.id.sequence).is_none())
+                {
+                    queues.enqueue_message(context, link, lane, &message, self.minute);
+                }
             }
         }
     }
@@ -206,12 +224,10 @@ impl Replicator {
         let mut writer = self.begin_data(link, frame, minute);
         let peer = self.peers.get_mut(link);
         let (has_credit, is_transfer_turn) = (peer.queues.catch_up_credit > 0, peer.transfers.take_turn());
-        let are_repairs_first = peer.queues.live.get_wait_s(context.now) < MAX_WAIT_FOR_REPAIRS_S;
         let is_drained = self.write_messages(context, &mut writer, Priority::Urgent)
             && (!is_transfer_turn || self.write_fragments(context, &mut writer))
-            && (!are_repairs_first || self.write_lanes(context, &mut writer, true, usize::MAX))
-            && (!has_credit
-                || [true, false].into_iter().all(|is_repair| self.write_lanes(context, &mut writer, is_repair, 1)))
+            && self.write_lanes(context, &mut writer, true, usize::MAX)
+            && (!has_credit || self.write_lanes(context, &mut writer, false, 1))
             && self.write_messages(context, &mut writer, Priority::Normal)
             && self.write_lanes(context, &mut writer, true, usize::MAX)
             && self.write_fragments(context, &mut writer)
@@ -272,9 +288,9 @@ impl Replicator {
                 return false;
             }
             queues.catch_up_credit -= written_bits as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
-            channel.lanes[lane.replica].is_scheduled = false;
+            channel.lanes[lane.replica].is_scheduled[usize::from(is_repair)] = false;
             if outcome != ScanOutcome::Exhausted {
-                queues.schedule_lane(context, channel, lane, is_repair && outcome != ScanOutcome::Demoted);
+                queues.schedule_lane(context, channel, lane, is_repair);
             }
             if outcome == ScanOutcome::FrameFull {
                 return false;
@@ -290,18 +306,7 @@ impl Replicator {
         lane: LaneKey,
         is_repair: bool,
     ) -> ScanOutcome {
-        let Some(answer) = self.scan_lane(context, writer.link, lane) else { return ScanOutcome::Exhausted };
-        if is_repair && let Some(message) = answer.message.as_ref().filter(|message| message.kind == MessageKind::Text)
-        {
-            let pending = &self.channels.find_or_add(context, writer.link, lane.log).lanes[lane.replica].pending;
-            if !is_recent(context, writer.link, message, self.minute)
-                || pending.count_below(context.logs[lane.log].state.known_end)
-                    - pending.count_below(message.id.sequence)
-                    > MAX_REPAIR_BACKLOG
-            {
-                return ScanOutcome::Demoted;
-            }
-        }
+        let Some(answer) = self.scan_lane(context, writer.link, lane, is_repair) else { return ScanOutcome::Exhausted };
         // A live message that the scan reaches first stays live, or the next hop would send it after its backlog.
         let live_index = self.peers.get_mut(writer.link).queues.live.find_message(lane, answer.sequences.end - 1);
         if !self.write_answer(context, writer, answer, is_repair || live_index.is_some(), false) {

@@ -89,7 +89,8 @@ impl Replicator {
         Ok(())
     }
 
-    /// Sends a `Covered` for each scoped request of `log` for which silence could not skip as much.
+    /// Sends a `Covered` for each scoped request of `log` for which silence could not skip as much, or might wait
+    /// behind a backlog.
     pub(super) fn answer_scopes(&mut self, context: &mut Context, log: LogIndex) {
         for channel in self.channels.list_mut(log) {
             for replica in 0..channel.lanes.len() {
@@ -109,7 +110,8 @@ impl Replicator {
                         let find_needed =
                             |rooms| find_unskippable(&context.logs[log], channel, rooms, span.clone(), &stored);
                         covered = scope.sequences.get_difference(&find_needed(&scope.rooms));
-                        if covered.get_intersection(&find_needed(child_rooms)).is_empty() {
+                        let has_backlog = channel.lanes[replica].is_scheduled[0];
+                        if !has_backlog && covered.get_intersection(&find_needed(child_rooms)).is_empty() {
                             return !scope.sequences.is_empty();
                         }
                         answered.clone_from(&covered);

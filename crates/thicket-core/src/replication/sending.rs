@@ -13,7 +13,7 @@ use crate::federation::Federation;
 use crate::link::FrameBuilder;
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageKind, RoomId};
-use crate::range_set::RangeSet;
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::status::BitClass;
 use crate::wire::item::{Body, ContextCode, Envelope, Item, RoomCode, Run, StartCode, UserCode};
 
@@ -219,7 +219,7 @@ impl Replicator {
         }
         let pending = &mut channel.lanes[lane.replica].pending;
         pending.remove(sequences.clone());
-        if pending.get_first().is_some_and(|first| first.start < sequences.start) {
+        if pending.get_first().is_some_and(|first| first.start < sequences.start || is_live && first.end != OPEN_END) {
             self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, true);
         }
         true

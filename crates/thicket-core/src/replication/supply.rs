@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::channel::Channel;
-use super::scheduler::{LaneKey, predates_link};
+use super::scheduler::{LaneKey, MAX_REPAIR_BACKLOG, is_recent, predates_link};
 use super::{Context, Replicator, get_supply_filter};
 use crate::log::{Log, LogIndex};
-use crate::message::{LinkId, Message};
+use crate::message::{LinkId, Message, MessageKind};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
 
@@ -77,8 +77,9 @@ impl Replicator {
                 );
                 if rooms.is_some_and(|rooms| rooms.contains(message.room)) {
                     let queues = &mut self.peers.get_mut(channel.link).queues;
-                    let is_live = is_live && !predates_link(context, channel.link, message, self.minute);
-                    if !(is_live && queues.enqueue_message(context, channel.link, key, message)) {
+                    let is_live = is_live && !predates_link(context, channel.link, message, self.minute)
+                        || is_recent(context, channel.link, message, self.minute);
+                    if !(is_live && queues.enqueue_message(context, channel.link, key, message, self.minute)) {
                         queues.schedule_lane(context, channel, key, false);
                     }
                 }
@@ -90,6 +91,18 @@ impl Replicator {
     /// Schedules a scan of every lane of `log` that has unanswered sequence numbers.
     pub(super) fn schedule_all_lanes(&mut self, context: &Context, log: LogIndex) {
         self.schedule_lanes(context, log, |_, _, _| true);
+    }
+
+    /// Queues the recent messages of `log` that a `Graft` has added to what the children have requested.
+    pub(super) fn enqueue_added_rooms(&mut self, context: &mut Context, log: LogIndex) {
+        for index in 0..self.list_channels(log).len() {
+            for replica in 0..context.config.federation.redundancy {
+                let channel = &self.list_channels(log)[index];
+                if channel.lanes[replica].is_scheduled[1] {
+                    self.enqueue_recent_messages(context, channel.link, LaneKey { log, replica });
+                }
+            }
+        }
     }
 
     pub(super) fn schedule_due_silence(&mut self, context: &Context, log: LogIndex) {
@@ -107,7 +120,7 @@ impl Replicator {
             for replica in 0..channel.lanes.len() {
                 let (lane, key) = (&channel.lanes[replica], LaneKey { log, replica });
                 if let Some(first) =
-                    lane.pending.get_first().filter(|first| !lane.is_scheduled && first.start < known_end)
+                    lane.pending.get_first().filter(|first| !lane.is_scheduled[1] && first.start < known_end)
                     && predicate(channel, key, first.start..known_end)
                 {
                     self.peers.get_mut(channel.link).queues.schedule_lane(context, channel, key, true);
@@ -141,14 +154,42 @@ impl Replicator {
     }
 
     /// Returns the answer with the lowest sequence numbers that is due on `lane`.
-    pub(super) fn scan_lane(&mut self, context: &mut Context, link: LinkId, lane: LaneKey) -> Option<Answer> {
-        if let Some(answer) = self.find_fetched_message(context, link, lane) {
-            return Some(answer);
+    ///
+    /// A repair skips each pending range that starts with a backlog, so that a server which is far behind does not hold
+    /// up the other servers beyond the link.
+    pub(super) fn scan_lane(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        lane: LaneKey,
+        is_repair: bool,
+    ) -> Option<Answer> {
+        let fetched = self.find_fetched_message(context, link, lane);
+        let mut has_backlog = fetched.is_some();
+        let answer = fetched
+            .filter(|_| !is_repair)
+            .or_else(|| self.scan_pending(context, link, lane, is_repair, &mut has_backlog));
+        if has_backlog {
+            let channel = self.channels.find_or_add(context, link, lane.log);
+            self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, false);
         }
+        answer
+    }
+
+    /// Sets `has_backlog` if it skips a range.
+    fn scan_pending(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        lane: LaneKey,
+        is_repair: bool,
+        has_backlog: &mut bool,
+    ) -> Option<Answer> {
         let (channel, log) = (&*self.channels.find_or_add(context, link, lane.log), &context.logs[lane.log]);
         let flow = channel.get_open_outgoing(context.links, lane.replica)?;
         let rooms =
             get_supply_filter(context.forest, &self.all_rooms, link, context.get_tree(lane.log, lane.replica), flow)?;
+        let is_congested = !self.peers.get_mut(link).queues.may_repair_messages(context.now);
         for pending in channel.lanes[lane.replica].pending.iter() {
             let mut remaining = pending.start..pending.end.min(log.state.known_end);
             while !remaining.is_empty() {
@@ -167,6 +208,12 @@ impl Replicator {
                     &stored[..message_index.unwrap_or(stored.len())],
                 );
                 if let Some(message) = message {
+                    let is_old = message.kind == MessageKind::Text && !is_recent(context, link, message, self.minute);
+                    if is_repair && (is_old || is_congested || remaining.end - message.id.sequence > MAX_REPAIR_BACKLOG)
+                    {
+                        *has_backlog = true;
+                        break;
+                    }
                     let sequences = window.start.max(unskippable.get_span().end)..window.end + 1;
                     return Some(Answer { lane, flow: flow.index, sequences, message: Some(message.clone()) });
                 }

@@ -17,6 +17,8 @@ use crate::wire::control::{Record, Root, TreeRecord};
 
 /// An orphan waits this long for its best candidate to be confirmed, before it takes a worse one or tells its subtree.
 const VERIFY_TIMEOUT_S: f64 = 16.0;
+/// After the loss of a root, a slow node waits this much longer for each rank, since the root is probably still alive.
+const LOST_ROOT_DELAY_S: f64 = 2.0;
 const STABLE_CHECK_INTERVAL_S: f64 = 60.0;
 const CONFIRMATION_LIFETIME_S: f64 = 20.0;
 /// Moves in the subtree can make a node appear in a child's interest for a while without a loop.
@@ -305,8 +307,11 @@ impl Forest {
             None => {
                 // The better candidates claim first, so that most nodes never do. A lost root may yet be confirmed.
                 let rank_deficit = (8 * u32::from(MAX_CAPACITY_CLASS) + 6).saturating_sub(compute_rank(claim, index).0);
-                let delay_s = if attachment.lost_roots.is_empty() { 0.0 } else { VERIFY_TIMEOUT_S }
-                    + 3.6 * f64::from(rank_deficit).sqrt();
+                let delay_s = if attachment.lost_roots.is_empty() {
+                    0.0
+                } else {
+                    VERIFY_TIMEOUT_S + (LOST_ROOT_DELAY_S * f64::from(rank_deficit.saturating_sub(16))).min(90.0)
+                } + 3.6 * f64::from(rank_deficit).sqrt();
                 if now.get_seconds_since(attachment.detached_at) < delay_s {
                     return;
                 }

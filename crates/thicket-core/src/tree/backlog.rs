@@ -6,7 +6,7 @@ use super::metric::{MESSAGE_BITS, Resource};
 use crate::message::{LinkId, RoomId};
 
 /// The live delay that one second of catch-up is worth.
-const DELAY_PER_CATCH_UP_S: f64 = 0.04;
+const DELAY_PER_CATCH_UP_S: f64 = 0.1;
 /// A catch-up of this length is not worth a move.
 const IGNORED_CATCH_UP_S: f64 = 200.0;
 /// The share of a link's rate that full frames leave for messages.

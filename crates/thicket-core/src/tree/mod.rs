@@ -69,6 +69,8 @@ struct Neighbor {
     next_summary_at: Instant,
     /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
     rate_share: f64,
+    /// A further factor, which follows the present queue.
+    queue_factor: f64,
     /// The bit set of the trees that should use another link, and until when.
     avoided_trees: u32,
     avoided_until: Instant,
@@ -207,6 +209,7 @@ impl Forest {
             advertised_load: Load::default(),
             next_summary_at: now,
             rate_share: 1.0,
+            queue_factor: 1.0,
             avoided_trees: 0,
             avoided_until: now,
             novelties: vec![0.0; self.trees.len()],
@@ -226,16 +229,18 @@ impl Forest {
         }
     }
 
-    pub fn set_responsive(&mut self, now: Instant, link: LinkId, is_responsive: bool) {
+    /// Returns whether the value has changed.
+    pub fn set_responsive(&mut self, now: Instant, link: LinkId, is_responsive: bool) -> bool {
         let Some(neighbor) = self.neighbors.get_mut(&link).filter(|neighbor| neighbor.is_responsive != is_responsive)
         else {
-            return;
+            return false;
         };
         (self.stale_trees, self.changed_trees) = (ALL_TREES, ALL_TREES);
         (neighbor.is_responsive, neighbor.changed_at) = (is_responsive, now);
         if !is_responsive {
             (0..self.trees.len()).for_each(|tree| self.abandon_link(now, tree, link));
         }
+        true
     }
 
     pub fn handle_load(&mut self, links: &mut Links, link: LinkId, load: Load) {

@@ -3,7 +3,7 @@
 use super::WIRE_VERSION;
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
 use super::congestion::{read_level_changes, write_level_changes};
-use super::control::{Load, LogName, LogRecord, ModemSharing, Record, Root, Summary, TreeRecord};
+use super::control::{FailureNotice, Load, LogName, LogRecord, ModemSharing, Record, Root, Summary, TreeRecord};
 use super::fields::{
     read_created_room, read_ranges, read_sequence, read_server, read_servers, read_text_model, write_created_room,
     write_ranges, write_server, write_servers, write_text_model,
@@ -15,6 +15,7 @@ use crate::range_set::OPEN_END;
 /// The width of a logarithmic code of `tree::metric`.
 const METRIC_BITS: u32 = 6;
 const CAPACITY_CLASS_BITS: u32 = 5;
+const HOP_COUNT_BITS: u32 = 2;
 const NOVELTY_BITS: u32 = 3;
 
 /// The Exp-Golomb code that starts each record, so lower values are shorter. The common tree records are consecutive.
@@ -49,6 +50,7 @@ mod type_code {
     pub const MODEM: u32 = 27;
     pub const CONGESTION: u32 = 28;
     pub const EXPIRED: u32 = 29;
+    pub const FAILURE: u32 = 38;
     pub const AVOID: u32 = 39;
     pub const RECEIPT: u32 = 40;
 }
@@ -97,6 +99,10 @@ impl BatchCoder {
                         writer.write_bits(code, METRIC_BITS);
                     }
                 }
+            }
+            Record::Failure(notice) => {
+                write_server(notice.server, writer);
+                writer.write_bits(notice.hop_count, HOP_COUNT_BITS);
             }
             Record::Congestion(changes) => write_level_changes(changes, writer),
             Record::Receipt(id, record) => write_receipt_record(*id, record, writer),
@@ -216,6 +222,10 @@ impl BatchCoder {
             type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
             type_code::LATE_FRAME => return Ok(Record::LateFrame),
             type_code::RELEASE => return Ok(Record::Release),
+            type_code::FAILURE => {
+                let (server, hop_count) = (read_server(reader)?, reader.read_bits(HOP_COUNT_BITS)?);
+                return Ok(Record::Failure(FailureNotice { server, hop_count }));
+            }
             type_code::CONGESTION => return read_level_changes(reader).map(Record::Congestion),
             type_code::MODEM => {
                 let (bps, link_count) = (reader.read_golomb(10)?.saturating_add(1), reader.read_golomb(2)?);
@@ -264,6 +274,7 @@ fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Barrier) => type_code::BARRIER,
         Record::Log(LogRecord::BarrierEcho) => type_code::BARRIER_ECHO,
         Record::Log(LogRecord::Expired { .. }) => type_code::EXPIRED,
+        Record::Failure(_) => type_code::FAILURE,
         Record::Congestion(_) => type_code::CONGESTION,
         Record::Hello { .. } => type_code::HELLO,
         Record::Log(LogRecord::Ready) => type_code::READY,

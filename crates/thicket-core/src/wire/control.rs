@@ -20,6 +20,7 @@ pub enum Record {
     Tree(usize, TreeRecord),
     Load(Load),
     Log(LogRecord),
+    Failure(FailureNotice),
     Congestion(LevelChanges),
     Receipt(MessageId, ReceiptRecord),
 }
@@ -29,6 +30,14 @@ impl Record {
     pub fn is_advisory(&self) -> bool {
         matches!(self, Self::Modem(_) | Self::Load(_) | Self::Tree(_, TreeRecord::Summary(_)))
     }
+}
+
+/// A neighbour of `server` has found it unresponsive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FailureNotice {
+    pub server: ServerId,
+    /// The number of further links that the notice may cross; below 4.
+    pub hop_count: u32,
 }
 
 /// The sender's shared modem, which also limits what it can receive.
