@@ -28,8 +28,6 @@ const FULL_FRAME_WAIT_S: f64 = 20.0;
 const LIVE_EFFICIENCY: f64 = 0.8;
 /// See [`is_recent`]. A wrong wall clock only changes the priority of a few messages.
 const RECENT_MINUTES: u32 = 10;
-/// A message that was delayed on its way here goes ahead of those that were queued up to this much earlier.
-const LEAD_PER_MINUTE_S: f64 = 0.0;
 const MAX_RECENT_COUNT: u32 = 256;
 /// Catch-up is guaranteed one bit for this many bits of other data.
 const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 4;
@@ -84,23 +82,14 @@ impl SendQueues {
     }
 
     /// Returns `false` if the queue is full. The message is then read from the log as catch-up.
-    pub fn enqueue_message(
-        &mut self,
-        context: &Context,
-        link: LinkId,
-        lane: LaneKey,
-        message: &Arc<Message>,
-        minute: u32,
-    ) -> bool {
+    pub fn enqueue_message(&mut self, context: &Context, link: LinkId, lane: LaneKey, message: &Arc<Message>) -> bool {
         let (now, link_bps) = (context.now, context.links[link].path.get_sustained_bps());
         self.waiting_since.get_or_insert(now);
-        let age_minutes = minute.checked_sub(message.sent_minute).filter(|age| (1..RECENT_MINUTES).contains(age));
-        let lead_s = age_minutes.map_or(0.0, |age| f64::from(age - 1) * LEAD_PER_MINUTE_S);
         let is_urgent = message.priority == Priority::Urgent || message.kind != MessageKind::Text;
         is_urgent
             && self.charge_urgent_clock(now, lane, message, link_bps)
-            && self.urgent.insert_message(now, 0.0, lane, message, link_bps)
-            || self.live.insert_message(now, lead_s, lane, message, link_bps)
+            && self.urgent.insert_message(now, lane, message, link_bps)
+            || self.live.insert_message(now, lane, message, link_bps)
     }
 
     /// Returns `false` if `lane` has exceeded its share of urgent messages.
@@ -198,7 +187,7 @@ impl Replicator {
                         .iter()
                         .all(|queue| queue.find_message(lane, message.id.sequence).is_none())
                 {
-                    queues.enqueue_message(context, link, lane, &message, self.minute);
+                    queues.enqueue_message(context, link, lane, &message);
                 }
             }
         }

@@ -79,7 +79,7 @@ impl Replicator {
                     let queues = &mut self.peers.get_mut(channel.link).queues;
                     let is_live = is_live && !predates_link(context, channel.link, message, self.minute)
                         || is_recent(context, channel.link, message, self.minute);
-                    if !(is_live && queues.enqueue_message(context, channel.link, key, message, self.minute)) {
+                    if !(is_live && queues.enqueue_message(context, channel.link, key, message)) {
                         queues.schedule_lane(context, channel, key, false);
                     }
                 }

@@ -78,11 +78,7 @@ impl Forest {
         let [_, Usage { demand, frame_count }] = loads.get_modem_usage(links, link);
         Load {
             link_rate: RATE_SCALE
-                .encode(
-                    links[link].path.get_sustained_bps()
-                        * self.neighbors[&link].rate_share
-                        * self.neighbors[&link].queue_factor,
-                )
+                .encode(links[link].path.get_sustained_bps() * self.neighbors[&link].rate_share)
                 .max(1),
             modem_rate: links.get_modem_bps(link).map_or(0, |bps| RATE_SCALE.encode(bps).max(1)),
             modem_traffic: links.get_modem_bps(link).map_or(0, |bps| UTILIZATION_SCALE.encode(demand.bps / bps)),

@@ -28,8 +28,6 @@ const SHARED_HOLD_BITS: f64 = 5000.0;
 const PREPARATION_S: f64 = 16.0;
 /// A link counts as congested when messages wait this long, plus the time that a full frame takes.
 const CONGESTED_QUEUE_S: f64 = 15.0;
-const LOCAL_DELAYED_SHARE: f64 = 0.0;
-const DRAIN_S: f64 = 1e9;
 /// The factors by which the advertised rate of a link changes at each call of `rebalance`.
 const RATE_SHARE_DECREASE: f64 = 0.985;
 const RATE_SHARE_INCREASE: f64 = 1.0015;
@@ -72,8 +70,6 @@ impl Forest {
             let is_congested = !self.federation.ignores_load
                 && get_queue_delay_s(link) - links[link].frame_interval_s
                     > CONGESTED_QUEUE_S + 2000.0 / links[link].path.get_sustained_bps();
-            let excess_s = get_queue_delay_s(link) - CONGESTED_QUEUE_S - 2000.0 / links[link].path.get_sustained_bps();
-            neighbor.queue_factor = 1.0 / (1.0 + (excess_s / DRAIN_S).clamp(0.0, 1.0));
             let min_share = if links[link].path.is_half_duplex() { MIN_RADIO_RATE_SHARE } else { MIN_RATE_SHARE };
             neighbor.rate_share = (neighbor.rate_share
                 * if is_congested { RATE_SHARE_DECREASE } else { RATE_SHARE_INCREASE })
@@ -141,7 +137,7 @@ impl Forest {
                 self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root)
             {
                 let overload_gain = if links[link].path.is_half_duplex() { RADIO_OVERLOAD_GAIN } else { OVERLOAD_GAIN };
-                let move_cost = (MIN_RELATIVE_GAIN + overload_gain * (self.delayed_share - LOCAL_DELAYED_SHARE).max(0.0)) * cost
+                let move_cost = (MIN_RELATIVE_GAIN + overload_gain * self.delayed_share) * cost
                     + move_bits / links[link].path.get_sustained_bps();
                 let max_cost = cost - move_cost * (1.0 + tree.move_penalty);
                 let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);

@@ -69,8 +69,6 @@ struct Neighbor {
     next_summary_at: Instant,
     /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
     rate_share: f64,
-    /// A further factor, which follows the present queue.
-    queue_factor: f64,
     /// The bit set of the trees that should use another link, and until when.
     avoided_trees: u32,
     avoided_until: Instant,
@@ -209,7 +207,6 @@ impl Forest {
             advertised_load: Load::default(),
             next_summary_at: now,
             rate_share: 1.0,
-            queue_factor: 1.0,
             avoided_trees: 0,
             avoided_until: now,
             novelties: vec![0.0; self.trees.len()],
