@@ -14,7 +14,6 @@ const FADE_TIMEOUT_S: f64 = 50.0;
 pub const MAX_RECEIVE_QUEUE_S: f64 = 60.0;
 /// The session ends after this many further requests to an unresponsive peer.
 const FINAL_REQUEST_COUNT: u32 = 12;
-
 /// A peer that another node has found unresponsive gets a series of this length, if it has been silent for this long.
 const SUSPECT_SERIES_LENGTH: u32 = 3;
 const SUSPECT_SILENCE_S: f64 = 12.0;
@@ -47,11 +46,10 @@ impl Liveness {
     }
 
     pub fn is_responsive(&self) -> bool {
-        self.series
-            .as_ref()
-            .is_none_or(|series| series.request_count <= series.length.min(self.max_length.unwrap_or(u32::MAX)))
+        self.series.as_ref().is_none_or(|series| series.request_count <= self.get_length(series))
     }
 
+    /// Starts or shortens the series, because another node has found the peer unresponsive.
     pub fn suspect_peer(&mut self, now: Instant) {
         if self.max_length.is_none() && now.get_seconds_since(self.last_received_at) >= SUSPECT_SILENCE_S {
             let request_count = self.series.as_ref().map_or(0, |series| series.request_count);
@@ -66,7 +64,11 @@ impl Liveness {
 
     /// Returns whether the next request makes the peer unresponsive.
     pub fn is_verdict_pending(&self) -> bool {
-        self.series.as_ref().is_some_and(|series| series.request_count == series.length)
+        self.series.as_ref().is_some_and(|series| series.request_count == self.get_length(series))
+    }
+
+    fn get_length(&self, series: &Series) -> u32 {
+        series.length.min(self.max_length.unwrap_or(u32::MAX))
     }
 
     pub fn has_failed(&self) -> bool {

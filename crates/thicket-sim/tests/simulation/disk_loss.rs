@@ -92,10 +92,8 @@ fn log_whose_lineage_record_was_destroyed_still_follows_older_log() {
 
 /// Node 0 is wiped while its message is in flight. Returns how often the message crossed each link that node 0 has.
 fn count_crossings_around_disk_loss(mut scenario: Scenario) -> Vec<u64> {
-    let count_sent_messages = |simulator: &Simulator, from: usize, to: usize| {
-        let links = simulator.get_status(from).unwrap().links;
-        links.iter().find(|link| usize::from(link.peer.0) == to).unwrap().counters.sent_messages
-    };
+    let count_sent_messages =
+        |simulator: &Simulator, from, to| get_link_status(simulator, from, to).counters.sent_messages;
     scenario.add_message(START_S, 0, "in flight");
     scenario.add_node_fault(START_S + 1.0, Some(10.0), 0, NodeFault::Wipe);
     let mut simulator = start_simulator(&scenario);

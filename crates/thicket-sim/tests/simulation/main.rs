@@ -10,6 +10,7 @@ mod hints;
 mod link_reports;
 mod operations;
 mod overload;
+mod repair;
 mod room_recovery;
 mod scale;
 mod support;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use thicket_core::{Event, Gap, TimelineEntry};
+use thicket_core::{Event, Gap, LinkStatus, TimelineEntry};
 use thicket_sim::checker::CheckResult;
 use thicket_sim::fuzz::run_to_convergence;
 use thicket_sim::scenario::{
@@ -139,6 +139,10 @@ pub fn run_scenario(scenario: &Scenario) -> (CheckResult, EventLog) {
 pub fn assert_at_most(actual: impl Into<Option<f64>>, limit: f64) {
     let actual = actual.into().unwrap_or(f64::INFINITY);
     assert!(actual <= limit, "{actual} exceeds the limit {limit}");
+}
+
+pub fn get_link_status(simulator: &Simulator, node: usize, peer: usize) -> LinkStatus {
+    simulator.get_status(node).unwrap().links.into_iter().find(|link| usize::from(link.peer.0) == peer).unwrap()
 }
 
 pub fn list_gaps(simulator: &Simulator, node: usize) -> Vec<Gap> {

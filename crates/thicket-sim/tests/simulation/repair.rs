@@ -1,0 +1,57 @@
+//! How fast, and at what cost, the trees recover from a failure.
+
+use thicket_core::LinkState;
+use thicket_sim::scenario::{FaultKind, NodeFault, NodeSelector, Priority, Room};
+
+use crate::support::*;
+
+/// Returns the state of a 100 bps link to node 0, a minute after `fault` has silenced node 0 on its fast link.
+fn get_slow_link_state_after(fault: FaultKind) -> LinkState {
+    let mut scenario = build_network(2000, [(0, 1), (1, 2), (0, 2)]);
+    scenario.links[2].bps = 100;
+    scenario.add_load(START_S..START_S + 400.0, 10.0, 0..2);
+    scenario.add_fault(START_S + 300.0, Some(300.0), fault);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 360.0);
+    get_link_status(&simulator, 2, 0).state
+}
+
+#[test]
+fn failure_notice_speeds_up_detection_on_slow_link() {
+    let node = NodeSelector::Index(0);
+    assert_eq!(get_slow_link_state_after(FaultKind::Node { node, fault: NodeFault::Kill }), LinkState::Unresponsive);
+}
+
+#[test]
+fn failure_notice_does_not_fail_working_link() {
+    assert_eq!(get_slow_link_state_after(FaultKind::CutLink { link: 0, from: None }), LinkState::Up);
+}
+
+#[test]
+fn graft_fetches_no_old_messages_for_other_children() {
+    // Nodes 2 and 3 lose their links to the root 0 in turn, and move to node 1, which is in neither of their rooms.
+    let mut scenario = build_network(600, [(0, 2), (0, 3), (0, 1), (1, 2), (1, 3), (0, 4), (0, 5), (0, 6)]);
+    scenario.links[5..].iter_mut().for_each(|link| link.bps = 2000);
+    scenario.rooms = (1..7).map(|node| Room { name: format!("room{node}"), nodes: vec![0, node] }).collect();
+    for index in 0..20 {
+        scenario.add_room_message(START_S + f64::from(index) * 10.0, 0, 1, Priority::Normal, "for node 2");
+    }
+    scenario.add_cut(START_S + 300.0, 3000.0, 0);
+    scenario.add_cut(START_S + 900.0, 2400.0, 1);
+    scenario.add_room_message(START_S + 1500.0, 0, 2, Priority::Normal, "for node 3");
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 1800.0);
+    assert_at_most(events.find_shown_time_s(3, "for node 3"), START_S + 1510.0);
+    assert_eq!(get_link_status(&simulator, 0, 1).counters.sent_messages, 1);
+    assert_convergence(simulator);
+}
+
+#[test]
+fn short_backlogs_of_many_origins_do_not_delay_live_messages() {
+    let mut scenario = build_network(2000, [(0, 1), (1, 2)].into_iter().chain((3..33).map(|origin| (2, origin))));
+    scenario.links[0].bps = 300;
+    scenario.add_fault(START_S, Some(3600.0), FaultKind::Partition { nodes: vec![0, 1] });
+    scenario.add_load(START_S..START_S + 4500.0, 6.0, 3..33);
+    assert_at_most(run_scenario(&scenario).0.latency.live_to_rejoined.max, 30.0);
+}
