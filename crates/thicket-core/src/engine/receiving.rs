@@ -8,7 +8,7 @@ use crate::trace::trace_link_event;
 use crate::wire::WIRE_VERSION;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, DecodeResult};
-use crate::wire::control::Record;
+use crate::wire::control::{Record, TreeRecord};
 
 impl Engine {
     pub fn handle_datagram(
@@ -91,7 +91,15 @@ impl Engine {
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
             (Record::Release, _) => self.links.handle_release(link),
             (Record::Load(load), _) => self.forest.handle_load(&mut self.links, link, load),
-            (Record::Tree(tree, record), _) => self.forest.handle_record(now, &mut self.links, link, tree, record)?,
+            (Record::Tree(tree, record), _) => {
+                let is_graft = matches!(record, TreeRecord::Graft { .. });
+                let old_rooms = self.forest.get_child_rooms(tree, link).filter(|_| is_graft).cloned();
+                self.forest.handle_record(now, &mut self.links, link, tree, record)?;
+                if let Some(old_rooms) = old_rooms {
+                    let (replicator, mut context) = self.split_context(now, store);
+                    replicator.handle_added_rooms(&mut context, link, tree, &old_rooms);
+                }
+            }
             (Record::Receipt(id, record), _) => {
                 let (Services { receipts, .. }, mut context) = self.split_services(now, store);
                 receipts.handle_record(&mut context, link, id, record);

@@ -164,6 +164,10 @@ impl Decompressor {
         self.flows.len() as u32 - 1
     }
 
+    pub fn get_flow_count(&self) -> usize {
+        self.flows.len()
+    }
+
     pub fn find_flow(&self, target: FlowTarget) -> Option<u32> {
         (0..self.flows.len() as u32).rfind(|&flow| self.get_target(flow) == target)
     }

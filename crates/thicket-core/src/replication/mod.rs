@@ -5,6 +5,7 @@
 //! need it. What the supplier cannot answer becomes a request of its own. Live forwarding, repair after a graft and
 //! catch-up after a cut are all this one mechanism, and it is safe whatever shape the trees have.
 
+mod added_rooms;
 mod channel;
 mod compression;
 mod detours;
@@ -193,7 +194,6 @@ impl Replicator {
             for log in context.list_tree_logs(changed_trees).collect::<Vec<_>>() {
                 context.logs.mark_changed(log);
                 self.schedule_all_lanes(context, log);
-                self.enqueue_added_rooms(context, log);
             }
         }
         for log in context.logs.take_changed() {

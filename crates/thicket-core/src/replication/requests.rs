@@ -263,6 +263,12 @@ impl Replicator {
                 self.handle_want(context, link, flow, target, &missing);
                 self.set_pending_scope(context, link, target, missing.get_span(), servers)?;
             }
+            LogRecord::Skipped { flow, sequences, rooms } => {
+                check_below("end of skipped sequences", sequences.get_span().end, OPEN_END as usize)?;
+                check_below("flow", flow, peer.decompressor.get_flow_count())?;
+                let FlowTarget { log, replica, .. } = peer.decompressor.get_target(flow);
+                self.handle_skipped(context, link, LaneKey { log, replica }, &sequences, &rooms);
+            }
             LogRecord::Covered { scope, sequences } => self.handle_covered(context, link, scope, &sequences),
             LogRecord::Cancel { flow } => {
                 let target = peer.compressor.get_target(flow)?;

@@ -12,7 +12,6 @@ use super::{Context, Replicator, get_supply_filter};
 use crate::link::{FrameBuilder, Links};
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageKind, Priority};
-use crate::range_set::RangeSet;
 use crate::time::Instant;
 
 /// A lane that is at most this far behind is repaired ahead of live traffic, which would be held without it.

@@ -11,6 +11,8 @@ use crate::message::{LinkId, Message, MessageKind};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
 
+/// A run of silence of this length is reported on any link.
+pub const MAX_DEFERRED_SILENCE: usize = 128;
 /// The most stored messages that are read to find one answer.
 const SCAN_BATCH: usize = 48;
 
@@ -50,7 +52,8 @@ pub fn find_unskippable(
 /// Returns whether silence over `sequences` is worth an item of its own, instead of waiting for the next message.
 fn is_silence_due(context: &Context, channel: &Channel, lane: LaneKey, sequences: Range<u32>) -> bool {
     // A stale position makes the next graft expensive, so a long run is reported, later on a slower link.
-    let max_length = (20_000.0 / context.config.links[channel.link.0].bps).clamp(24.0, 128.0) as usize;
+    let max_length =
+        (20_000.0 / context.config.links[channel.link.0].bps).clamp(24.0, MAX_DEFERRED_SILENCE as f64) as usize;
     let is_open =
         channel.lanes[lane.replica].pending.find_range(sequences.start).is_some_and(|range| range.end == OPEN_END);
     !is_open
@@ -91,18 +94,6 @@ impl Replicator {
     /// Schedules a scan of every lane of `log` that has unanswered sequence numbers.
     pub(super) fn schedule_all_lanes(&mut self, context: &Context, log: LogIndex) {
         self.schedule_lanes(context, log, |_, _, _| true);
-    }
-
-    /// Queues the recent messages of `log` that a `Graft` has added to what the children have requested.
-    pub(super) fn enqueue_added_rooms(&mut self, context: &mut Context, log: LogIndex) {
-        for index in 0..self.list_channels(log).len() {
-            for replica in 0..context.config.federation.redundancy {
-                let channel = &self.list_channels(log)[index];
-                if channel.lanes[replica].is_scheduled[1] {
-                    self.enqueue_recent_messages(context, channel.link, LaneKey { log, replica });
-                }
-            }
-        }
     }
 
     pub(super) fn schedule_due_silence(&mut self, context: &Context, log: LogIndex) {

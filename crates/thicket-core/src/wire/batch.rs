@@ -5,8 +5,8 @@ use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
 use super::congestion::{read_level_changes, write_level_changes};
 use super::control::{FailureNotice, Load, LogName, LogRecord, ModemSharing, Record, Root, Summary, TreeRecord};
 use super::fields::{
-    read_created_room, read_ranges, read_sequence, read_server, read_servers, read_text_model, write_created_room,
-    write_ranges, write_server, write_servers, write_text_model,
+    read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, read_text_model,
+    write_created_room, write_ranges, write_rooms, write_server, write_servers, write_text_model,
 };
 use super::receipt::{read_receipt_record, write_receipt_record};
 use crate::message::{LogId, ServerId};
@@ -50,6 +50,7 @@ mod type_code {
     pub const MODEM: u32 = 27;
     pub const CONGESTION: u32 = 28;
     pub const EXPIRED: u32 = 29;
+    pub const SKIPPED: u32 = 37;
     pub const FAILURE: u32 = 38;
     pub const AVOID: u32 = 39;
     pub const RECEIPT: u32 = 40;
@@ -140,6 +141,11 @@ impl BatchCoder {
                     self.scope_servers.clone_from(servers);
                 }
             }
+            LogRecord::Skipped { flow, sequences, rooms } => {
+                write_index(*flow, &mut self.next_flow, writer);
+                write_ranges(sequences, writer);
+                write_rooms(rooms, writer);
+            }
             LogRecord::Covered { scope, sequences } => {
                 write_index(*scope, &mut self.next_scope, writer);
                 write_ranges(sequences, writer);
@@ -176,6 +182,11 @@ impl BatchCoder {
                     servers: if is_closed { self.scope_servers.clone() } else { Vec::new() },
                 }
             }
+            type_code::SKIPPED => LogRecord::Skipped {
+                flow: self.read_flow(reader)?,
+                sequences: read_ranges(reader)?,
+                rooms: read_rooms(reader)?,
+            },
             type_code::COVERED => {
                 LogRecord::Covered { scope: read_index(&mut self.next_scope, reader)?, sequences: read_ranges(reader)? }
             }
@@ -255,6 +266,7 @@ fn get_type_code(record: &Record) -> u32 {
     match record {
         Record::Log(LogRecord::Want { .. }) => type_code::WANT,
         Record::Log(LogRecord::Covered { .. }) => type_code::COVERED,
+        Record::Log(LogRecord::Skipped { .. }) => type_code::SKIPPED,
         Record::Log(LogRecord::Open { .. }) => type_code::OPEN,
         Record::Log(LogRecord::Name { .. }) => type_code::NAME,
         Record::Log(LogRecord::Cancel { .. }) => type_code::CANCEL,

@@ -170,6 +170,12 @@ pub enum LogRecord {
         scope: u32,
         sequences: RangeSet,
     },
+    /// Answers `sequences` of the receiver's flow by stating that each is a message in one of `rooms`.
+    Skipped {
+        flow: u32,
+        sequences: RangeSet,
+        rooms: Vec<RoomId>,
+    },
     /// Withdraws all requests of the flow.
     Cancel {
         flow: u32,

@@ -58,6 +58,27 @@ pub fn read_created_room(reader: &mut BitReader) -> DecodeResult<RoomId> {
     Ok(RoomId::from_creator(read_server(reader)?, reader.read_bits(32)?))
 }
 
+/// `rooms` does not contain [`RoomId::FEDERATION`].
+pub fn write_rooms(rooms: &[RoomId], writer: &mut BitWriter) {
+    writer.write_golomb(rooms.len() as u32, 1);
+    for &room in rooms {
+        writer.write_flag(room.get_configured_index().is_some());
+        match room.get_configured_index() {
+            Some(index) => writer.write_golomb(index as u32, 3),
+            None => write_created_room(room, writer),
+        }
+    }
+}
+
+pub fn read_rooms(reader: &mut BitReader) -> DecodeResult<Vec<RoomId>> {
+    let count = check_below("room count", reader.read_golomb(1)?, 1 << 8)?;
+    let read_room = |_| match reader.read_flag()? {
+        true => Ok(RoomId::from_configured_index(check_below("room index", reader.read_golomb(3)?, 1 << 24)? as usize)),
+        false => read_created_room(reader),
+    };
+    (0..count).map(read_room).collect()
+}
+
 /// Reads an Exp-Golomb code and adds `base`. The result plus 1 is less than [`OPEN_END`].
 pub fn read_sequence(reader: &mut BitReader, order: u32, base: u32) -> DecodeResult<u32> {
     check_below("sequence", u64::from(base) + u64::from(reader.read_golomb(order)?), OPEN_END as usize - 1)

@@ -36,7 +36,7 @@ fn graft_fetches_no_old_messages_for_other_children() {
     for index in 0..20 {
         scenario.add_room_message(START_S + f64::from(index) * 10.0, 0, 1, Priority::Normal, "for node 2");
     }
-    scenario.add_cut(START_S + 300.0, 3000.0, 0);
+    scenario.add_cut(START_S + 500.0, 2800.0, 0);
     scenario.add_cut(START_S + 900.0, 2400.0, 1);
     scenario.add_room_message(START_S + 1500.0, 0, 2, Priority::Normal, "for node 3");
     let mut simulator = start_simulator(&scenario);
