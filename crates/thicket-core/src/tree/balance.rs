@@ -62,7 +62,7 @@ impl Forest {
     ) -> Option<Move> {
         self.rebalance_count += 1;
         for index in (self.rebalance_count % 3..self.trees.len()).step_by(3) {
-            self.traffic.record_observation(now, index, &self.trees[index].rooms);
+            self.traffic.record_observation(index, &self.trees[index].rooms);
             self.update_traffic(index);
         }
         for (&link, neighbor) in self.neighbors.iter_mut() {

@@ -94,18 +94,18 @@ impl TrafficEstimate {
     }
 
     pub fn record_message(&mut self, now: Instant, tree: usize, message: &Message) {
-        (self.busy_s, self.last_message_at) = (self.get_busy_s(now), Some(now));
+        let previous_at = self.last_message_at.replace(now).unwrap_or(now);
+        self.busy_s += now.get_seconds_since(previous_at).min(QUIET_TIMEOUT_S);
         self.trees[tree].new_messages.push((message.room, message.payload.bit_count + HEADER_BITS));
     }
 
-    /// Returns the total time so far that was not quiet.
-    fn get_busy_s(&self, now: Instant) -> f64 {
-        self.busy_s + self.last_message_at.map_or(0.0, |time| now.get_seconds_since(time).min(QUIET_TIMEOUT_S))
-    }
-
     /// Accounts for the time since the last call for `tree`, during which it carried `rooms`.
-    pub fn record_observation(&mut self, now: Instant, tree: usize, rooms: &RoomSet) {
-        let busy_s = self.get_busy_s(now);
+    pub fn record_observation(&mut self, tree: usize, rooms: &RoomSet) {
+        // Only the time between messages counts, so that a lone message does not set the trees in motion.
+        let busy_s = self.busy_s;
+        if busy_s == self.trees[tree].observed_until_s {
+            return;
+        }
         let elapsed_s = busy_s - std::mem::replace(&mut self.trees[tree].observed_until_s, busy_s);
         let share_s = elapsed_s / self.trees.len() as f64;
         let (room_decay, tree_decay) = ((-share_s / MEMORY_S).exp() as f32, (-elapsed_s / MEMORY_S).exp());
