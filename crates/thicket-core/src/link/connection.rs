@@ -116,7 +116,7 @@ impl Link {
                 modem.record_arrival(now, self.path.get_config().get_wire_bytes(datagram.len()));
                 modem.get_max_receive_wait_s()
             });
-            self.path.record_arrival(datagram.len(), receive_wait_s);
+            self.path.record_arrival(now, datagram.len(), receive_wait_s);
             self.medium.record_arrival(&self.path, now, datagram.len());
         } else if let Some(modem) = modem {
             modem.record_replay(now);

@@ -43,6 +43,8 @@ const HALF_DUPLEX_DELAY_FACTOR: f64 = 2.0;
 /// A peer's shared modem may delay frames by this much before the sender slows down.
 const TOLERATED_RECEIVE_QUEUE_S: f64 = 5.0;
 const OVERFLOW_WARNING_S: f64 = 0.75 * MAX_RECEIVE_QUEUE_S;
+/// A widened reordering window shrinks with this time constant, also on a link with few frames.
+const REORDERING_MEMORY_S: f64 = 2400.0;
 const PEER_QUEUE_MEMORY_S: f64 = 300.0;
 /// Added to the longest round trip that the configuration explains.
 const TIMEOUT_MARGIN_S: f64 = 0.5;
@@ -92,6 +94,7 @@ pub struct PathEstimate {
     loss_sample_count: f64,
     /// Added to the reordering window after a frame arrived late.
     extra_reordering_s: f64,
+    arrival_at: Option<Instant>,
 }
 
 impl PathEstimate {
@@ -120,6 +123,7 @@ impl PathEstimate {
             loss: 0.0,
             loss_sample_count: 32.0,
             extra_reordering_s: 0.0,
+            arrival_at: None,
         }
     }
 
@@ -272,7 +276,8 @@ impl PathEstimate {
 
     /// Returns the longest time from the end of a frame to its acknowledgement, if no queue has built up.
     pub fn get_response_timeout_s(&self) -> f64 {
-        self.get_nominal_timeout_s() + self.rate.extra_delay_s
+        // No acknowledgement passes a lost frame before a later one exposes it.
+        (self.get_nominal_timeout_s() + self.rate.extra_delay_s).max(self.get_hole_timeout_s())
     }
 
     /// Returns the least idle time before an empty frame that only speeds up loss recovery.
@@ -327,7 +332,9 @@ impl PathEstimate {
     }
 
     pub fn get_probe_interval_s(&self) -> f64 {
-        (self.get_response_timeout_s() / 6.0).max(1.5 * self.get_saturation_interval_s(EMPTY_FRAME_BYTES))
+        (self.get_response_timeout_s() / 6.0)
+            .max(self.extra_reordering_s)
+            .max(1.5 * self.get_saturation_interval_s(EMPTY_FRAME_BYTES))
     }
 
     /// Returns how long the peer may be silent before it is probed. `idle_s` is the time since traffic was expected.
@@ -351,7 +358,9 @@ impl PathEstimate {
     }
 
     /// Records a datagram of the peer that is not a copy of an earlier one.
-    pub fn record_arrival(&mut self, datagram_bytes: usize, receive_wait_s: f64) {
+    pub fn record_arrival(&mut self, now: Instant, datagram_bytes: usize, receive_wait_s: f64) {
+        let interval_s = self.arrival_at.replace(now).map_or(0.0, |previous| now.get_seconds_since(previous));
+        self.extra_reordering_s /= 1.0 + interval_s / REORDERING_MEMORY_S;
         (self.peer_frame_bytes, self.receive_wait_s) = ([self.peer_frame_bytes[1], datagram_bytes], receive_wait_s);
         self.peer_turns_s += self.compute_turn_s(datagram_bytes);
     }

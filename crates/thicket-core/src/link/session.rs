@@ -225,6 +225,10 @@ impl Session {
             }
         }
         if header.requests_acknowledgement {
+            // A peer that repeats its request may have lost the answer to an earlier one, which no hole withholds.
+            if !self.unanswered_requests.is_empty() {
+                self.acknowledge_at = self.acknowledge_at.min(now);
+            }
             self.unanswered_requests.push(number);
         }
         self.resolve_frames(now, number.saturating_sub(header.reorder_count.into()));

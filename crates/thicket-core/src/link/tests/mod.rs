@@ -121,6 +121,17 @@ fn regains_rate_after_unannounced_latency_increase() {
 }
 
 #[test]
+fn lossy_link_stays_responsive_after_late_frames_have_widened_reordering_window() {
+    let mut pair = Pair::connect(make_config(1200.0, 0));
+    for end in &mut pair.ends {
+        (0..20).for_each(|_| end.link.path.record_late_frame());
+    }
+    pair.loss = 0.1;
+    pair.run_for(4.0 * 3600.0);
+    assert!(pair.ends.iter().all(|end| end.unresponsive_at.is_none() && end.link.path.get_reordering_s() < 1.0));
+}
+
+#[test]
 fn detects_cut_and_finds_healed_link_within_about_a_minute() {
     let mut pair = run_traffic(make_config(600.0, 2), 0.03, 1.0);
     assert_eq!(pair.ends[0].unresponsive_at, None);
