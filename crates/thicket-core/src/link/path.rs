@@ -39,7 +39,7 @@ const MIN_PARITY_LOSS: f64 = 0.002;
 /// In saturation intervals: how long after a frame advisory records wait for the next one.
 const ADVISORY_INTERVALS: f64 = 10.0;
 /// On a half-duplex link an optional frame also blocks the peer, so it waits this many times longer.
-const HALF_DUPLEX_DELAY_FACTOR: f64 = 2.0;
+const HALF_DUPLEX_DELAY_FACTOR: f64 = 3.6;
 /// A peer's shared modem may delay frames by this much before the sender slows down.
 const TOLERATED_RECEIVE_QUEUE_S: f64 = 5.0;
 const OVERFLOW_WARNING_S: f64 = 0.75 * MAX_RECEIVE_QUEUE_S;
@@ -49,10 +49,11 @@ const PEER_QUEUE_MEMORY_S: f64 = 300.0;
 /// Added to the longest round trip that the configuration explains.
 const TIMEOUT_MARGIN_S: f64 = 0.5;
 /// A half-duplex link is a radio. Each frame needs a preamble, so its target length is this many times longer.
-const RADIO_TARGET_FACTOR: f64 = 1.5;
-const MAX_RADIO_FRAME_BYTES: f64 = 380.0;
-/// The assumed share of a radio's frames that are lost whatever their length is, and its assumed bit error rate.
-const RADIO_BASE_LOSS: f64 = 0.15;
+const RADIO_TARGET_FACTOR: f64 = 2.3;
+const MAX_RADIO_FRAME_BYTES: f64 = 390.0;
+/// The share of a radio's airtime that is set aside for fades, random loss, control records and frames that are not full.
+const RADIO_RESERVE: f64 = 0.3;
+/// An assumption, which makes long frames count as less efficient.
 const RADIO_BIT_ERROR_RATE: f64 = 5e-5;
 
 pub struct PathEstimate {
@@ -160,8 +161,7 @@ impl PathEstimate {
         };
         let bytes = self.get_target_frame_bytes().max(ORDINARY_MTU_BYTES).min(self.config.mtu_bytes);
         let efficiency = get_goodput(bytes, self.get_preamble_s()) / get_goodput(ORDINARY_MTU_BYTES, 0.0);
-        let loss =
-            if self.is_half_duplex() { RADIO_BASE_LOSS + RADIO_BIT_ERROR_RATE * 8.0 * bytes as f64 } else { 0.0 };
+        let loss = if self.is_half_duplex() { RADIO_RESERVE + RADIO_BIT_ERROR_RATE * 8.0 * bytes as f64 } else { 0.0 };
         modem_bps * efficiency.min(1.0) * (1.0 - loss)
     }
 

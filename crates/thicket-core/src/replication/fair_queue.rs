@@ -16,6 +16,8 @@ use crate::time::Instant;
 const ORIGIN_SHARE: f64 = 0.25;
 const MAX_QUEUED_MESSAGES: usize = 2048;
 const MAX_MESSAGES_PER_LANE: usize = MAX_QUEUED_MESSAGES / 2;
+/// The number of messages that [`FairQueue::remove_best_fit`] considers.
+const PACKING_WINDOW: usize = 32;
 
 /// Returns the virtual clock of an origin after `message`, if it was `start` before.
 pub fn advance_clock(start: Instant, message: &Message, link_bps: f64) -> Instant {
@@ -62,7 +64,7 @@ impl FairQueue {
         self.push_front(QueuedMessage { lane, message, is_resend: true, queued_at, deadline: Instant::default() });
     }
 
-    fn insert_at(&mut self, index: usize, queued: QueuedMessage) {
+    pub fn insert_at(&mut self, index: usize, queued: QueuedMessage) {
         self.bit_count += queued.message.payload.estimate_item_bits();
         self.messages.insert(index, queued);
     }
@@ -77,6 +79,17 @@ impl FairQueue {
 
     pub fn remove_at(&mut self, index: usize) -> Option<QueuedMessage> {
         self.messages.remove(index).inspect(|queued| self.bit_count -= queued.message.payload.estimate_item_bits())
+    }
+
+    /// Removes the longest message near the head that fits into `free_bits` and is the first of its lane. Also returns
+    /// its index.
+    pub fn remove_best_fit(&mut self, free_bits: usize) -> Option<(usize, QueuedMessage)> {
+        let get_bits = |index: usize| self.messages[index].message.payload.estimate_item_bits();
+        let is_first = |index| self.messages.range(..index).all(|earlier| earlier.lane != self.messages[index].lane);
+        let index = (0..self.messages.len().min(PACKING_WINDOW))
+            .filter(|&index| get_bits(index) <= free_bits && is_first(index))
+            .max_by_key(|&index| get_bits(index))?;
+        Some((index, self.remove_at(index)?))
     }
 
     /// Returns the index of message `sequence` of `lane`.

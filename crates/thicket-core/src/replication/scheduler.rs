@@ -155,7 +155,10 @@ impl Replicator {
         let count_bits = |link| {
             self.get_queues(link).map_or(0, |queues| queues.urgent.get_bit_count() + queues.live.get_bit_count())
         };
-        let bit_count = count_bits(link);
+        // On a radio, the messages that wait for the link's next turn are a frame being filled, not a queue.
+        let path = &links[link].path;
+        let frame_bits = if path.is_half_duplex() { 8 * path.get_target_frame_bytes() } else { 0 };
+        let bit_count = count_bits(link).saturating_sub(frame_bits);
         if bit_count == 0 || !links.is_responsive(link) {
             return 0.0;
         }
@@ -220,6 +223,9 @@ impl Replicator {
             && self.write_lanes(context, &mut writer, true, usize::MAX)
             && self.write_fragments(context, &mut writer)
             && self.write_lanes(context, &mut writer, false, usize::MAX);
+        if !is_drained {
+            self.pack_short_messages(context, &mut writer);
+        }
         let is_drained = self.write_fragments(context, &mut writer) && is_drained;
 
         let queues = &mut self.peers.get_mut(link).queues;
@@ -249,6 +255,18 @@ impl Replicator {
             }
         }
         true
+    }
+
+    /// Fills the space that the next message did not fit into with shorter live messages of other origins.
+    fn pack_short_messages(&mut self, context: &mut Context, writer: &mut DataWriter) {
+        while let Some((index, queued)) =
+            self.peers.get_mut(writer.link).queues.live.remove_best_fit(writer.get_free_bits())
+        {
+            let Some(answer) = self.build_answer(context, writer.link, queued.lane, &queued.message) else { continue };
+            if !self.write_answer(context, writer, answer, true, false) {
+                return self.peers.get_mut(writer.link).queues.live.insert_at(index, queued);
+            }
+        }
     }
 
     /// Gives up to `turn_count` lanes a turn: one answer for a repair, and up to the rest of the frame for catch-up,

@@ -14,7 +14,7 @@ use crate::wire::control::{Load, MAX_NOVELTY, Record, Summary, TreeRecord};
 /// The share of a link's rate that changes of cost may use.
 const SUMMARY_BUDGET: f64 = 0.04;
 /// The sustained rate of a radio link is a small part of its line rate, and would allow an update only every few minutes.
-const RADIO_SUMMARY_BUDGET: f64 = 0.12;
+const RADIO_SUMMARY_BUDGET: f64 = 0.18;
 const SUMMARY_BITS: f64 = 34.0;
 
 fn is_summary_outdated(old: Summary, new: Summary) -> bool {

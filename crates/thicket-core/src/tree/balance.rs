@@ -11,6 +11,8 @@ use crate::wire::control::{Record, TreeRecord};
 
 /// A move must save this share of the present cost, plus the time that its requests take on the new link.
 const MIN_RELATIVE_GAIN: f64 = 0.18;
+/// On a radio, the estimates are older and a move costs more.
+const MIN_RADIO_GAIN: f64 = 0.42;
 const MOVE_BITS_PER_LOG: f64 = 20.0;
 /// The required gain rises by this times the share of servers that report a delay. In a general overload a move only
 /// shifts a queue, and costs bytes.
@@ -33,17 +35,17 @@ const RATE_SHARE_DECREASE: f64 = 0.985;
 const RATE_SHARE_INCREASE: f64 = 1.0015;
 /// The least share of its rate that a link advertises. A radio link's queue is mostly due to its modem, whose load is known.
 pub(super) const MIN_RATE_SHARE: f64 = 0.5;
-const MIN_RADIO_RATE_SHARE: f64 = 0.85;
+const MIN_RADIO_RATE_SHARE: f64 = 0.7;
 /// See [`Forest::update_backlog_leads`]: the lead for each server beyond the link, and as a share of the queue's age.
-const LEAD_PER_SERVER_S: f64 = 6.0;
-const QUEUE_LEAD_SHARE: f64 = 0.4;
+const LEAD_PER_SERVER_S: f64 = 8.0;
+const QUEUE_LEAD_SHARE: f64 = 0.25;
 /// A modem above this utilization refuses a graft, if it is `REFUSAL_MARGIN` above what the child was told.
 const REFUSAL_UTILIZATION: f64 = 0.35;
 const REFUSAL_MARGIN: f64 = 0.08;
 /// See [`Forest::is_deferred`]. A radio link is deferred by the time that these bits take more than on the fastest link.
 const DEFERRAL_BITS: f64 = 7000.0;
 const MIN_DEFERRED_PENALTY: f64 = 0.5;
-const START_PERIOD_S: f64 = 220.0;
+const START_PERIOD_S: f64 = 270.0;
 
 /// A voluntary change of parent.
 #[derive(Clone, Copy)]
@@ -136,8 +138,12 @@ impl Forest {
             for Candidate { link, .. } in
                 self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root)
             {
-                let overload_gain = if links[link].path.is_half_duplex() { RADIO_OVERLOAD_GAIN } else { OVERLOAD_GAIN };
-                let move_cost = (MIN_RELATIVE_GAIN + overload_gain * self.delayed_share) * cost
+                let (min_gain, overload_gain) = if links[link].path.is_half_duplex() {
+                    (MIN_RADIO_GAIN, RADIO_OVERLOAD_GAIN)
+                } else {
+                    (MIN_RELATIVE_GAIN, OVERLOAD_GAIN)
+                };
+                let move_cost = (min_gain + overload_gain * self.delayed_share) * cost
                     + move_bits / links[link].path.get_sustained_bps();
                 let max_cost = cost - move_cost * (1.0 + tree.move_penalty);
                 let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);

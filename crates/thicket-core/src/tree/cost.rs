@@ -22,8 +22,8 @@ const LINK_QUEUEING_FACTOR: f64 = 2.6;
 const RECEIVER_QUEUEING_FACTOR: f64 = 2.0;
 const SENDER_QUEUEING_FACTOR: f64 = 0.8;
 /// On a radio, a slow message waits for several rounds of the parent's modem, because frames are often lost.
-const RADIO_LINK_QUEUEING_FACTOR: f64 = 1.3;
-const RADIO_SENDER_QUEUEING_FACTOR: f64 = 3.3;
+const RADIO_LINK_QUEUEING_FACTOR: f64 = 1.8;
+const RADIO_SENDER_QUEUEING_FACTOR: f64 = 4.0;
 /// The slowest messages see jitter and resends, and are longer than average.
 const LATENCY_FACTOR: f64 = 2.0;
 const SERIALIZATION_FACTOR: f64 = 1.6;

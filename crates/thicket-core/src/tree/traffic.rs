@@ -19,7 +19,7 @@ const TREE_PRIOR_MESSAGES: f64 = 80.0;
 /// The assumed send rate of a server before anything is observed.
 const PRIOR_MESSAGES_PER_S: f64 = 0.022;
 /// A federation on half-duplex radios can carry only this share of that rate.
-const RADIO_PRIOR_SHARE: f64 = 0.4;
+const RADIO_PRIOR_SHARE: f64 = 0.3;
 /// The guess counts as much as an observation of this length.
 const PRIOR_WEIGHT_S: f32 = 20.0;
 const QUIET_TIMEOUT_S: f64 = 60.0;

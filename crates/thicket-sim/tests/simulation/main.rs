@@ -13,5 +13,6 @@ mod overload;
 mod repair;
 mod room_recovery;
 mod scale;
+mod shared_modems;
 mod support;
 mod tree_reports;
