@@ -49,13 +49,13 @@ fn supplies_released_logs_to_nodes_that_lost_their_disks() {
 
 #[test]
 fn repairs_trees_over_thin_link_without_receiving_names() {
-    const NODE_COUNT: usize = 160;
+    const SERVER_COUNT: usize = 160;
     let mut scenario =
-        build_network(2000, (1..NODE_COUNT).map(|node| ((node - 1) / 4, node)).chain([(0, NODE_COUNT - 1)]));
-    scenario.links[NODE_COUNT - 1].bps = 100;
-    scenario.links[NODE_COUNT - 1].latency_ms = 20_000;
-    scenario.add_cut(START_S, 7200.0, NODE_COUNT - 2);
-    scenario.add_load(START_S..START_S + 1200.0, 30.0, NODE_COUNT - 1..NODE_COUNT);
+        build_network(2000, (1..SERVER_COUNT).map(|node| ((node - 1) / 4, node)).chain([(0, SERVER_COUNT - 1)]));
+    scenario.links[SERVER_COUNT - 1].bps = 100;
+    scenario.links[SERVER_COUNT - 1].latency_ms = 20_000;
+    scenario.add_cut(START_S, 7200.0, SERVER_COUNT - 2);
+    scenario.add_load(START_S..START_S + 1200.0, 30.0, SERVER_COUNT - 1..SERVER_COUNT);
     let count_control_bits = |simulator: &Simulator| {
         simulator.get_status(0).unwrap().links[4].counters.sent_bits.get(BitClass::TreeControl) as f64
     };
@@ -64,7 +64,7 @@ fn repairs_trees_over_thin_link_without_receiving_names() {
     let initial_bits = count_control_bits(&simulator);
     run_until_second(&mut simulator, START_S + 1200.0);
     let trees = simulator.list_trees();
-    assert!(trees.iter().all(|tree| tree.links.contains(&(NODE_COUNT - 1))));
+    assert!(trees.iter().all(|tree| tree.links.contains(&(SERVER_COUNT - 1))));
     // A `Name` takes 46 bits.
-    assert_at_most((count_control_bits(&simulator) - initial_bits) / NODE_COUNT as f64, 20.0);
+    assert_at_most((count_control_bits(&simulator) - initial_bits) / SERVER_COUNT as f64, 20.0);
 }
