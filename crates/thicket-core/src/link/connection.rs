@@ -267,9 +267,9 @@ impl Link {
             .map_or(arrives_at, |modem| modem.get_handover_deadline(arrives_at))
     }
 
-    pub fn get_ready_time(&self, modem: Option<&Modem>) -> Instant {
-        let ready_at = self.pacer.get_ready_time().max(self.medium.busy_until);
-        modem.map_or(ready_at, |modem| modem.pacer.get_ready_time().max(ready_at))
+    /// Does not include the wait for a shared modem.
+    pub fn get_ready_time(&self) -> Instant {
+        self.pacer.get_ready_time().max(self.medium.busy_until)
     }
 
     /// Returns the handshake message that is due, if any. `has_traffic` shortens the interval to the next attempt.

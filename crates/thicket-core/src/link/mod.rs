@@ -49,11 +49,11 @@ const RESEND_LEAD_S: f64 = 20.0;
 /// The limit on any such lead, so that no link misses its turn for longer.
 const MAX_LEAD_S: f64 = 40.0;
 
-/// A result of [`Links::compute_turn`] for one link, and the inputs for which it is valid.
+/// A result of [`Links::compute_turn`] for one link and `data_at`, and the link's shared modem.
 #[derive(Clone, Copy)]
 struct CachedTurn {
     data_at: Instant,
-    modem_version: u64,
+    modem: Option<usize>,
     turn: (Instant, Instant),
 }
 
@@ -63,8 +63,6 @@ pub struct Links {
     modems: Vec<Modem>,
     /// By link index. Each mutable access to a link clears its entry.
     cached_turns: Vec<Cell<Option<CachedTurn>>>,
-    /// Counts the mutable accesses to `modems`.
-    modem_version: u64,
     /// The links that have a session or try to get one; see `peer_selection`.
     active: SmallVec<[LinkId; 8]>,
     selection: PeerSelection,
@@ -82,7 +80,6 @@ impl Links {
             links: links.collect(),
             modems,
             cached_turns,
-            modem_version: 0,
             active: SmallVec::new(),
             selection: PeerSelection::new(now),
         }
@@ -145,23 +142,31 @@ impl Links {
         get_data_time: impl Fn(LinkId) -> Instant,
     ) -> Option<(Instant, LinkId)> {
         let candidates = self.active.iter().map(|&link| {
-            let (cache, data_at, modem_version) = (&self.cached_turns[link.0], get_data_time(link), self.modem_version);
-            let turn = match cache.get() {
-                Some(cached) if (cached.data_at, cached.modem_version) == (data_at, modem_version) => cached.turn,
-                _ => self.compute_turn(link, data_at),
-            };
-            debug_assert_eq!(turn, self.compute_turn(link, data_at), "the cached turn of {link:?} is stale");
-            cache.set(Some(CachedTurn { data_at, modem_version, turn }));
-            (turn.0.max(now), turn.1, link)
+            let CachedTurn { modem, turn: (send_at, rank), .. } = self.get_turn(link, get_data_time(link));
+            let modem_ready_at = modem.map_or(now, |index| self.modems[index].pacer.get_ready_time().max(now));
+            (send_at.max(modem_ready_at), rank, link)
         });
         candidates.min().map(|(send_at, _, link)| (send_at, link))
     }
 
-    /// Returns when `link` can and must send, and the key that orders the links that can send at the same time.
+    fn get_turn(&self, link: LinkId, data_at: Instant) -> CachedTurn {
+        let cache = &self.cached_turns[link.0];
+        if let Some(cached) = cache.get().filter(|cached| cached.data_at == data_at) {
+            debug_assert_eq!(cached.turn, self.compute_turn(link, data_at), "the cached turn of {link:?} is stale");
+            return cached;
+        }
+        let modem = self[link].path.get_config().modem;
+        let turn = CachedTurn { data_at, modem, turn: self.compute_turn(link, data_at) };
+        // The deadline of a hole also depends on the modem's other links.
+        cache.set((modem.is_none() || self[link].get_hole_deadline(None) == Instant::NEVER).then_some(turn));
+        turn
+    }
+
+    /// Returns when `link` would send on an idle modem, and the key that orders the links that can send at one time.
     fn compute_turn(&self, link: LinkId, data_at: Instant) -> (Instant, Instant) {
         let (required_at, optional_at) = self[link].get_due_times(data_at);
         let required_at = required_at.min(self[link].get_hole_deadline(self.get_modem(link)));
-        let send_at = self[link].get_ready_time(self.get_modem(link)).max(required_at.min(optional_at));
+        let send_at = self[link].get_ready_time().max(required_at.min(optional_at));
         // Until the peer has the first records, its timeouts do not allow for the other links of a shared modem.
         let required_at = if self[link].is_session_starting() { Instant::default() } else { required_at };
         let due_at = required_at.min(optional_at.add_seconds(OPTIONAL_FRAME_TIMEOUT_S));
@@ -180,7 +185,6 @@ impl Links {
         self.cached_turns[link.0].set(None);
         let link = &mut self.links[link.0];
         let modem = link.path.get_config().modem.map(|index| &mut self.modems[index]);
-        self.modem_version += u64::from(modem.is_some());
         (link, modem)
     }
 

@@ -139,7 +139,7 @@ impl End {
 
     fn get_send_time(&self) -> Instant {
         let due_at = self.link.get_due_time(self.unsent.front().copied().unwrap_or(Instant::NEVER));
-        due_at.min(self.link.get_hole_deadline(None)).max(self.link.get_ready_time(None))
+        due_at.min(self.link.get_hole_deadline(None)).max(self.link.get_ready_time())
     }
 
     fn poll_transmit(&mut self, now: Instant, rng: &mut ChaCha12Rng) -> Option<Vec<u8>> {
