@@ -66,7 +66,11 @@ impl Replicator {
     ) {
         let mut other_rooms = RoomSet::default();
         let subtree_rooms = context.forest.get_subtree_rooms(context.get_tree(log, replica));
-        subtree_rooms.iter().filter(|room| !rooms.contains(room)).for_each(|room| other_rooms.insert(room));
+        let configured_rooms = (0..context.config.federation.get_rooms().len()).map(RoomId::from_configured_index);
+        configured_rooms
+            .chain(subtree_rooms.iter())
+            .filter(|room| !rooms.contains(room))
+            .for_each(|room| other_rooms.insert(room));
         let other_rooms = Arc::new(other_rooms);
         let requested = &mut self.channels.find_or_add(context, link, log).lanes[replica].requested;
         requested.subtract(sequences);

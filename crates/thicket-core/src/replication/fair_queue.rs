@@ -40,13 +40,21 @@ pub struct FairQueue {
 
 impl FairQueue {
     /// Returns `false` if the queue is full.
-    pub fn insert_message(&mut self, now: Instant, lane: LaneKey, message: &Arc<Message>, link_bps: f64) -> bool {
+    pub fn insert_message(
+        &mut self,
+        now: Instant,
+        lead_s: f64,
+        lane: LaneKey,
+        message: &Arc<Message>,
+        link_bps: f64,
+    ) -> bool {
         let lane_messages = self
             .messages
             .iter()
             .filter(|queued| queued.lane == lane && queued.message.id.sequence < message.id.sequence);
+        let earliest_start = Instant::from_micros(now.as_micros().saturating_sub((lead_s * 1e6) as u64));
         let (lane_count, start) =
-            lane_messages.fold((0, now), |(count, start), queued| (count + 1, start.max(queued.deadline)));
+            lane_messages.fold((0, earliest_start), |(count, start), queued| (count + 1, start.max(queued.deadline)));
         if self.messages.len() >= MAX_QUEUED_MESSAGES || lane_count >= MAX_MESSAGES_PER_LANE {
             return false;
         }

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::channel::{Channel, Lane};
+use super::channel::{Channel, Flow, Lane};
 use super::fair_queue::{FairQueue, advance_clock};
 use super::sending::DataWriter;
 use super::{Context, Replicator, get_supply_filter};
@@ -27,7 +27,10 @@ const FULL_FRAME_WAIT_S: f64 = 20.0;
 const LIVE_EFFICIENCY: f64 = 0.8;
 /// See [`is_recent`]. A wrong wall clock only changes the priority of a few messages.
 const RECENT_MINUTES: u32 = 10;
+const FRESH_MINUTES: u32 = 3;
 const MAX_RECENT_COUNT: u32 = 256;
+/// A message on its way to the root has most of its room waiting, so it is queued as if it had arrived this much earlier.
+const UPWARD_LEAD_S: f64 = 200.0;
 /// Catch-up is guaranteed one bit for this many bits of other data.
 const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 4;
 /// The guarantee starts after live messages have had this many bits, so it does not interrupt a short burst.
@@ -81,14 +84,22 @@ impl SendQueues {
     }
 
     /// Returns `false` if the queue is full. The message is then read from the log as catch-up.
-    pub fn enqueue_message(&mut self, context: &Context, link: LinkId, lane: LaneKey, message: &Arc<Message>) -> bool {
+    pub fn enqueue_message(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        lane: LaneKey,
+        flow: Flow,
+        message: &Arc<Message>,
+    ) -> bool {
         let (now, link_bps) = (context.now, context.links[link].path.get_sustained_bps());
         self.waiting_since.get_or_insert(now);
+        let lead_s = if flow.is_unfiltered { UPWARD_LEAD_S } else { 0.0 };
         let is_urgent = message.priority == Priority::Urgent || message.kind != MessageKind::Text;
         is_urgent
             && self.charge_urgent_clock(now, lane, message, link_bps)
-            && self.urgent.insert_message(now, lane, message, link_bps)
-            || self.live.insert_message(now, lane, message, link_bps)
+            && self.urgent.insert_message(now, 0.0, lane, message, link_bps)
+            || self.live.insert_message(now, lead_s, lane, message, link_bps)
     }
 
     /// Returns `false` if `lane` has exceeded its share of urgent messages.
@@ -126,6 +137,11 @@ impl SendQueues {
 /// Returns whether `message` was sent shortly before the wall clock's `minute`, at a time when it could reach `link`.
 pub fn is_recent(context: &Context, link: LinkId, message: &Message, minute: u32) -> bool {
     message.sent_minute.abs_diff(minute) < RECENT_MINUTES && !predates_link(context, link, message, minute)
+}
+
+/// Returns whether `message` is live even behind a backlog, where it can only be previewed.
+pub fn is_fresh(message: &Message, minute: u32) -> bool {
+    message.sent_minute.abs_diff(minute) < FRESH_MINUTES
 }
 
 /// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
@@ -181,15 +197,17 @@ impl Replicator {
         for sequences in
             pending.get_intersection(&(known_end.saturating_sub(MAX_RECENT_COUNT)..known_end).into()).iter()
         {
-            for message in context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize) {
-                if rooms.contains(message.room)
-                    && is_recent(context, link, &message, self.minute)
-                    && channel.is_unsent(message.id.sequence)
-                    && [&queues.urgent, &queues.live]
-                        .iter()
-                        .all(|queue| queue.find_message(lane, message.id.sequence).is_none())
+            let mut messages = context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize);
+            messages.retain(|message| rooms.contains(message.room) && channel.is_unsent(message.id.sequence));
+            let has_backlog = messages.first().is_some_and(|first| !is_recent(context, link, first, self.minute));
+            for message in messages {
+                let is_queued = |queue: &FairQueue| queue.find_message(lane, message.id.sequence).is_some();
+                if is_recent(context, link, &message, self.minute)
+                    && (!has_backlog || is_fresh(&message, self.minute))
+                    && !is_queued(&queues.urgent)
+                    && !is_queued(&queues.live)
                 {
-                    queues.enqueue_message(context, link, lane, &message);
+                    queues.enqueue_message(context, link, lane, *flow, &message);
                 }
             }
         }
