@@ -27,7 +27,6 @@ const FULL_FRAME_WAIT_S: f64 = 20.0;
 const LIVE_EFFICIENCY: f64 = 0.8;
 /// See [`is_recent`]. A wrong wall clock only changes the priority of a few messages.
 const RECENT_MINUTES: u32 = 10;
-const FRESH_MINUTES: u32 = 3;
 const MAX_RECENT_COUNT: u32 = 256;
 /// A message on its way to the root has most of its room waiting, so it is queued as if it had arrived this much earlier.
 const UPWARD_LEAD_S: f64 = 200.0;
@@ -139,11 +138,6 @@ pub fn is_recent(context: &Context, link: LinkId, message: &Message, minute: u32
     message.sent_minute.abs_diff(minute) < RECENT_MINUTES && !predates_link(context, link, message, minute)
 }
 
-/// Returns whether `message` is live even behind a backlog, where it can only be previewed.
-pub fn is_fresh(message: &Message, minute: u32) -> bool {
-    message.sent_minute.abs_diff(minute) < FRESH_MINUTES
-}
-
 /// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
 pub fn predates_link(context: &Context, link: LinkId, message: &Message, minute: u32) -> bool {
     let age_minutes = minute.saturating_sub(message.sent_minute);
@@ -199,11 +193,9 @@ impl Replicator {
         {
             let mut messages = context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize);
             messages.retain(|message| rooms.contains(message.room) && channel.is_unsent(message.id.sequence));
-            let has_backlog = messages.first().is_some_and(|first| !is_recent(context, link, first, self.minute));
             for message in messages {
                 let is_queued = |queue: &FairQueue| queue.find_message(lane, message.id.sequence).is_some();
                 if is_recent(context, link, &message, self.minute)
-                    && (!has_backlog || is_fresh(&message, self.minute))
                     && !is_queued(&queues.urgent)
                     && !is_queued(&queues.live)
                 {

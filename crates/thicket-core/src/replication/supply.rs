@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::channel::Channel;
-use super::scheduler::{LaneKey, MAX_REPAIR_BACKLOG, is_fresh, is_recent, predates_link};
+use super::scheduler::{LaneKey, MAX_REPAIR_BACKLOG, is_recent, predates_link};
 use super::{Context, Replicator, get_supply_filter};
 use crate::log::{Log, LogIndex};
 use crate::message::{LinkId, Message, MessageKind};
@@ -81,7 +81,7 @@ impl Replicator {
                 if rooms.is_some_and(|rooms| rooms.contains(message.room)) {
                     let queues = &mut self.peers.get_mut(channel.link).queues;
                     let is_live = is_live && !predates_link(context, channel.link, message, self.minute)
-                        || is_fresh(message, self.minute) && is_recent(context, channel.link, message, self.minute);
+                        || is_recent(context, channel.link, message, self.minute);
                     if !(is_live && queues.enqueue_message(context, channel.link, key, flow, message)) {
                         queues.schedule_lane(context, channel, key, false);
                     }
