@@ -17,6 +17,7 @@ repeated lines and public items without callers.
 | The seal timeout, the novelty scale and the set of all trees were unnamed numbers | Named constants |
 | The hourly "expiry" timer had nothing to do with the expiry of text | Renamed to compaction |
 | Two public methods had no caller | Removed |
+| The daemon and the simulator each converted link settings to the core's, and each declared budgets and modems | The simulator builds the daemon's `LinkConfig`, and shares its types and its conversion. A later change, checked only by the tests |
 
 To check that behaviour is unchanged, the binaries from before and after ran the `chaos`, `radio` and `uplink` presets
 in the simulator (`--nodes 30 --rate 0.5 --duration-s 1800`, seed 1). `history.jsonl` and `frames.jsonl` were identical.
@@ -36,7 +37,7 @@ in the simulator (`--nodes 30 --rate 0.5 --duration-s 1800`, seed 1). `history.j
 | --- | --- |
 | `link/path.rs`, `pacer.rs`, `liveness.rs`, `rate.rs` and `tree/cost.rs` have unnamed tuning factors | Name each with the measurement behind it |
 | `link/session.rs` both receives and builds frames | Both use the same windows and timers |
-| Link settings are declared in the core, the server's configuration and the scenario | Two are file formats with their own extra fields |
+| The server's configuration and the scenario each list a link's fields | They are two file formats with their own extra fields, and serde cannot flatten a struct while it rejects unknown fields |
 | `replication::Context` is also used by hints, receipts and admission | It belongs in a module of its own |
 | `Node::handle_timeout`, `join_room`, `leave_room` and `fetch_history` ignore `now` | Removing it changes the public API |
 | `scenario generate --topology` loads a workload that it discards, and fails if the file is missing | Documented |

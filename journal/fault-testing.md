@@ -60,3 +60,20 @@ The failures that remain are in `docs/guarantees.md`.
 The outside checker reports a second crossing on 15 of 20 `chaos` seeds at 1 message/s. A frame leaves a node, the node loses its disk,
 the frame arrives, and the node later fetches that message back over the same link. That checker restarts the count at the disk
 loss and so counts both. Counting a frame at the time of its offer, it finds no violation on any of them.
+
+## Parsers
+
+`scripts/fuzz` ran each target for 60 s, and the last four below for 180 s, without a crash.
+
+| Target | Inputs | Target | Inputs |
+|---|---|---|---|
+| `wire` | 780,184 | `run_files` | 75,666 |
+| `hostile_peer` | 1,946 | `client_api` | 124,411 |
+| `text_codec` | 1,312 | `tunnel` | 3,164 |
+| `directory` | 1,786,708 | `link_command` | 11,698,862 |
+| `kiss` | 4,608,561 | `host_log` | 1,664,510 |
+| `operator_input` | 219,308 | | |
+
+Before that, the property test of host logs found three panics in `cluster merge`: a link index out of range, a node that is not
+an end of its link, and an overflow from a huge `time_scale`. Records are now checked against the scenario, except for the link
+indexes inside a node's final status, which the sample does not have either.

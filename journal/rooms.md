@@ -63,3 +63,32 @@ rows are single runs, so only the large differences mean anything. The native AP
 
 Decoded bodies are stored beside the timeline. Without them (`--no-body-cache`, 40 clients, 20,000 messages) a page of 50
 takes 53 ms at the median, against 4 ms with them.
+
+### From a send to 500 Matrix syncs
+
+The p99 was 68 to 77 ms, against a target of 50. It is the end of the slowest burst, in which one message wakes all 500 clients.
+`perf` found three costs for each sync: 250 µs on the server's two workers, 230 µs on its blocking threads, and 170 µs in the
+benchmark's clients, which had two threads. So the server's workers needed 62 ms for a burst and the clients 43 ms, and
+improving either side alone changed nothing.
+
+Idle 32-core machine, three alternating runs. The rows marked * have 40 sends and 10,000 stored messages, the others 150 and a million.
+
+| Server | Clients | p99 ms |
+|---|---|---|
+| 9723eae * | 2 threads, parsing to `Value` | 68 / 75 / 75 |
+| 38d7820 * | 2 threads, parsing to `Value` | 74 / 79 / 90 |
+| 9723eae | 8 threads, parsing to structs | 68 / 69 / 65 |
+| 38d7820 | 8 threads, parsing to structs | 26 / 29 / 34 |
+| 38d7820 with 2 workers instead of 4 * | 8 threads, parsing to structs | 35 / 37 / 37 |
+| 38d7820 with Tokio's default `global_queue_interval` * | 8 threads, parsing to structs | 25 / 31 / 37 |
+
+| Change | Effect by itself |
+|---|---|
+| Concurrent short queries share a thread and a snapshot, and a sent body is cached instead of decoded | Blocking threads: 230 to 115 µs a sync. No gain in p99, since the workers were the limit |
+| Events and syncs are structs, not trees of `Value` | Allocation and JSON were 31% of the workers' time. The runs that isolated it had other load on their host, and are unusable |
+| Unread counts come from memory, so a woken sync makes no query | Not measured alone |
+| Four workers | About 7 ms, for about 1 MB |
+| Woken clients run before new requests | 7 ms in one run with two workers on a loaded machine; within the noise with four |
+
+38d7820 also has a faster text encoder. Memory with 500 Matrix clients rose from 33 to 37 MB. A wrong turn: a shortened
+benchmark without the native phase showed no gain from any setting, with a first send of 28 ms in a process that had just started.
