@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::channel::Channel;
 use super::compression::FlowTarget;
 use super::scheduler::LaneKey;
 use super::supply::find_unskippable;
@@ -89,42 +90,20 @@ impl Replicator {
         Ok(())
     }
 
-    /// Sends a `Covered` for each scoped request of `log` for which silence could not skip as much, or might wait
-    /// behind a backlog.
+    /// Sends the `Covered` records that are due for the scoped requests of `log`.
     pub(super) fn answer_scopes(&mut self, context: &mut Context, log: LogIndex) {
         for channel in self.channels.list_mut(log) {
             for replica in 0..channel.lanes.len() {
-                if channel.lanes[replica].scopes.is_empty() {
-                    continue;
-                }
-                let mut scopes = std::mem::take(&mut channel.lanes[replica].scopes);
-                scopes.retain_mut(|scope| {
+                for mut scope in std::mem::take(&mut channel.lanes[replica].scopes) {
                     scope.sequences = scope.sequences.get_intersection(&channel.lanes[replica].pending);
-                    let span = scope.sequences.get_span();
-                    let child_rooms = context.forest.get_child_rooms(context.get_tree(log, replica), channel.link);
-                    let mut covered = RangeSet::default();
-                    let mut answered = scope.sequences.clone();
-                    // Otherwise one of the servers has left the subtree, and this node no longer fetches its rooms.
-                    if let Some(child_rooms) = child_rooms.filter(|rooms| rooms.is_superset(&scope.rooms)) {
-                        let stored = context.store.read_messages(context.logs[log].id, span.clone(), span.len());
-                        let find_needed =
-                            |rooms| find_unskippable(&context.logs[log], channel, rooms, span.clone(), &stored);
-                        covered = scope.sequences.get_difference(&find_needed(&scope.rooms));
-                        let has_backlog = channel.lanes[replica].is_scheduled[0];
-                        if !has_backlog && covered.get_intersection(&find_needed(child_rooms)).is_empty() {
-                            return !scope.sequences.is_empty();
-                        }
-                        answered.clone_from(&covered);
+                    if let Some(sequences) = find_covered(context, channel, LaneKey { log, replica }, &scope) {
+                        let answered = if sequences.is_empty() { scope.sequences.clone() } else { sequences.clone() };
+                        channel.lanes[replica].pending.subtract(&answered);
+                        scope.sequences.subtract(&answered);
+                        context.send_record(channel.link, LogRecord::Covered { scope: scope.index, sequences });
                     }
-                    if !answered.is_empty() {
-                        context
-                            .send_record(channel.link, LogRecord::Covered { scope: scope.index, sequences: covered });
-                    }
-                    channel.lanes[replica].pending.subtract(&answered);
-                    scope.sequences.subtract(&answered);
-                    !scope.sequences.is_empty()
-                });
-                channel.lanes[replica].scopes = if scopes.is_empty() { Vec::new() } else { scopes };
+                    channel.lanes[replica].scopes.extend((!scope.sequences.is_empty()).then_some(scope));
+                }
             }
         }
     }
@@ -152,4 +131,25 @@ impl Replicator {
             });
         }
     }
+}
+
+/// Returns the sequence numbers of the `Covered` that is due for `scope`, if one is.
+fn find_covered(context: &mut Context, channel: &Channel, lane: LaneKey, scope: &PendingScope) -> Option<RangeSet> {
+    let span = Some(scope.sequences.get_span()).filter(|span| !span.is_empty())?;
+    let child_rooms = context.forest.get_child_rooms(context.get_tree(lane.log, lane.replica), channel.link);
+    // Otherwise one of the servers has left the subtree, and this node no longer fetches its rooms.
+    let Some(child_rooms) = child_rooms.filter(|rooms| rooms.is_superset(&scope.rooms)) else {
+        return Some(RangeSet::default());
+    };
+    let stored = context.store.read_messages(context.logs[lane.log].id, span.clone(), span.len());
+    let find_needed = |rooms| find_unskippable(&context.logs[lane.log], channel, rooms, span.clone(), &stored);
+    let covered = scope.sequences.get_difference(&find_needed(&scope.rooms));
+    // Silence cannot skip these.
+    let unskippable = covered.get_intersection(&find_needed(child_rooms));
+    // A partial answer waits while earlier numbers are unanswered, so that a backlog does not cost a record a message.
+    let blocks_progress =
+        covered.find_range(span.start).is_some_and(|first| first.contains(&unskippable.get_span().start));
+    let saves_message = stored.iter().any(|message| unskippable.contains(message.id.sequence));
+    let overtakes_backlog = covered == scope.sequences && channel.lanes[lane.replica].is_scheduled[0];
+    (!unskippable.is_empty() && (blocks_progress || saves_message) || overtakes_backlog).then_some(covered)
 }

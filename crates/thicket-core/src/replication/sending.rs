@@ -217,6 +217,9 @@ impl Replicator {
             *(if is_resend { &mut counters.resent_messages } else { &mut counters.sent_messages }) +=
                 u64::from(message.kind != MessageKind::Lineage);
         }
+        if !channel.lanes[lane.replica].scopes.is_empty() {
+            context.logs.mark_changed(lane.log);
+        }
         let pending = &mut channel.lanes[lane.replica].pending;
         pending.remove(sequences.clone());
         if pending.get_first().is_some_and(|first| first.start < sequences.start || is_live && first.end != OPEN_END) {

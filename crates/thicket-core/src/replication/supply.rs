@@ -212,6 +212,11 @@ impl Replicator {
                 if let Some(sequences) =
                     silence.filter(|silence| is_silence_due(context, channel, lane, silence.start..remaining.end))
                 {
+                    // Silence beside unknown numbers releases nothing, and may grow while it waits.
+                    if is_repair && !unskippable.is_empty() {
+                        *has_backlog = true;
+                        break;
+                    }
                     return Some(Answer { lane, flow: flow.index, sequences, message: None });
                 }
                 remaining.start = batch_end;
