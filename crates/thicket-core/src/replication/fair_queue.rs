@@ -14,14 +14,34 @@ use crate::time::Instant;
 
 /// The share of the link at which an origin's virtual clock keeps up with real time.
 const ORIGIN_SHARE: f64 = 0.25;
+/// An origin loses a preference while its messages exceed its share of the link by this much.
+const MAX_SHARE_EXCESS_S: f64 = 60.0;
 const MAX_QUEUED_MESSAGES: usize = 2048;
 const MAX_MESSAGES_PER_LANE: usize = MAX_QUEUED_MESSAGES / 2;
 /// The number of messages that [`FairQueue::remove_best_fit`] considers.
 const PACKING_WINDOW: usize = 32;
 
 /// Returns the virtual clock of an origin after `message`, if it was `start` before.
-pub fn advance_clock(start: Instant, message: &Message, link_bps: f64) -> Instant {
+fn advance_clock(start: Instant, message: &Message, link_bps: f64) -> Instant {
     start.add_seconds(message.payload.estimate_item_bits() as f64 / (ORIGIN_SHARE * link_bps))
+}
+
+/// Limits each origin's use of a preference. It lists the virtual clocks that are ahead of real time, and outlasts the
+/// queue, from which preferred messages drain quickly.
+#[derive(Default)]
+pub struct OriginShares(Vec<(LaneKey, Instant)>);
+
+impl OriginShares {
+    /// Returns `false` if `lane` has exceeded its share.
+    pub fn charge_message(&mut self, now: Instant, lane: LaneKey, message: &Message, link_bps: f64) -> bool {
+        let start = self.0.iter().find(|(key, _)| *key == lane).map_or(now, |&(_, clock)| clock.max(now));
+        let is_within_share = start.get_seconds_since(now) <= MAX_SHARE_EXCESS_S;
+        if is_within_share {
+            self.0.retain(|&(key, clock)| key != lane && clock > now);
+            self.0.push((lane, advance_clock(start, message, link_bps)));
+        }
+        is_within_share
+    }
 }
 
 pub struct QueuedMessage {

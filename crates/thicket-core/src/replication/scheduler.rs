@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::channel::{Channel, Flow, Lane};
-use super::fair_queue::{FairQueue, advance_clock};
+use super::fair_queue::{FairQueue, OriginShares};
 use super::sending::DataWriter;
 use super::{Context, Replicator, get_supply_filter};
 use crate::link::{FrameBuilder, Links};
@@ -19,8 +19,6 @@ pub const MAX_REPAIR_BACKLOG: u32 = 24;
 /// Repairs go ahead of live messages until those have waited this long. After that only silence does, which is short
 /// and releases held messages.
 const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
-/// An origin's urgent messages are queued as normal ones while they exceed its share of the link by this much.
-const MAX_URGENT_LEAD_S: f64 = 60.0;
 /// When messages have waited this long, frames are filled to the MTU, since overhead then costs more than their length.
 const FULL_FRAME_WAIT_S: f64 = 20.0;
 /// The share of a link's rate that is typically left for live messages.
@@ -52,8 +50,8 @@ enum ScanOutcome {
 pub struct SendQueues {
     urgent: FairQueue,
     live: FairQueue,
-    /// The virtual clocks of urgent messages that are ahead of real time. They outlast the queue, which drains quickly.
-    urgent_clocks: Vec<(LaneKey, Instant)>,
+    urgent_shares: OriginShares,
+    upward_shares: OriginShares,
     /// Lanes to scan for answers. A backlog is such an entry and a range of sequence numbers, never a list of messages.
     repair: VecDeque<LaneKey>,
     catch_up: VecDeque<LaneKey>,
@@ -93,23 +91,13 @@ impl SendQueues {
     ) -> bool {
         let (now, link_bps) = (context.now, context.links[link].path.get_sustained_bps());
         self.waiting_since.get_or_insert(now);
-        let lead_s = if flow.is_unfiltered { UPWARD_LEAD_S } else { 0.0 };
+        let has_lead = flow.is_unfiltered && self.upward_shares.charge_message(now, lane, message, link_bps);
+        let lead_s = if has_lead { UPWARD_LEAD_S } else { 0.0 };
         let is_urgent = message.priority == Priority::Urgent || message.kind != MessageKind::Text;
         is_urgent
-            && self.charge_urgent_clock(now, lane, message, link_bps)
+            && self.urgent_shares.charge_message(now, lane, message, link_bps)
             && self.urgent.insert_message(now, 0.0, lane, message, link_bps)
             || self.live.insert_message(now, lead_s, lane, message, link_bps)
-    }
-
-    /// Returns `false` if `lane` has exceeded its share of urgent messages.
-    fn charge_urgent_clock(&mut self, now: Instant, lane: LaneKey, message: &Message, link_bps: f64) -> bool {
-        let start = self.urgent_clocks.iter().find(|(key, _)| *key == lane).map_or(now, |&(_, clock)| clock.max(now));
-        let is_within_share = start.get_seconds_since(now) <= MAX_URGENT_LEAD_S;
-        if is_within_share {
-            self.urgent_clocks.retain(|&(key, clock)| key != lane && clock > now);
-            self.urgent_clocks.push((lane, advance_clock(start, message, link_bps)));
-        }
-        is_within_share
     }
 
     /// Puts a message from a lost frame ahead of all others, since it has had its turn and later ones are held for it.
