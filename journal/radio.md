@@ -1,6 +1,7 @@
 # Half-duplex radios
 
-All figures are from the simulator, on tuning seeds, one run each. The `radio` preset misses its target of a p99 of 300 s.
+All figures are from the simulator, on tuning seeds, one run each unless stated. The `radio` preset still misses its
+target of a p99 of 300 s on most seeds; [Result](#result) has the present figures.
 
 ## The limit
 
@@ -70,3 +71,111 @@ busiest in the offline plan.
 
 With the hold alone, seed 3 has a p50 of 61 s and a p99 of 1,652 s at 2.5 messages/s, and 509 of 6,058 sends are refused.
 At 1 message/s the p99 is 171 s, the worst server's is 1,272 s, and nothing is refused.
+
+## Where the airtime goes
+
+The 20 busiest radios of seed 2, from 600 to 1,500 s, as a share of all time. Turnarounds block a link, not the radio.
+
+| | Before the changes below, while refusing sends | After, refusing none |
+| --- | --- | --- |
+| Messages and their headers | 37.8% | 40.3% |
+| Preambles | 36.9% | 40.7% |
+| Frame headers, tags, modem overhead and hints | 9.4% | 8.5% |
+| Resends | 5.8% | 6.7% |
+| Control records | 3.6% | 0.9% |
+| Idle | 6.5% | 2.9% |
+| Of the above, frames with only control records; with no content | 4.6%; 0.9% | 1.8%; 0.5% |
+
+So acknowledgements and the upkeep of 16 trees, the first suspects, are small. The frame log showed four other causes:
+
+- **Bits were priced alike on all links of a radio.** A 1,200 bps radio delivers about 230 bps through a 51-byte MTU and 940
+  through a 507-byte one. Gateways fed up to 14 camps directly, most over such small frames.
+- **Overload was priced linearly,** so an added bit cost the same delay at 80% as at 120%. And once many servers reported a
+  delay, moves stopped: 1 in five minutes.
+- **The cold start filled the gateways beyond the warm-up.** Each camp needs about 22 kbit of names and lineage, and again
+  after an early move. A 51-byte frame held one control segment of 160 bits in 320 bits of space.
+- **Links took equal turns,** so the link that fed a subtree fell behind first.
+
+## The limit with shared trees
+
+Simulated annealing chose every camp's parent in each tree, to minimize the sum of the eighth powers of all utilizations. It
+assumed 153 bits a message, frames of the best length with 4 bytes unfilled, the true loss rates, free satellite links, and no
+upward traffic, turnarounds or control records. It was a scratch program, and gives an attainable layout, not a bound.
+
+| Seed | Busiest radio, 16 trees | Tenth busiest | Busiest, 4 trees | Implied capacity, messages/s |
+| --- | --- | --- | --- | --- |
+| 1 | 105% | 60% | 106% | 2.4 |
+| 2 | 77% | 62% | 83% | 3.2 |
+| 3 | 76% | 62% | 83% | 3.3 |
+| 4 | 77% | 59% | 78% | 3.2 |
+
+## First structural changes
+
+Refusals hide differences, so these runs accepted every send. The figure is the share of deliveries later than 300 s, on
+seeds 2 and 3, with 40 minutes of traffic. Equivalent settings differ by up to a third of it.
+
+| Variant | Late |
+| --- | --- |
+| The old design with segments of 136 bits | 27.4%, 17.9% |
+| All of the next five changes | 22.7%, 15.4% |
+| Without airtime priced for each link | 24.5%, 18.0% |
+| With preambles still charged to the receiver | 24.8%, 16.8% |
+| Without shorter messages filling a frame | 22.1%, 16.5% |
+| Without a move waiting for its acknowledgement | 25.4%, 12.7% |
+| Without a lead of up to 40 s for any link with a queue; with 120 s | 24.8%, 15.0%; 23.4%, 15.9% |
+| All five, and a higher advertised link rate | 28.8%, 18.1% |
+| All five, and 8 trees; 4 trees | 21.1%, 16.7%; 22.8%, 19.4% |
+| All five, and the delay curve straight from 90% instead of 76% | 16.1%, 13.3% |
+| All five, and moves continue in a general overload | 16.4%, 10.4% |
+
+No change was large alone. The last two rows pointed at the cost curve. Together, a quadratic overload cost, the modem's utilization
+advertised in steps of about 4%, moves during an overload, deferred slow links at the start and a lower traffic guess gave
+7.7% on seed 2. An evolution strategy over 37 constants (88 runs) then favoured a cubic cost, a higher weight for the
+parent's modem, a still lower guess and later tail probes. A second one over 20 constants (96 runs) gained little more.
+
+## Each part of the final design
+
+With refusals, 40 minutes of traffic, seeds 1 to 4 with two loss seeds each. Both figures are geometric means of the 8 runs, and
+differences under about 10% in p99 are noise. The reference for the first block had a reserve of 0.15.
+
+| Variant | p99 | Late |
+| --- | --- | --- |
+| Reference | 417 | 1.50% |
+| No lead for a backlogged link that feeds many servers | 455 | 1.97% |
+| No filling of frames with shorter messages | 437 | 1.69% |
+| Moves need a gain of 56% instead of 42% | 447 | 1.77% |
+| Three times the damping of moves in a general overload | 418 | 1.66% |
+| Congestion records get 0.8% of a link instead of 3% | 405 | 1.50% |
+| A loss report is repeated after 7.2 saturation intervals instead of 2 (kept) | 391 | 1.27% |
+| A reserve of 0.3 of a radio's airtime (kept) | 377 | 1.32% |
+| *With both kept changes, and:* | | |
+| Linear overload cost | 468 | 1.73% |
+| No deferral of slow links at the start | 429 | 1.75% |
+| The ordinary traffic guess | 431 | 1.88% |
+| The ordinary weight of the parent's modem | 435 | 1.66% |
+| The ordinary summary budget | 377 | 1.43% |
+
+The larger summary budget had one of the two strongest effects in the first search, and has none in the final design.
+On four runs each, a gain of 42% instead of 30% took seeds 1 to 4 from 822, 323, 495 and 271 s to 850, 277, 341 and 274 s.
+
+These showed no effect and were dropped: delaying a radio node's claim to be a root by 160 s (p99 496 and 376 s against 411 and
+486 s), a longer memory of earlier moves, and a higher upstream price with a lower tail exponent. Feeding the links'
+queues back into the modem's advertised load had no correlation with the result in the search.
+
+**Refusals** came mostly from the general price: 30% of the servers reported a delay, because the one frame that a slow radio link
+is filling counted as 20 s of queue. That frame no longer counts.
+
+## Result
+
+One hour at 2.5 messages/s, commit 9f7f6b6. At 9723eae, 40 minutes gave a p99 of 1,051, 1,254, 1,514 and 683 s, with 12 to 28% refused.
+
+| Seed | p50 | p95 | p99 | Worst server | Refused, of about 9,000 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 54 | 205 | 900 | 1,978 | 48 |
+| 2 | 53 | 187 | 339 | 1,303 | 4 |
+| 3 | 49 | 181 | 511 | 1,735 | 1 |
+| 4 | 53 | 171 | 253 | 1,529 | 0 |
+
+Seed 1 needs more than its busiest radio has, even in the annealed layout. On the others the tail comes from one to three gateways
+that stay overloaded, where relief needs several camps to move together, and from messages held behind a backlog after a move. Preambles
+are the largest remaining cost.

@@ -72,7 +72,7 @@ At 9 messages/s, seeds 1 to 3. The rows after the second include it where marked
 | + Initial traffic guess 45% higher | 61, 60, 91 | 646, 279, 599 |
 | + 32 trees, with 65% more moves | 60, 62, 66 | 360, 363, 158 |
 
-## What limits the result now
+## What limited the result at that point
 
 - **Capacity** ends at the worst server, not at p99. Groups of three to six camps sit behind a few 100 to 600 bps links. Each tree
   should enter such a group once, but it often enters twice, because undoing that needs two nodes to move together. After a move, the
@@ -82,4 +82,62 @@ At 9 messages/s, seeds 1 to 3. The rows after the second include it where marked
 - **At 1,000 servers** the cold start sends about 100 bits a log over each link of its tree, which takes a 100 bps link beyond the
   10-minute warm-up.
 
-Not tried: choosing the tree for each origin, splitting one origin over trees, and a second tree for urgent messages only.
+## The worst server on shared modems
+
+At 9 messages/s the worst servers of `uplink` and `any-to-any` had 100 bps modems. They need about 60 bps of messages, and a frame
+costs 312 bits more. The frame log showed two or three parents offering such a modem 115 to 200 bps, so its queue dropped frames and the
+resends added to it. On `any-to-any` it also chose its peers blindly, since all its links have its own rate.
+
+Each row adds to the one before. The figures are the worst server's p99, with 30 minutes of traffic; `-` was not run.
+
+| Change | `any-to-any`, seeds 1 to 4 | `uplink`, seeds 1 to 4 |
+|---|---|---|
+| Commit 9723eae | 1,810, 2,116, -, - | 703, 417, -, - |
+| The frame interval may last until 15 s after a frame's reception and holds tail probes; a move waits for its acknowledgement, and pauses other moves | 1,689, 1,563, -, - | 131, 131, -, - |
+| A slow node replaces slow peers | 392, 1,023, 391, 363 | 133, -, 124, 365 |
+| It starts with one parent; the radio changes, with a lower traffic guess | 383, 611, -, 644 | -, -, -, 392 |
+| Other parents cost it twice as much, its link's queue is discounted, and senders throttle to the receiver's queue | 1,537, 261, -, 1,718 | -, -, -, 137 |
+| It ignores queue feedback and backlog, explores later, and gets fewer summaries; backlogged links get more turns | 182, 139, 110, 228 | 112, -, -, - |
+
+The wrong guess was that a better frame interval would suffice. The lasting cause was a loop: the receiver's own limit built a queue at
+the parent, the parent advertised a lower rate, and the node moved trees to a second parent. Each move cost 10 to 20 s of its modem. A move
+also switched its requests after 16 s, before the `DigestReply` had crossed the slow link, and so named every log again.
+
+Discounting the link's queue on all shared modems, not only slow ones, gave p99/worst of 63/297 against 56/137 on `uplink` seed 4, and
+67/339 against 68/1,718 on `any-to-any`; it was dropped. A traffic guess of 0.014 messages/s a server instead of 0.022 suits radios, but took
+`peak9` from 61/320 to 85/544, so only nodes with radios lower it.
+
+One hour at commit 9f7f6b6, or, for seeds 1 and 4 at 9 messages/s, a build just before it:
+
+| Rate | `any-to-any` | `uplink` |
+|---|---|---|
+| 5, 30 minutes | 33/95, 34/100 | 35/76, 35/69 |
+| 9 | 54/114, 54/117, 53/115, 60/255 | 56/125, 57/112, 57/121, 54/123 |
+| 10 | 63/147, 64/275 | 68/135, 68/120 |
+| 11, 30 minutes | not run | 231/1,062, 284/1,298 |
+
+## A cubic cost of overload
+
+Above its knee the delay curve now grows with the third power; [radio.md](radio.md) has the reason. Alone it took `peak9` seed 1 from
+66/332 to 61/320. With all changes up to 9f7f6b6, those to replication included, an hour of `peak9` gives 57/200, 58/299 and 68/196.
+At 10 messages/s, 30 minutes give 119/542 and 108/624.
+
+On `relay-death` seeds 1 and 2, the bystanders' p99 is 52 and 92 s. With the linear curve and the earlier tree estimate it is 52 and 89 s, and
+at 9723eae it was 51 and 98 s. Seed 2 refuses 286, 189 and 2 sends in these three, nearly all in two regional rooms.
+
+## Which tree an origin uses
+
+With `origin mod 16`, the trees carry 0.5 to 2 times the mean. Before building a protocol for anything else, the simulator was given
+the assignment for free, from the true send rates and roots. Seeds 1 and 2:
+
+| Assignment | `peak` | `peak9` | `uplink5` |
+|---|---|---|---|
+| `origin mod 16` (kept) | 38.3/63, 40.6/66 | 60/192, 60/268 | 34.5/76, 34.5/69 |
+| Equal traffic on all trees | 38.8/56, 39.4/60 | 59/160, 58/259 | 35.1/93, 34.6/72 |
+| The nearest root, with at most 1.15 times the mean on a tree | 37.8/53, 37.3/106 | 61/184, 74/368 | 30.0/120, 29.9/62 |
+
+Equal traffic gains next to nothing, because parent choice already measures each tree. The heaviest origin sends 2.5 to 3.4% of all messages,
+half of a tree's share, so whole origins suffice to equalize the trees. Splitting one was therefore not built. The nearest root gains 4.5 s on `uplink`
+and up to 3 s on `peak`, reaches neither goal, and does not raise capacity. It would need every server to agree on an assignment that changes with the roots.
+
+Not tried: splitting a camp's inbound load within one tree (32 trees, above, is the nearest measurement), and a second tree for urgent messages only.
