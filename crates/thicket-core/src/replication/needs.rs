@@ -12,7 +12,7 @@ use crate::message::{LinkId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 
 /// Needed ranges this close together go into one `Want`.
-const MAX_SPAN_DISTANCE: u32 = 4;
+const MAX_SPAN_DISTANCE: u32 = 16;
 /// More servers than this are in nearly all rooms, so their list would cost more than it saves.
 const MAX_SCOPE_SERVERS: u32 = 32;
 
@@ -58,7 +58,6 @@ impl Replicator {
             } else if !pending.is_empty()
                 && let Some(rooms) = context.forest.get_fetched_rooms(tree, channel.link)
             {
-                pending.subtract(&channel.peer_holds);
                 for scope in &lane.scopes {
                     let scoped = pending.get_intersection(&scope.sequences);
                     pending.subtract(&scoped);
@@ -87,11 +86,9 @@ impl Replicator {
         needs.retain(|(requester, _)| target.is_unfiltered || *requester != Requester::Unfiltered);
         let mut spans: Vec<NeededSpan> = Vec::new();
         let tree = context.get_tree(target.log, target.replica);
-        // A gap that is not covered may have messages that nobody needs.
+        // A gap with an unanswered request is not bridged, since the new `Want` would replace its scope.
         let is_bridgeable = |gap: Range<u32>| {
-            let (coverage, rooms) = (&context.logs[target.log].coverage, context.forest.get_subtree_rooms(tree));
-            gap.len() as u32 <= MAX_SPAN_DISTANCE
-                && (target.is_unfiltered || coverage.find_first_uncovered(gap.start, rooms) >= gap.end)
+            gap.len() as u32 <= MAX_SPAN_DISTANCE && requested.get_intersection(&gap.into()).is_empty()
         };
         for sequences in merge_needs(&needs).iter() {
             match spans.last_mut() {
