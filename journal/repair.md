@@ -1,0 +1,88 @@
+# Repair under load
+
+All figures are single runs in the simulator, on tuning seeds of the acceptance presets. The worst window's p99 varies by about
+30 s between equivalent builds, and by over 100 s on seed 4. Other parts of the protocol changed between some rows.
+
+## The problem
+
+After a gateway's death, the worst 5 minutes had a bystander p99 of up to 372 s. The limit is about 60 s: 20 s to detect the
+death on a fast link, a `Verify` and a `Graft` through the root, and the path itself. We logged each arrival and each control
+record. On links whose queue exceeded 20 s, control records took 13 to 28% of the bits, and 15 to 20% of the messages were needed
+by no server beyond the link. About half of the slow deliveries had arrived in time and were held.
+
+## Relay death
+
+The worst window's bystander p99, in seconds. Each row includes those above it, unless it says otherwise.
+
+| Change | Seed 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Start | 149 | 368 | 135 | 372 | 240 | 140 |
+| Scoped requests | 154 | 342 | 137 | 443 | 189 | 184 |
+| Only recent messages are repairs; a relay does not fetch what its child holds | 160 | 318 | 134 | 362 | 236 | 137 |
+| A `NameDigest` at every graft ([scale.md](scale.md)) | 156 | 196 | 65 | 234 | 162 | 154 |
+| Failure notices; slow nodes claim a lost root later | 170 | 176 | 61 | 187 | 158 | 187 |
+| A lane can wait as a repair and as catch-up at once | 142 | 206 | | 208 | 159 | 176 |
+| The same with a proportional queue feedback and no damping below 15% of servers (dropped) | 137 | 216 | | 222 | 135 | 144 |
+| Silence always goes ahead of live messages | 136 | 167 | | 164 | 123 | 107 |
+| The same with live queues ordered by send time (dropped) | 138 | 170 | | 127 | 132 | 128 |
+| Recent messages of rooms that a `Graft` adds are live | 157 | 160 | 110 | 210 | 136 | 127 |
+| The same with all three dropped options, and 10% more moves | 123 | 154 | 113 | 183 | 147 | 148 |
+| `Skipped`, and the cost curve of [radio.md](radio.md) | 129 | 178 | 120 | 342 | 132 | 105 |
+| Messages toward the root go first | 130 | 172 | 63 | 207 | 145 | 110 |
+| Partial `Covered` records and silence wait | 138 | 163 | 96 | 148 | 144 | 105 |
+| The lead is limited to an origin's share; requests bridge gaps of 16 | | 158 | | 160 | 148 | 109 |
+
+Commit `000cb99` has the three dropped options.
+
+- **Old messages that nobody needs** had two causes. A relay that fetched history for one new descendant asked for its whole subtree's
+  rooms, and each ancestor widened the request again. Scopes removed 40% of these messages. We guessed that moves caused the rest.
+  A test written for scopes failed and showed the real cause: an open request starts hours back, behind deferred silence, so a `Graft`
+  that adds a room releases that room's history. `Skipped` cut the test's 20 needless messages to none. Neither change moved p99 alone.
+- **Held messages.** Two thirds were released by silence, not by a message. Behind a 15 s queue, repairs got one item in each
+  frame of the catch-up guarantee, and an item of silence is 22 bits.
+- **Precision cost more than it saved.** Leaving out what a child holds split requests into single numbers. One 600 bps link carried
+  2,725 such `Want` records and 2,049 `Covered` in 9 minutes, 36% of its rate. Requests now bridge the gaps.
+- **The lead toward the root** first applied to every message. The fairness test failed, since a noisy origin then starved quiet ones
+  whose trees descend over the same link.
+- **Failure notices** were measured only together with the election delay. Thin links now give up after 40 to 80 s.
+
+What remains is a group of 5 to 20 camps that loses its gateway. The backlog of the outage drains through two or three thin
+links for 200 to 300 s, while each camp changes parents several times. On seed 4 such a group needs 70% of the links that it has left.
+Refusals rose from 0 to 212 a run to 15 to 340, nearly all in regional rooms of 10 to 20 servers with a quarter of their members
+delayed. The backlog that used to be catch-up is now a live queue, which admission sees.
+
+Not built: a lower priority for the rooms that a relay fetches only for a child that has fallen behind.
+
+## The first minutes of a rejoin
+
+Live p99 to the returned region was 182 to 334 s, almost all from the first 10 minutes. Four fifths of what crossed its full links
+then was over 10 minutes old. A relay that keeps up with its supplier is never more than 24 numbers behind, so it sent the whole
+backlog on as repairs, which the next hop queued as live. A message's age now decides.
+
+These runs keep only the region and the gateways. Each cell is the live p99 to the region, and the longest catch-up.
+
+| Change | Seed 1 | 3 | 4 |
+|---|---|---|---|
+| With scoped requests | 136, 6,553 | 143, 6,735 | 99, 7,364 |
+| Only recent messages are repairs | 79, 6,200 | 106, 6,828 | 93, 7,259 |
+| Digests and failure notices | 72, 6,270 | 95, 6,966 | 87, 6,686 |
+| The same, children inherit 0.6 of the backlog's cost (dropped) | 130, 6,159 | 149, 6,717 | 94, 7,024 |
+| The same, no damping below 15% of servers (dropped) | 65, 6,137 | 85, 6,736 | 83, 7,640 |
+| A second of catch-up costs 0.1 s instead of 0.04 s | 82, 5,665 | 104, 6,785 | 92, 6,323 |
+| All changes for relay death but the last | 116, 6,157 | 120, 6,478 | 94, 6,631 |
+| Requests bridge gaps | 88, 5,886 | | |
+
+Commit `4c148a4` treats only the last 3 minutes behind a backlog as live. A message that waited longer and was then requested from
+another parent became catch-up, and live p99 over the first 10 minutes rose from 217 to 318 s.
+
+Catch-up takes 1.5 to 1.8 times its limit because the limit is for one cut. A camp's thin links are idle a fifth of the time or more,
+while the neighbours behind them still wait for the same messages.
+
+## A frame in flight at a disk loss
+
+A node sends a message and is wiped, the frame arrives, and the node fetches the message back over the same link. Counted by arrival,
+that is two crossings since the loss. It happened in 15 of 20 runs of `chaos --rate 1`.
+
+The receiver now withholds the last messages of the old session, and both ends avoid the link in that tree. On seeds 1 to 10 the
+count by arrival then found nothing. The detour saves no airtime, and delays one origin's history at one node by a minute or more.
+A node with one link has no detour, so there the two promises conflict, and the message returns after 240 s.
