@@ -107,5 +107,7 @@ direct room's messages from before this change have none, and a stream can still
 Three more defects were found by reading the same path:
 
 - The application joined the recovered rooms, and had one tick to do so before the hold ended. The log now joins as it passes the record.
-- A server that started during a cut ended the hold by timeout, with none of its logs. It now holds again when they turn up.
+- A server that started during a cut, and whose user wrote, ended the hold by timeout, with none of its logs. It now holds again when they turn up.
 - A record applied while its room's subscription was being updated lost its mark, so the node could miss a join or a leave.
+
+Seeds 7, 8 and 9 are clean at 36867d1, in one run each.

@@ -92,3 +92,9 @@ Idle 32-core machine, three alternating runs. The rows marked * have 40 sends an
 
 38d7820 also has a faster text encoder. Memory with 500 Matrix clients rose from 33 to 37 MB. A wrong turn: a shortened
 benchmark without the native phase showed no gain from any setting, with a first send of 28 ms in a process that had just started.
+
+## The tests with real clients
+
+The eight tests took 6.5 minutes in sequence, nearly all of it waiting for links. With one worker and one federation for each they
+take 204 and 221 s on 2 cores. One of the first three parallel runs failed: on a new federation a server had not sealed its log, and so
+held its own user's messages. In sequence, earlier tests had hidden that. The fixture now waits until no server is catching up.

@@ -23,7 +23,12 @@ def run_demo(directory):
             while not manifest_path.exists():
                 assert demo.poll() is None and time.monotonic() < deadline, "the demo did not start"
                 time.sleep(0.2)
-            yield [Camp(**node) for node in json.loads(manifest_path.read_text())["nodes"]]
+            camps = [Camp(**node) for node in json.loads(manifest_path.read_text())["nodes"]]
+            # A server that has just started holds even its own messages until its neighbours have answered.
+            while any(camp.call_api("status")["catching_up"] for camp in camps):
+                assert time.monotonic() < deadline, "a camp is still catching up"
+                time.sleep(0.5)
+            yield camps
         finally:
             demo.terminate()
 

@@ -30,6 +30,8 @@ fn wiped_server_shows_its_own_join_before_the_messages_of_a_private_room() {
         scenario.add_load(START_S..START_S + 200.0, 1.0, 2..3);
         scenario.add_node_fault(wipe_time_s, Some(60.0), 2, NodeFault::Wipe);
         scenario.add_cut(wipe_time_s, cut_duration_s, 1);
+        // A server that is cut off seals its log, and so ends its first hold, only if it has a message to show.
+        scenario.add_message(wipe_time_s + 70.0, 2, "after the wipe");
         let mut simulator = start_simulator(&scenario);
 
         run_until_second(&mut simulator, START_S);
@@ -40,15 +42,25 @@ fn wiped_server_shows_its_own_join_before_the_messages_of_a_private_room() {
         let [_, join_id] = [1, 2].map(|node| send_change(&mut simulator, node, &records, Change::Join)[0].id);
         let (kind, priority, payload) = (MessageKind::Text, Priority::Normal, b"private".to_vec().into());
         let draft = Draft { room: ROOM, kind, priority, user: USER.into(), payload };
-        let text_id = simulator.call_node(1, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+        // Live messages overtake the server's own log while it is being fetched.
+        let live_times_s = (0..120).map(|index| wipe_time_s + cut_duration_s + 10.0 * f64::from(index));
+        let mut text_ids = Vec::new();
+        for time_s in std::iter::once(START_S + 601.0).chain(live_times_s) {
+            run_until_second(&mut simulator, time_s);
+            let result = simulator.call_node(1, |core, now| core.send_message(now, draft.clone()));
+            text_ids.push(result.unwrap().unwrap().unwrap());
+        }
 
         run_until_second(&mut simulator, wipe_time_s + cut_duration_s + 7200.0);
         let timeline = simulator.get_disk(2).contents.get_timeline();
-        let [join_index, text_index] = [join_id, text_id]
-            .map(|id| timeline.iter().position(|entry| *entry == TimelineEntry::Message(id, Delivery::InOrder)));
+        let find_index = |id| timeline.iter().position(|entry| *entry == TimelineEntry::Message(id, Delivery::InOrder));
+        let first_text_index = text_ids.into_iter().map(find_index).min().flatten();
+        // After the long cut the join follows a newer message of its origin, so it is `Delivery::Recovered`.
+        let join_index =
+            timeline.iter().position(|entry| matches!(entry, TimelineEntry::Message(id, _) if *id == join_id));
         assert!(
-            join_index.is_some() && join_index < text_index,
-            "cut_duration_s={cut_duration_s} join_index={join_index:?} text_index={text_index:?}"
+            join_index.is_some() && join_index < first_text_index,
+            "cut_duration_s={cut_duration_s} join_index={join_index:?} first_text_index={first_text_index:?}"
         );
     }
 }
