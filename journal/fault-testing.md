@@ -9,7 +9,8 @@ the first 600 seeds failed. The 300-node scenarios found no protocol bug: small,
 repeated disk losses found nearly all. Shrinking usually reduced a case to 2 to 4 nodes and one or two messages.
 
 The first idle criterion, at most 30 frames a link in 30 minutes, failed on lossy links, where probes are correct.
-Random loss is now switched off once everything is delivered, and no control bit, move or repair is allowed after that.
+The frames are therefore counted only in a second idle window, without random loss. Neither window allows a control bit,
+move or repair.
 
 ## Bugs in the protocol
 
@@ -39,23 +40,14 @@ Random loss is now switched off once everything is delivered, and no control bit
   paths with changing rooms or a predecessor in transit as healthy. `docs/guarantees.md` states each term.
 - A node that restarted during a pause wrote to its disk before the pause ended (seeds 1436, 2668).
 
-## Open at the time of writing
-
-Seeds 1420 and 4906 exceed the healthy-path bound by 3 to 5 s. In 4906 a saturated 100 bps link is idle for 4 s. Two
-guesses did not fix it: allowing for the peer's long frames in the rate estimator, and limiting frames above 240 bytes
-to twice the target length. Both changes were kept. The remaining, untested guess is that the rate estimator pauses
-content after an acknowledgement that it wrongly takes as late.
-
-## Found by the last long run
+## Found by the first long run
 
 | Seeds | Symptom | Cause and fix |
 |---|---|---|
 | 1390, 4888, 6639, 6758 | Trees never settled on long chains | A merge needed a `Verify` to the root for each hop. A node now passes its `Confirm` to its old parent |
-| 4906 | Healthy-path bound exceeded | Frames filled to a 512-byte MTU at 100 bps outlasted the peer's probes, so it left a healthy parent. The first guess, a false pause, was wrong |
+| 4906 | Healthy-path bound exceeded | Frames filled to a 512-byte MTU at 100 bps outlasted the peer's probes, so it left a healthy parent. Wrong guesses, whose changes were kept: a false pause, and frames above twice the target length |
 | 1420 | The same | Passes since one slightly late acknowledgement no longer pauses a link. The cause was not confirmed separately |
 | 9426 | Control traffic for ever | Each attempt to reach a dead peer changed a modem's link count, which was announced on every link |
-
-The failures that remain are in `docs/guarantees.md`.
 
 The outside checker reports a second crossing on 15 of 20 `chaos` seeds at 1 message/s. A frame leaves a node, the node loses its disk,
 the frame arrives, and the node later fetches that message back over the same link. That checker restarts the count at the disk
@@ -77,3 +69,74 @@ loss and so counts both. Counting a frame at the time of its offer, it finds no 
 Before that, the property test of host logs found three panics in `cluster merge`: a link index out of range, a node that is not
 an end of its link, and an overflow from a huge `time_scale`. Records are now checked against the scenario, except for the link
 indexes inside a node's final status, which the sample does not have either.
+
+## The 23 failures in 74,000 seeds
+
+At a9d3d16, 22 of them were listed and all 22 reproduced. Logging each sent datagram with its link's state, and each
+hop's idle intervals, showed their causes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 10444, 15330, 15404, 16354, 37989, 72086; probably 34257 | The rate estimator took the peer's long frames, either modem's receive queue or half-duplex turns for a slow link | An acknowledgement reports its delay, and the known waits are subtracted |
+| 20022, 46067, 66258 | A modem omits the preamble of a frame that directly follows another. It overtook that one, which was declared lost | The reorder count uses the earliest possible start |
+| 17789, 56281 | A duplicated datagram counted as a turn of a half-duplex peer | Replays take no airtime |
+| 68005 | The peer's turn was computed at this node's modem rate | `Modem` carries the line rate |
+| 46632 | A link that was saturated from its start paused to fill its token bucket when its frames first grew | The bucket saves a full frame in the first 120 s |
+| 48714 | Handshake livelock: an initiation took longer than the precedence timeout, both ends responded, and both redialled without jitter | The timeout covers two transits; random redial |
+| 3290, 58189; probably 20611 | With two replicas on one link, a node's own `Extent` made its silence due, but nothing scheduled it, and the peer then sent no `Extent` | Mark the log as changed |
+| 8140 | 4 idle moves in each of 16 trees, 15 minutes apart on a slow radio | No moves 2 hours after the last message or change of a neighbour |
+| 41669, 51368, 18274 | Errors in the check; see below | |
+
+### A mode that finds them faster
+
+`--healthy` removes faults, loss and budgets, starts the workload 400 s later and has no idle phase. A seed takes 0.15 s
+instead of 0.35 s, and at a9d3d16's protocol 54 of 3,000 failed, 80 times the rate of the normal mode.
+
+| Change | Failures |
+|---|---|
+| The fixes above, with the stricter modem and room checks | 22 of 3,000 |
+| An extra request every 8th frame, as 48-byte frames at 2,000 bps filled the window in a round trip; each replica's silence before the message; timeouts that allow for receive queues; the check's exact tree changes and predecessors | 2 of 4,000 |
+| The new check for false failure verdicts, and others' changes to peer selection | 19 of 5,000 |
+| The verdict waits for a hub's round of full frames; silence before the first fragment; waiting routes are replaced; a modem's transmit queue is drained; the check's lineage rule | 6 of 6,000 |
+| Half of the measured transmit queue is drained, since all of it left a link idle for 16 s; a stale `Release` no longer ends the next session | 5 of 8,000 |
+| A requested acknowledgement has the same lead as a backlog | 3 of 5,000 |
+| The reorder count allows for the transmit queue | 1 of 5,000 |
+
+The rows use different seeds and include others' changes, and the changes within a row were not measured separately.
+What remains is one class: a hub with a slow, saturated modem serves each link every 60 to 270 s, so its `Want` arrives after
+the message was sent although the tree has not changed for 300 s. It is not exempted.
+
+Of the nine scripted tests in `healthy_path.rs`, six fail on the old protocol and checker. The three that pass there, for
+the hub, the throttle and the transmit queue, guard the new code but are not shown to detect the original causes.
+
+### Sharing a peer's modem
+
+Rate cuts of the estimator used to limit the senders toward a shared modem, and lasted for up to 10 minutes after the queue had
+gone. Stars of `n` senders at 2,000 bps into one modem, one run each. "Bulk" is the time for 8,000 bytes from each. "Chat" is the
+p99 of 16-byte messages near the modem's capacity, where the senders refuse different numbers of messages.
+
+| Case | Rate cuts | Share × 0.4 when late, × 1.25 otherwise | Delivered share, corrected by the round trip |
+|---|---|---|---|
+| Bulk, 3 into 600 bps | 490 s, 100 frames dropped | 611 s, 34 | 464 s, 40 |
+| Bulk, 3 into 1,200 bps | 258 s, 51 | 330 s, 25 | 200 s, 18 |
+| Bulk, 6 into 200 bps | 2,694 s, 1,926 | 2,626 s, 500 | 4,703 s, 178 |
+| Chat, 2 into 1,200 bps | 59 s | 340 s | 27 s |
+| Chat, 3 into 600 bps | 169 s | 584 s | 76 s |
+| Chat, 6 into 600 bps | 249 s | 1,156 s | 313 s |
+
+The second oscillated and was never committed. The third was chosen. It loses where the 15 s limit on a pause forces short frames. Its
+fallback pause was afterwards restricted to round trips above 45 s, which was not measured again.
+
+### Changes to the checks
+
+| Change | Direction | Reason |
+|---|---|---|
+| Toward a shared modem, only the requested frame interval is allowed, and only on that link. The whole 15 s needs a receive queue of 3 s in the last 300 s | Stricter | The audit |
+| A room change no longer suspends the check. Only the timeline is exempt, and only on descending hops above a server that showed the change | Stricter | The audit |
+| An idle window is first required with random loss; only fades are off | Stricter | The audit. Seed 5105 then failed: late frames had widened the reordering window, so a series of requests could not expose its own losses, and a link with 10% loss failed every half hour |
+| A lossless link without a recent receive queue must not be taken as unresponsive while the peer has the session | New | Such a verdict changes the tree, and so used to exempt itself. It found four causes |
+| Tree changes are observed exactly, not every 30 s | Exempts more | The stated definition. The old check missed a change that was undone between two samples. The previous row covers false verdicts, except behind a receive queue |
+| A predecessor is in transit also if it is sent between the send and the delivery | Exempts more, timeline only | The stated limit. A predecessor can wait in a backlog for over 300 s |
+| The log's lineage record counts as a predecessor until the receiver has it (41669, 51368) | Exempts more, timeline only | No message can be shown before it |
+| A first copy whose path lies in no single tree is checked on arrival (18274) | Exempts more, timeline only | The bound is stated along a tree. That copy was shown before the next one arrived |
+| A delivery within the bound counts as checked even if its tree changed | Only the count | A message can itself trigger a move |
