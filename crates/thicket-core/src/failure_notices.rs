@@ -14,6 +14,8 @@ use crate::wire::control::{FailureNotice, Record};
 const NOTICE_HOP_COUNT: u32 = 2;
 /// A node acts on one notice for each server in this time.
 const NOTICE_INTERVAL_S: f64 = 120.0;
+/// It ignores further notices while it has acted on this many in that time, which bounds their airtime.
+const MAX_RECENT_NOTICES: usize = 16;
 
 #[derive(Default)]
 pub struct FailureNotices {
@@ -29,7 +31,7 @@ impl FailureNotices {
 
     pub fn handle_notice(&mut self, now: Instant, links: &mut Links, source: LinkId, notice: FailureNotice) {
         self.received_at.retain(|_, time| now.get_seconds_since(*time) < NOTICE_INTERVAL_S);
-        if self.received_at.contains_key(&notice.server) {
+        if self.received_at.contains_key(&notice.server) || self.received_at.len() >= MAX_RECENT_NOTICES {
             return;
         }
         self.received_at.insert(notice.server, now);

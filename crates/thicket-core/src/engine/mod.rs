@@ -260,7 +260,7 @@ impl Engine {
         replicator.expire_detours(&mut context);
         if is_audit_due {
             replicator.request_deferred_answers(&mut context);
-            replicator.release_scopes();
+            replicator.review_scopes(&mut context);
             self.next_audit_at = now.add_seconds(AUDIT_INTERVAL_S);
         }
         if now >= self.next_compaction_at {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::compression::FlowTarget;
-use super::scopes::MAX_SCOPE_LENGTH;
+use super::scopes::{MAX_SCOPE_LENGTH, MAX_SCOPE_SERVERS};
 use super::{Context, Replicator};
 use crate::log::LogIndex;
 use crate::message::{LinkId, ServerId};
@@ -13,8 +13,6 @@ use crate::range_set::{OPEN_END, RangeSet};
 
 /// Needed ranges this close together go into one `Want`.
 const MAX_SPAN_DISTANCE: u32 = 16;
-/// More servers than this are in nearly all rooms, so their list would cost more than it saves.
-const MAX_SCOPE_SERVERS: u32 = 32;
 
 /// On whose behalf sequence numbers are needed.
 #[derive(Clone, Copy, PartialEq)]
@@ -137,7 +135,7 @@ fn find_scope(context: &Context, tree: usize, needs: &[(Requester, RangeSet)], s
     servers.sort_unstable();
     servers.dedup();
     let rooms = context.forest.get_subtree_rooms(tree);
-    if servers.len() as u32 > MAX_SCOPE_SERVERS || context.config.federation.restrict_rooms(rooms, &servers) == *rooms {
+    if servers.len() > MAX_SCOPE_SERVERS || context.config.federation.restrict_rooms(rooms, &servers) == *rooms {
         servers.clear();
     }
     servers

@@ -16,11 +16,18 @@ use crate::log::LogIndex;
 use crate::message::{LinkId, ServerId};
 use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
+use crate::time::Instant;
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::LogRecord;
 
 /// The longest span of a scoped request. The supplier reads it whole each time that the log changes.
 pub const MAX_SCOPE_LENGTH: usize = 256;
+/// More servers than this are in nearly all rooms, so their list would cost more than it saves.
+pub const MAX_SCOPE_SERVERS: usize = 32;
+/// Further scoped requests of a lane are answered as if they listed no servers.
+const MAX_PENDING_SCOPES: usize = 16;
+/// A partial answer waits at least this long for the earlier numbers, which may be a gap.
+const PARTIAL_ANSWER_TIMEOUT_S: f64 = 120.0;
 
 /// A `Want` with a list of servers, as its supplier stores it.
 #[derive(Clone)]
@@ -31,6 +38,8 @@ pub struct PendingScope {
     pub sequences: RangeSet,
     pub servers: Vec<ServerId>,
     pub rooms: RoomSet,
+    /// When the request arrived, or a part of it was last answered.
+    waiting_since: Instant,
 }
 
 /// A `Want` with a list of servers, as its requester stores it.
@@ -79,13 +88,20 @@ impl Replicator {
         if servers.is_empty() {
             return Ok(());
         }
+        check_below("scope server count", servers.len() as u64, MAX_SCOPE_SERVERS + 1)?;
         check_below("scope length", span.len() as u64, MAX_SCOPE_LENGTH + 1)?;
         let count = &mut self.peers.get_mut(link).scopes.received_count;
         let index = std::mem::replace(count, count.wrapping_add(1));
         let child_rooms = context.forest.get_child_rooms(context.get_tree(target.log, target.replica), link);
-        if let Some(child_rooms) = child_rooms.filter(|_| !span.is_empty()) {
+        if let Some(child_rooms) = child_rooms.filter(|_| !span.is_empty() && lane.scopes.len() < MAX_PENDING_SCOPES) {
             let rooms = context.config.federation.restrict_rooms(child_rooms, &servers);
-            lane.scopes.push(PendingScope { index, sequences: span.into(), servers, rooms });
+            lane.scopes.push(PendingScope {
+                index,
+                sequences: span.into(),
+                servers,
+                rooms,
+                waiting_since: context.now,
+            });
         }
         Ok(())
     }
@@ -100,6 +116,7 @@ impl Replicator {
                         let answered = if sequences.is_empty() { scope.sequences.clone() } else { sequences.clone() };
                         channel.lanes[replica].pending.subtract(&answered);
                         scope.sequences.subtract(&answered);
+                        scope.waiting_since = context.now;
                         context.send_record(channel.link, LogRecord::Covered { scope: scope.index, sequences });
                     }
                     channel.lanes[replica].scopes.extend((!scope.sequences.is_empty()).then_some(scope));
@@ -119,8 +136,13 @@ impl Replicator {
         context.logs.show_messages(context.store, log, None);
     }
 
-    /// Forgets this node's scoped requests that are answered or cancelled.
-    pub fn release_scopes(&mut self) {
+    /// Forgets this node's scoped requests that are answered or cancelled, and has those of its peers examined again.
+    pub fn review_scopes(&mut self, context: &mut Context) {
+        for (log, channels) in self.channels.0.iter().enumerate() {
+            if channels.iter().flat_map(|channel| &channel.lanes).any(|lane| !lane.scopes.is_empty()) {
+                context.logs.mark_changed(log);
+            }
+        }
         for (link, peer) in self.peers.0.iter_mut().enumerate() {
             let Some(peer) = peer else { continue };
             peer.scopes.requested.retain(|_, RequestedScope { lane, sequences, .. }| {
@@ -150,6 +172,8 @@ fn find_covered(context: &mut Context, channel: &Channel, lane: LaneKey, scope: 
     let blocks_progress =
         covered.find_range(span.start).is_some_and(|first| first.contains(&unskippable.get_span().start));
     let saves_message = stored.iter().any(|message| unskippable.contains(message.id.sequence));
+    let is_overdue = context.now.get_seconds_since(scope.waiting_since) >= PARTIAL_ANSWER_TIMEOUT_S;
     let overtakes_backlog = covered == scope.sequences && channel.lanes[lane.replica].is_scheduled[0];
-    (!unskippable.is_empty() && (blocks_progress || saves_message) || overtakes_backlog).then_some(covered)
+    (!unskippable.is_empty() && (blocks_progress || saves_message || is_overdue) || overtakes_backlog)
+        .then_some(covered)
 }
