@@ -189,6 +189,14 @@ impl PathEstimate {
         self.config.turnaround.is_some()
     }
 
+    /// Returns whether a further frame takes no airtime from the peer or from other links, and no budget.
+    pub fn has_own_transmitter(&self) -> bool {
+        !self.is_half_duplex()
+            && self.config.modem.is_none()
+            && self.peer_modem.is_none()
+            && self.config.budget.is_none()
+    }
+
     pub fn get_preamble_s(&self) -> f64 {
         self.config.preamble.as_secs_f64()
     }

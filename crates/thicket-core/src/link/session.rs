@@ -30,6 +30,8 @@ const MAX_UNRESOLVED_FRAMES: usize = (1 << ACKNOWLEDGEMENT_BITS) - 1;
 const MAX_QUEUE_LENGTH: usize = 1 << 17;
 /// A frame with only advisory records waits this many times longer for an acknowledgement before it requests one.
 const ADVISORY_DELAY_FACTOR: f64 = 8.0;
+/// The time that parity saves an expedited frame is worth this multiple of the time that it takes from others.
+const EXPEDITED_FRAME_WEIGHT: usize = 3;
 /// The most that the mask of a parity frame adds to a header.
 const MAX_PARITY_HEADER_BITS: usize = 24;
 
@@ -47,9 +49,15 @@ pub struct FrameBuilder {
     acknowledgement: u64,
     segments: SegmentIndexes,
     has_spare_airtime: bool,
+    is_expedited: bool,
 }
 
 impl FrameBuilder {
+    /// Lets the frame take at most one further item, and has parity cover it even on a slow or busy link.
+    pub fn expedite_content(&mut self) {
+        (self.target_bits, self.is_expedited) = (self.target_bits.min(self.body.get_bit_count() + 1), true);
+    }
+
     /// The first bit of an empty body ends its list of segments. Hints are not content, as they need no acknowledgement.
     pub fn has_content(&self) -> bool {
         self.header.parity_mask == 0 && self.body.get_bit_count() > 1 + self.bit_counts.get(BitClass::Hint) as usize
@@ -349,6 +357,7 @@ impl Session {
             acknowledgement,
             segments,
             has_spare_airtime,
+            is_expedited: false,
         }
     }
 
@@ -405,9 +414,9 @@ impl Session {
         let FrameBuilder { number, body, mut bit_counts, mut header, acknowledgement, segments, .. } = frame;
         let min_datagram_bytes = ENVELOPE_BYTES + 1 + body.get_bit_count().div_ceil(8);
         let is_protected = is_time_critical
-            && frame.has_spare_airtime
+            && (frame.has_spare_airtime || frame.is_expedited)
             && body.get_bit_count() + 8 + MAX_PARITY_HEADER_BITS <= frame.limit_bits
-            && path.is_parity_useful(min_datagram_bytes);
+            && path.is_parity_useful(min_datagram_bytes / if frame.is_expedited { EXPEDITED_FRAME_WEIGHT } else { 1 });
         self.sent.record_parity(header.parity_mask, self.sent.compute_frame_end(path, starts_at, min_datagram_bytes));
         let earliest_start = self.sent.get_earliest_start(path, starts_at);
         let earliest_end = self.sent.compute_frame_end(path, earliest_start, min_datagram_bytes);

@@ -19,6 +19,8 @@ pub const MAX_REPAIR_BACKLOG: u32 = 24;
 /// Repairs go ahead of live messages until those have waited this long. After that only silence does, which is short
 /// and releases held messages.
 const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
+/// Urgent messages and resends get short frames with parity until live messages have waited this long.
+const MAX_WAIT_FOR_EXPEDITING_S: f64 = 8.0;
 /// When messages have waited this long, frames are filled to the MTU, since overhead then costs more than their length.
 const FULL_FRAME_WAIT_S: f64 = 20.0;
 /// The share of a link's rate that is typically left for live messages.
@@ -213,7 +215,14 @@ impl Replicator {
         let mut writer = self.begin_data(link, frame, minute);
         let peer = self.peers.get_mut(link);
         let (has_credit, is_transfer_turn) = (peer.queues.catch_up_credit > 0, peer.transfers.take_turn());
-        let is_drained = self.write_messages(context, &mut writer, Priority::Urgent)
+        let may_expedite = peer.queues.live.get_wait_s(context.now) < MAX_WAIT_FOR_EXPEDITING_S
+            && peer.queues.catch_up.is_empty()
+            && context.links[link].path.has_own_transmitter();
+        let is_drained = self.write_messages(context, &mut writer, Priority::Urgent);
+        if may_expedite && is_drained && writer.get_bit_count() > 0 {
+            writer.expedite_content();
+        }
+        let is_drained = is_drained
             && (!is_transfer_turn || self.write_fragments(context, &mut writer))
             && self.write_lanes(context, &mut writer, true, usize::MAX)
             && (!has_credit || self.write_lanes(context, &mut writer, false, 1))

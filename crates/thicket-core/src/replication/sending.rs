@@ -53,6 +53,10 @@ impl DataWriter<'_> {
         self.frame.body.get_bit_count() - self.start_bits
     }
 
+    pub fn expedite_content(&mut self) {
+        self.frame.expedite_content();
+    }
+
     pub fn has_content(&self) -> bool {
         self.frame.has_content()
     }
