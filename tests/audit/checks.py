@@ -157,6 +157,27 @@ class Audit:
             if len(feeds) - 1 > len(self.list_disk_losses(server)):
                 yield f"server {server} rejected {len(feeds) - 1} cursors, more than it lost disks"
 
+    def check_catch_up(self):
+        """After its last disk loss, a server reports `catching_up` while it lacks messages that it had shown before.
+
+        Messages that never return, or that return marked `recovered`, may have had no reachable copy.
+        """
+        histories = {(history["server"], history["room"]): history for history in self.record["histories"]}
+        for (server, room), history in histories.items():
+            loss_time = max((loss["end"] for loss in self.list_disk_losses(server)), default=math.inf)
+            streamed = (message for feed in self.record["feeds"][server] for message in feed)
+            old_ids = {message["message_id"] for message in streamed if message["time"] < loss_time}
+            missing_count, missing_counts = 0, {}
+            for message in reversed(history["messages"]):
+                missing_counts[message["message_id"]] = missing_count
+                missing_count += message["message_id"] in old_ids and not message["recovered"]
+            missing_counts[None] = missing_count
+            for poll in self.record["polls"]:
+                is_after_loss = (poll["server"], poll["room"]) == (server, room) and poll["time"] > loss_time
+                if is_after_loss and not poll["catching_up"] and (count := missing_counts.get(poll["last_id"])):
+                    elapsed_s = (poll["time"] - loss_time) * self.record["time_scale"]
+                    yield f"server {server} lacks {count} messages {elapsed_s:.0f} s after a loss, catching_up=false"
+
     def check_refusals(self):
         for message_id, message in self.shown.items():
             attempts = self.attempts_by_body.get(message["body"])

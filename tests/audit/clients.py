@@ -4,7 +4,7 @@ import itertools
 import json
 import time
 
-from federation import CONFIGURED_ROOMS, TRANSPORT_ERRORS, USER, wait_until
+from federation import CONFIGURED_ROOMS, SERVER_NAMES, TRANSPORT_ERRORS, USER, wait_until
 
 RUN_TIME_ROOMS = [("open", "abdef"), ("invite_only", "bcdf"), ("direct", "ad"), ("direct", "ce")]
 PHRASES = ["We need water", "Road closed", "Shift change at noon", "Où est le médecin ?", "ok"]
@@ -93,6 +93,19 @@ def read_events(server, record, generator, stop):
                         break
         except TRANSPORT_ERRORS:
             pass
+
+
+def poll_last_page(server, record, stop):
+    """Records the newest message of the room that has every server, and whether the server claims to be catching up."""
+    room = next(room for room, members in record["rooms"].items() if members == SERVER_NAMES)
+    while not stop.wait(0.25):
+        poll = {"server": server.name, "room": room, "time": time.time()}
+        status, page, _ = server.send_request("GET", f"/rooms/{room}/messages?limit=1&before=end")
+        if status == 200:
+            last_id = page["messages"][-1]["message_id"] if page["messages"] else None
+            # A page that has only a gap does not identify a position among the messages.
+            if last_id or not page["gaps"]:
+                record["polls"].append(dict(poll, last_id=last_id, catching_up=page["catching_up"]))
 
 
 def read_history(server, room, is_backward):

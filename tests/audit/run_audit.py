@@ -15,7 +15,7 @@ from itertools import product
 from pathlib import Path
 
 from checks import Audit
-from clients import create_rooms, read_events, read_history, rejoin_open_room, send_messages
+from clients import create_rooms, poll_last_page, read_events, read_history, rejoin_open_room, send_messages
 from faults import FaultInjector
 from federation import provision_federation, wait_until
 from mutations import verify_checks
@@ -59,12 +59,13 @@ def run_workload(options, servers, links, record):
         return random.Random(f"{options.seed} {purpose}")
 
     stop_load, stop_readers, burst = threading.Event(), threading.Event(), threading.Event()
-    with ThreadPoolExecutor(32) as pool:
+    with ThreadPoolExecutor(64) as pool:
         try:
             readers, tasks = [], []
             for name, server in servers.items():
                 readers.append(pool.submit(read_events, server, record, create_generator(name), stop_readers))
                 readers.append(pool.submit(rejoin_open_room, server, record, stop_readers))
+                readers.append(pool.submit(poll_last_page, server, record, stop_readers))
                 for client in (f"{name}1", f"{name}2"):
                     generator = create_generator(client)
                     tasks.append(pool.submit(send_messages, server, record, client, generator, stop_load, burst))
@@ -89,7 +90,7 @@ def run_workload(options, servers, links, record):
 
 
 def record_run(options, directory):
-    record = dict(attempts=[], feeds={}, histories=[], faults=[], disk_losses=[], links=[], statuses={})
+    record = dict(attempts=[], feeds={}, histories=[], polls=[], faults=[], disk_losses=[], links=[], statuses={})
     record["time_scale"] = options.time_scale
     servers, links = provision_federation(options, directory, record)
     try:
