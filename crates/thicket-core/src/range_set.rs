@@ -32,6 +32,10 @@ impl RangeSet {
         self.0.is_empty()
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.0.shrink_to_fit();
+    }
+
     pub fn contains(&self, value: u32) -> bool {
         self.find_range(value).is_some()
     }

@@ -16,6 +16,8 @@ const TARGET_BATCH_BITS: usize = 4 * MAX_SEGMENT_BITS;
 /// Bounds the time of [`ControlSender::find_superseded`].
 const MAX_SUPERSEDED_DISTANCE: usize = 512;
 const MAX_BATCH_BITS: usize = 1 << 19;
+/// A catch-up can queue thousands of records. The empty queue then shrinks to this capacity.
+const RETAINED_RECORD_CAPACITY: usize = 32;
 
 pub type SegmentIndexes = SmallVec<[u64; 2]>;
 
@@ -116,6 +118,9 @@ impl ControlSender {
             coder.encode(&record, &mut batch);
             is_advisory &= record.is_advisory();
             self.batched_count += 1;
+        }
+        if self.records.is_empty() {
+            self.records.shrink_to(RETAINED_RECORD_CAPACITY);
         }
         let mut reader = BitReader::new(batch.as_payload());
         while let bit_count @ 1.. = reader.get_remaining_bits().min(MAX_SEGMENT_BITS) {

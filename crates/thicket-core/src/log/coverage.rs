@@ -103,6 +103,8 @@ impl Coverage {
                 }
             }
         }
+        // Relaying a long catch-up leaves thousands of segments for a while.
+        self.0.shrink_to_fit();
         self.0.len() < initial_count
     }
 

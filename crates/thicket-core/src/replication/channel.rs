@@ -146,6 +146,12 @@ impl Channel {
         self.search.iter().for_each(|search| expired.subtract(&search.peer_fetches));
         unresolved.for_each(|sequences| expired.remove(sequences));
         expired.subtract(&self.in_flight);
-        self.peer_holds = self.peer_holds.get_difference(&expired);
+        self.peer_holds.subtract(&expired);
+    }
+
+    /// Frees the capacity that a long catch-up has left in the range sets.
+    pub fn shrink_sets(&mut self) {
+        let lane_sets = self.lanes.iter_mut().flat_map(|lane| [&mut lane.requested, &mut lane.pending]);
+        lane_sets.chain([&mut self.peer_holds, &mut self.in_flight]).for_each(RangeSet::shrink_to_fit);
     }
 }

@@ -211,6 +211,7 @@ impl Replicator {
         let mut marked_links = BTreeSet::new();
         for (channels, log) in self.channels.0.iter_mut().zip(logs.iter()) {
             for channel in channels {
+                channel.shrink_sets();
                 if !self.peers.get_mut(channel.link).awaits_barrier_echo && channel.mark_holdings(log.is_settled()) {
                     marked_links.insert(channel.link);
                 }
