@@ -19,6 +19,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
 | [storage.md](storage.md) | SQLite, retention and roster changes |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
+| [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
 | [simulator-speed.md](simulator-speed.md) | The CPU time of a simulated hour, and of a server |
 | [fault-testing.md](fault-testing.md) | The bugs that fuzzing found |
 | [audit.md](audit.md) | The independent audit of the promises |

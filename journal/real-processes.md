@@ -64,3 +64,18 @@ and a second checker came from an independent tool. A first set of runs was lost
 - **Launch time is the first limit.** Starting 1,000 processes took 36 s on 6 contended cores, during which no action or
   fault is applied. The report now gives the launch duration.
 - **CPU.** The busiest of 300 nodes used 0.49% of a core over the run and 1.27% in its busiest minute, tracing included.
+
+## 1,000 processes
+
+Commit 9723eae, `peak` with 1,000 nodes, seed 12, sends from 600 s to 1,500 s, real time, on AMD EPYC virtual machines.
+Both checkers found no violation in either run, and all 1,325,241 deliveries were made. The earlier "undelivered" run had
+ended at 412 s, inside the cold start, which takes a 100 bps camp about 1,100 s at this size (`scale.md`).
+
+| Hosts | p50 / p99 | Emulator lag p99 | Client lag p99 | Largest memory |
+| --- | --- | --- | --- | --- |
+| The simulator | 19.2 / 46.2 s | | | |
+| One with 8 cores | 22.6 / 52.7 s | 207 ms | 1,866 ms | 20.8 MB |
+| Six with 4 cores each | 19.2 / 45.6 s | 2.6 ms | 3.5 ms | 20.5 MB |
+
+The guess that 8 cores suffice came from the short run, and was wrong: the load average passed 200, and the report warned
+of it. The six hosts were about 40% busy, so the run needs about 10 cores, much of that in the kernel.

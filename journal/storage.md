@@ -22,7 +22,7 @@ That met the targets (2 s, 64 MB, 1.5 times), so page and cache sizes stay at SQ
 number of logs, one for each start of each server, which never expire. With daily restarts
 (`--start-count 90 --message-count 1000000`, 27,000 logs) memory was 15.2 MB, about 430 bytes a log, and catch-up took
 2.23, 2.01 and 1.85 s against 1.43, 1.87 and 1.80 s. At that rate a server passes 32 MB after about 7 months. Settled
-logs should eventually be dropped from memory.
+logs should eventually be dropped from memory; `scale.md` says why that was not built.
 
 Admission control later limited an origin's unsent backlog, so the benchmark's backlog fell to 18,000. One round of that
 version is in `docs/operations.md`.
