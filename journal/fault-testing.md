@@ -139,4 +139,5 @@ fallback pause was afterwards restricted to round trips above 45 s, which was no
 | A predecessor is in transit also if it is sent between the send and the delivery | Exempts more, timeline only | The stated limit. A predecessor can wait in a backlog for over 300 s |
 | The log's lineage record counts as a predecessor until the receiver has it (41669, 51368) | Exempts more, timeline only | No message can be shown before it |
 | A first copy whose path lies in no single tree is checked on arrival (18274) | Exempts more, timeline only | The bound is stated along a tree. That copy was shown before the next one arrived |
+| A frame that waits for a half-duplex peer counts as queued until it ends | Exempts more | It occupies the shared modem for that time |
 | A delivery within the bound counts as checked even if its tree changed | Only the count | A message can itself trigger a move |

@@ -37,13 +37,15 @@ Commit `000cb99` has the three dropped options.
 - **Old messages that nobody needs** had two causes. A relay that fetched history for one new descendant asked for its whole subtree's
   rooms, and each ancestor widened the request again. Scopes removed 40% of these messages. We guessed that moves caused the rest.
   A test written for scopes failed and showed the real cause: an open request starts hours back, behind deferred silence, so a `Graft`
-  that adds a room releases that room's history. `Skipped` cut the test's 20 needless messages to none. Neither change moved p99 alone.
+  that adds a room releases that room's history. `Skipped` cut the test's 20 needless messages to the 2 that were under 3 minutes old,
+  which it sends by design. The test, not yet landed, was then changed to cut the link 200 s later, so it covers only older messages. Neither change moved p99 alone.
 - **Held messages.** Two thirds were released by silence, not by a message. Behind a 15 s queue, repairs got one item in each
   frame of the catch-up guarantee, and an item of silence is 22 bits.
 - **Precision cost more than it saved.** Leaving out what a child holds split requests into single numbers. One 600 bps link carried
   2,725 such `Want` records and 2,049 `Covered` in 9 minutes, 36% of its rate. Requests now bridge the gaps.
 - **The lead toward the root** first applied to every message. The fairness test failed, since a noisy origin then starved quiet ones
   whose trees descend over the same link.
+- **A partial `Covered` that waits** for earlier numbers waited for ever if those were a gap. The audit found it; it now has a timeout.
 - **Failure notices** were measured only together with the election delay. Thin links now give up after 40 to 80 s.
 
 What remains is a group of 5 to 20 camps that loses its gateway. The backlog of the outage drains through two or three thin
@@ -77,6 +79,22 @@ another parent became catch-up, and live p99 over the first 10 minutes rose from
 
 Catch-up takes 1.5 to 1.8 times its limit because the limit is for one cut. A camp's thin links are idle a fifth of the time or more,
 while the neighbours behind them still wait for the same messages.
+
+## Urgent messages
+
+On `peak`, urgent p99 was up to 0.8 s above that of all messages, since urgent ones go mostly to the largest rooms and queues are
+short. Each cell is the p99 of all and of urgent messages.
+
+| For frames with an urgent message or a resend | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| Nothing | 38.7, 39.2 | 38.7, 38.8 | 41.9, 42.7 |
+| Parity on busy links too | 38.5, 38.3 | 39.0, 39.0 | 41.6, 42.6 |
+| And on links 3 times slower | 38.7, 39.2 | 39.4, 39.3 | 41.1, 40.9 |
+| And the frame ends early | 38.3, 37.1 | 38.6, 37.9 | 40.6, 39.2 |
+| But not behind a queue of 3 s | 38.2, 37.0 | 39.2, 39.4 | 40.1, 39.5 |
+| But not behind a queue of 8 s (kept) | 38.4, 37.2 | 38.8, 37.3 | 41.0, 39.6 |
+
+Six changes to the weights of the parent's cost, and 32 trees, each moved p99 by at most 1.3 s, and were not kept.
 
 ## A frame in flight at a disk loss
 

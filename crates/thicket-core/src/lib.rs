@@ -22,6 +22,7 @@ mod range_set;
 mod receipts;
 mod replication;
 mod room_set;
+mod start_recovery;
 mod status;
 mod storage;
 mod time;

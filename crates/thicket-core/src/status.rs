@@ -146,7 +146,7 @@ pub struct Status {
     /// In the order of [`Config::links`](crate::Config::links).
     pub links: Vec<LinkStatus>,
     pub trees: Vec<TreeStatus>,
-    /// Set from the start until the neighbours have answered, and while `missing_count` is large.
+    /// Set from the start until history has stopped arriving, and while `missing_count` is large.
     pub is_catching_up: bool,
     /// Sequence numbers that are known to exist and are not yet shown or known to be for other rooms.
     pub missing_count: u64,

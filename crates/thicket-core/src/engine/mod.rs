@@ -21,6 +21,7 @@ use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, RoomI
 use crate::node::Transmit;
 use crate::receipts::ReceiptQueries;
 use crate::replication::{Context, Replicator};
+use crate::start_recovery::StartRecovery;
 use crate::storage::{StorageError, Store};
 use crate::time::Instant;
 use crate::trace::trace_link_event;
@@ -49,6 +50,7 @@ pub(crate) struct Engine {
     hints: Hints,
     failure_notices: FailureNotices,
     catch_up: CatchUp,
+    start_recovery: StartRecovery,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
     started_at: Instant,
@@ -64,6 +66,7 @@ struct Services<'a> {
     replicator: &'a mut Replicator,
     hints: &'a mut Hints,
     catch_up: &'a mut CatchUp,
+    start_recovery: &'a mut StartRecovery,
     receipts: &'a mut ReceiptQueries,
     admission: &'a mut Admission,
 }
@@ -82,6 +85,7 @@ impl Engine {
         Ok(Self {
             replicator: Replicator::new(config.links.len()),
             admission: Admission::load(now, config.federation.tree_count, &logs, store),
+            start_recovery: StartRecovery::default(),
             catch_up: CatchUp::default(),
             failure_notices: FailureNotices::default(),
             hints: Hints::new(&config),
@@ -105,9 +109,11 @@ impl Engine {
     }
 
     fn split_services<'a>(&'a mut self, now: Instant, store: &'a mut Store) -> (Services<'a>, Context<'a>) {
-        let Self { config, links, logs, forest, replicator, hints, receipts, admission, catch_up, .. } = self;
+        let Self {
+            config, links, logs, forest, replicator, hints, receipts, admission, catch_up, start_recovery, ..
+        } = self;
         (
-            Services { replicator, hints, receipts, admission, catch_up },
+            Services { replicator, hints, receipts, admission, catch_up, start_recovery },
             Context { now, config, links, logs, forest, store },
         )
     }
@@ -255,7 +261,8 @@ impl Engine {
             self.publish_message(now, store, &message);
         }
         let is_audit_due = now >= self.next_audit_at;
-        let (replicator, mut context) = self.split_context(now, store);
+        let (Services { replicator, start_recovery, .. }, mut context) = self.split_services(now, store);
+        start_recovery.update_progress(&context, replicator, is_connected);
         replicator.advance_searches(&mut context);
         replicator.expire_detours(&mut context);
         if is_audit_due {

@@ -7,7 +7,8 @@ use crate::time::Instant;
 
 impl Engine {
     pub fn is_catching_up(&self) -> bool {
-        !self.logs.is_sealed() || self.catch_up.is_active()
+        let is_recovering = !self.start_recovery.is_finished() || self.logs.is_recovering_membership();
+        !self.logs.is_sealed() || is_recovering && !self.config.links.is_empty() || self.catch_up.is_active()
     }
 
     pub fn get_status(&self, now: Instant) -> Status {

@@ -20,8 +20,12 @@ impl Logs {
         self.is_holding_other_origins() && self[index].id.origin != self.server
     }
 
+    pub fn is_recovering_membership(&self) -> bool {
+        self.membership_recovery != MembershipRecovery::Finished
+    }
+
     fn is_holding_other_origins(&self) -> bool {
-        self.has_directory_records && self.membership_recovery != MembershipRecovery::Finished
+        self.has_directory_records && self.is_recovering_membership()
     }
 
     fn are_own_logs_shown(&self) -> bool {

@@ -90,6 +90,8 @@ struct Peer {
     /// The logs whose channel `release` has dropped.
     released_logs: BitSet<1>,
     is_ready: bool,
+    /// The ticket of this node's last `Want`.
+    want_ticket: u64,
     awaits_barrier_echo: bool,
     compressor: Compressor,
     decompressor: Decompressor,
@@ -148,6 +150,8 @@ pub struct Replicator {
     /// The wall clock when the last frame was built.
     minute: u32,
     pub duplicate_count: u64,
+    /// The number of new messages that arrived as catch-up, or that are older than their link.
+    pub history_count: u64,
 }
 
 impl Replicator {
@@ -162,6 +166,7 @@ impl Replicator {
             all_rooms: Arc::new(RoomSet::new_universal()),
             minute: 0,
             duplicate_count: 0,
+            history_count: 0,
         }
     }
 
@@ -185,6 +190,13 @@ impl Replicator {
     /// Returns whether the peer has said what it knows of this node's own logs.
     pub fn is_peer_ready(&self, link: LinkId) -> bool {
         self.peers.0[link.0].as_ref().is_some_and(|peer| peer.is_ready)
+    }
+
+    pub fn has_unacknowledged_requests(&self, links: &Links) -> bool {
+        links.get_active().iter().any(|&link| {
+            let is_waiting = |peer: &Peer| !peer.sent_digests.is_empty() || !links.is_processed(link, peer.want_ticket);
+            links.is_responsive(link) && self.peers.0[link.0].as_deref().is_some_and(is_waiting)
+        })
     }
 
     /// Brings the requests and the answers up to date with the logs and the trees.

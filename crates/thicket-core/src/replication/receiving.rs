@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::compression::FlowTarget;
+use super::scheduler::predates_link;
 use super::{Context, Replicator};
 use crate::log::LogIndex;
 use crate::message::{Draft, LinkId, Message, MessageId, MessageKind, RoomId};
@@ -64,6 +65,7 @@ impl Replicator {
             self.record_answered(context, link, frame_number, target, start..last + 1);
             context.logs.show_messages(context.store, target.log, new_message.as_ref());
             if let Some(message) = &new_message {
+                self.history_count += u64::from(!is_live || predates_link(context, link, message, self.minute));
                 if is_live {
                     context.forest.record_message(context.now, message);
                 }

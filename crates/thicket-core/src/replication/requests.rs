@@ -200,7 +200,8 @@ impl Replicator {
             let lane = LaneKey { log: target.log, replica: target.replica };
             self.add_requested_scope(context, link, lane, missing.get_span(), servers);
         }
-        context.send_record(link, LogRecord::Want { flow: flow.index, missing, servers: servers.to_vec() });
+        self.peers.get_mut(link).want_ticket =
+            context.send_record(link, LogRecord::Want { flow: flow.index, missing, servers: servers.to_vec() });
     }
 
     /// Appends `log` to this node's names or to the peer's, because of a record from the peer.

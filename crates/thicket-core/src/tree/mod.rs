@@ -390,6 +390,10 @@ impl Forest {
         !self.trees.iter().any(|tree| tree.root.is_some_and(|root| root.has_majority))
     }
 
+    pub fn are_all_trees_in_majority(&self) -> bool {
+        self.trees.iter().all(|tree| tree.root.is_some_and(|root| root.has_majority))
+    }
+
     pub fn get_status(&self) -> Vec<TreeStatus> {
         let describe_tree = |(index, tree): (usize, &Tree)| TreeStatus {
             root: tree.root.map(|root| root.server),

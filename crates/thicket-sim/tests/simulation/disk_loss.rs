@@ -1,7 +1,7 @@
 //! Empty and restored disks.
 
 use thicket_core::Event;
-use thicket_sim::scenario::{NodeFault, Scenario};
+use thicket_sim::scenario::{NodeFault, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -116,4 +116,18 @@ fn message_in_flight_at_disk_loss_returns_over_another_link() {
 #[test]
 fn message_in_flight_at_disk_loss_returns_over_only_link() {
     assert_eq!(count_crossings_around_disk_loss(build_chain(3, 1200)), [2]);
+}
+
+#[test]
+fn node_reports_catching_up_until_short_history_is_back() {
+    let mut scenario = build_chain(6, 300);
+    scenario.add_load(START_S..START_S + 600.0, 10.0, 0..6);
+    scenario.add_node_fault(START_S + 900.0, Some(10.0), 5, NodeFault::Wipe);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 899.0);
+    let expected_count = simulator.get_disk(5).contents.get_timeline().len();
+    run_until_second(&mut simulator, START_S + 911.0);
+    let deadline_us = convert_seconds_to_us(START_S + 1500.0);
+    assert!(simulator.run_until(deadline_us, |simulator| !simulator.get_node(5).unwrap().is_catching_up()).unwrap());
+    assert_eq!(simulator.get_disk(5).contents.get_timeline().len(), expected_count);
 }

@@ -1,0 +1,47 @@
+//! Decides when a node that has started has its history back.
+//!
+//! The node cannot tell what its disk has lost, and a supplier reports the length of only a long backlog. So recovery
+//! ends when the node's requests have been received and no history has arrived for a while.
+
+use crate::replication::{Context, Replicator};
+use crate::time::Instant;
+
+/// Recovery ends after this time without history, plus a multiple of the slowest parent's response timeout.
+const QUIET_TIMEOUT_S: f64 = 15.0;
+const QUIET_RESPONSE_COUNT: f64 = 3.0;
+/// The timeout while messages are missing or most servers are unreachable, either of which may be permanent.
+const INCOMPLETE_TIMEOUT_S: f64 = 600.0;
+
+#[derive(Default)]
+pub struct StartRecovery {
+    is_finished: bool,
+    active_at: Instant,
+    /// The number of logs and of history messages at the last update.
+    progress: (usize, u64),
+}
+
+impl StartRecovery {
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    /// Called periodically. `is_connected` is whether any neighbour is responsive.
+    pub fn update_progress(&mut self, context: &Context, replicator: &Replicator, is_connected: bool) {
+        if self.is_finished {
+            return;
+        }
+        let progress = (context.logs.count_logs(), replicator.history_count);
+        let is_waiting = !is_connected
+            || context.logs.is_recovering_membership()
+            || replicator.has_unacknowledged_requests(context.links);
+        if std::mem::replace(&mut self.progress, progress) != progress || is_waiting {
+            self.active_at = context.now;
+        }
+        let parents = context.links.get_active().iter().filter(|&&link| context.forest.is_parent(link));
+        let response_s = parents.map(|&link| context.links[link].path.get_response_timeout_s()).fold(0.0, f64::max);
+        let is_incomplete = context.logs.count_missing() > 0 || !context.forest.are_all_trees_in_majority();
+        let timeout_s =
+            if is_incomplete { INCOMPLETE_TIMEOUT_S } else { QUIET_TIMEOUT_S + QUIET_RESPONSE_COUNT * response_s };
+        self.is_finished = context.now.get_seconds_since(self.active_at) >= timeout_s;
+    }
+}
