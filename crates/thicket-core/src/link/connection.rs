@@ -1,6 +1,7 @@
 //! One link: its handshakes, its current session, and the pacing of its datagrams.
 
 use std::fmt;
+use std::ops::Range;
 
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
@@ -29,6 +30,9 @@ const MAX_FRAME_GAP_S: f64 = 15.0;
 const TYPICAL_MESSAGE_BITS: usize = 160;
 /// A link or modem that spends more of its time on frames with content has none to spare for parity.
 const MAX_PARITY_UTILIZATION: f64 = 0.7;
+/// The dial interval is multiplied by a random factor: one after this node's initiation, and a larger one after the peer's.
+const INITIATOR_DIAL_FACTORS: Range<f64> = 1.0..1.25;
+const RESPONDER_DIAL_FACTORS: Range<f64> = 2.0..2.5;
 
 /// What an authentic datagram contained.
 pub struct Reception {
@@ -145,7 +149,7 @@ impl Link {
             HandshakeOutcome::Initiated => {
                 // The backoff is kept, because behind a one-way cut the peer's initiations never stop.
                 let interval_s = self.path.get_dial_interval_s(self.dial_count, true);
-                self.dial_at = now.add_seconds(interval_s * rng.random_range(2.0..2.5));
+                self.dial_at = now.add_seconds(interval_s * rng.random_range(RESPONDER_DIAL_FACTORS));
             }
             HandshakeOutcome::Replayed => {
                 self.counters.replayed_datagrams += 1;
@@ -277,7 +281,7 @@ impl Link {
         let mut datagram = self.handshaker.take_response();
         if datagram.is_none() && self.session.is_none() {
             let interval_s = self.path.get_dial_interval_s(self.dial_count, has_traffic);
-            self.dial_at = now.add_seconds(interval_s * rng.random_range(1.0..1.25));
+            self.dial_at = now.add_seconds(interval_s * rng.random_range(INITIATOR_DIAL_FACTORS));
             self.dial_count += 1;
             datagram = self.handshaker.build_initiation(rng, now.add_seconds(self.path.get_initiation_overlap_s()));
         }
@@ -301,6 +305,14 @@ impl Link {
         if let Some(modem) = modem {
             self.path.transmit_queue = modem.transmit_queue;
         }
+        let limit_bytes = self.compute_limit_bytes(now, modem);
+        let has_spare_airtime = self.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION
+            && modem.is_none_or(|modem| modem.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION);
+        Some(self.session.as_mut()?.begin_frame(&self.path, now, limit_bytes, has_spare_airtime, tree_count))
+    }
+
+    /// Returns the length of the longest datagram that may be offered at `now`, or 0 while content has to wait.
+    fn compute_limit_bytes(&self, now: Instant, modem: Option<&Modem>) -> usize {
         let config = self.path.get_config();
         let modem_bytes = modem.map_or(usize::MAX, |modem| modem.pacer.get_available_bytes(now));
         let wire_bytes = self.pacer.get_available_bytes(now).min(modem_bytes);
@@ -308,10 +320,7 @@ impl Link {
             .min(self.path.get_throttled_frame_bytes())
             .min(self.path.get_max_frame_bytes())
             .min(UNRESTRICTED_DATAGRAM_BYTES.max(2 * self.path.get_target_frame_bytes()));
-        let limit_bytes = if now < self.path.get_content_ready_time() { 0 } else { limit_bytes };
-        let has_spare_airtime = self.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION
-            && modem.is_none_or(|modem| modem.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION);
-        Some(self.session.as_mut()?.begin_frame(&self.path, now, limit_bytes, has_spare_airtime, tree_count))
+        if now < self.path.get_content_ready_time() { 0 } else { limit_bytes }
     }
 
     /// Returns `None` if `frame` has no content and no empty frame is due.

@@ -7,6 +7,7 @@ use crate::time::Instant;
 const FALSE_ALARM_PROBABILITY: f64 = 1e-7;
 /// Until it is measured to be higher, the loss is assumed to be this.
 const MIN_ASSUMED_LOSS: f64 = 0.04;
+const MAX_ASSUMED_LOSS: f64 = 0.5;
 const MAX_SERIES_LENGTH: f64 = 16.0;
 /// A half-duplex link is a radio, so a series of requests is spread over this time in order to outlast a fade.
 const FADE_TIMEOUT_S: f64 = 50.0;
@@ -14,9 +15,16 @@ const FADE_TIMEOUT_S: f64 = 50.0;
 pub const MAX_RECEIVE_QUEUE_S: f64 = 60.0;
 /// The session ends after this many further requests to an unresponsive peer.
 const FINAL_REQUEST_COUNT: u32 = 12;
+/// Those requests are this multiple of the probe interval apart.
+const FINAL_INTERVAL_FACTOR: f64 = 4.0;
+const MIN_FINAL_INTERVAL_S: f64 = 12.0;
 /// A peer that another node has found unresponsive gets a series of this length, if it has been silent for this long.
 const SUSPECT_SERIES_LENGTH: u32 = 3;
 const SUSPECT_SILENCE_S: f64 = 12.0;
+/// In response timeouts: the wait after the last request of a full series, of a suspect's, and if the peer is still heard.
+const VERDICT_TIMEOUTS: f64 = 0.6;
+const SUSPECT_VERDICT_TIMEOUTS: f64 = 0.8;
+const HEARD_VERDICT_TIMEOUTS: f64 = 3.0;
 
 /// The requests since an acknowledgement last advanced.
 struct Series {
@@ -100,7 +108,7 @@ impl Liveness {
         // A peer that is still heard is more likely behind a queue than behind a one-way cut.
         let is_heard = series.requested_at.get_seconds_since(self.last_received_at) < timeout_s;
         let may_be_queued = is_heard && path.peer_modem.is_some() || path.had_peer_queue(series.requested_at);
-        let wait_s = if is_heard { 3.0 * timeout_s } else { 0.0 };
+        let wait_s = if is_heard { HEARD_VERDICT_TIMEOUTS * timeout_s } else { 0.0 };
         let queue_s = if may_be_queued { MAX_RECEIVE_QUEUE_S } else { 0.0 };
         let round_end = series.started_at.add_seconds(timeout_s + path.get_longest_peer_round_s());
         let queue_end = series.requested_at.add_seconds(wait_s.max(queue_s));
@@ -111,7 +119,7 @@ impl Liveness {
 
     pub fn record_request(&mut self, path: &PathEstimate, number: u64, ends_at: Instant) {
         let series = self.series.get_or_insert_with(|| {
-            let failure_probability = 1.0 - (1.0 - path.loss.clamp(MIN_ASSUMED_LOSS, 0.5)).powi(2);
+            let failure_probability = 1.0 - (1.0 - path.loss.clamp(MIN_ASSUMED_LOSS, MAX_ASSUMED_LOSS)).powi(2);
             let length = FALSE_ALARM_PROBABILITY.log(failure_probability).min(MAX_SERIES_LENGTH).ceil() as u32;
             Series {
                 requested_frame: number,
@@ -125,16 +133,20 @@ impl Liveness {
         series.request_count += 1;
         let timeout_s = path.get_response_timeout_s() + path.get_peer_excess_s();
         let interval_s = if let Some(length) = self.max_length.filter(|&length| series.request_count <= length) {
-            if series.request_count < length { path.get_probe_interval_s() } else { 0.8 * timeout_s }
+            if series.request_count < length {
+                path.get_probe_interval_s()
+            } else {
+                SUSPECT_VERDICT_TIMEOUTS * timeout_s
+            }
         } else if series.request_count == 1 {
             timeout_s
         } else if series.request_count < series.length {
             let fade_s = if path.is_half_duplex() { FADE_TIMEOUT_S } else { 0.0 };
             path.get_probe_interval_s().max(fade_s / f64::from(series.length - 2))
         } else if series.request_count == series.length {
-            0.6 * timeout_s
+            VERDICT_TIMEOUTS * timeout_s
         } else {
-            (4.0 * path.get_probe_interval_s()).max(12.0)
+            (FINAL_INTERVAL_FACTOR * path.get_probe_interval_s()).max(MIN_FINAL_INTERVAL_S)
         };
         (series.requested_at, series.retry_at) = (ends_at, ends_at.add_seconds(interval_s));
     }

@@ -14,6 +14,13 @@ const LINE_BURST_FRAMES: f64 = 1.5;
 /// Within this time after a start, the line rate's bucket saves up a full frame. A link that is saturated meanwhile
 /// would otherwise have to pause for it whenever its frames first grow.
 const LINE_SAVING_S: f64 = 120.0;
+/// A frame waits for this multiple of the tokens that the last one took, up to this share of the bucket's capacity.
+const FRAME_GROWTH_FACTOR: f64 = 1.25;
+const MAX_THRESHOLD_SHARE: f64 = 0.9;
+/// The share of a budget that its bucket holds. The rest is spread evenly over the window.
+const BUDGET_BURST_SHARE: f64 = 1.0 / 16.0;
+/// The share of that bucket that does not count as spare.
+const BUDGET_RESERVE_SHARE: f64 = 0.75;
 
 /// Starts empty, because what the node offered before its start is unknown.
 struct TokenBucket {
@@ -40,7 +47,8 @@ impl TokenBucket {
     /// Waits for more tokens than the last frame took. Otherwise a busy link, which sends slightly faster than the
     /// bucket fills, would drain it and then send only frames of the smallest size.
     fn get_ready_time(&self, last_frame_bytes: f64) -> Instant {
-        let threshold_bytes = (1.25 * last_frame_bytes).min(self.max_threshold_bytes).max(self.threshold_bytes);
+        let threshold_bytes =
+            (FRAME_GROWTH_FACTOR * last_frame_bytes).min(self.max_threshold_bytes).max(self.threshold_bytes);
         // The added microsecond keeps rounding from leaving the bucket just under its threshold.
         self.empty_at.add_seconds(threshold_bytes / self.bytes_per_s + 1e-6)
     }
@@ -63,12 +71,12 @@ impl Pacer {
             bytes_per_s: bytes_per_s * RATE_MARGIN,
             capacity_bytes,
             threshold_bytes,
-            max_threshold_bytes: maximum.min(0.9 * capacity_bytes),
+            max_threshold_bytes: maximum.min(MAX_THRESHOLD_SHARE * capacity_bytes),
             empty_at: now,
         };
         let mut buckets = SmallVec::from_buf([make_bucket(bps / 8.0, LINE_BURST_FRAMES * maximum, minimum)]);
         if let Some(Budget { bytes, window }) = budget {
-            let burst = (bytes as f64 / 16.0).max(minimum);
+            let burst = (BUDGET_BURST_SHARE * bytes as f64).max(minimum);
             let threshold = (burst.min(maximum) / 2.0).max(minimum);
             buckets.push(make_bucket((bytes as f64 - burst) / window.as_secs_f64(), burst, threshold));
         }
@@ -90,10 +98,10 @@ impl Pacer {
         self.buckets.iter().map(|bucket| bucket.get_tokens(now) as usize).min().unwrap_or(0)
     }
 
-    /// Returns the bytes that would leave the budget's bucket three quarters full, and ready for another frame.
+    /// Returns the bytes that would leave [`BUDGET_RESERVE_SHARE`] of the budget's bucket, and enough for another frame.
     pub fn get_spare_budget_bytes(&self, now: Instant) -> f64 {
         self.buckets.get(1).map_or(f64::INFINITY, |budget| {
-            budget.get_tokens(now) - (0.75 * budget.capacity_bytes).max(budget.threshold_bytes)
+            budget.get_tokens(now) - (BUDGET_RESERVE_SHARE * budget.capacity_bytes).max(budget.threshold_bytes)
         })
     }
 

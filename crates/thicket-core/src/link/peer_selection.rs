@@ -14,6 +14,13 @@ use crate::wire::control::Record;
 
 /// A modem with at most this many links keeps a session on each.
 const MAX_LINKS_WITHOUT_SELECTION: usize = 24;
+/// The number of sessions that a modem with more links keeps. Below `MIN_FULL_TARGET_BPS` it is the reduced one.
+const TARGET_PEERS: usize = 4;
+const REDUCED_TARGET_PEERS: usize = 2;
+const MIN_FULL_TARGET_BPS: f64 = 600.0;
+/// The probability that a link is selected grows with this power of its rate, times this weight if its peer is slow.
+const SELECTION_RATE_EXPONENT: i32 = 3;
+const SLOW_PEER_WEIGHT: f64 = 0.1;
 /// A selected peer is replaced after this many unanswered handshakes.
 const MAX_DIAL_COUNT: u32 = 3;
 /// While its trees span only a minority of the servers, a node selects one more peer at this interval.
@@ -83,7 +90,8 @@ impl Links {
                 (0..self.links.len()).map(LinkId).filter(|&link| self[link].path.get_config().modem == modem).collect();
             match modem {
                 Some(index) if links.len() > MAX_LINKS_WITHOUT_SELECTION => {
-                    let target_count = if self.modems[index].bps < 600.0 { 2 } else { 4 };
+                    let target_count =
+                        if self.modems[index].bps < MIN_FULL_TARGET_BPS { REDUCED_TARGET_PEERS } else { TARGET_PEERS };
                     let slow_count =
                         if self.modems[index].bps < MIN_RELAY_BPS { self.release_slow_peers(now, &links) } else { 0 };
                     self.select_modem_peers(
@@ -121,7 +129,7 @@ impl Links {
     /// Favours fast links, and avoids the peers that an earlier session showed to be slow.
     fn get_selection_weight(&self, link: LinkId) -> f64 {
         let is_slow = self[link].path.peer_modem.is_some_and(|modem| f64::from(modem.bps) < MIN_RELAY_BPS);
-        self[link].path.get_sustained_bps().powi(3) * if is_slow { 0.1 } else { 1.0 }
+        self[link].path.get_sustained_bps().powi(SELECTION_RATE_EXPONENT) * if is_slow { SLOW_PEER_WEIGHT } else { 1.0 }
     }
 
     fn count_active(&self, sorted_links: &[LinkId]) -> usize {

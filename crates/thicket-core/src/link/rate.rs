@@ -20,6 +20,12 @@ const RATE_INCREASE_INTERVAL_S: f64 = 30.0;
 /// A queue reduces the rate by a factor between these two.
 const MIN_RATE_DECREASE: f64 = 0.4;
 const MAX_RATE_DECREASE: f64 = 0.8;
+/// The delay was a queue if the pause shortens the round trip to less than this share of the longest late one.
+const DRAINED_ROUND_TRIP_SHARE: f64 = 0.7;
+/// The new rate is then this share of the rate at which the queue drained.
+const DELIVERED_RATE_SHARE: f64 = 0.9;
+/// Timely round trips reduce `extra_delay_s` with a time constant of this many samples.
+const EXTRA_DELAY_MEMORY_SAMPLES: f64 = 16.0;
 
 #[derive(Clone, Copy)]
 pub struct RoundTrip {
@@ -122,7 +128,7 @@ impl RateEstimator {
     }
 
     fn increase_rate(&mut self, interval_s: f64, excess_s: f64) {
-        self.extra_delay_s += (excess_s.min(self.extra_delay_s) - self.extra_delay_s) / 16.0;
+        self.extra_delay_s += (excess_s.min(self.extra_delay_s) - self.extra_delay_s) / EXTRA_DELAY_MEMORY_SAMPLES;
         let factor = RATE_INCREASE.powf((interval_s / RATE_INCREASE_INTERVAL_S).max(1.0));
         self.bps = (self.bps * factor).min(self.nominal_bps);
     }
@@ -130,8 +136,11 @@ impl RateEstimator {
     fn finish_measurement(&mut self, late: LateSamples, round_trip_s: f64, excess_s: f64) {
         self.extra_delay_s = excess_s;
         // At the nominal rate, a single late sample is more likely a fade or a pause of either process.
-        if (late.count >= 2 || self.bps < self.nominal_bps) && round_trip_s < 0.7 * late.max_round_trip_s {
-            let bps = (0.9 * late.max_delivered_bps).clamp(MIN_RATE_DECREASE * self.bps, MAX_RATE_DECREASE * self.bps);
+        if (late.count >= 2 || self.bps < self.nominal_bps)
+            && round_trip_s < DRAINED_ROUND_TRIP_SHARE * late.max_round_trip_s
+        {
+            let bps = (DELIVERED_RATE_SHARE * late.max_delivered_bps)
+                .clamp(MIN_RATE_DECREASE * self.bps, MAX_RATE_DECREASE * self.bps);
             self.bps = bps.max(MIN_RATE_SHARE * self.nominal_bps);
         }
     }

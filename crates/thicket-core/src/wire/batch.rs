@@ -9,6 +9,7 @@ use super::fields::{
     write_created_room, write_ranges, write_rooms, write_server, write_servers, write_text_model,
 };
 use super::receipt::{read_receipt_record, write_receipt_record};
+use super::type_code::{self, get_type_code};
 use crate::message::{LogId, ServerId};
 use crate::range_set::OPEN_END;
 
@@ -17,44 +18,15 @@ const METRIC_BITS: u32 = 6;
 const CAPACITY_CLASS_BITS: u32 = 5;
 const HOP_COUNT_BITS: u32 = 2;
 const NOVELTY_BITS: u32 = 3;
-
-/// The Exp-Golomb code that starts each record, so lower values are shorter. The common tree records are consecutive.
-mod type_code {
-    pub const WANT: u32 = 0;
-    pub const OPEN: u32 = 1;
-    pub const NAME: u32 = 2;
-    pub const CANCEL: u32 = 3;
-    pub const SUMMARY: u32 = 4;
-    pub const GRAFT: u32 = 5;
-    pub const ROOT: u32 = 6;
-    pub const PRUNE: u32 = 7;
-    pub const REFUSE: u32 = 8;
-    pub const VERIFY: u32 = 9;
-    pub const CONFIRM: u32 = 10;
-    pub const LOAD: u32 = 11;
-    pub const EXTENT: u32 = 12;
-    pub const HELLO: u32 = 13;
-    pub const READY: u32 = 14;
-    pub const PARTIAL: u32 = 15;
-    pub const SEEK: u32 = 16;
-    pub const HAVE: u32 = 17;
-    pub const FETCH: u32 = 18;
-    pub const LATE_FRAME: u32 = 19;
-    pub const NAME_DIGEST: u32 = 20;
-    pub const DIGEST_REPLY: u32 = 21;
-    pub const FLUSH: u32 = 22;
-    pub const RELEASE: u32 = 23;
-    pub const COVERED: u32 = 24;
-    pub const BARRIER: u32 = 25;
-    pub const BARRIER_ECHO: u32 = 26;
-    pub const MODEM: u32 = 27;
-    pub const CONGESTION: u32 = 28;
-    pub const EXPIRED: u32 = 29;
-    pub const SKIPPED: u32 = 37;
-    pub const FAILURE: u32 = 38;
-    pub const AVOID: u32 = 39;
-    pub const RECEIPT: u32 = 40;
-}
+/// The orders of the Exp-Golomb codes.
+const TYPE_CODE_ORDER: u32 = 1;
+const VERSION_ORDER: u32 = 1;
+const RATE_ORDER: u32 = 10;
+const LINK_COUNT_ORDER: u32 = 2;
+const DEPTH_ORDER: u32 = 2;
+const ROOM_COUNT_ORDER: u32 = 0;
+const SEQUENCE_ORDER: u32 = 4;
+const INDEX_ORDER: u32 = 6;
 
 /// Codes the records of one batch. Names and flows are coded as differences from the previous ones in the batch.
 pub struct BatchCoder {
@@ -72,10 +44,10 @@ impl BatchCoder {
     }
 
     pub fn encode(&mut self, record: &Record, writer: &mut BitWriter) {
-        writer.write_golomb(get_type_code(record), 1);
+        writer.write_golomb(get_type_code(record), TYPE_CODE_ORDER);
         match record {
             Record::Hello { wire_version, federation_digest } => {
-                writer.write_golomb(*wire_version, 1);
+                writer.write_golomb(*wire_version, VERSION_ORDER);
                 // Only the start of the record is the same in all versions.
                 if *wire_version == WIRE_VERSION {
                     writer.write_bits(*federation_digest, 32);
@@ -83,24 +55,15 @@ impl BatchCoder {
             }
             Record::LateFrame | Record::Release => {}
             Record::Modem(modem) => {
-                writer.write_golomb(modem.bps - 1, 10);
-                writer.write_golomb(modem.link_count, 2);
-                writer.write_golomb(modem.line_bps - 1, 10);
+                writer.write_golomb(modem.bps - 1, RATE_ORDER);
+                writer.write_golomb(modem.link_count, LINK_COUNT_ORDER);
+                writer.write_golomb(modem.line_bps - 1, RATE_ORDER);
             }
             Record::Tree(tree, record) => {
                 writer.write_bounded(*tree as u32, self.tree_count);
                 encode_tree_record(record, writer);
             }
-            Record::Load(load) => {
-                writer.write_bits(load.link_rate, METRIC_BITS);
-                if writer.write_flag(load.modem_rate > 0) {
-                    for code in
-                        [load.modem_rate, load.modem_traffic, load.modem_frames, load.modem_weight, load.frame_interval]
-                    {
-                        writer.write_bits(code, METRIC_BITS);
-                    }
-                }
-            }
+            Record::Load(load) => encode_load(load, writer),
             Record::Failure(notice) => {
                 write_server(notice.server, writer);
                 writer.write_bits(notice.hop_count, HOP_COUNT_BITS);
@@ -120,7 +83,7 @@ impl BatchCoder {
             }
             LogRecord::Extent { log, end } | LogRecord::Expired { log, end } => {
                 self.write_name(*log, writer);
-                writer.write_golomb(*end, 4);
+                writer.write_golomb(*end, SEQUENCE_ORDER);
             }
             LogRecord::Ready | LogRecord::Barrier | LogRecord::BarrierEcho => {}
             LogRecord::NameDigest { tree, digest } => {
@@ -157,7 +120,7 @@ impl BatchCoder {
             LogRecord::Cancel { flow } => write_index(*flow, &mut self.next_flow, writer),
             LogRecord::Partial { flow, sequence, bytes } => {
                 write_index(*flow, &mut self.next_flow, writer);
-                writer.write_golomb(*sequence, 4);
+                writer.write_golomb(*sequence, SEQUENCE_ORDER);
                 write_ranges(bytes, writer);
             }
             LogRecord::Seek { log, sequences } | LogRecord::Have { log, sequences } => {
@@ -168,7 +131,7 @@ impl BatchCoder {
     }
 
     pub fn decode(&mut self, reader: &mut BitReader) -> DecodeResult<Record> {
-        let code = reader.read_golomb(1)?;
+        let code = reader.read_golomb(TYPE_CODE_ORDER)?;
         let record = match code {
             type_code::WANT => {
                 let (flow, missing) = (self.read_flow(reader)?, read_ranges(reader)?);
@@ -204,7 +167,9 @@ impl BatchCoder {
                 return Ok(Record::Tree(tree, decode_tree_record(code, reader)?));
             }
             type_code::LOAD => return decode_load(reader).map(Record::Load),
-            type_code::EXTENT => LogRecord::Extent { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? },
+            type_code::EXTENT => {
+                LogRecord::Extent { log: self.read_name(reader)?, end: read_sequence(reader, SEQUENCE_ORDER, 0)? }
+            }
             type_code::NAME_DIGEST => LogRecord::NameDigest {
                 tree: reader.read_bounded(self.tree_count)? as usize,
                 digest: u64::from(reader.read_bits(32)?) << 32 | u64::from(reader.read_bits(32)?),
@@ -214,17 +179,17 @@ impl BatchCoder {
             type_code::BARRIER => LogRecord::Barrier,
             type_code::BARRIER_ECHO => LogRecord::BarrierEcho,
             type_code::EXPIRED => {
-                LogRecord::Expired { log: self.read_name(reader)?, end: read_sequence(reader, 4, 0)? }
+                LogRecord::Expired { log: self.read_name(reader)?, end: read_sequence(reader, SEQUENCE_ORDER, 0)? }
             }
             type_code::HELLO => {
-                let wire_version = reader.read_golomb(1)?;
+                let wire_version = reader.read_golomb(VERSION_ORDER)?;
                 let federation_digest = if wire_version == WIRE_VERSION { reader.read_bits(32)? } else { 0 };
                 return Ok(Record::Hello { wire_version, federation_digest });
             }
             type_code::READY => LogRecord::Ready,
             type_code::PARTIAL => LogRecord::Partial {
                 flow: self.read_flow(reader)?,
-                sequence: read_sequence(reader, 4, 0)?,
+                sequence: read_sequence(reader, SEQUENCE_ORDER, 0)?,
                 bytes: read_ranges(reader)?,
             },
             type_code::SEEK => LogRecord::Seek { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
@@ -239,8 +204,9 @@ impl BatchCoder {
             }
             type_code::CONGESTION => return read_level_changes(reader).map(Record::Congestion),
             type_code::MODEM => {
-                let (bps, link_count) = (reader.read_golomb(10)?.saturating_add(1), reader.read_golomb(2)?);
-                let line_bps = reader.read_golomb(10)?.saturating_add(1);
+                let (bps, link_count) =
+                    (reader.read_golomb(RATE_ORDER)?.saturating_add(1), reader.read_golomb(LINK_COUNT_ORDER)?);
+                let line_bps = reader.read_golomb(RATE_ORDER)?.saturating_add(1);
                 return Ok(Record::Modem(ModemSharing { bps, line_bps, link_count }));
             }
             _ => return Err(DecodeError::InvalidValue { field: "record type", value: code.into() }),
@@ -262,45 +228,6 @@ impl BatchCoder {
     }
 }
 
-fn get_type_code(record: &Record) -> u32 {
-    match record {
-        Record::Log(LogRecord::Want { .. }) => type_code::WANT,
-        Record::Log(LogRecord::Covered { .. }) => type_code::COVERED,
-        Record::Log(LogRecord::Skipped { .. }) => type_code::SKIPPED,
-        Record::Log(LogRecord::Open { .. }) => type_code::OPEN,
-        Record::Log(LogRecord::Name { .. }) => type_code::NAME,
-        Record::Log(LogRecord::Cancel { .. }) => type_code::CANCEL,
-        Record::Tree(_, TreeRecord::Summary(_)) => type_code::SUMMARY,
-        Record::Tree(_, TreeRecord::Graft { .. }) => type_code::GRAFT,
-        Record::Tree(_, TreeRecord::Root(_)) => type_code::ROOT,
-        Record::Tree(_, TreeRecord::Prune) => type_code::PRUNE,
-        Record::Tree(_, TreeRecord::Refuse) => type_code::REFUSE,
-        Record::Tree(_, TreeRecord::Verify) => type_code::VERIFY,
-        Record::Tree(_, TreeRecord::Confirm) => type_code::CONFIRM,
-        Record::Tree(_, TreeRecord::Avoid) => type_code::AVOID,
-        Record::Load(_) => type_code::LOAD,
-        Record::Log(LogRecord::Extent { .. }) => type_code::EXTENT,
-        Record::Log(LogRecord::NameDigest { .. }) => type_code::NAME_DIGEST,
-        Record::Log(LogRecord::DigestReply { .. }) => type_code::DIGEST_REPLY,
-        Record::Log(LogRecord::Flush { .. }) => type_code::FLUSH,
-        Record::Log(LogRecord::Barrier) => type_code::BARRIER,
-        Record::Log(LogRecord::BarrierEcho) => type_code::BARRIER_ECHO,
-        Record::Log(LogRecord::Expired { .. }) => type_code::EXPIRED,
-        Record::Failure(_) => type_code::FAILURE,
-        Record::Congestion(_) => type_code::CONGESTION,
-        Record::Hello { .. } => type_code::HELLO,
-        Record::Log(LogRecord::Ready) => type_code::READY,
-        Record::Log(LogRecord::Partial { .. }) => type_code::PARTIAL,
-        Record::Log(LogRecord::Seek { .. }) => type_code::SEEK,
-        Record::Log(LogRecord::Have { .. }) => type_code::HAVE,
-        Record::Log(LogRecord::Fetch { .. }) => type_code::FETCH,
-        Record::LateFrame => type_code::LATE_FRAME,
-        Record::Release => type_code::RELEASE,
-        Record::Receipt(..) => type_code::RECEIPT,
-        Record::Modem(_) => type_code::MODEM,
-    }
-}
-
 fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
     match record {
         TreeRecord::Root(root) => {
@@ -312,7 +239,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
             }
         }
         TreeRecord::Summary(summary) => {
-            writer.write_golomb(summary.depth, 2);
+            writer.write_golomb(summary.depth, DEPTH_ORDER);
             for code in [summary.delay, summary.price, summary.traffic] {
                 writer.write_bits(code, METRIC_BITS);
             }
@@ -320,7 +247,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
         }
         TreeRecord::Graft { servers, rooms } => {
             write_servers(servers, writer);
-            writer.write_golomb(rooms.len() as u32, 0);
+            writer.write_golomb(rooms.len() as u32, ROOM_COUNT_ORDER);
             rooms.iter().for_each(|&room| write_created_room(room, writer));
         }
         TreeRecord::Prune | TreeRecord::Avoid | TreeRecord::Refuse | TreeRecord::Verify | TreeRecord::Confirm => {}
@@ -330,7 +257,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
 fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRecord> {
     Ok(match code {
         type_code::SUMMARY => TreeRecord::Summary(Summary {
-            depth: reader.read_golomb(2)?,
+            depth: reader.read_golomb(DEPTH_ORDER)?,
             delay: reader.read_bits(METRIC_BITS)? as u8,
             price: reader.read_bits(METRIC_BITS)? as u8,
             traffic: reader.read_bits(METRIC_BITS)? as u8,
@@ -338,7 +265,9 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
         }),
         type_code::GRAFT => TreeRecord::Graft {
             servers: read_servers(reader)?,
-            rooms: (0..reader.read_golomb(0)?).map(|_| read_created_room(reader)).collect::<Result<_, _>>()?,
+            rooms: (0..reader.read_golomb(ROOM_COUNT_ORDER)?)
+                .map(|_| read_created_room(reader))
+                .collect::<Result<_, _>>()?,
         },
         type_code::ROOT if reader.read_flag()? => TreeRecord::Root(Some(Root {
             server: read_server(reader)?,
@@ -352,6 +281,15 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
         type_code::VERIFY => TreeRecord::Verify,
         _ => TreeRecord::Confirm,
     })
+}
+
+fn encode_load(load: &Load, writer: &mut BitWriter) {
+    writer.write_bits(load.link_rate, METRIC_BITS);
+    if writer.write_flag(load.modem_rate > 0) {
+        for code in [load.modem_rate, load.modem_traffic, load.modem_frames, load.modem_weight, load.frame_interval] {
+            writer.write_bits(code, METRIC_BITS);
+        }
+    }
 }
 
 fn decode_load(reader: &mut BitReader) -> DecodeResult<Load> {
@@ -372,13 +310,13 @@ fn decode_load(reader: &mut BitReader) -> DecodeResult<Load> {
 
 fn write_index(index: u32, expected: &mut u32, writer: &mut BitWriter) {
     if !writer.write_flag(index == *expected) {
-        writer.write_golomb(index, 6);
+        writer.write_golomb(index, INDEX_ORDER);
     }
     *expected = index.wrapping_add(1);
 }
 
 fn read_index(expected: &mut u32, reader: &mut BitReader) -> DecodeResult<u32> {
-    let index = if reader.read_flag()? { *expected } else { reader.read_golomb(6)? };
+    let index = if reader.read_flag()? { *expected } else { reader.read_golomb(INDEX_ORDER)? };
     *expected = index.wrapping_add(1);
     Ok(index)
 }

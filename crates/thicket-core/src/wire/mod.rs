@@ -10,6 +10,7 @@ pub mod hint;
 pub mod item;
 pub mod lineage;
 pub mod receipt;
+mod type_code;
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record
 /// are the same in all versions, so that a mismatch can be reported.

@@ -1,0 +1,80 @@
+//! The frame lengths that suit a link, and the rate that is left for messages.
+
+use super::{EMPTY_FRAME_BYTES, PathEstimate};
+use crate::config::MIN_MTU_BYTES;
+
+/// The target length of a frame, as airtime.
+pub const TARGET_FRAME_S: f64 = 3.0;
+/// The least target length of a frame, as a multiple of an empty frame.
+const TARGET_OVERHEAD_RATIO: f64 = 6.0;
+/// A half-duplex link is a radio. Each frame needs a preamble, so its target length is this many times longer.
+const RADIO_TARGET_FACTOR: f64 = 2.3;
+const MAX_RADIO_FRAME_BYTES: usize = 390;
+/// The mean space at the end of a full frame that the next message does not fit into.
+const UNFILLED_BYTES: usize = 12;
+/// The MTU of the ordinary link or modem with which others are compared.
+const ORDINARY_MTU_BYTES: usize = 200;
+/// The share of a radio's airtime that is set aside for fades, random loss, control records and frames that are not full.
+const RADIO_RESERVE: f64 = 0.3;
+/// An assumption, which makes long frames count as less efficient.
+const RADIO_BIT_ERROR_RATE: f64 = 5e-5;
+
+impl PathEstimate {
+    /// Returns the datagram length from which a frame takes no further item, which would delay its earlier items.
+    pub fn get_target_frame_bytes(&self) -> usize {
+        let bits = (TARGET_FRAME_S * self.bps).max(TARGET_OVERHEAD_RATIO * self.get_empty_frame_bits());
+        let bits = if self.is_half_duplex() { bits * RADIO_TARGET_FACTOR } else { bits };
+        ((bits / 8.0) as usize).min(self.get_max_frame_bytes())
+    }
+
+    /// Returns the datagram length beyond which a radio's bit errors cost more than its preambles, or else the MTU.
+    pub fn get_max_frame_bytes(&self) -> usize {
+        self.config.mtu_bytes.min(if self.is_half_duplex() { MAX_RADIO_FRAME_BYTES } else { usize::MAX })
+    }
+
+    /// Returns the length of the longest datagram that the throttle allows.
+    pub fn get_throttled_frame_bytes(&self) -> usize {
+        let line_bps = self.peer_modem.map_or(f64::INFINITY, |modem| modem.line_bps.into());
+        let wire_bytes = (self.throttle.get_max_reception_s() * line_bps / 8.0) as usize;
+        wire_bytes.saturating_sub(self.config.frame_overhead_bytes).max(MIN_MTU_BYTES)
+    }
+
+    /// Returns the rate of an ordinary link that would carry as many messages as this one. It is below the line rate
+    /// under a budget, with a small MTU, and where each frame needs a preamble or a turnaround.
+    pub fn get_sustained_bps(&self) -> f64 {
+        let (mtu_bytes, frame_s) = (self.config.mtu_bytes, self.get_airtime_s(self.get_target_frame_bytes()));
+        let get_efficiency = |bytes| (bytes - EMPTY_FRAME_BYTES - UNFILLED_BYTES) as f64 / self.get_wire_bits(bytes);
+        let mtu_factor = get_efficiency(mtu_bytes.min(ORDINARY_MTU_BYTES)) / get_efficiency(ORDINARY_MTU_BYTES);
+        let gap_s = self.get_turnaround_s() + self.get_preamble_s() * self.sharing_count as f64;
+        let throttle = self.throttle.get_reduced_share().zip(self.peer_modem);
+        let throttled_bps = throttle.map_or(f64::INFINITY, |(share, modem)| share * f64::from(modem.line_bps));
+        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(throttled_bps) * mtu_factor
+    }
+
+    /// Returns the rate of an ordinary modem that would carry as many messages as a shared modem of `modem_bps` that
+    /// sends only full frames of this link. A preamble takes the same time however small the MTU is.
+    pub fn get_modem_equivalent_bps(&self, modem_bps: f64) -> f64 {
+        let get_goodput = |bytes: usize, preamble_s: f64| {
+            (bytes - EMPTY_FRAME_BYTES - UNFILLED_BYTES) as f64 / (self.get_wire_bits(bytes) / modem_bps + preamble_s)
+        };
+        let bytes = self.get_target_frame_bytes().max(ORDINARY_MTU_BYTES).min(self.config.mtu_bytes);
+        let efficiency = get_goodput(bytes, self.get_preamble_s()) / get_goodput(ORDINARY_MTU_BYTES, 0.0);
+        let loss = if self.is_half_duplex() { RADIO_RESERVE + RADIO_BIT_ERROR_RATE * 8.0 * bytes as f64 } else { 0.0 };
+        modem_bps * efficiency.min(1.0) * (1.0 - loss)
+    }
+
+    pub fn get_empty_frame_bits(&self) -> f64 {
+        self.get_wire_bits(EMPTY_FRAME_BYTES)
+    }
+
+    /// Returns the time for which an empty frame occupies a transmitter of `modem_bps`.
+    pub fn get_empty_frame_s(&self, modem_bps: f64) -> f64 {
+        self.get_preamble_s() + self.get_empty_frame_bits() / modem_bps
+    }
+
+    /// Returns what a frame costs beyond its items, as bits at the line rate.
+    pub fn get_frame_overhead_bits(&self) -> f64 {
+        let key_up_s = self.get_preamble_s() + self.get_turnaround_s() / 2.0;
+        self.get_empty_frame_bits() + key_up_s * self.nominal_bps
+    }
+}

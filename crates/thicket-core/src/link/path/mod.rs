@@ -1,0 +1,181 @@
+//! Estimates of a link's rate, delay and loss, and the airtime of its datagrams.
+
+mod capacity;
+mod measurement;
+mod timeouts;
+
+pub use capacity::TARGET_FRAME_S;
+pub use timeouts::SCHEDULING_LAG_S;
+
+use super::rate::RateEstimator;
+use super::throttle::Throttle;
+use super::transmit_queue::TransmitQueue;
+use crate::config::LinkConfig;
+use crate::time::Instant;
+use crate::wire::control::ModemSharing;
+
+/// The datagram length of a frame that has only a header.
+const EMPTY_FRAME_BYTES: usize = 11;
+/// The assumed length of a full frame on another link of the peer, with an overhead that this link may not have.
+const FULL_FRAME_BYTES: usize = 270;
+/// Added to the longest round trip that the configuration explains.
+const TIMEOUT_MARGIN_S: f64 = 0.5;
+/// The loss estimate starts as if this many frames had been delivered.
+const INITIAL_LOSS_SAMPLE_COUNT: f64 = 32.0;
+
+pub struct PathEstimate {
+    config: LinkConfig,
+    /// The lower of the link's and the shared modem's line rates.
+    nominal_bps: f64,
+    /// The rate that line rates and budgets allow in the long run.
+    budget_bps: f64,
+    /// The rate that the shared modem's budget allows in the long run, or infinity without a shared modem.
+    modem_bps: f64,
+    /// The line rate of the shared modem, or infinity.
+    modem_line_bps: f64,
+    /// The number of active links on the same modem, this one included.
+    pub sharing_count: usize,
+    pub peer_modem: Option<ModemSharing>,
+    /// The lengths of the peer's last two datagrams.
+    pub(super) peer_frame_bytes: [usize; 2],
+    /// The longest time for which the peer's last datagram can have waited for this node's shared modem.
+    pub(super) receive_wait_s: f64,
+    /// The total time for which the peer's datagrams have occupied a half-duplex link.
+    pub(super) peer_turns_s: f64,
+    /// By how much recent round trips exceeded the response timeout because of waits at either end.
+    endpoint_delay_s: f64,
+    /// When a queue at the peer's shared modem last made an acknowledgement exceed the response timeout.
+    peer_queue_at: Option<Instant>,
+    /// When the queue that the last round trip showed on a half-duplex link has been sent.
+    half_duplex_drained_at: Instant,
+    /// The state of this node's shared modem when the latest frame was begun.
+    pub(super) transmit_queue: TransmitQueue,
+    /// The state of that modem when a frame was offered, and how long its round trip shows it to have waited there.
+    pub(super) transmit_wait: Option<(TransmitQueue, f64)>,
+    pub(super) throttle: Throttle,
+    pub(super) rate: RateEstimator,
+    /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a queue.
+    pub bps: f64,
+    pub round_trip_s: Option<f64>,
+    /// The recent fraction of frames that were lost on the air, whether or not parity recovered them.
+    pub loss: f64,
+    loss_sample_count: f64,
+    /// Added to the reordering window after a frame arrived late.
+    extra_reordering_s: f64,
+    arrival_at: Option<Instant>,
+}
+
+impl PathEstimate {
+    pub fn new(config: LinkConfig, budget_bps: f64, modem_line_bps: f64, modem_bps: f64) -> Self {
+        let nominal_bps = config.bps.min(modem_line_bps);
+        Self {
+            config,
+            nominal_bps,
+            budget_bps: budget_bps.min(modem_bps),
+            modem_bps,
+            modem_line_bps,
+            sharing_count: 1,
+            peer_modem: None,
+            peer_frame_bytes: [0; 2],
+            receive_wait_s: 0.0,
+            peer_turns_s: 0.0,
+            endpoint_delay_s: 0.0,
+            peer_queue_at: None,
+            half_duplex_drained_at: Instant::default(),
+            transmit_queue: TransmitQueue::default(),
+            transmit_wait: None,
+            throttle: Throttle::default(),
+            rate: RateEstimator::new(nominal_bps),
+            bps: nominal_bps,
+            round_trip_s: None,
+            loss: 0.0,
+            loss_sample_count: INITIAL_LOSS_SAMPLE_COUNT,
+            extra_reordering_s: 0.0,
+            arrival_at: None,
+        }
+    }
+
+    pub fn get_config(&self) -> &LinkConfig {
+        &self.config
+    }
+
+    pub fn get_own_modem(&self) -> Option<ModemSharing> {
+        let modem = ModemSharing {
+            bps: (self.modem_bps as u32).max(1),
+            line_bps: self.modem_line_bps.ceil() as u32,
+            link_count: self.sharing_count as u32,
+        };
+        self.config.modem.and(Some(modem))
+    }
+
+    pub fn is_half_duplex(&self) -> bool {
+        self.config.turnaround.is_some()
+    }
+
+    /// Returns whether a further frame takes no airtime from the peer or from other links, and no budget.
+    pub fn has_own_transmitter(&self) -> bool {
+        !self.is_half_duplex()
+            && self.config.modem.is_none()
+            && self.peer_modem.is_none()
+            && self.config.budget.is_none()
+    }
+
+    pub fn get_preamble_s(&self) -> f64 {
+        self.config.preamble.as_secs_f64()
+    }
+
+    pub fn get_turnaround_s(&self) -> f64 {
+        self.config.turnaround.unwrap_or_default().as_secs_f64()
+    }
+
+    pub fn get_latency_s(&self) -> f64 {
+        self.config.latency.as_secs_f64() + self.rate.extra_delay_s / 2.0
+    }
+
+    fn get_wire_bits(&self, datagram_bytes: usize) -> f64 {
+        self.config.get_wire_bytes(datagram_bytes) as f64 * 8.0
+    }
+
+    pub fn get_airtime_s(&self, datagram_bytes: usize) -> f64 {
+        self.get_wire_bits(datagram_bytes) / self.bps
+    }
+
+    pub fn get_nominal_airtime_s(&self, datagram_bytes: usize) -> f64 {
+        self.get_wire_bits(datagram_bytes) / self.nominal_bps
+    }
+
+    /// Returns the time that the peer's shared modem needs for a datagram in either direction, or 0 if it has none.
+    pub fn get_peer_modem_airtime_s(&self, datagram_bytes: usize) -> f64 {
+        self.peer_modem.map_or(0.0, |modem| self.get_wire_bits(datagram_bytes) / f64::from(modem.line_bps))
+    }
+
+    /// Returns the airtime of a datagram from the peer, which does not depend on this node's shared modem.
+    pub fn get_peer_airtime_s(&self, datagram_bytes: usize) -> f64 {
+        (self.get_wire_bits(datagram_bytes) / self.config.bps).max(self.get_peer_modem_airtime_s(datagram_bytes))
+    }
+
+    pub fn get_max_latency_s(&self) -> f64 {
+        self.config.latency.as_secs_f64() * (1.0 + self.config.jitter)
+    }
+
+    /// Returns what a frame of the peer costs beyond its airtime, or `None` on a full-duplex link.
+    fn get_turn_overhead_s(&self) -> Option<f64> {
+        self.config.turnaround.map(|turnaround| 2.0 * turnaround.as_secs_f64() + self.get_preamble_s())
+    }
+
+    /// Returns the longest time for which one of the peer's frames occupies a half-duplex link, or else 0.
+    pub fn get_peer_turn_s(&self) -> f64 {
+        self.get_turn_overhead_s()
+            .map_or(0.0, |overhead_s| overhead_s + self.get_nominal_airtime_s(self.get_target_frame_bytes()))
+    }
+
+    /// Returns the longest time for which a datagram of the peer keeps this node from transmitting on the link.
+    pub fn compute_turn_s(&self, datagram_bytes: usize) -> f64 {
+        self.get_turn_overhead_s().map_or(0.0, |overhead_s| overhead_s + self.get_peer_airtime_s(datagram_bytes))
+    }
+
+    /// Returns when the queues on the way to the peer are short enough for further content.
+    pub fn get_content_ready_time(&self) -> Instant {
+        self.throttle.get_ready_time().max(self.half_duplex_drained_at)
+    }
+}

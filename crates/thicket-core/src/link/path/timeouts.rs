@@ -1,0 +1,157 @@
+//! The timeouts and intervals that follow from a link's estimates.
+//!
+//! A *saturation interval* is the unit that keeps a kind of frame to a share of the airtime: one frame in every 10
+//! intervals, on all links, takes a tenth of this link or of either shared modem.
+
+use super::{EMPTY_FRAME_BYTES, FULL_FRAME_BYTES, PathEstimate, TIMEOUT_MARGIN_S};
+use crate::config::MIN_MTU_BYTES;
+
+/// A lower bound on the datagram length of a frame.
+const SHORTEST_FRAME_BYTES: usize = EMPTY_FRAME_BYTES - 2;
+/// The datagram length of a frame with one or two messages.
+const TYPICAL_FRAME_BYTES: usize = 45;
+/// The scheduling delay of a real process, between reading its clock and reading or writing a datagram.
+pub const SCHEDULING_LAG_S: f64 = 0.1;
+/// A link with less loss than this sends no parity.
+const MIN_PARITY_LOSS: f64 = 0.002;
+/// In saturation intervals: the least idle time before a tail probe or a repeated loss report.
+const OPTIONAL_FRAME_INTERVALS: f64 = 2.0;
+/// On a half-duplex link an optional frame also blocks the peer, so it waits this many times longer.
+const HALF_DUPLEX_DELAY_FACTOR: f64 = 3.6;
+/// In saturation intervals: how long content waits for an acknowledgement, beyond the response timeout.
+const ACKNOWLEDGEMENT_INTERVALS: f64 = 16.0;
+/// In saturation intervals: how long after a frame advisory records wait for the next one.
+const ADVISORY_INTERVALS: f64 = 10.0;
+/// In saturation intervals: the least time between two probes of a silent peer.
+const PROBE_INTERVALS: f64 = 1.5;
+const MAX_PROBES_PER_TIMEOUT: f64 = 6.0;
+/// A peer that should have traffic may be silent for these seconds plus these saturation intervals.
+const BUSY_KEEP_ALIVE_S: f64 = 6.0;
+const BUSY_KEEP_ALIVE_INTERVALS: f64 = 12.0;
+/// The same for a peer from which no traffic is expected.
+const IDLE_KEEP_ALIVE_S: f64 = 120.0;
+const IDLE_KEEP_ALIVE_INTERVALS: f64 = 250.0;
+/// Each unanswered handshake multiplies the interval to the next by this.
+const DIAL_BACKOFF_FACTOR: f64 = 1.3;
+/// In saturation intervals: the limit of that backoff while the node has traffic, and while it has none.
+const URGENT_DIAL_INTERVALS: f64 = 10.0;
+const IDLE_DIAL_INTERVALS: f64 = 100.0;
+const MIN_DIAL_BACKOFF_LIMIT_S: f64 = 45.0;
+/// In response timeouts; see [`PathEstimate::get_initiation_overlap_s`].
+const MIN_INITIATION_OVERLAP_TIMEOUTS: f64 = 0.7;
+
+impl PathEstimate {
+    /// Returns the time for which a frame on each link would occupy this node's shared modem, and the peer's.
+    fn get_modem_cycles_s(&self, datagram_bytes: usize) -> [f64; 2] {
+        let get_frame_s = |bps: f64| self.get_wire_bits(datagram_bytes) / bps + self.get_preamble_s();
+        let peer_s = self.peer_modem.map_or(0.0, |modem| get_frame_s(modem.bps.into()) * f64::from(modem.link_count));
+        [get_frame_s(self.modem_bps) * self.sharing_count as f64, peer_s]
+    }
+
+    /// Returns the interval at which frames of `datagram_bytes` on every link would fill this link or either modem.
+    fn get_saturation_interval_s(&self, datagram_bytes: usize) -> f64 {
+        let link_s = self.get_wire_bits(datagram_bytes) / self.bps.min(self.budget_bps)
+            + self.get_preamble_s()
+            + self.get_turnaround_s();
+        self.get_modem_cycles_s(datagram_bytes).into_iter().fold(link_s, f64::max)
+    }
+
+    /// Returns how much later than a frame another must end, so that it cannot arrive first.
+    pub fn get_reordering_s(&self) -> f64 {
+        2.0 * self.config.jitter * self.get_latency_s() + self.extra_reordering_s
+    }
+
+    /// Returns how long after a frame an earlier one can be read.
+    pub fn get_hole_timeout_s(&self) -> f64 {
+        self.get_reordering_s() + SCHEDULING_LAG_S
+    }
+
+    pub(super) fn get_nominal_timeout_s(&self) -> f64 {
+        let peer_frame_s = self.get_wire_bits(self.get_target_frame_bytes()) / self.budget_bps;
+        let modem_wait_s: f64 = self.get_modem_cycles_s(TYPICAL_FRAME_BYTES).iter().sum();
+        2.0 * self.get_max_latency_s() + peer_frame_s + self.get_peer_turn_s() + modem_wait_s + TIMEOUT_MARGIN_S
+    }
+
+    /// Returns the longest time from the end of a frame to its acknowledgement, if no queue has built up.
+    pub fn get_response_timeout_s(&self) -> f64 {
+        // No acknowledgement passes a lost frame before a later one exposes it.
+        (self.get_nominal_timeout_s() + self.rate.extra_delay_s).max(self.get_hole_timeout_s())
+    }
+
+    /// Returns how much longer than the response timeout an acknowledgement may take. It waits for one frame of the
+    /// peer and travels in the next, and either may exceed the target length.
+    pub fn get_peer_excess_s(&self) -> f64 {
+        let peer_frames_s: f64 = self.peer_frame_bytes.iter().map(|&bytes| self.get_nominal_airtime_s(bytes)).sum();
+        (peer_frames_s - self.get_nominal_airtime_s(self.get_target_frame_bytes())).max(self.endpoint_delay_s)
+    }
+
+    /// Returns the time that the peer's shared modem needs to send a full frame on each of its links.
+    pub fn get_longest_peer_round_s(&self) -> f64 {
+        self.get_modem_cycles_s(FULL_FRAME_BYTES.max(self.config.mtu_bytes))[1]
+    }
+
+    /// Returns the least idle time before an empty frame that only speeds up loss recovery.
+    pub fn get_optional_frame_delay_s(&self) -> f64 {
+        let factor = if self.is_half_duplex() { HALF_DUPLEX_DELAY_FACTOR } else { 1.0 };
+        factor * OPTIONAL_FRAME_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
+    }
+
+    /// Returns the time from the end of a frame to the start of the empty frame that exposes it.
+    pub fn get_tail_probe_delay_s(&self) -> f64 {
+        let exposing_s = self.get_hole_timeout_s() - self.get_airtime_s(SHORTEST_FRAME_BYTES);
+        exposing_s.max(self.get_optional_frame_delay_s())
+    }
+
+    /// Returns whether parity for a frame of `datagram_bytes` saves more time than it takes from other frames.
+    pub fn is_parity_useful(&self, datagram_bytes: usize) -> bool {
+        self.loss > MIN_PARITY_LOSS
+            && !self.is_half_duplex()
+            && self.bps == self.nominal_bps
+            && self.get_saturation_interval_s(datagram_bytes) < self.get_latency_s()
+    }
+
+    /// Returns how long a frame on a busy link waits for parity, before a resend would be faster.
+    pub fn get_parity_timeout_s(&self) -> f64 {
+        self.get_hole_timeout_s() + self.get_latency_s()
+    }
+
+    /// Returns how long content waits for an acknowledgement on the peer's own traffic before one is requested.
+    pub fn get_acknowledgement_delay_s(&self) -> f64 {
+        self.get_response_timeout_s() + ACKNOWLEDGEMENT_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
+    }
+
+    /// Returns for how long after a frame advisory records wait for the next one, before they get their own.
+    pub fn get_advisory_delay_s(&self) -> f64 {
+        ADVISORY_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
+    }
+
+    pub fn get_probe_interval_s(&self) -> f64 {
+        (self.get_response_timeout_s() / MAX_PROBES_PER_TIMEOUT)
+            .max(self.extra_reordering_s)
+            .max(PROBE_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES))
+    }
+
+    /// Returns how long the peer may be silent before it is probed. `idle_s` is the time since traffic was expected.
+    pub fn get_keep_alive_interval_s(&self, idle_s: f64) -> f64 {
+        let saturation_s = self.get_saturation_interval_s(EMPTY_FRAME_BYTES);
+        let minimum_s = BUSY_KEEP_ALIVE_S + BUSY_KEEP_ALIVE_INTERVALS * saturation_s;
+        let maximum_s = IDLE_KEEP_ALIVE_S + IDLE_KEEP_ALIVE_INTERVALS * saturation_s;
+        (idle_s / 2.0).clamp(minimum_s, maximum_s)
+    }
+
+    /// Returns the interval between handshake attempts. `is_urgent` lowers the limit of the backoff.
+    pub fn get_dial_interval_s(&self, attempt_count: u32, is_urgent: bool) -> f64 {
+        let saturation_s = self.get_saturation_interval_s(MIN_MTU_BYTES);
+        let minimum_s = self.get_response_timeout_s() + 2.0 * saturation_s;
+        let interval_count = if is_urgent { URGENT_DIAL_INTERVALS } else { IDLE_DIAL_INTERVALS };
+        let maximum_s = (interval_count * saturation_s).max(MIN_DIAL_BACKOFF_LIMIT_S);
+        (minimum_s * DIAL_BACKOFF_FACTOR.powi(attempt_count.min(64) as i32)).min(maximum_s).max(minimum_s)
+    }
+
+    /// Returns for how long after an initiation is offered one that the peer sent without knowing of it can arrive.
+    pub fn get_initiation_overlap_s(&self) -> f64 {
+        let transit_s = self.get_turnaround_s() + self.get_preamble_s() + self.get_max_latency_s() + SCHEDULING_LAG_S;
+        (2.0 * (transit_s + self.get_nominal_airtime_s(MIN_MTU_BYTES)))
+            .max(MIN_INITIATION_OVERLAP_TIMEOUTS * self.get_response_timeout_s())
+    }
+}

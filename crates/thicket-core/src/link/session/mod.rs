@@ -1,0 +1,134 @@
+//! The frames of one session: numbering, acknowledgements, and the control stream that they carry.
+
+mod receiving;
+mod sending;
+
+use std::collections::VecDeque;
+
+pub use receiving::FrameSummary;
+pub use sending::FrameBuilder;
+use smallvec::SmallVec;
+
+use super::acknowledgement_delay::DelayReporter;
+use super::cipher::FrameCipher;
+use super::control_stream::{ControlReceiver, ControlSender};
+use super::liveness::Liveness;
+use super::parity::ParityDecoder;
+use super::path::PathEstimate;
+use super::receive_window::ReceiveWindow;
+use super::send_window::SendWindow;
+use super::tail_probe::TailProbe;
+use crate::time::Instant;
+use crate::wire::frame::{ACKNOWLEDGEMENT_BITS, FrameHeader};
+
+/// No content is sent while this many frames are unresolved.
+const CONTENT_WINDOW_FRAMES: usize = 96;
+/// The session ends at this many, before an acknowledgement number could be ambiguous.
+const MAX_UNRESOLVED_FRAMES: usize = (1 << ACKNOWLEDGEMENT_BITS) - 1;
+/// The session ends if this many control records wait, or this many losses are unconfirmed, which bounds its memory.
+const MAX_QUEUE_LENGTH: usize = 1 << 17;
+
+pub struct Session {
+    pub cipher: FrameCipher,
+    window: ReceiveWindow,
+    highest_received: Option<u64>,
+    parity_decoder: ParityDecoder,
+    sent: SendWindow,
+    pub control: ControlSender,
+    control_receiver: ControlReceiver,
+    liveness: Liveness,
+    delay_reporter: DelayReporter,
+    /// When the peer requested an acknowledgement or a loss was declared, if no frame has been sent since.
+    acknowledge_at: Instant,
+    /// The peer's requests that an acknowledgement cannot cover yet, because they overtook another frame.
+    unanswered_requests: SmallVec<[u64; 2]>,
+    /// When the frames that are missing below the given number can no longer arrive, earliest first.
+    hole_timers: VecDeque<(Instant, u64)>,
+    has_unreported_loss: bool,
+    /// When to report the newest loss a second time, in case the first report is lost.
+    repeat_report_at: Instant,
+    /// The cached result of [`SendWindow::needs_parity`].
+    needs_parity: bool,
+    tail_probe: Option<TailProbe>,
+}
+
+/// Returns whether no parity is still to come for the frames before this one, so that the receiver may time them out.
+fn starts_hole_timer(path: &PathEstimate, header: &FrameHeader) -> bool {
+    header.parity_mask != 0 || path.is_half_duplex()
+}
+
+impl Session {
+    pub fn new(now: Instant, cipher: FrameCipher) -> Self {
+        Self {
+            cipher,
+            window: ReceiveWindow::default(),
+            highest_received: None,
+            parity_decoder: ParityDecoder::default(),
+            sent: SendWindow::default(),
+            control: ControlSender::default(),
+            control_receiver: ControlReceiver::default(),
+            liveness: Liveness::new(now),
+            delay_reporter: DelayReporter::default(),
+            acknowledge_at: Instant::NEVER,
+            unanswered_requests: SmallVec::new(),
+            hole_timers: VecDeque::new(),
+            has_unreported_loss: false,
+            repeat_report_at: Instant::NEVER,
+            needs_parity: false,
+            tail_probe: None,
+        }
+    }
+
+    pub fn prefetch_receiving_buffers(&self) {
+        self.cipher.prefetch_receiving_key();
+        self.sent.prefetch_frames();
+        self.parity_decoder.prefetch_bodies();
+    }
+
+    pub fn prefetch_sending_buffers(&self) {
+        self.cipher.prefetch_sending_key();
+        self.sent.prefetch_frames();
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.liveness.is_responsive()
+    }
+
+    pub fn is_verdict_pending(&self) -> bool {
+        self.liveness.is_verdict_pending()
+    }
+
+    pub fn suspect_peer(&mut self, now: Instant) {
+        self.liveness.suspect_peer(now);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.liveness.has_failed()
+            || self.sent.count_unresolved() >= MAX_UNRESOLVED_FRAMES
+            || self.control.get_queued_count().max(self.window.get_loss_count()) >= MAX_QUEUE_LENGTH
+    }
+
+    /// Returns the number below which no frame of the peer is accepted any more.
+    pub fn get_first_unresolved_received(&self) -> u64 {
+        self.window.get_first_unresolved()
+    }
+
+    pub fn can_send_content(&self, path: &PathEstimate) -> bool {
+        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive() && !path.rate.is_paused()
+    }
+
+    pub fn get_request_time(&self, path: &PathEstimate, traffic_at: Option<Instant>) -> Instant {
+        let content_request_at = if path.rate.is_paused() { Instant::default() } else { self.sent.get_request_time() };
+        self.liveness.get_request_time(path, content_request_at, traffic_at)
+    }
+
+    pub fn get_acknowledgement_time(&self) -> Instant {
+        self.acknowledge_at
+    }
+
+    /// Returns when a frame is due that only speeds up loss recovery.
+    pub fn get_optional_frame_time(&self) -> Instant {
+        let probe_at = self.tail_probe.as_ref().map_or(Instant::NEVER, |probe| probe.due_at);
+        if self.needs_parity { Instant::default() } else { probe_at.min(self.repeat_report_at) }
+    }
+}

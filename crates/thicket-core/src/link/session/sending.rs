@@ -1,0 +1,219 @@
+//! Builds a frame, and decides whether it requests an acknowledgement and whether parity covers it.
+
+use super::{CONTENT_WINDOW_FRAMES, Session, starts_hole_timer};
+use crate::link::cipher::ENVELOPE_BYTES;
+use crate::link::control_stream::SegmentIndexes;
+use crate::link::path::PathEstimate;
+use crate::link::send_window::SentFrame;
+use crate::link::tail_probe::TailProbe;
+use crate::status::{BitClass, BitCounts};
+use crate::time::Instant;
+use crate::wire::bits::BitWriter;
+use crate::wire::frame::FrameHeader;
+
+/// When the window could fill within a round trip, one in this many frames requests an acknowledgement.
+const EXTRA_REQUEST_FRAMES: usize = 8;
+/// A frame with only advisory records waits this many times longer for an acknowledgement before it requests one.
+const ADVISORY_DELAY_FACTOR: f64 = 8.0;
+/// The time that parity saves an expedited frame is worth this multiple of the time that it takes from others.
+const EXPEDITED_FRAME_WEIGHT: usize = 3;
+/// The most that the mask of a parity frame adds to a header.
+const MAX_PARITY_HEADER_BITS: usize = 24;
+
+/// A frame with its control segments, to which the data section is appended.
+pub struct FrameBuilder {
+    pub number: u64,
+    pub body: BitWriter,
+    /// The length that `body` must not exceed.
+    pub limit_bits: usize,
+    /// The length of `body` from which no further item should be added.
+    pub target_bits: usize,
+    /// The bits of `body` by class.
+    pub bit_counts: BitCounts,
+    header: FrameHeader,
+    acknowledgement: u64,
+    segments: SegmentIndexes,
+    has_spare_airtime: bool,
+    is_expedited: bool,
+}
+
+impl FrameBuilder {
+    /// Lets the frame take at most one further item, and has parity cover it even on a slow or busy link.
+    pub fn expedite_content(&mut self) {
+        (self.target_bits, self.is_expedited) = (self.target_bits.min(self.body.get_bit_count() + 1), true);
+    }
+
+    /// The first bit of an empty body ends its list of segments. Hints are not content, as they need no acknowledgement.
+    pub fn has_content(&self) -> bool {
+        self.header.parity_mask == 0 && self.body.get_bit_count() > 1 + self.bit_counts.get(BitClass::Hint) as usize
+    }
+
+    pub fn has_hints(&self) -> bool {
+        self.bit_counts.get(BitClass::Hint) > 0
+    }
+}
+
+impl Session {
+    /// Starts a frame of at most `limit_bytes`. A builder without content may be dropped; any other must be finished.
+    pub fn begin_frame(
+        &mut self,
+        path: &PathEstimate,
+        now: Instant,
+        limit_bytes: usize,
+        has_spare_airtime: bool,
+        tree_count: usize,
+    ) -> FrameBuilder {
+        let number = self.sent.get_next_number();
+        // Both fields start with the values that have the longest codes, and are set when the frame is finished.
+        let reorder_count = (number - self.sent.get_first_unexposed()) as u32;
+        let mut header = FrameHeader { requests_acknowledgement: true, reorder_count, ..FrameHeader::default() };
+        header.acknowledgement_delay = self.delay_reporter.build_report(now, self.acknowledge_at != Instant::NEVER);
+        let acknowledgement = self.window.write_acknowledgement(&mut header);
+        let mut body = BitWriter::with_capacity(limit_bytes);
+        header.encode(&mut body);
+        let fixed_bits = ENVELOPE_BYTES * 8 + body.get_bit_count();
+        body.truncate(0);
+
+        let limit_bits = if self.can_send_content(path) { (limit_bytes * 8).saturating_sub(fixed_bits) } else { 0 };
+        let target_bits = (path.get_target_frame_bytes() * 8).saturating_sub(fixed_bits).min(limit_bits);
+        let segments = self.control.write_segments(&mut body, target_bits, tree_count);
+        let mut bit_counts = BitCounts::default();
+        bit_counts.add_bits(BitClass::TreeControl, body.get_bit_count());
+        body.write_flag(false);
+        FrameBuilder {
+            number,
+            body,
+            limit_bits,
+            target_bits,
+            bit_counts,
+            header,
+            acknowledgement,
+            segments,
+            has_spare_airtime,
+            is_expedited: false,
+        }
+    }
+
+    /// Turns `frame`, whose body is empty, into a parity frame if one is due and fits. Returns whether it did.
+    pub fn write_parity(&mut self, frame: &mut FrameBuilder) -> bool {
+        if !std::mem::take(&mut self.needs_parity) {
+            return false;
+        }
+        let (parity_mask, sum) = self.sent.build_parity();
+        let fits = sum.bit_count + MAX_PARITY_HEADER_BITS <= frame.limit_bits;
+        if fits {
+            frame.header.parity_mask = parity_mask;
+            frame.body.truncate(0);
+            frame.body.write_payload(&sum);
+            frame.bit_counts.add_bits(BitClass::Parity, sum.bit_count);
+        }
+        fits
+    }
+
+    /// Returns whether `frame` has content that a message may be waiting for.
+    fn is_time_critical(&self, frame: &FrameBuilder) -> bool {
+        let has_data = [BitClass::MessageHeader, BitClass::Resend].iter().any(|&class| frame.bit_counts.get(class) > 0);
+        let is_advisory =
+            !frame.segments.is_empty() && frame.segments.iter().all(|&index| self.control.is_advisory(index));
+        frame.has_content() && (has_data || !is_advisory)
+    }
+
+    /// Returns whether a frame that is sent anyway should carry a request that would soon need a frame of its own.
+    fn should_request_early(&self, path: &PathEstimate, now: Instant, has_content: bool) -> bool {
+        !self.liveness.is_waiting()
+            && (self.sent.count_unresolved() >= CONTENT_WINDOW_FRAMES / 2
+                || has_content && path.throttle.needs_feedback(now)
+                || self.sent.get_request_time() <= now.add_seconds(path.get_acknowledgement_delay_s() / 2.0))
+    }
+
+    /// Returns whether frames are sent so fast that the window would fill with only one request a round trip.
+    fn needs_extra_request(&self, path: &PathEstimate, now: Instant) -> bool {
+        let max_interval_s = path.get_response_timeout_s() * 2.0 / CONTENT_WINDOW_FRAMES as f64;
+        self.sent.get_next_number().is_multiple_of(EXTRA_REQUEST_FRAMES as u64)
+            && self.sent.find_recent_end(EXTRA_REQUEST_FRAMES).is_some_and(|ended_at| {
+                now.get_seconds_since(ended_at) < max_interval_s * (EXTRA_REQUEST_FRAMES - 1) as f64
+            })
+    }
+
+    /// Returns the datagram and its bits by class. Its first bit is transmitted at `starts_at`.
+    pub fn finish_frame(
+        &mut self,
+        path: &PathEstimate,
+        starts_at: Instant,
+        frame: FrameBuilder,
+        is_request: bool,
+    ) -> (Vec<u8>, BitCounts) {
+        let (has_content, is_time_critical) = (frame.has_content(), self.is_time_critical(&frame));
+        let FrameBuilder { number, body, mut bit_counts, mut header, acknowledgement, segments, .. } = frame;
+        let min_datagram_bytes = ENVELOPE_BYTES + 1 + body.get_bit_count().div_ceil(8);
+        let is_protected = is_time_critical
+            && (frame.has_spare_airtime || frame.is_expedited)
+            && body.get_bit_count() + 8 + MAX_PARITY_HEADER_BITS <= frame.limit_bits
+            && path.is_parity_useful(min_datagram_bytes / if frame.is_expedited { EXPEDITED_FRAME_WEIGHT } else { 1 });
+        self.sent.record_parity(header.parity_mask, self.sent.compute_frame_end(path, starts_at, min_datagram_bytes));
+        let earliest_start = self.sent.get_earliest_start(path, starts_at);
+        let earliest_end = self.sent.compute_frame_end(path, earliest_start, min_datagram_bytes);
+        header.reorder_count = self.sent.count_reorderable(path, earliest_end, is_protected);
+        let is_request = is_request || self.should_request_early(path, starts_at, has_content);
+        header.requests_acknowledgement = is_request || has_content && self.needs_extra_request(path, starts_at);
+
+        let mut plaintext = BitWriter::with_capacity(body.get_bit_count() / 8 + 8);
+        bit_counts.add_bits(BitClass::Acknowledgement, header.encode(&mut plaintext));
+        plaintext.write_payload(body.as_payload());
+        let datagram = self.cipher.encrypt_frame(number, &plaintext.as_payload().bytes);
+        bit_counts.add_bits(BitClass::FrameHeader, datagram.len() * 8 - bit_counts.get_total() as usize);
+
+        let end = self.sent.compute_frame_end(path, starts_at, datagram.len());
+        let delay_s = path.get_acknowledgement_delay_s() * if is_time_critical { 1.0 } else { ADVISORY_DELAY_FACTOR };
+        let request_at = if has_content { end.time.add_seconds(delay_s) } else { Instant::NEVER };
+        let body = is_protected.then_some(body).map(|mut body| {
+            body.write_bits(0u8, plaintext.get_bit_count().wrapping_neg() as u32 % 8);
+            body.into_payload()
+        });
+        let wire_bytes = path.get_config().get_wire_bytes(datagram.len());
+        let sent = SentFrame {
+            end,
+            wire_bytes,
+            peer_turns_s: path.peer_turns_s,
+            transmit_queue: path.transmit_queue,
+            request_at,
+            acknowledgement,
+            segments,
+            body,
+            parity_end: None,
+        };
+        self.sent.push_frame(sent, header.reorder_count);
+        if is_request {
+            self.liveness.record_request(path, number, end.time);
+        }
+        self.update_timers(path, &header, number, end.time, is_time_critical);
+        (datagram, bit_counts)
+    }
+
+    fn update_timers(
+        &mut self,
+        path: &PathEstimate,
+        header: &FrameHeader,
+        number: u64,
+        ends_at: Instant,
+        is_time_critical: bool,
+    ) {
+        let first_undetectable = if starts_hole_timer(path, header) { number } else { self.sent.get_first_unexposed() };
+        if header.parity_mask == 0 {
+            self.tail_probe.take_if(|probe| probe.record_frame(path, first_undetectable, ends_at));
+        }
+        if is_time_critical {
+            self.tail_probe = Some(TailProbe::new(path, number, ends_at));
+        } else if let Some(probe) = self.tail_probe.as_mut().filter(|_| header.parity_mask != 0) {
+            probe.record_parity(path, ends_at);
+        }
+        self.needs_parity = self.sent.needs_parity();
+        if self.acknowledge_at != Instant::NEVER {
+            self.delay_reporter.record_answer(ends_at, path.get_reordering_s());
+        }
+        (self.acknowledge_at, self.repeat_report_at) = (Instant::NEVER, Instant::NEVER);
+        if std::mem::take(&mut self.has_unreported_loss) {
+            self.repeat_report_at = ends_at.add_seconds(path.get_optional_frame_delay_s());
+        }
+    }
+}
