@@ -29,7 +29,11 @@ pub fn derive_public_key(private_key: &Key) -> Key {
 }
 
 /// Makes snow draw its ephemeral key from the node's seed, and reuse the results for the static key.
-struct SeededResolver([u8; 32], StaticKey);
+struct SeededResolver {
+    seed: [u8; 32],
+    static_key: StaticKey,
+}
+
 struct SeededRandom(ChaCha12Rng);
 
 impl Random for SeededRandom {
@@ -41,11 +45,11 @@ impl Random for SeededRandom {
 
 impl CryptoResolver for SeededResolver {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        Some(Box::new(SeededRandom(ChaCha12Rng::from_seed(self.0))))
+        Some(Box::new(SeededRandom(ChaCha12Rng::from_seed(self.seed))))
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
-        (*choice == DHChoice::Curve25519).then(|| Box::new(CachingKeyPair::new(self.1)) as _)
+        (*choice == DHChoice::Curve25519).then(|| Box::new(CachingKeyPair::new(self.static_key)) as _)
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
@@ -103,7 +107,7 @@ impl Handshaker {
     }
 
     fn build_state(&mut self, rng: &mut ChaCha12Rng, is_initiator: bool) -> Result<HandshakeState, snow::Error> {
-        let resolver = SeededResolver(rng.random(), self.get_static_key()?);
+        let resolver = SeededResolver { seed: rng.random(), static_key: self.get_static_key()? };
         let builder = Builder::with_resolver("Noise_KK_25519_ChaChaPoly_SHA256".parse()?, Box::new(resolver))
             .prologue(b"thicket")?
             .local_private_key(&self.private_keys[0])?

@@ -33,7 +33,7 @@ impl Logs {
         self.is_sealed() && own_logs.all(|state| state.shown_end == state.known_end)
     }
 
-    /// Holds other origins again if more of the own logs has turned up, as it does after a start during a partition.
+    /// Holds other origins again if more of the own logs becomes known, as it does after a start during a partition.
     pub(super) fn resume_membership_recovery(&mut self) {
         let is_incomplete =
             |&index: &LogIndex| index != self.current && self[index].state.shown_end < self[index].state.known_end;

@@ -1,11 +1,13 @@
 //! Tells the neighbours about this node's routes: changes of root at once, and changes of cost within a byte budget.
 
-use super::cost::{Appraisal, Loads};
+use super::cost::ParentEstimate;
+use super::loads::Loads;
 use super::metric::{
     DELAY_SCALE, FRAME_COUNT_SCALE, INTERVAL_SCALE, PRICE_SCALE, RATE_SCALE, TRAFFIC_SCALE, UTILIZATION_SCALE, Usage,
     WEIGHT_SCALE,
 };
-use super::{Forest, LinkList, Route};
+use super::neighbors::Route;
+use super::{Forest, LinkList};
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::time::Instant;
@@ -35,10 +37,10 @@ fn is_load_outdated(old: Load, new: Load) -> bool {
 
 impl Forest {
     /// Returns the fields of a summary that are the same for all neighbours that are not children.
-    fn build_summary(&self, index: usize, parent_appraisal: Option<Appraisal>) -> Summary {
+    fn build_summary(&self, index: usize, parent_estimate: Option<ParentEstimate>) -> Summary {
         let tree = &self.trees[index];
-        let Some(appraisal) = parent_appraisal else { return Summary { depth: tree.depth, ..Summary::default() } };
-        let (delay, price) = (DELAY_SCALE.encode(appraisal.delay_s), PRICE_SCALE.encode(appraisal.price));
+        let Some(estimate) = parent_estimate else { return Summary { depth: tree.depth, ..Summary::default() } };
+        let (delay, price) = (DELAY_SCALE.encode(estimate.delay_s), PRICE_SCALE.encode(estimate.price));
         Summary { depth: tree.depth, delay, price, ..Summary::default() }
     }
 
@@ -62,7 +64,7 @@ impl Forest {
             return;
         }
         let summary = root
-            .map(|_| self.build_summary(index, self.appraise_current_parent(links, &self.compute_loads(links), index)));
+            .map(|_| self.build_summary(index, self.estimate_current_parent(links, &self.compute_loads(links), index)));
         for link in outdated {
             let summary = summary.map(|summary| self.adapt_summary(summary, index, link));
             self.neighbors
@@ -93,10 +95,10 @@ impl Forest {
         now: Instant,
         links: &mut Links,
         loads: &Loads,
-        appraisals: &[Option<Appraisal>],
+        estimates: &[Option<ParentEstimate>],
     ) {
         let summaries: Vec<_> =
-            (0..self.trees.len()).map(|index| self.build_summary(index, appraisals[index])).collect();
+            (0..self.trees.len()).map(|index| self.build_summary(index, estimates[index])).collect();
         let due =
             self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_responsive && neighbor.next_summary_at <= now);
         for link in due.map(|(&link, _)| link).collect::<LinkList>() {

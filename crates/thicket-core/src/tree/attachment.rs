@@ -1,4 +1,4 @@
-//! Keeps a node attached to the best root: repair after a lost parent, election, and the merging of trees.
+//! Keeps a node attached to the best root: repair after a lost parent, and the merging of trees.
 //!
 //! A node never grafts onto a server of its own subtree, and it leaves its parent if it finds itself in a child's
 //! subtree, so a loop is rare and short. A route to a root that the node has lost may be stale. It is used only if it
@@ -8,67 +8,36 @@ use std::cmp::Ordering;
 
 use smallvec::SmallVec;
 
+use super::election::{compare_roots, compute_root_key};
 use super::{Forest, LinkList};
-use crate::config::Config;
 use crate::link::Links;
 use crate::message::{LinkId, ServerId};
 use crate::time::Instant;
 use crate::wire::control::{Record, Root, TreeRecord};
 
 /// An orphan waits this long for its best candidate to be confirmed, before it takes a worse one or tells its subtree.
-const VERIFY_TIMEOUT_S: f64 = 16.0;
-/// After the loss of a root, a slow node waits this much longer for each rank, since the root is probably still alive.
-const LOST_ROOT_DELAY_S: f64 = 2.0;
+pub(super) const VERIFY_TIMEOUT_S: f64 = 16.0;
 const STABLE_CHECK_INTERVAL_S: f64 = 60.0;
 const CONFIRMATION_LIFETIME_S: f64 = 20.0;
 /// Moves in the subtree can make a node appear in a child's interest for a while without a loop.
 const LOOP_TIMEOUT_S: f64 = 45.0;
-/// A root keeps its majority for this long after its tree has shrunk, while orphaned subtrees return.
-const MAJORITY_TIMEOUT_S: f64 = 120.0;
 /// Without traffic the estimates stop changing, so moves that undo each other would continue for ever.
 const MAX_IDLE_MOVES: u32 = 4;
 /// Voluntary moves end this long after the last message or change of a neighbour. A slow radio spaces its moves so
 /// widely that `MAX_IDLE_MOVES` in every tree would last for half a day.
 const IDLE_MOVE_TIMEOUT_S: f64 = 7200.0;
 const CHECK_INTERVAL_S: f64 = 2.0;
-/// The class of 8,192 bps. More capacity does not make a better root.
-const MAX_CAPACITY_CLASS: u8 = 26;
-
-/// Returns twice the binary logarithm of the node's total link rate.
-pub fn compute_capacity_class(config: &Config) -> u8 {
-    let sum_rates = |modem| config.links.iter().filter(|link| link.modem == modem).map(|link| link.bps).sum::<f64>();
-    let shared_bps: f64 =
-        config.modems.iter().enumerate().map(|(index, modem)| modem.bps.min(sum_rates(Some(index)))).sum();
-    ((2.0 * (shared_bps + sum_rates(None)).log2()) as u8).min(MAX_CAPACITY_CLASS)
-}
-
-/// Ranks the candidates for a root so that each wins with a probability that grows with the 16th power of its
-/// capacity, and independently in each tree.
-fn compute_rank(root: Root, tree: usize) -> (u32, u32) {
-    let mut hash = u32::from(root.server.0) << 8 | tree as u32 | 1 << 31;
-    for multiplier in [0x7feb_352d, 0x846c_a68b] {
-        hash = (hash ^ hash >> 15).wrapping_mul(multiplier);
-    }
-    (8 * u32::from(root.capacity_class) + hash.leading_zeros(), hash)
-}
-
-fn compare_roots(left: Option<Root>, right: Option<Root>, tree: usize) -> Ordering {
-    if left.map(|root| root.server) == right.map(|root| root.server) {
-        return Ordering::Equal;
-    }
-    let get_key = |root: Root| (root.has_majority, compute_rank(root, tree));
-    left.map(get_key).cmp(&right.map(get_key))
-}
+const MAX_LOST_ROOTS: usize = 8;
 
 #[derive(Default)]
 pub struct Attachment {
     pub check_at: Instant,
     /// When the node last lost its parent or its root.
-    detached_at: Instant,
-    lost_roots: SmallVec<[ServerId; 4]>,
+    pub(super) detached_at: Instant,
+    pub(super) lost_roots: SmallVec<[ServerId; 4]>,
     in_own_subtree_since: Option<Instant>,
-    had_majority_at: Instant,
-    majority_loss_count: u32,
+    pub(super) had_majority_at: Instant,
+    pub(super) majority_loss_count: u32,
     /// The time of a live message, and the number of voluntary moves between it and the next one.
     idle_moves: (Option<Instant>, u32),
     /// The links whose `Verify` is unanswered, and the parent to which it was passed on.
@@ -112,7 +81,7 @@ impl Attachment {
     fn record_loss(&mut self, now: Instant, root: Option<Root>) {
         let Some(root) = root else { return };
         self.lost_roots.retain(|server| *server != root.server);
-        self.lost_roots.truncate(7);
+        self.lost_roots.truncate(MAX_LOST_ROOTS - 1);
         self.lost_roots.insert(0, root.server);
         self.detached_at = now;
         self.confirmations.clear();
@@ -189,7 +158,7 @@ impl Forest {
         }
         let awaits_deferred_route = has_candidates && tree.root.is_none() && self.is_starting(now);
         if !awaits_deferred_route {
-            self.hold_election(now, index);
+            self.run_election(now, index);
         }
 
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
@@ -244,8 +213,8 @@ impl Forest {
         let loads = self.compute_loads(links);
         candidates.retain(|candidate| !self.is_deferred(now, links, &loads, candidate.link));
         candidates.sort_by_cached_key(|candidate| {
-            let cost = self.appraise_parent(links, &loads, index, candidate.link).cost;
-            (std::cmp::Reverse((candidate.root.has_majority, compute_rank(candidate.root, index))), cost.to_bits())
+            let cost = self.estimate_parent(links, &loads, index, candidate.link).cost;
+            (std::cmp::Reverse(compute_root_key(candidate.root, index)), cost.to_bits())
         });
         let is_trusted = |candidate: &Candidate| {
             let is_shorter = is_orphan
@@ -278,46 +247,6 @@ impl Forest {
             self.inherit_root(now, index);
         }
         true
-    }
-
-    /// Makes this node the root if it has been without one for long enough, or if it has twice the root's capacity.
-    fn hold_election(&mut self, now: Instant, index: usize) {
-        let mut claim = Root { server: self.server, capacity_class: self.capacity_class, has_majority: false };
-        let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
-        let attachment = &mut tree.attachment;
-        match tree.root {
-            Some(root) if is_root => {
-                let has_majority = tree.interest.count_servers() * 2 > self.federation.get_founder_count().max(2);
-                if has_majority {
-                    attachment.had_majority_at = now;
-                }
-                // In a slow tree, the news of a lost majority drives subtrees away just as the root regains it.
-                let timeout_s = MAJORITY_TIMEOUT_S * f64::from(1 << attachment.majority_loss_count.min(5));
-                claim.has_majority =
-                    has_majority || root.has_majority && now.get_seconds_since(attachment.had_majority_at) < timeout_s;
-                attachment.majority_loss_count += u32::from(root.has_majority && !claim.has_majority);
-            }
-            Some(root)
-                if claim.capacity_class >= root.capacity_class + 2
-                    && compute_rank(claim, index) > compute_rank(root, index) =>
-            {
-                (claim.has_majority, attachment.had_majority_at) = (root.has_majority, now);
-            }
-            Some(_) => return,
-            None => {
-                // The better candidates claim first, so that most nodes never do. A lost root may yet be confirmed.
-                let rank_deficit = (8 * u32::from(MAX_CAPACITY_CLASS) + 6).saturating_sub(compute_rank(claim, index).0);
-                let delay_s = if attachment.lost_roots.is_empty() {
-                    0.0
-                } else {
-                    VERIFY_TIMEOUT_S + (LOST_ROOT_DELAY_S * f64::from(rank_deficit.saturating_sub(16))).min(90.0)
-                } + 3.6 * f64::from(rank_deficit).sqrt();
-                if now.get_seconds_since(attachment.detached_at) < delay_s {
-                    return;
-                }
-            }
-        }
-        (tree.root, tree.parent, tree.previous_parent, tree.depth) = (Some(claim), None, None, 0);
     }
 
     pub(super) fn answer_verifications(&mut self, links: &mut Links, index: usize) {

@@ -1,6 +1,7 @@
 //! Takes a link out of one tree for a while, if the child at either end has another parent; see `replication::detours`.
 
-use super::{Forest, Neighbor};
+use super::Forest;
+use super::neighbors::Neighbor;
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::time::Instant;

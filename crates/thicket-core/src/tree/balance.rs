@@ -2,7 +2,8 @@
 
 use super::Forest;
 use super::attachment::Candidate;
-use super::cost::{Appraisal, Loads};
+use super::cost::ParentEstimate;
+use super::loads::Loads;
 use super::metric::{DELAY_SCALE, RATE_SCALE, UTILIZATION_SCALE};
 use crate::link::Links;
 use crate::message::LinkId;
@@ -14,6 +15,7 @@ const MIN_RELATIVE_GAIN: f64 = 0.18;
 /// On a radio, the estimates are older and a move costs more.
 const MIN_RADIO_GAIN: f64 = 0.42;
 const MOVE_BITS_PER_LOG: f64 = 20.0;
+const MIN_MOVED_LOGS: usize = 8;
 /// The required gain rises by this times the share of servers that report a delay. In a general overload a move only
 /// shifts a queue, and costs bytes.
 const OVERLOAD_GAIN: f64 = 3.0;
@@ -30,6 +32,7 @@ const SHARED_HOLD_BITS: f64 = 5000.0;
 const PREPARATION_S: f64 = 16.0;
 /// A link counts as congested when messages wait this long, plus the time that a full frame takes.
 const CONGESTED_QUEUE_S: f64 = 15.0;
+const FULL_FRAME_BITS: f64 = 2000.0;
 /// The factors by which the advertised rate of a link changes at each call of `rebalance`.
 const RATE_SHARE_DECREASE: f64 = 0.985;
 const RATE_SHARE_INCREASE: f64 = 1.0015;
@@ -46,6 +49,8 @@ const REFUSAL_MARGIN: f64 = 0.08;
 const DEFERRAL_BITS: f64 = 7000.0;
 const MIN_DEFERRED_PENALTY: f64 = 0.5;
 const START_PERIOD_S: f64 = 270.0;
+/// Each tree's traffic is recomputed at one in this many calls of `rebalance`.
+const TRAFFIC_UPDATE_PERIOD: usize = 3;
 
 /// A voluntary change of parent.
 #[derive(Clone, Copy)]
@@ -63,7 +68,7 @@ impl Forest {
         get_queue_delay_s: impl Fn(LinkId) -> f64,
     ) -> Option<Move> {
         self.rebalance_count += 1;
-        for index in (self.rebalance_count % 3..self.trees.len()).step_by(3) {
+        for index in (self.rebalance_count % TRAFFIC_UPDATE_PERIOD..self.trees.len()).step_by(TRAFFIC_UPDATE_PERIOD) {
             self.traffic.record_observation(index, &self.trees[index].rooms);
             self.update_traffic(index);
         }
@@ -71,7 +76,7 @@ impl Forest {
             neighbor.expire_avoidance(now);
             let is_congested = !self.federation.ignores_load
                 && get_queue_delay_s(link) - links[link].frame_interval_s
-                    > CONGESTED_QUEUE_S + 2000.0 / links[link].path.get_sustained_bps();
+                    > CONGESTED_QUEUE_S + FULL_FRAME_BITS / links[link].path.get_sustained_bps();
             let min_share = if links[link].path.is_half_duplex() { MIN_RADIO_RATE_SHARE } else { MIN_RATE_SHARE };
             neighbor.rate_share = (neighbor.rate_share
                 * if is_congested { RATE_SHARE_DECREASE } else { RATE_SHARE_INCREASE })
@@ -79,14 +84,14 @@ impl Forest {
         }
         self.update_backlog_leads(links, get_queue_delay_s);
         let loads = self.compute_loads(links);
-        let appraisals: Vec<_> =
-            (0..self.trees.len()).map(|index| self.appraise_current_parent(links, &loads, index)).collect();
-        for (tree, appraisal) in self.trees.iter_mut().zip(&appraisals) {
-            let delay_s = appraisal.map_or(0.0, |appraisal| appraisal.delay_s);
+        let estimates: Vec<_> =
+            (0..self.trees.len()).map(|index| self.estimate_current_parent(links, &loads, index)).collect();
+        for (tree, estimate) in self.trees.iter_mut().zip(&estimates) {
+            let delay_s = estimate.map_or(0.0, |estimate| estimate.delay_s);
             (tree.delay_s, tree.move_penalty) = (delay_s, tree.move_penalty * MOVE_PENALTY_DECAY);
         }
-        self.advertise_metrics(now, links, &loads, &appraisals);
-        let (index, new_parent) = self.find_best_move(now, links, &loads, &appraisals)?;
+        self.advertise_metrics(now, links, &loads, &estimates);
+        let (index, new_parent) = self.find_best_move(now, links, &loads, &estimates)?;
         let tree = &mut self.trees[index];
         let old_parent = tree.parent.replace(new_parent)?;
         tree.previous_parent = Some((old_parent, now.add_seconds(PREPARATION_S)));
@@ -120,10 +125,10 @@ impl Forest {
         now: Instant,
         links: &Links,
         loads: &Loads,
-        appraisals: &[Option<Appraisal>],
+        estimates: &[Option<ParentEstimate>],
     ) -> Option<(usize, LinkId)> {
-        let move_bits =
-            MOVE_BITS_PER_LOG * self.federation.get_founder_count().div_ceil(self.trees.len()).max(8) as f64;
+        let move_bits = MOVE_BITS_PER_LOG
+            * self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64;
         let (mut best_gain, mut best_move) = (0.0, None);
         for (index, tree) in self
             .trees
@@ -132,7 +137,7 @@ impl Forest {
             .filter(|(_, tree)| now >= tree.hold_until && !tree.attachment.is_loop_suspected())
             .filter(|&(index, _)| self.may_move(now, index))
         {
-            let Some(Appraisal { cost, .. }) = appraisals[index].filter(|_| tree.previous_parent.is_none()) else {
+            let Some(ParentEstimate { cost, .. }) = estimates[index].filter(|_| tree.previous_parent.is_none()) else {
                 continue;
             };
             for Candidate { link, .. } in
@@ -148,7 +153,7 @@ impl Forest {
                 let max_cost = cost - move_cost * (1.0 + tree.move_penalty);
                 let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
                 let gain = if min_cost < max_cost {
-                    max_cost - self.appraise_parent(links, loads, index, link).cost
+                    max_cost - self.estimate_parent(links, loads, index, link).cost
                 } else {
                     0.0
                 };

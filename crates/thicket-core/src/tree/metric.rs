@@ -10,6 +10,8 @@ const MAX_UTILIZATION: f64 = 0.76;
 const OVERLOAD_EXPONENT: f64 = 3.0;
 /// The share of a round that a message waits for its frame.
 const ROUND_SHARE: f64 = 0.43;
+/// It also waits for as many messages as the utilization, up to this.
+const MAX_MESSAGES_AHEAD: f64 = 1.5;
 /// The assumed size of a message with its header.
 pub const MESSAGE_BITS: f64 = 160.0;
 
@@ -99,7 +101,8 @@ impl Resource {
         let frame_count = self.other.frame_count + estimate_frame_count(link_bps, self.frame_overhead_bits, self.bps);
         self.factor
             * slowdown
-            * (ROUND_SHARE * frame_count * self.frame_overhead_bits + utilization.min(1.5) * MESSAGE_BITS)
+            * (ROUND_SHARE * frame_count * self.frame_overhead_bits
+                + utilization.min(MAX_MESSAGES_AHEAD) * MESSAGE_BITS)
             / self.bps
     }
 

@@ -8,8 +8,11 @@ mod avoidance;
 mod backlog;
 mod balance;
 mod cost;
+mod election;
 mod interest;
+mod loads;
 mod metric;
+mod neighbors;
 mod prefetch;
 mod subscriptions;
 mod traffic;
@@ -17,9 +20,8 @@ mod traffic;
 use std::sync::Arc;
 
 pub use balance::Move;
-use indexmap::IndexSet;
-use interest::{GraftHistory, Interest};
-use rustc_hash::FxBuildHasher;
+use interest::Interest;
+use neighbors::Neighbor;
 use smallvec::SmallVec;
 use traffic::TrafficEstimate;
 
@@ -31,51 +33,14 @@ use crate::message::{LinkId, Message, MessageKind, RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::status::TreeStatus;
 use crate::time::Instant;
-use crate::wire::bits::{DecodeResult, check_below};
-use crate::wire::control::{Load, Root, Summary, TreeRecord};
+use crate::wire::control::Root;
 
-/// The limit on the run-time rooms that a peer mentions in one session, which bounds what it can make this node allocate.
-const MAX_GRAFTED_ROOMS: usize = 1 << 18;
 /// The messages that a node misses in a longer partition than this are catch-up, however recent they are.
 const LONG_PARTITION_S: f64 = 300.0;
 /// The bit set that contains every tree.
 const ALL_TREES: u32 = u32::MAX;
 
 pub type LinkList = SmallVec<[LinkId; 8]>;
-
-/// What one end of a link has told the other about one tree.
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Route {
-    root: Option<Root>,
-    summary: Option<Summary>,
-}
-
-/// A peer with a compatible session.
-struct Neighbor {
-    server: ServerId,
-    is_responsive: bool,
-    /// When `is_responsive` last changed.
-    changed_at: Instant,
-    /// By tree: the peer's routes, this node's routes as the peer knows them, and this node's grafts on the peer.
-    routes: Vec<Route>,
-    advertised_routes: Vec<Route>,
-    grafts: Vec<GraftHistory>,
-    /// The bit set of the trees for which [`GraftHistory::is_stable`] is false.
-    unstable_grafts: u32,
-    /// By tree: the share of the traffic of the peer's own rooms that this node would not carry without the peer.
-    novelties: Vec<f64>,
-    load: Load,
-    advertised_load: Load,
-    next_summary_at: Instant,
-    /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
-    rate_share: f64,
-    /// The bit set of the trees that should use another link, and until when.
-    avoided_trees: u32,
-    avoided_until: Instant,
-    /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
-    own_rooms: IndexSet<RoomId, FxBuildHasher>,
-    peer_rooms: IndexSet<RoomId, FxBuildHasher>,
-}
 
 #[derive(Default)]
 struct Child {
@@ -157,7 +122,7 @@ impl Forest {
         Self {
             server: config.server,
             federation: config.federation.clone(),
-            capacity_class: attachment::compute_capacity_class(config),
+            capacity_class: election::compute_capacity_class(config),
             own_interest,
             trees: std::iter::repeat_with(make_tree).take(config.federation.tree_count).collect(),
             neighbors: LinkMap::default(),
@@ -179,109 +144,6 @@ impl Forest {
     pub fn set_joined_rooms(&mut self, rooms: impl IntoIterator<Item = RoomId>) {
         self.own_interest.joined_rooms = rooms.into_iter().collect();
         self.stale_trees = ALL_TREES;
-    }
-
-    pub fn has_neighbor(&self, link: LinkId) -> bool {
-        self.neighbors.contains_key(&link)
-    }
-
-    /// Returns for how long messages have been able to reach the peer on `link`: the time since it became responsive,
-    /// or since the end of this node's last long partition.
-    pub fn get_uptime_s(&self, now: Instant, link: LinkId) -> f64 {
-        self.neighbors
-            .get(&link)
-            .filter(|neighbor| neighbor.is_responsive)
-            .map_or(0.0, |neighbor| now.get_seconds_since(neighbor.changed_at.max(self.rejoined_at)))
-    }
-
-    pub fn add_neighbor(&mut self, now: Instant, link: LinkId, server: ServerId) {
-        let neighbor = Neighbor {
-            server,
-            is_responsive: true,
-            changed_at: now,
-            routes: vec![Route::default(); self.trees.len()],
-            advertised_routes: vec![Route::default(); self.trees.len()],
-            grafts: self.trees.iter().map(|_| GraftHistory::default()).collect(),
-            unstable_grafts: 0,
-            load: Load::default(),
-            advertised_load: Load::default(),
-            next_summary_at: now,
-            rate_share: 1.0,
-            avoided_trees: 0,
-            avoided_until: now,
-            novelties: vec![0.0; self.trees.len()],
-            own_rooms: IndexSet::default(),
-            peer_rooms: IndexSet::default(),
-        };
-        self.neighbors.insert(link, neighbor);
-        self.stale_trees = ALL_TREES;
-    }
-
-    pub fn remove_neighbor(&mut self, now: Instant, link: LinkId) {
-        self.set_responsive(now, link, false);
-        self.neighbors.remove(&link);
-        for tree in &mut self.trees {
-            tree.children.remove(&link);
-            tree.subscriptions.remove(&link);
-        }
-    }
-
-    /// Returns whether the value has changed.
-    pub fn set_responsive(&mut self, now: Instant, link: LinkId, is_responsive: bool) -> bool {
-        let Some(neighbor) = self.neighbors.get_mut(&link).filter(|neighbor| neighbor.is_responsive != is_responsive)
-        else {
-            return false;
-        };
-        (self.stale_trees, self.changed_trees) = (ALL_TREES, ALL_TREES);
-        (neighbor.is_responsive, neighbor.changed_at) = (is_responsive, now);
-        if !is_responsive {
-            (0..self.trees.len()).for_each(|tree| self.abandon_link(now, tree, link));
-        }
-        true
-    }
-
-    pub fn handle_load(&mut self, links: &mut Links, link: LinkId, load: Load) {
-        links[link].frame_interval_s = metric::INTERVAL_SCALE.decode(load.frame_interval);
-        self.neighbors.entry(link).and_modify(|neighbor| neighbor.load = load);
-    }
-
-    pub fn handle_record(
-        &mut self,
-        now: Instant,
-        links: &mut Links,
-        link: LinkId,
-        index: usize,
-        record: TreeRecord,
-    ) -> DecodeResult<()> {
-        let (Some(neighbor), tree) = (self.neighbors.get_mut(&link), &mut self.trees[index]) else { return Ok(()) };
-        self.stale_trees |= 1 << index;
-        match record {
-            TreeRecord::Root(root) => neighbor.routes[index] = Route { root, summary: None },
-            TreeRecord::Summary(summary) => neighbor.routes[index].summary = Some(summary),
-            TreeRecord::Graft { servers, rooms } => {
-                neighbor.peer_rooms.extend(&rooms);
-                check_below("grafted room count", neighbor.peer_rooms.len() as u64, MAX_GRAFTED_ROOMS)?;
-                let is_new_child = !tree.children.contains_key(&link);
-                let child = tree.children.entry(link).or_default();
-                child.interest.apply_graft(&servers, &rooms);
-                child.rooms = child.interest.build_room_set(&self.federation);
-                self.changed_trees |= 1 << index;
-                if is_new_child {
-                    // A child has no route of its own to offer, and advertises none until it prunes.
-                    neighbor.routes[index] = Route::default();
-                    self.refuse_if_overloaded(links, link, index);
-                }
-            }
-            TreeRecord::Prune => {
-                tree.children.remove(&link);
-                self.changed_trees |= 1 << index;
-            }
-            TreeRecord::Refuse => self.undo_move(link, index),
-            TreeRecord::Avoid => neighbor.avoid_tree(now, index),
-            TreeRecord::Verify => tree.attachment.record_verify(link),
-            TreeRecord::Confirm => tree.attachment.record_confirm(now, link),
-        }
-        Ok(())
     }
 
     /// Counts a live message toward the estimate of its room's traffic.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use super::interest::Interest;
-use super::{Forest, LinkList, Route};
+use super::neighbors::Route;
+use super::{Forest, LinkList};
 use crate::link::Links;
 use crate::message::{LinkId, RoomId, ServerId};
 use crate::room_set::RoomSet;

@@ -20,6 +20,8 @@ const TREE_PRIOR_MESSAGES: f64 = 80.0;
 const PRIOR_MESSAGES_PER_S: f64 = 0.022;
 /// A federation on half-duplex radios can carry only this share of that rate.
 const RADIO_PRIOR_SHARE: f64 = 0.3;
+/// A room's assumed traffic grows with this power of its member count.
+const PRIOR_SIZE_EXPONENT: f64 = 1.5;
 /// The guess counts as much as an observation of this length.
 const PRIOR_WEIGHT_S: f32 = 20.0;
 const QUIET_TIMEOUT_S: f64 = 60.0;
@@ -61,7 +63,7 @@ impl TrafficEstimate {
     pub fn new(config: &Config) -> Self {
         let (federation, has_radio) = (&config.federation, config.links.iter().any(|link| link.turnaround.is_some()));
         let messages_per_s = PRIOR_MESSAGES_PER_S * if has_radio { RADIO_PRIOR_SHARE } else { 1.0 };
-        let weights = federation.get_rooms().iter().map(|members| (members.len() as f64).powf(1.5));
+        let weights = federation.get_rooms().iter().map(|members| (members.len() as f64).powf(PRIOR_SIZE_EXPONENT));
         let total_bps = federation.get_founder_count() as f64 * messages_per_s * MESSAGE_BITS;
         let bps_per_weight = total_bps / weights.clone().sum::<f64>().max(1.0);
         let configured = weights.map(|weight| RoomRate {
@@ -101,7 +103,7 @@ impl TrafficEstimate {
 
     /// Accounts for the time since the last call for `tree`, during which it carried `rooms`.
     pub fn record_observation(&mut self, tree: usize, rooms: &RoomSet) {
-        // Only the time between messages counts, so that a lone message does not set the trees in motion.
+        // Only the time between messages counts, so that a lone message causes no move.
         let busy_s = self.busy_s;
         if busy_s == self.trees[tree].observed_until_s {
             return;

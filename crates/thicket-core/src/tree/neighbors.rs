@@ -1,0 +1,155 @@
+//! What this node knows of each neighbour, and the records and session changes that update it.
+
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
+
+use super::interest::GraftHistory;
+use super::metric::INTERVAL_SCALE;
+use super::{ALL_TREES, Forest};
+use crate::link::Links;
+use crate::message::{LinkId, RoomId, ServerId};
+use crate::time::Instant;
+use crate::wire::bits::{DecodeResult, check_below};
+use crate::wire::control::{Load, Root, Summary, TreeRecord};
+
+/// The limit on the run-time rooms that a peer mentions in one session, which bounds what it can make this node allocate.
+const MAX_GRAFTED_ROOMS: usize = 1 << 18;
+
+/// What one end of a link has told the other about one tree.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Route {
+    pub root: Option<Root>,
+    pub summary: Option<Summary>,
+}
+
+/// A peer with a compatible session.
+pub(super) struct Neighbor {
+    pub server: ServerId,
+    pub is_responsive: bool,
+    /// When `is_responsive` last changed.
+    pub changed_at: Instant,
+    /// By tree: the peer's routes, this node's routes as the peer knows them, and this node's grafts on the peer.
+    pub routes: Vec<Route>,
+    pub advertised_routes: Vec<Route>,
+    pub grafts: Vec<GraftHistory>,
+    /// The bit set of the trees for which [`GraftHistory::is_stable`] is false.
+    pub unstable_grafts: u32,
+    /// By tree: the share of the traffic of the peer's own rooms that this node would not carry without the peer.
+    pub novelties: Vec<f64>,
+    pub load: Load,
+    pub advertised_load: Load,
+    pub next_summary_at: Instant,
+    /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
+    pub rate_share: f64,
+    /// The bit set of the trees that should use another link, and until when.
+    pub avoided_trees: u32,
+    pub avoided_until: Instant,
+    /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
+    pub own_rooms: IndexSet<RoomId, FxBuildHasher>,
+    pub peer_rooms: IndexSet<RoomId, FxBuildHasher>,
+}
+
+impl Forest {
+    pub fn has_neighbor(&self, link: LinkId) -> bool {
+        self.neighbors.contains_key(&link)
+    }
+
+    /// Returns for how long messages have been able to reach the peer on `link`: the time since it became responsive,
+    /// or since the end of this node's last long partition.
+    pub fn get_uptime_s(&self, now: Instant, link: LinkId) -> f64 {
+        self.neighbors
+            .get(&link)
+            .filter(|neighbor| neighbor.is_responsive)
+            .map_or(0.0, |neighbor| now.get_seconds_since(neighbor.changed_at.max(self.rejoined_at)))
+    }
+
+    pub fn add_neighbor(&mut self, now: Instant, link: LinkId, server: ServerId) {
+        let neighbor = Neighbor {
+            server,
+            is_responsive: true,
+            changed_at: now,
+            routes: vec![Route::default(); self.trees.len()],
+            advertised_routes: vec![Route::default(); self.trees.len()],
+            grafts: self.trees.iter().map(|_| GraftHistory::default()).collect(),
+            unstable_grafts: 0,
+            load: Load::default(),
+            advertised_load: Load::default(),
+            next_summary_at: now,
+            rate_share: 1.0,
+            avoided_trees: 0,
+            avoided_until: now,
+            novelties: vec![0.0; self.trees.len()],
+            own_rooms: IndexSet::default(),
+            peer_rooms: IndexSet::default(),
+        };
+        self.neighbors.insert(link, neighbor);
+        self.stale_trees = ALL_TREES;
+    }
+
+    pub fn remove_neighbor(&mut self, now: Instant, link: LinkId) {
+        self.set_responsive(now, link, false);
+        self.neighbors.remove(&link);
+        for tree in &mut self.trees {
+            tree.children.remove(&link);
+            tree.subscriptions.remove(&link);
+        }
+    }
+
+    /// Returns whether the value has changed.
+    pub fn set_responsive(&mut self, now: Instant, link: LinkId, is_responsive: bool) -> bool {
+        let Some(neighbor) = self.neighbors.get_mut(&link).filter(|neighbor| neighbor.is_responsive != is_responsive)
+        else {
+            return false;
+        };
+        (self.stale_trees, self.changed_trees) = (ALL_TREES, ALL_TREES);
+        (neighbor.is_responsive, neighbor.changed_at) = (is_responsive, now);
+        if !is_responsive {
+            (0..self.trees.len()).for_each(|tree| self.abandon_link(now, tree, link));
+        }
+        true
+    }
+
+    pub fn handle_load(&mut self, links: &mut Links, link: LinkId, load: Load) {
+        links[link].frame_interval_s = INTERVAL_SCALE.decode(load.frame_interval);
+        self.neighbors.entry(link).and_modify(|neighbor| neighbor.load = load);
+    }
+
+    pub fn handle_record(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        link: LinkId,
+        index: usize,
+        record: TreeRecord,
+    ) -> DecodeResult<()> {
+        let (Some(neighbor), tree) = (self.neighbors.get_mut(&link), &mut self.trees[index]) else { return Ok(()) };
+        self.stale_trees |= 1 << index;
+        match record {
+            TreeRecord::Root(root) => neighbor.routes[index] = Route { root, summary: None },
+            TreeRecord::Summary(summary) => neighbor.routes[index].summary = Some(summary),
+            TreeRecord::Graft { servers, rooms } => {
+                neighbor.peer_rooms.extend(&rooms);
+                check_below("grafted room count", neighbor.peer_rooms.len() as u64, MAX_GRAFTED_ROOMS)?;
+                let is_new_child = !tree.children.contains_key(&link);
+                let child = tree.children.entry(link).or_default();
+                child.interest.apply_graft(&servers, &rooms);
+                child.rooms = child.interest.build_room_set(&self.federation);
+                self.changed_trees |= 1 << index;
+                if is_new_child {
+                    // A child has no route of its own to offer, and advertises none until it prunes.
+                    neighbor.routes[index] = Route::default();
+                    self.refuse_if_overloaded(links, link, index);
+                }
+            }
+            TreeRecord::Prune => {
+                tree.children.remove(&link);
+                self.changed_trees |= 1 << index;
+            }
+            TreeRecord::Refuse => self.undo_move(link, index),
+            TreeRecord::Avoid => neighbor.avoid_tree(now, index),
+            TreeRecord::Verify => tree.attachment.record_verify(link),
+            TreeRecord::Confirm => tree.attachment.record_confirm(now, link),
+        }
+        Ok(())
+    }
+}
