@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::message::Payload;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter, DecodeResult, check_below};
-use crate::wire::control::{Record, TreeRecord};
+use crate::wire::control::{LogName, LogRecord, Record, TreeRecord};
 use crate::wire::frame::{MAX_SEGMENT_BITS, SEGMENT_HEADER_BITS, SEGMENT_INDEX_BITS, Segment, expand_number};
 
 /// A batch takes no further record once it has this length, because none of it is usable until all has arrived.
@@ -48,9 +48,26 @@ impl ControlSender {
         if let Some(index) = self.find_superseded(&record) {
             self.records[index] = record;
         } else {
-            self.records.push_back(record);
+            self.records.insert(self.find_insertion_index(&record), record);
         }
         self.batched_count + self.records.len() as u64
+    }
+
+    /// A request for a log that the peer named overtakes announcements, so that a new child's messages do not wait
+    /// until it has the name of every log. An overtaken record's ticket becomes due early, so it may only pace.
+    fn find_insertion_index(&self, record: &Record) -> usize {
+        let Record::Log(LogRecord::Want { .. } | LogRecord::Open { log: LogName { is_own: false, .. }, .. }) = record
+        else {
+            return self.records.len();
+        };
+        let is_announcement = |record: &Record| {
+            record.is_advisory()
+                || matches!(
+                    record,
+                    Record::Log(LogRecord::Name { .. }) | Record::Tree(_, TreeRecord::Root(_)) | Record::Congestion(_)
+                )
+        };
+        self.records.iter().rposition(|record| !is_announcement(record)).map_or(0, |index| index + 1)
     }
 
     /// Returns the index of a waiting record whose value `record` replaces. On a link that is slower than the trees
@@ -86,6 +103,11 @@ impl ControlSender {
     /// Returns whether only advisory records are waiting.
     pub fn can_defer(&self) -> bool {
         self.unsent_indexes.is_empty() && self.records.iter().all(Record::is_advisory)
+    }
+
+    /// Returns whether the peer has yet to acknowledge a record that is not advisory.
+    pub fn has_pending_records(&self) -> bool {
+        self.segments.iter().any(|sent| !sent.is_advisory) || !self.records.iter().all(Record::is_advisory)
     }
 
     /// Writes segments while `writer` stays within `limit_bits`, and returns their indexes.
@@ -175,7 +197,7 @@ impl ControlReceiver {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::ServerId;
+    use crate::message::{LogId, ServerId};
     use crate::wire::control::{Root, Summary};
 
     fn build_route(tree: usize, server: u16) -> Vec<Record> {
@@ -193,5 +215,19 @@ mod tests {
             sender.enqueue_record(record);
         }
         assert_eq!(sender.records, [build_route(0, 2), build_route(1, 1), confirm, build_route(1, 2)].concat());
+    }
+
+    #[test]
+    fn request_overtakes_announcements_unless_it_needs_their_name() {
+        let log = LogId { origin: ServerId(1), incarnation: 1 };
+        let (name, ready) = (Record::Log(LogRecord::Name { log, text_model: 0 }), Record::Log(LogRecord::Ready));
+        let [own_open, peer_open] = [true, false].map(|is_own| {
+            Record::Log(LogRecord::Open { log: LogName { is_own, index: 0 }, replica: 0, is_unfiltered: true })
+        });
+        let mut sender = ControlSender::default();
+        for record in [&ready, &name, &peer_open, &own_open] {
+            sender.enqueue_record(record.clone());
+        }
+        assert_eq!(sender.records, [ready, peer_open, name, own_open]);
     }
 }
