@@ -49,9 +49,10 @@ move or repair.
 | 1420 | The same | Passes since one slightly late acknowledgement no longer pauses a link. The cause was not confirmed separately |
 | 9426 | Control traffic for ever | Each attempt to reach a dead peer changed a modem's link count, which was announced on every link |
 
-The outside checker reports a second crossing on 15 of 20 `chaos` seeds at 1 message/s. A frame leaves a node, the node loses its disk,
+The outside checker reported a second crossing on 15 of 20 `chaos` seeds at 1 message/s. A frame leaves a node, the node loses its disk,
 the frame arrives, and the node later fetches that message back over the same link. That checker restarts the count at the disk
-loss and so counts both. Counting a frame at the time of its offer, it finds no violation on any of them.
+loss and so counts both. Counting a frame at the time of its offer, it found no violation on any of them. The protocol now
+satisfies both counts wherever the node has a second link; see [repair.md](repair.md#a-frame-in-flight-at-a-disk-loss).
 
 ## Parsers
 
@@ -103,8 +104,16 @@ instead of 0.35 s, and at a9d3d16's protocol 54 of 3,000 failed, 80 times the ra
 | The reorder count allows for the transmit queue | 1 of 5,000 |
 
 The rows use different seeds and include others' changes, and the changes within a row were not measured separately.
-What remains is one class: a hub with a slow, saturated modem serves each link every 60 to 270 s, so its `Want` arrives after
-the message was sent although the tree has not changed for 300 s. It is not exempted.
+
+We took the remaining failures for one class, a hub's late `Want`. Five traces showed five causes:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 41122 | A hub with 59 links served each once a minute, and its `Want` waited behind 58 names | A request overtakes waiting names and routes. Alone, this passes the seed, and took the worst window of `relay-death` on seeds 1 to 3 from 140 / 167 / 156 s to 133 / 156 / 100 s |
+| 201757 | A 100 bps modem dropped a frame of the cold start, which held the control stream, with the `Want`, for 400 s | The check: the path had not settled |
+| 200367 | The hub's full receive queue dropped three fragments | The check: the link had lost frames |
+| 200799 | The receiver had not sealed its log, and so held other origins | The check: promise 3 requires that |
+| 300712 | A peer's half-duplex frame arrived more than 90 s after its offer | The check counts from its arrival |
 
 Of the nine scripted tests in `healthy_path.rs`, six fail on the old protocol and checker. The three that pass there, for
 the hub, the throttle and the transmit queue, guard the new code but are not shown to detect the original causes.
@@ -140,4 +149,8 @@ fallback pause was afterwards restricted to round trips above 45 s, which was no
 | The log's lineage record counts as a predecessor until the receiver has it (41669, 51368) | Exempts more, timeline only | No message can be shown before it |
 | A first copy whose path lies in no single tree is checked on arrival (18274) | Exempts more, timeline only | The bound is stated along a tree. That copy was shown before the next one arrived |
 | A frame that waits for a half-duplex peer counts as queued until it ends | Exempts more | It occupies the shared modem for that time |
+| Control records that are unacknowledged at the end of the 300 s extend them until the first moment without one | Exempts more | The sender has no request yet. The promise is for a path with nothing else queued |
+| A hop is not healthy if a full queue dropped a frame of its link and direction during it | Exempts more | The promise is for links without loss |
+| A server that holds other origins after its start is checked on arrival | Exempts more, timeline only | Promise 3 |
+| A half-duplex peer's frames count from their arrival, not their offer | Both | The sender cannot wait for a frame before it arrives |
 | A delivery within the bound counts as checked even if its tree changed | Only the count | A message can itself trigger a move |

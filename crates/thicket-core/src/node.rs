@@ -258,6 +258,17 @@ impl<S: Storage + 'static> Node<S> {
         Some(self.engine.as_ref().ok()?.links[link].session.as_ref()?.is_responsive())
     }
 
+    /// Returns whether the peer on `link` has yet to acknowledge a control record that a message may depend on.
+    pub fn has_pending_records(&self, link: LinkId) -> bool {
+        let session = self.engine.as_ref().ok().and_then(|engine| engine.links[link].session.as_ref());
+        session.is_some_and(|session| session.control.has_pending_records())
+    }
+
+    /// Returns whether other servers' messages are held until this server has its own history.
+    pub fn is_holding_other_origins(&self) -> bool {
+        self.engine.as_ref().is_ok_and(|engine| engine.logs.is_holding_other_origins())
+    }
+
     /// Returns [`Status::trees`] alone, in a time that does not depend on the number of logs.
     pub fn list_trees(&self) -> Vec<TreeStatus> {
         self.engine.as_ref().map(|engine| engine.forest.get_status()).unwrap_or_default()

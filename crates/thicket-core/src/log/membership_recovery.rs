@@ -24,7 +24,7 @@ impl Logs {
         self.membership_recovery != MembershipRecovery::Finished
     }
 
-    fn is_holding_other_origins(&self) -> bool {
+    pub fn is_holding_other_origins(&self) -> bool {
         self.has_directory_records && self.is_recovering_membership()
     }
 

@@ -71,7 +71,7 @@ struct Holder {
     bound_us: Option<u64>,
     /// [`HealthyPathChecker::find_ordered_replicas`] of every hop, intersected.
     ordered_replicas: u32,
-    has_lineage: bool,
+    can_show_log: bool,
 }
 
 struct Trace {
@@ -132,7 +132,7 @@ impl DelayTracer {
                 path_delay: Delay([0, 0, saved_us - sent_us, 0, 0]),
                 bound_us: Some(0),
                 ordered_replicas: u32::MAX,
-                has_lineage: true,
+                can_show_log: true,
             };
             let holders = [(origin, (holder, true))].into_iter().collect();
             let waiting_member_count = member_count - 1;
@@ -161,13 +161,13 @@ impl DelayTracer {
         attempts.has_loss |= serialization_us.is_none();
     }
 
-    /// `has_lineage` is whether the receiver has the record that precedes all messages of the log.
+    /// `can_show_log` is whether the receiver has its own history, and the record that precedes all messages of the log.
     pub(super) fn record_arrival(
         &mut self,
         now_us: u64,
         id: MessageId,
         arrival: &Arrival,
-        has_lineage: bool,
+        can_show_log: bool,
         paths: &HealthyPathChecker,
     ) {
         let Some(trace) = self.traces.get_mut(&id) else { return };
@@ -178,7 +178,7 @@ impl DelayTracer {
         let available_us = trace.sent_us + sender.path_delay.get_total_us();
         let delay = split_hop_delay(available_us, now_us, &attempts, arrival);
         let mut holder =
-            Holder { hop: Some(Hop { link: arrival.link, from: arrival.from, delay }), has_lineage, ..sender };
+            Holder { hop: Some(Hop { link: arrival.link, from: arrival.from, delay }), can_show_log, ..sender };
         holder.path_delay.add_delay(&delay);
         holder.bound_us = sender
             .bound_us
@@ -193,7 +193,7 @@ impl DelayTracer {
         let trace = self.traces.get_mut(&id)?;
         let (holder, is_shown) = trace.holders.get_mut(&node).filter(|(_, is_shown)| !is_shown)?;
         *is_shown = true;
-        let (Holder { hop: last_hop, path_delay: mut delay, bound_us, ordered_replicas, has_lineage }, total_us) =
+        let (Holder { hop: last_hop, path_delay: mut delay, bound_us, ordered_replicas, can_show_log }, total_us) =
             (*holder, now_us - trace.sent_us);
         let iter_path = || iter::successors(last_hop, |hop| trace.holders[&hop.from].0.hop);
         let healthy_delivery = bound_us.map(|bound_us| {
@@ -201,7 +201,7 @@ impl DelayTracer {
             let mut earlier_offers_us =
                 self.last_offers_us[usize::from(id.log.origin.0)].iter().take(id.sequence as usize);
             let may_be_held = trace.has_recent_predecessor
-                || !has_lineage
+                || !can_show_log
                 || ordered_replicas == 0
                 || total_us > bound_us && earlier_offers_us.any(|&offer_us| offer_us > trace.sent_us);
             let elapsed_us = if may_be_held { delay.get_total_us() } else { total_us };

@@ -3,8 +3,8 @@
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use thicket_core::{
-    Delivery, Draft, Event, HintKind, Instant, LinkId, Message, MessageId, MessageKind, Node, Presence, Priority,
-    RoomId, SendError, Transmit, prefetch_value,
+    Delivery, Draft, Event, HintKind, Instant, Message, MessageId, MessageKind, Node, Presence, Priority, RoomId,
+    SendError, Transmit, prefetch_value,
 };
 
 use super::observations::Observation;
@@ -45,9 +45,11 @@ impl Simulator<'_> {
     /// Passes a datagram to its receiver now, if the receiver is running.
     pub fn deliver_datagram(&mut self, arrival: &Arrival) -> Result<(), SimulationError> {
         let host = &mut self.hosts[arrival.to];
+        let link_id = host.get_link_id(arrival.link);
         let Some(core) = &mut host.node else { return Ok(()) };
-        let link_id = LinkId(host.link_indexes.partition_point(|&index| index < arrival.link));
-        self.healthy_paths.receiver_waits.record_arrival(arrival);
+        if self.now_us < self.healthy_paths.end_us {
+            self.healthy_paths.record_arrival(arrival, &self.links.get_counters(arrival.link));
+        }
         // A copy made by `duplicate` yields messages only if the node dropped the original, which it then replaces.
         if let Some(ids) = core.handle_datagram(Instant::from_micros(self.now_us), link_id, &arrival.datagram)
             && !(arrival.is_duplicate && ids.is_empty())
@@ -63,9 +65,10 @@ impl Simulator<'_> {
     pub(super) fn record_arrival(&mut self, arrival: &Arrival, ids: &[MessageId]) {
         for &id in ids {
             intern_id(&mut self.id_strings, id);
-            let has_lineage = self.now_us < self.healthy_paths.end_us
+            let can_show_log = self.now_us < self.healthy_paths.end_us
+                && !self.get_node(arrival.to).is_some_and(Node::is_holding_other_origins)
                 && self.get_disk(arrival.to).contents.has_message(MessageId { sequence: 0, ..id });
-            self.delays.record_arrival(self.now_us, id, arrival, has_lineage, &self.healthy_paths);
+            self.delays.record_arrival(self.now_us, id, arrival, can_show_log, &self.healthy_paths);
         }
         let messages: SmallVec<[&str; 16]> = ids.iter().map(|id| &*self.id_strings[id]).collect();
         let event = FrameEvent::Arrive { to: arrival.to, messages: &messages, offered_us: Some(arrival.offered_us) };

@@ -14,7 +14,7 @@ use thicket_core::{Federation, LinkId, MAX_TREE_COUNT, MessageId};
 use super::Simulator;
 use super::receiver_wait::ReceiverWaits;
 use crate::checker::ViolationKind;
-use crate::link_model::{Arrival, compute_serialization_us};
+use crate::link_model::{Arrival, LinkCounters, compute_serialization_us};
 use crate::scenario::{Fault, Link, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
 
 /// The share of the line rate at which a node paces its frames.
@@ -27,7 +27,7 @@ const MAX_IDLE_INTERVALS: usize = 64;
 /// A sender leaves a half-duplex link idle for this multiple of the time that a frame of the peer took.
 const PEER_TURN_FACTOR: f64 = 1.2;
 const MAX_TURNS: usize = 4096;
-/// A sender waits for a frame of the peer only once it has arrived, which is at most this long after its offer.
+/// A sender waits for a frame of the peer only once it has arrived, and starts that wait within this time.
 const PEER_FRAME_TIMEOUT_US: u64 = 90 * MICROSECONDS_PER_SECOND;
 
 #[derive(PartialEq, Eq, Hash)]
@@ -51,7 +51,10 @@ struct TreeNode {
     /// An index in the scenario's links.
     parent_link: Option<usize>,
     children: Vec<LinkId>,
-    links_changed_us: u64,
+    /// From when paths through the node are healthy, unless its links change again.
+    settled_us: u64,
+    /// Whether control records are unacknowledged on a link of the tree.
+    has_pending_records: bool,
     /// When a node of the subtree last showed a directory record.
     rooms_changed_us: u64,
 }
@@ -63,15 +66,19 @@ pub(super) struct HealthyPathChecker<'a> {
     is_link_eligible: Vec<bool>,
     /// Like [`Transmitter::paced_until_us`], by link and direction.
     paced_until_us: Vec<[u64; 2]>,
-    pub(super) receiver_waits: ReceiverWaits<'a>,
+    receiver_waits: ReceiverWaits<'a>,
     transmitters: FxHashMap<TransmitterId, Transmitter>,
-    /// The offer time and the airtime of the latest frames on each half-duplex link, by link and sender, newest first.
+    /// The number of frames that a full queue has dropped, and when that last grew, by link and direction.
+    overflows: Vec<[(u64, u64); 2]>,
+    /// The arrival time and the airtime of the latest frames on each half-duplex link, by link and sender, newest first.
     turns: FxHashMap<(usize, usize), VecDeque<(u64, u64)>>,
     /// By node and tree.
     tree_nodes: Vec<Vec<TreeNode>>,
     federation: Arc<Federation>,
     redundancy: usize,
     tree_revisions: Vec<u64>,
+    /// When each node was last observed.
+    observed_us: Vec<u64>,
     pub(super) check_count: u64,
 }
 
@@ -86,11 +93,16 @@ impl<'a> HealthyPathChecker<'a> {
             paced_until_us: vec![[0; 2]; scenario.links.len()],
             receiver_waits: ReceiverWaits::new(scenario),
             transmitters: FxHashMap::default(),
+            overflows: vec![Default::default(); scenario.links.len()],
             turns: FxHashMap::default(),
-            tree_nodes: vec![vec![Default::default(); MAX_TREE_COUNT]; scenario.nodes.len()],
+            tree_nodes: vec![
+                vec![TreeNode { settled_us: SETTLING_TIME_US, ..Default::default() }; MAX_TREE_COUNT];
+                scenario.nodes.len()
+            ],
             federation,
             redundancy,
             tree_revisions: vec![0; scenario.nodes.len()],
+            observed_us: vec![0; scenario.nodes.len()],
             check_count: 0,
         }
     }
@@ -106,16 +118,13 @@ impl<'a> HealthyPathChecker<'a> {
         if now_us >= self.end_us {
             return;
         }
-        let (link, node) = (&self.scenario.links[link_index], &self.scenario.nodes[from]);
-        let transmitter_bps = node.find_modem(link).map_or(link.bps, |modem| node.modems[modem].bps);
-        let (bps, preamble_us) = (transmitter_bps.min(link.bps), u64::from(link.preamble_ms) * 1000);
+        let link = &self.scenario.links[link_index];
+        let transmitter_bps = self.get_transmitter_bps(link, from);
         // The margin accumulates over consecutive frames, and the sender may pause for all of it at once.
-        let compute_paced_us = |bps| (compute_serialization_us(wire_bytes, bps) as f64 / PACING_SHARE) as u64;
+        let compute_paced_us = |bps| compute_paced_us(wire_bytes, bps);
         let link_paced_until_us = &mut self.paced_until_us[link_index][link.get_direction(from)];
         *link_paced_until_us = now_us.max(*link_paced_until_us) + compute_paced_us(link.bps);
-        let turnaround_us = link.half_duplex.map_or(0, |half_duplex| u64::from(half_duplex.turnaround_ms) * 1000);
-        let airtime_us = turnaround_us + preamble_us + compute_paced_us(bps);
-        let end_us = (now_us + airtime_us).max(*link_paced_until_us);
+        let end_us = (*link_paced_until_us).max(now_us + self.compute_airtime_us(link, from, wire_bytes));
         let peer = link.get_peer(from);
         if let Some(modem) = self.scenario.nodes[peer].find_modem(link) {
             let reception_us = compute_paced_us(self.scenario.nodes[peer].modems[modem].bps);
@@ -127,14 +136,6 @@ impl<'a> HealthyPathChecker<'a> {
                 convert_seconds_to_us(frame_interval_s) + TIMER_TOLERANCE_US,
             );
         }
-        if link.half_duplex.is_some() {
-            let turns = self.turns.entry((link_index, from)).or_default();
-            turns.truncate(MAX_TURNS - 1);
-            turns.push_front((
-                now_us,
-                ((airtime_us + turnaround_us) as f64 * PEER_TURN_FACTOR) as u64 + TIMER_TOLERANCE_US,
-            ));
-        }
         let transmitter = self.transmitters.entry(self.get_transmitter_id(link_index, from)).or_default();
         if transmitter.busy_until_us < now_us {
             transmitter.idle_intervals.push_front(transmitter.busy_until_us..now_us);
@@ -143,6 +144,35 @@ impl<'a> HealthyPathChecker<'a> {
         transmitter.paced_until_us = now_us.max(transmitter.paced_until_us) + compute_paced_us(transmitter_bps);
         let end_us = end_us.max(transmitter.paced_until_us) + TIMER_TOLERANCE_US;
         transmitter.busy_until_us = transmitter.busy_until_us.max(end_us);
+    }
+
+    fn get_transmitter_bps(&self, link: &Link, from: usize) -> u32 {
+        let node = &self.scenario.nodes[from];
+        node.find_modem(link).map_or(link.bps, |modem| node.modems[modem].bps)
+    }
+
+    /// Includes one turnaround and the preamble.
+    fn compute_airtime_us(&self, link: &Link, from: usize, wire_bytes: u64) -> u64 {
+        let bps = self.get_transmitter_bps(link, from).min(link.bps);
+        get_turnaround_us(link) + u64::from(link.preamble_ms) * 1000 + compute_paced_us(wire_bytes, bps)
+    }
+
+    /// `counters` are those of the arrival's link.
+    pub(super) fn record_arrival(&mut self, arrival: &Arrival, counters: &[LinkCounters; 2]) {
+        self.receiver_waits.record_arrival(arrival);
+        let link = &self.scenario.links[arrival.link];
+        let direction = link.get_direction(arrival.from);
+        let overflows = &mut self.overflows[arrival.link][direction];
+        if overflows.0 != counters[direction].overflow_frames {
+            *overflows = (counters[direction].overflow_frames, arrival.time_us);
+        }
+        if link.half_duplex.is_some() && !arrival.is_duplicate {
+            let airtime_us = self.compute_airtime_us(link, arrival.from, link.get_wire_bytes(arrival.datagram.len()));
+            let turn_us = ((airtime_us + get_turnaround_us(link)) as f64 * PEER_TURN_FACTOR) as u64;
+            let turns = self.turns.entry((arrival.link, arrival.from)).or_default();
+            turns.truncate(MAX_TURNS - 1);
+            turns.push_front((arrival.time_us, turn_us + TIMER_TOLERANCE_US));
+        }
     }
 
     /// Records when the last frame that `from` offered on `link` really ends. It may have waited for a half-duplex peer.
@@ -156,7 +186,9 @@ impl<'a> HealthyPathChecker<'a> {
     /// Returns the time allowed for a hop that lasted for `hop_us` and ended with `arrival`, or `None` if its link was
     /// not healthy. A change of the tree exempts only a delivery that exceeds the bound.
     pub(super) fn compute_hop_bound_us(&self, id: MessageId, hop_us: Range<u64>, arrival: &Arrival) -> Option<u64> {
-        let is_healthy = hop_us.end < self.end_us && self.is_link_eligible[arrival.link];
+        let link = &self.scenario.links[arrival.link];
+        let (_, overflow_us) = self.overflows[arrival.link][link.get_direction(arrival.from)];
+        let is_healthy = hop_us.end < self.end_us && self.is_link_eligible[arrival.link] && overflow_us <= hop_us.start;
         let transmitter =
             is_healthy.then(|| &self.transmitters[&self.get_transmitter_id(arrival.link, arrival.from)])?;
         let get_overlap_us = |idle: &Range<u64>| {
@@ -166,14 +198,13 @@ impl<'a> HealthyPathChecker<'a> {
         };
         let idle_us: u64 =
             transmitter.idle_intervals.iter().take_while(|idle| idle.end > hop_us.start).map(get_overlap_us).sum();
-        let link = &self.scenario.links[arrival.link];
         let max_latency_us = (f64::from(link.latency_ms) * 1000.0 * (1.0 + link.jitter)).ceil() as u64;
         // A frame that completes a recovery from parity can be older than the message.
         let airtime_us = (hop_us.end - hop_us.start).saturating_sub(arrival.propagation_us + idle_us);
         let peer_turns = self.turns.get(&(arrival.link, arrival.to)).into_iter().flatten();
         let peer_us: u64 = peer_turns
-            .skip_while(|(offered_us, _)| *offered_us > arrival.offered_us)
-            .take_while(|(offered_us, _)| offered_us + PEER_FRAME_TIMEOUT_US > hop_us.start)
+            .skip_while(|(arrived_us, _)| *arrived_us > arrival.offered_us)
+            .take_while(|(arrived_us, _)| arrived_us + PEER_FRAME_TIMEOUT_US > hop_us.start)
             .map(|(_, turn_us)| turn_us)
             .sum();
         if idle_us > peer_us {
@@ -196,7 +227,7 @@ impl<'a> HealthyPathChecker<'a> {
     }
 
     fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
-        self.list_tree_nodes(node, id).all(|tree_node| tree_node.links_changed_us + SETTLING_TIME_US <= sent_us)
+        self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
     }
 
     /// Returns the bit set of the replicas whose silence has to arrive with the message: those whose tree has the link
@@ -229,6 +260,14 @@ impl<'a> HealthyPathChecker<'a> {
     }
 }
 
+fn compute_paced_us(wire_bytes: u64, bps: u32) -> u64 {
+    (compute_serialization_us(wire_bytes, bps) as f64 / PACING_SHARE) as u64
+}
+
+fn get_turnaround_us(link: &Link) -> u64 {
+    link.half_duplex.map_or(0, |half_duplex| u64::from(half_duplex.turnaround_ms) * 1000)
+}
+
 /// Returns whether `link` loses no frame and has no budget below its line rate.
 fn is_eligible(scenario: &Scenario, link: &Link) -> bool {
     let nodes = link.get_ends().map(|node| &scenario.nodes[node]);
@@ -258,18 +297,26 @@ impl Simulator<'_> {
             let parent_link = tree.parent.map(|link| host.link_indexes[link.0]);
             if parent_link != observed.parent_link || tree.children != observed.children {
                 (observed.parent_link, observed.children) = (parent_link, tree.children);
-                observed.links_changed_us = self.now_us;
+                observed.settled_us = self.now_us + SETTLING_TIME_US;
             }
+        }
+        let previous_us = std::mem::replace(&mut checker.observed_us[node], self.now_us);
+        for observed in checker.tree_nodes[node].iter_mut().filter(|observed| observed.settled_us >= previous_us) {
+            // Records that are pending at the end of the settling time extend it until none is pending.
+            if observed.has_pending_records {
+                observed.settled_us = observed.settled_us.max(self.now_us);
+            }
+            let parent = observed.parent_link.map(|link| host.get_link_id(link));
+            observed.has_pending_records =
+                parent.iter().chain(&observed.children).any(|&link| core.has_pending_records(link));
         }
     }
 
     /// Checks that `node` does not take a working session as failed, which would exempt its paths from the bound.
     pub(super) fn check_failure_verdict(&mut self, node: usize, link_id: LinkId) {
         let (checker, link) = (&self.healthy_paths, self.hosts[node].link_indexes[link_id.0]);
-        let is_peer_responsive = |node: usize| {
-            let link_id = LinkId(self.hosts[node].link_indexes.partition_point(|&index| index < link));
-            self.get_node(node)?.is_peer_responsive(link_id)
-        };
+        let is_peer_responsive =
+            |node: usize| self.get_node(node)?.is_peer_responsive(self.hosts[node].get_link_id(link));
         if self.now_us < checker.end_us
             && checker.is_link_eligible[link]
             && is_peer_responsive(node) == Some(false)

@@ -20,7 +20,7 @@ use std::path::Path;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
-use thicket_core::{Config, ConfigError, DEFAULT_TREE_COUNT, Event, Instant, MessageId, Node, Status};
+use thicket_core::{Config, ConfigError, DEFAULT_TREE_COUNT, Event, Instant, LinkId, MessageId, Node, Status};
 
 use crate::checker::{CheckResult, Checker, CheckerOptions};
 use crate::event_queue::EventQueue;
@@ -91,6 +91,13 @@ struct Host {
     timer_entry_us: u64,
     /// A second of virtual time, and the number of timeouts and transmissions in it.
     activity: (u64, u32),
+}
+
+impl Host {
+    /// `link` is an index in the scenario's links.
+    fn get_link_id(&self, link: usize) -> LinkId {
+        LinkId(self.link_indexes.partition_point(|&index| index < link))
+    }
 }
 
 /// At equal times, events occur in the order of the variants.
