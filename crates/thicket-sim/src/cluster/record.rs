@@ -100,10 +100,10 @@ impl Record {
                 check_node(node).and(check_node(origin)).and(check_below("room", *room, scenario.rooms.len()))
             }
             Event::HintDropped { node, count } => check_node(node).and(check_below("count", *count, u32::MAX.into())),
-            Event::Held { node, .. }
-            | Event::Shedding { node, .. }
-            | Event::HintShown { node }
-            | Event::Host(HostEvent::Status { node, .. }) => check_node(node),
+            Event::Held { node, .. } | Event::Shedding { node, .. } | Event::HintShown { node } => check_node(node),
+            Event::Host(HostEvent::Status { node, status }) => {
+                check_node(node).and(check_tree_links(scenario, *node, status))
+            }
             Event::Fault { index, node } => {
                 check_below("index", *index, scenario.faults.len()).and(node.iter().try_for_each(check_node))
             }
@@ -157,6 +157,17 @@ impl Record {
         };
         recorder.record_history(time_us, event);
     }
+}
+
+/// Checks that the parents and children in `status` are indexes in the links of `node`.
+fn check_tree_links(scenario: &Scenario, node: usize, status: &Status) -> Result<()> {
+    let link_count = scenario.links.iter().filter(|link| link.get_ends().contains(&node)).count();
+    for (index, tree) in status.trees.iter().enumerate() {
+        for link in tree.parent.iter().chain(&tree.children) {
+            check_below(&format!("a link index in trees[{index}] of node {node}"), link.0, link_count)?;
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn check_below<T: PartialOrd + std::fmt::Display>(field: &str, value: T, limit: T) -> Result<()> {

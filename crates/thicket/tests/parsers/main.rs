@@ -52,6 +52,13 @@ fn unmodified_samples_are_valid() {
     assert!(parse_run_file(0, RUN_FILES[0].1.as_bytes()));
 }
 
+#[test]
+fn merge_rejects_final_status_with_unknown_link() {
+    for (valid, invalid) in [(r#""parent": 0"#, r#""parent": 1"#), (r#""children": []"#, r#""children": [1]"#)] {
+        assert!(!merge_host_log(HOST_LOG.replace(valid, invalid).as_bytes()), "{invalid} was accepted");
+    }
+}
+
 proptest! {
     #[test]
     fn tunnel_accepts_any_datagram(input in vec(prop_oneof![8 => Just(0), 1 => any::<u8>()], 0..20)) {
