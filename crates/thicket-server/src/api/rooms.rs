@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::{RoomPath, Routes, ServiceState};
 use crate::http::extract::{JsonBody, Path};
-use crate::service::{MemberView, Result, RoomView, Service, Session};
+use crate::service::{MemberView, Result, RoomView, Service, Session, UnreadCount};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
@@ -50,7 +50,7 @@ async fn list_rooms(State(service): ServiceState, session: Session) -> Result<Js
     let rooms = service.list_rooms(&session);
     let counts = service.count_unread(&session, rooms.iter().map(|room| room.id).collect()).await?;
     let summarize_room =
-        |(room, (unread_count, unread_urgent_count))| RoomSummary { room, unread_count, unread_urgent_count };
+        |(room, UnreadCount { total, urgent })| RoomSummary { room, unread_count: total, unread_urgent_count: urgent };
     Ok(Json(RoomList { rooms: rooms.into_iter().zip(counts).map(summarize_room).collect() }))
 }
 

@@ -297,7 +297,7 @@ impl ResponseBuilder {
                 (page.entries.into_iter().rev().collect(), page.end)
             }
         };
-        let (unread_count, urgent_count) = service.count_unread(session, vec![room.id]).await?[0];
+        let unread = service.count_unread(session, vec![room.id]).await?[0];
         let typing_users = service.list_typing_users(room.id);
         let typing = EphemeralEvent::Typing { user_ids: typing_users.iter().map(format_address).collect() };
         let mut active_users = events::list_senders(&entries);
@@ -313,7 +313,7 @@ impl ResponseBuilder {
             state: EventList { events: state_events },
             timeline: Timeline { events: timeline_events, limited: is_new, prev_batch: previous_cursor.to_string() },
             ephemeral: EventList { events: vec![typing] },
-            unread_notifications: UnreadCounts { notification_count: unread_count, highlight_count: urgent_count },
+            unread_notifications: UnreadCounts { notification_count: unread.total, highlight_count: unread.urgent },
         })
     }
 

@@ -65,8 +65,8 @@ pub(super) struct Feed {
 
 impl Feed {
     pub fn new(end: Cursor) -> Self {
-        let (entries, notices) = Default::default();
-        Self { start: end, end, entries, notices, notice_count: 0, access_version: (0, 0), is_catching_up: true }
+        let (entries, notices, access_version) = Default::default();
+        Self { start: end, end, entries, notices, notice_count: 0, access_version, is_catching_up: true }
     }
 
     /// Returns `None` unless `cursor` is known to be valid and recent.
@@ -130,10 +130,10 @@ impl Service {
             });
             let (page, account_version) = snapshot.await?;
             let page = page?;
-            let directory_version = self.get_directory_version();
+            let access_version = AccessVersion { accounts: account_version, directory: self.get_directory_version() };
             self.feed.send_if_modified(|feed| {
                 let previous = (feed.end, feed.access_version);
-                (feed.end, feed.access_version) = (page.end, (account_version, directory_version));
+                (feed.end, feed.access_version) = (page.end, access_version);
                 feed.entries.extend(page.entries);
                 let excess_count = feed.entries.len().saturating_sub(ENTRY_CAPACITY);
                 feed.start = feed.entries.drain(..excess_count).next_back().map_or(feed.start, |entry| entry.cursor);

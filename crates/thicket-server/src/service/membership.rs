@@ -7,6 +7,7 @@ use thicket_core::directory::{Access, Change, Description, Directory, HistorySco
 use thicket_core::{Instant, Message, RoomId, SendError, ServerId, StorageError};
 use thicket_store::client::rooms;
 
+use super::session::AccessVersion;
 use super::{Error, Result, Service, Session, lock_mutex};
 use crate::driver::SqliteNode;
 
@@ -90,7 +91,7 @@ impl Service {
             result
         })
         .await??;
-        self.refresh_session(session, (i64::MAX, u64::MAX)).await
+        self.refresh_session(session, AccessVersion { accounts: i64::MAX, directory: u64::MAX }).await
     }
 
     /// Writes the records of `change` and, if `has_member_row`, the user's row of `room_members`, in one transaction.

@@ -22,6 +22,7 @@ pub(crate) use history::PageQuery;
 pub(crate) use sending::SendRequest;
 pub(crate) use session::Session;
 use tokio::sync::watch;
+pub(crate) use unread::UnreadCount;
 pub(crate) use views::*;
 
 use crate::ServerContext;

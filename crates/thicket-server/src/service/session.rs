@@ -16,7 +16,11 @@ use crate::accounts::{Credentials, TokenHash, hash_token};
 const MAX_ACCOUNT_DATA_BYTES: usize = 128 * 1024;
 
 /// The versions of the account tables and of the directory, which together determine every session's rooms.
-pub type AccessVersion = (i64, u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct AccessVersion {
+    pub accounts: i64,
+    pub directory: u64,
+}
 
 /// An authenticated client.
 #[derive(Clone, Debug)]
@@ -68,7 +72,7 @@ impl Service {
 
     /// Reloads `session` if it is older than `version`. Fails if its token was revoked.
     pub(super) async fn refresh_session(self: &Arc<Self>, session: &mut Session, version: AccessVersion) -> Result<()> {
-        if session.access_version.0 < version.0 || session.access_version.1 < version.1 {
+        if session.access_version.accounts < version.accounts || session.access_version.directory < version.directory {
             *session = self.load_session(session.token_hash, session.user.clone()).await?;
         }
         Ok(())
@@ -76,7 +80,10 @@ impl Service {
 
     async fn load_session(self: &Arc<Self>, token_hash: TokenHash, acting_user: Option<Arc<str>>) -> Result<Session> {
         let session = self.run_lookup(move |service, connection| {
-            let access_version = (accounts::get_access_version(connection)?, service.get_directory_version());
+            let access_version = AccessVersion {
+                accounts: accounts::get_access_version(connection)?,
+                directory: service.get_directory_version(),
+            };
             let (user, device, rooms) = if service.service_tokens.contains(&token_hash) {
                 (acting_user, None, service.list_server_rooms())
             } else if let Some((user, device)) = accounts::find_token(connection, &token_hash)? {

@@ -16,6 +16,12 @@ use super::{Notice, Result, Service, Session, lock_mutex};
 const MAX_UNREAD_COUNT: usize = 100;
 const CACHED_ROOM_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
+#[derive(Clone, Copy, Default)]
+pub struct UnreadCount {
+    pub total: u32,
+    pub urgent: u32,
+}
+
 /// Each room's latest messages as of a timeline position.
 pub(super) struct RecentMessages(LruCache<RoomId, (u64, Arc<[MessageSummary]>)>);
 
@@ -35,42 +41,45 @@ impl RecentMessages {
     }
 }
 
-/// Returns the number of unread messages from others among `messages` of `room`, and how many of those are urgent.
+/// Returns the number of unread messages from others among `messages` of `room`.
 fn count_messages(
     messages: &[MessageSummary],
     user: &str,
     room: RoomId,
     read_positions: &BTreeMap<RoomId, u64>,
-) -> (u32, u32) {
+) -> UnreadCount {
     let read_position = read_positions.get(&room).copied().unwrap_or(0);
     let unread = messages
         .iter()
         .filter(|message| message.position > read_position && message.local_sender.as_deref() != Some(user));
-    unread.fold((0, 0), |(count, urgent_count), message| (count + 1, urgent_count + u32::from(message.is_urgent)))
+    unread.fold(UnreadCount::default(), |count, message| UnreadCount {
+        total: count.total + 1,
+        urgent: count.urgent + u32::from(message.is_urgent),
+    })
 }
 
 impl Service {
-    /// Returns for each of `room_ids` the number of unread messages from others, and how many of those are urgent.
-    pub async fn count_unread(self: &Arc<Self>, session: &Session, room_ids: Vec<RoomId>) -> Result<Vec<(u32, u32)>> {
+    /// Returns for each of `room_ids` the number of unread messages from others.
+    pub async fn count_unread(self: &Arc<Self>, session: &Session, room_ids: Vec<RoomId>) -> Result<Vec<UnreadCount>> {
         if let Some(counts) = room_ids.iter().map(|&room| self.count_cached_unread(session, room)).collect() {
             return Ok(counts);
         }
         let session = session.clone();
         self.run_lookup(move |service, connection| {
-            let Some(user) = &session.user else { return Ok(vec![(0, 0); room_ids.len()]) };
+            let Some(user) = &session.user else { return Ok(vec![UnreadCount::default(); room_ids.len()]) };
             let read_positions = rooms::list_read_positions(connection, user)?;
             let count_room = |room| match session.has_joined(room) {
                 true => {
                     Ok(count_messages(&service.load_recent_messages(connection, room)?, user, room, &read_positions))
                 }
-                false => Ok((0, 0)),
+                false => Ok(UnreadCount::default()),
             };
             room_ids.into_iter().map(count_room).collect()
         })
         .await
     }
 
-    fn count_cached_unread(&self, session: &Session, room: RoomId) -> Option<(u32, u32)> {
+    fn count_cached_unread(&self, session: &Session, room: RoomId) -> Option<UnreadCount> {
         let user = session.user.as_ref().filter(|_| session.has_joined(room))?;
         let feed_end = self.feed.borrow().end;
         let messages = lock_mutex(&self.recent_messages).find_messages(room, feed_end.position)?;
