@@ -1,10 +1,11 @@
 # Design review
 
-A review of the structure, by a model that wrote none of the code. It covered the path of a message in
-[architecture.md](../docs/architecture.md) and the largest files of the core. The other code was only searched for
-repeated lines and public items without callers.
+Two reviews of the structure, each by a model that wrote none of the code. The first covered the path of a message in
+[architecture.md](../docs/architecture.md) and the largest files of the core. The second covered `link`, `tree` and most of
+the source files added since commit `9723eae`. The other code was only searched for repeated lines and public items without
+callers.
 
-## Changes
+## Changes of the first review
 
 | Problem | Change |
 | --- | --- |
@@ -19,6 +20,27 @@ repeated lines and public items without callers.
 | Two public methods had no caller | Removed |
 | The daemon and the simulator each converted link settings to the core's, and each declared budgets and modems | The simulator builds the daemon's `LinkConfig`, and shares its types and its conversion. A later change, checked only by the tests |
 
+## Changes of the second review
+
+| Problem | Change |
+| --- | --- |
+| `link/path.rs` (492 lines) measured a link, derived its timeouts and modelled its capacity | Split into `path/mod.rs`, `measurement.rs`, `timeouts.rs` and `capacity.rs` |
+| `record_round_trip` also updated the waits at both ends and the throttle, and returned early from inside the latter | Three functions |
+| `link/session.rs` (486 lines) both received and built frames | `session/mod.rs` keeps the shared windows and timers; `receiving.rs` and `sending.rs` use them |
+| `tree/mod.rs` also kept the neighbours' state and handled their records | Moved to `tree/neighbors.rs` |
+| `tree/cost.rs` also estimated the node's own traffic | Moved to `tree/loads.rs` |
+| `tree/attachment.rs` also ran the election | Moved to `tree/election.rs` |
+| `wire/batch.rs` had each Exp-Golomb order as a bare number, once to encode and once to decode | Named constants. The type codes moved to `wire/type_code.rs` |
+| `link` and `tree` had about 60 unnamed tuning numbers | Named constants |
+| The order of roots, a half-duplex turn and the list of a modem's loads were each computed in two functions | One function each |
+| `Appraisal` and `hold_election` were everyday words | `ParentEstimate` and `run_election` |
+| The access version, the unread counts and the handshake's resolver were tuples | Structs with named fields |
+| `raw_text` and `redundancy` did not say why they are off, or name their journal entries | Comments |
+
+No public item was without a caller, and no switch was dead.
+
+## Check
+
 To check that behaviour is unchanged, the binaries from before and after ran the `chaos`, `radio` and `uplink` presets
 in the simulator (`--nodes 30 --rate 0.5 --duration-s 1800`, seed 1). `history.jsonl` and `frames.jsonl` were identical.
 
@@ -30,17 +52,25 @@ in the simulator (`--nodes 30 --rate 0.5 --duration-s 1800`, seed 1). `history.j
 - Frames code a payload's length with Exp-Golomb, not with the codec's table that `thicket codec measure` counts. By the
   figures in [text-model.md](text-model.md), that costs about 0.7 bits a message. Using the table changes the wire
   format, so the difference is only documented.
+- `cluster merge` panicked on a host log whose final status had a parent link that the node lacks. It now reports the
+  line and the index. `merge_rejects_final_status_with_unknown_link` failed before the fix.
 
 ## Not changed
 
 | Finding | Reason or next step |
 | --- | --- |
-| `link/path.rs`, `pacer.rs`, `liveness.rs`, `rate.rs` and `tree/cost.rs` have unnamed tuning factors | Name each with the measurement behind it |
-| `link/session.rs` both receives and builds frames | Both use the same windows and timers |
+| The newly named tuning numbers say what they control, but cite no measurement | The review did not measure them |
+| `link/connection.rs` both dials and paces | It is the state machine of one link, and `handshake.rs`, `pacer.rs` and `session/` hold the mechanisms |
+| `wire/batch.rs` has a long `match` in each direction | One arm for each record. A split would separate an encoder from its decoder |
+| `tree/advertising.rs` has a bare threshold for each field | Each stands beside its field's name, in a function that names the purpose |
+| The 160 bits of a typical message are a constant in both `link` and `tree` | One decides whether a frame is full, the other is part of the delay model, and each can be tuned alone |
+| The healthy-path checker repeats the pacing share, the frame gap and the yield margin of the core | A checker that imported them would follow a wrong change of the protocol |
+| `Engine::run_tick` runs the periodic work of the links, the trees, the logs and replication | One function for each |
+| `ticket` is a metaphor for a position in the control stream, and `Forest::rebalance` has no noun | Rename them together with their uses in `replication` and `engine` |
 | The server's configuration and the scenario each list a link's fields | They are two file formats with their own extra fields, and serde cannot flatten a struct while it rejects unknown fields |
 | `replication::Context` is also used by hints, receipts and admission | It belongs in a module of its own |
 | `Node::handle_timeout`, `join_room`, `leave_room` and `fetch_history` ignore `now` | Removing it changes the public API |
 | `scenario generate --topology` loads a workload that it discards, and fails if the file is missing | Documented |
 | Four test and benchmark targets each define `wait_until` | Sharing it needs a crate for test support |
 
-Of 77 pairs of places with six similar lines, 71 matched only in shape, mostly lists of constants and fields.
+Of 89 pairs of places with six similar lines, 85 matched only in shape, mostly lists of constants and fields.

@@ -17,6 +17,8 @@ pub const MAX_REDUNDANCY: usize = 4;
 pub struct Federation {
     rooms: Vec<Vec<ServerId>>,
     pub(crate) tree_count: usize,
+    /// A second copy can lower the delay where links have spare capacity. The default is 1, because on shared modems the
+    /// added traffic raises it. Raise it only for links with their own transmitters. See `journal/baseline.md`.
     pub(crate) redundancy: usize,
     pub(crate) digest: u32,
     /// Chooses the parent with the fastest empty path. It gains nothing and overloads thin links, so it is off; turn it

@@ -49,7 +49,8 @@ pub struct SimulatorOptions {
     pub seed: u64,
     pub tree_count: usize,
     pub redundancy: usize,
-    /// Sends UTF-8 without the text codec, to measure the codec's gain or to save its CPU time.
+    /// Sends UTF-8, which saves the text codec's CPU time. It is off because text is then about four times as long; turn
+    /// it on to measure the codec's gain, or where a run does not depend on sizes. See `journal/text-model.md`.
     pub raw_text: bool,
     /// See [`thicket_core::Federation::ignores_load`].
     pub ignores_load: bool,
