@@ -68,8 +68,7 @@ satisfies both counts wherever the node has a second link; see [repair.md](repai
 | `operator_input` | 219,308 | | |
 
 Before that, the property test of host logs found three panics in `cluster merge`: a link index out of range, a node that is not
-an end of its link, and an overflow from a huge `time_scale`. Records are now checked against the scenario, except for the link
-indexes inside a node's final status, which the sample does not have either.
+an end of its link, and an overflow from a huge `time_scale`. Records are now checked against the scenario.
 
 ## The 23 failures in 74,000 seeds
 
@@ -114,6 +113,13 @@ We took the remaining failures for one class, a hub's late `Want`. Five traces s
 | 200367 | The hub's full receive queue dropped three fragments | The check: the link had lost frames |
 | 200799 | The receiver had not sealed its log, and so held other origins | The check: promise 3 requires that |
 | 300712 | A peer's half-duplex frame arrived more than 90 s after its offer | The check counts from its arrival |
+
+The next 40,000 seeds showed two more:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 338025 | A half-duplex link kept a queue of 16 s in a shared transmitter. The peer on another, full-duplex link took that for a slow link and paused | An acknowledgement's reported delay includes the bound of that queue |
+| 335759 | One frame brought a message and an invitation, whose join made the receiver ask again for earlier silence | The check had judged the frame before its room change |
 
 Of the nine scripted tests in `healthy_path.rs`, six fail on the old protocol and checker. The three that pass there, for
 the hub, the throttle and the transmit queue, guard the new code but are not shown to detect the original causes.

@@ -1,5 +1,6 @@
 //! Tells the peer which part of a round trip passed at this node, so that it does not take that part for a slow link.
 
+use super::path::PathEstimate;
 use crate::time::Instant;
 use crate::wire::frame::AcknowledgementDelay;
 
@@ -7,6 +8,8 @@ use crate::wire::frame::AcknowledgementDelay;
 pub const MIN_REPORTED_DELAY_S: f64 = 2.0;
 /// A shorter possible wait for the shared modem is reported as part of the delay, and so does not slow the peer down.
 const MIN_RECEIVE_QUEUE_S: f64 = 5.0;
+/// The most that is reported for the shared modem's transmit queue, whose upper bound grows while the modem is busy.
+const MAX_TRANSMIT_WAIT_S: f64 = 30.0;
 
 #[derive(Default)]
 pub struct DelayReporter {
@@ -27,10 +30,13 @@ impl DelayReporter {
     }
 
     /// Returns the report for a frame that is built at `now`. It `is_answer` if the peer is waiting for it.
-    pub fn build_report(&self, now: Instant, is_answer: bool) -> AcknowledgementDelay {
+    pub fn build_report(&self, path: &PathEstimate, now: Instant, is_answer: bool) -> AcknowledgementDelay {
+        // The peer of a half-duplex link estimates that wait itself.
+        let transmit_wait_s = if path.is_half_duplex() { 0.0 } else { path.transmit_queue.max_wait_s };
         let has_receive_queue = self.receive_wait_s >= MIN_RECEIVE_QUEUE_S;
-        let delay_s =
-            now.get_seconds_since(self.advanced_at) + if has_receive_queue { 0.0 } else { self.receive_wait_s };
+        let delay_s = now.get_seconds_since(self.advanced_at)
+            + transmit_wait_s.min(MAX_TRANSMIT_WAIT_S)
+            + if has_receive_queue { 0.0 } else { self.receive_wait_s };
         if (is_answer || now < self.reporting_until) && (has_receive_queue || delay_s >= MIN_REPORTED_DELAY_S) {
             AcknowledgementDelay { seconds: delay_s as u8, has_receive_queue }
         } else {

@@ -189,6 +189,17 @@ impl DelayTracer {
         trace.holders.insert(arrival.to, (holder, false));
     }
 
+    /// Records that `node` showed a directory record, which can be in the frame that has just brought a message.
+    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize) {
+        for trace in self.traces.values_mut() {
+            if let Some((holder, _)) = trace.holders.get_mut(&node)
+                && trace.sent_us + holder.path_delay.get_total_us() == now_us
+            {
+                holder.ordered_replicas = 0;
+            }
+        }
+    }
+
     pub(super) fn record_delivery(&mut self, now_us: u64, id: MessageId, node: usize) -> Option<HealthyDelivery> {
         let trace = self.traces.get_mut(&id)?;
         let (holder, is_shown) = trace.holders.get_mut(&node).filter(|(_, is_shown)| !is_shown)?;

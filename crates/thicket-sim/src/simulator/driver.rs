@@ -224,6 +224,9 @@ impl Simulator<'_> {
         match event {
             Event::Shown(message, _) if message.kind == MessageKind::Directory => {
                 self.healthy_paths.record_room_change(self.now_us, node);
+                if self.now_us < self.healthy_paths.end_us {
+                    self.delays.record_room_change(self.now_us, node);
+                }
             }
             // The history has only the scenario's rooms. `fuzz::rooms` checks those created at run time.
             Event::Shown(message, _) | Event::Held(message) if message.room.is_created() => {}

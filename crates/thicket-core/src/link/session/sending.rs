@@ -67,7 +67,8 @@ impl Session {
         // Both fields start with the values that have the longest codes, and are set when the frame is finished.
         let reorder_count = (number - self.sent.get_first_unexposed()) as u32;
         let mut header = FrameHeader { requests_acknowledgement: true, reorder_count, ..FrameHeader::default() };
-        header.acknowledgement_delay = self.delay_reporter.build_report(now, self.acknowledge_at != Instant::NEVER);
+        header.acknowledgement_delay =
+            self.delay_reporter.build_report(path, now, self.acknowledge_at != Instant::NEVER);
         let acknowledgement = self.window.write_acknowledgement(&mut header);
         let mut body = BitWriter::with_capacity(limit_bytes);
         header.encode(&mut body);
