@@ -11,7 +11,7 @@ The default load lasts 240 s. Six servers run at ten times real speed behind the
 up to 4 s latency, 40% jitter and 3% loss. Twelve clients write in two configured rooms, an open room, an invite-only
 room and two direct rooms. They retry and repeat keys, and send 15 times faster for part of the run. Up to two faults
 overlap: SIGKILL, a crash loop, SIGSTOP, cuts, a wipe, and a restored backup. A seed fixes the choices but not the
-timing. Each run first shows that its ten checks detect 17 defects inserted into a correct record.
+timing. Each run first shows that its 12 checks detect 18 defects inserted into a correct record.
 
 ## Promises and results
 
@@ -29,8 +29,8 @@ timing. Each run first shows that its ten checks detect 17 defects inserted into
 | Line rates and budgets, also in a crash loop | `check_budgets` | Held, with a tolerance of 1 s of protocol time |
 | Servers converge and do not crash | `check_status` | Held |
 
-Not audited: crossings, since frames are encrypted; the healthy-path bound; overload and the order of shedding; the
-accuracy of `catching_up`; retention; joining and leaving under load; the Matrix API; and power loss, since SIGKILL keeps
+Not audited: crossings, since frames are encrypted; the healthy-path bound; overload and the order of shedding;
+`catching_up` before a server's last disk loss or in a long partition; delivery queries; retention; joining and leaving under load; the Matrix API; and power loss, since SIGKILL keeps
 unsynced writes.
 
 | Seed | Load | Faults | Acknowledged | Out of order | Keys that gave a second message |
@@ -111,3 +111,45 @@ Three more defects were found by reading the same path:
 - A record applied while its room's subscription was being updated lost its mark, so the node could miss a join or a leave.
 
 Seeds 7, 8 and 9 are clean at 36867d1, in one run each.
+
+## The audit of 06a91f9
+
+| Finding | State |
+|---|---|
+| A scoped request that started in a gap was never answered, so the requester held the origin's later messages | Fixed in 770caa2. With that commit reverted, `scoped_request_that_starts_in_gap_is_answered` fails: the message is not shown in 2.8 hours |
+| A peer could cause unbounded scopes and failure notices | Fixed in 770caa2. The limits have no test |
+| A wiped or restored server answered `catching_up=false` while it lacked history, in 3 of 3 runs | Fixed in 06a91f9, except for the next row |
+| The flag clears after 600 s without history, even if the server knows that messages are missing | Found at 06a91f9; see below |
+
+Each seed ran once with `--load-seconds 70`, five at a time. All 12 checks passed in all ten runs. No send was refused as `busy`.
+
+| Seed | 7 | 101 | 102 | 103 | 104 | 105 | 106 | 107 | 108 | 109 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Acknowledged | 2,019 | 1,926 | 1,838 | 2,054 | 2,071 | 1,808 | 2,015 | 1,983 | 2,232 | 1,834 |
+| Destroyed with every copy | 6 | 0 | 1 | 2 | 3 | 1 | 0 | 86 | 0 | 3 |
+| Real seconds to converge | 152 | 58 | 116 | 139 | 53 | 35 | 29 | 156 | 25 | 167 |
+
+**The flag clears.** On the protocol's clock it cleared at most 70 s after the server's last message. That was 220 to 710 s after
+a disk loss in runs that destroyed nothing, and up to 2,000 s otherwise. On seed 108 a server without a fault kept it for the whole load.
+
+**It can clear too early.** The timeout of 600 s is shorter than the gap search, and than a partition. On seeds 102 and 103 a server
+cleared it before it showed 19 and 6 messages that were older than its disk loss. `check_catch_up` passed, since it requires only the
+messages that the server had shown before. In the simulator, take a chain of six servers at 1,200 bps with 60 messages, cut link 3 for
+two hours, and wipe node 4. It reports `is_catching_up=false` with `missing_count=15` and 41 timeline entries, until the cut ends.
+
+A smaller observation: relays fetched a message that the wiped origin already had back, and did not if the origin had restarted.
+The likely cause is a `Seek` that is not narrowed. It costs airtime only.
+
+### Changed tests since 9723eae
+
+| Change | As strict as the promise? |
+|---|---|
+| Tree changes are observed exactly | Yes: it is the stated definition. A needless move still exempts its own delay |
+| A predecessor sent between the send and the delivery exempts the timeline | As documented, but broader than its reason: a send on any link counts, even if the receiver has that predecessor |
+| A missing lineage record exempts the timeline | Yes, since order requires it. No check bounds the record's own delay. **Too loose** for other records: a message that follows one is exempt even if the record has arrived |
+| A first copy outside any single tree is checked on arrival | Yes above a redundancy of 1. **Too loose** at 1, where the check grants it and the guarantee does not |
+| A frame that waits for a half-duplex peer counts as queued | Yes. The link model supplies the time, and the bound states it |
+| a2f6839: client tests wait until no server is catching up | Yes. No assertion changed, and the hold after a start is documented. No real client now tests that period |
+| a2f6839: `room_recovery.rs` accepts any delivery of the join | **No.** It now requires `InOrder` after the short cut, and `Recovered` after the long one |
+| 793cdab: the graft test cuts its link 200 s later | It matches the protocol's rule of 3 minutes, but changed a failing test's timing and dropped the case. The old timing sends 3 messages, and should be a second case with that limit |
+| The idle check, `FuzzMode::Healthy`, the parser targets | Stricter, or additions |

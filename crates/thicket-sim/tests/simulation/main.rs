@@ -13,6 +13,7 @@ mod overload;
 mod repair;
 mod room_recovery;
 mod scale;
+mod scoped_requests;
 mod shared_modems;
 mod support;
 mod tree_reports;

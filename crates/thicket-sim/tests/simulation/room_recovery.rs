@@ -24,7 +24,8 @@ fn send_change(simulator: &mut Simulator, node: u16, known_records: &[Message], 
 
 #[test]
 fn wiped_server_shows_its_own_join_before_the_messages_of_a_private_room() {
-    for cut_duration_s in [1.0, 3600.0] {
+    // After the long cut the join follows a newer message of its origin.
+    for (cut_duration_s, join_delivery) in [(1.0, Delivery::InOrder), (3600.0, Delivery::Recovered)] {
         let (mut scenario, wipe_time_s) = (build_chain(3, 1200), START_S + 1200.0);
         // The join is behind a backlog in the server's own log, so that the other logs return first.
         scenario.add_load(START_S..START_S + 200.0, 1.0, 2..3);
@@ -55,9 +56,7 @@ fn wiped_server_shows_its_own_join_before_the_messages_of_a_private_room() {
         let timeline = simulator.get_disk(2).contents.get_timeline();
         let find_index = |id| timeline.iter().position(|entry| *entry == TimelineEntry::Message(id, Delivery::InOrder));
         let first_text_index = text_ids.into_iter().map(find_index).min().flatten();
-        // After the long cut the join follows a newer message of its origin, so it is `Delivery::Recovered`.
-        let join_index =
-            timeline.iter().position(|entry| matches!(entry, TimelineEntry::Message(id, _) if *id == join_id));
+        let join_index = timeline.iter().position(|entry| *entry == TimelineEntry::Message(join_id, join_delivery));
         assert!(
             join_index.is_some() && join_index < first_text_index,
             "cut_duration_s={cut_duration_s} join_index={join_index:?} first_text_index={first_text_index:?}"
