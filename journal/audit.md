@@ -153,3 +153,7 @@ The likely cause is a `Seek` that is not narrowed. It costs airtime only.
 | a2f6839: `room_recovery.rs` accepts any delivery of the join | **No.** It now requires `InOrder` after the short cut, and `Recovered` after the long one |
 | 793cdab: the graft test cuts its link 200 s later | It matches the protocol's rule of 3 minutes, but changed a failing test's timing and dropped the case. The old timing sends 3 messages, and should be a second case with that limit |
 | The idle check, `FuzzMode::Healthy`, the parser targets | Stricter, or additions |
+| d1e2ccd: unacknowledged control records extend the settling time | **Too loose.** The promise was narrowed after a failure. The node reports the condition itself and the extension has no limit, so a stalled control stream exempts itself |
+| d1e2ccd: a hop during which a full queue dropped a frame is not healthy | Yes: the link lost a frame, by the link model's count |
+| d1e2ccd: a server that holds other origins is checked on arrival | Yes, by promise 3. This check does not bound the hold |
+| d1e2ccd: a half-duplex peer's frames count from their arrival | Yes |
