@@ -36,6 +36,12 @@ callers.
 | `Appraisal` and `hold_election` were everyday words | `ParentEstimate` and `run_election` |
 | The access version, the unread counts and the handshake's resolver were tuples | Structs with named fields |
 | `raw_text` and `redundancy` did not say why they are off, or name their journal entries | Comments |
+| `Engine::run_tick` ran the periodic work of the links, the trees, the logs and replication | `engine/tick.rs`, with one function for each |
+| `replication/scheduler.rs` also held the queues, and passed the kind of a scan as a bare boolean | `send_queues.rs` and `ScanKind` |
+| `replication::Context` was also used by hints, receipts and admission | `context.rs` |
+| The healthy-path checker also tracked the changes of the trees | `tree_history.rs` |
+| `ticket` was a metaphor, `rebalance` had no noun, and `observe_node` was vague | `position`, `rebalance_trees` and `record_tree_changes` |
+| Three callers summed the same two timeouts | `get_acknowledgement_timeout_s` |
 
 No public item was without a caller, and no switch was dead.
 
@@ -65,10 +71,7 @@ in the simulator (`--nodes 30 --rate 0.5 --duration-s 1800`, seed 1). `history.j
 | `tree/advertising.rs` has a bare threshold for each field | Each stands beside its field's name, in a function that names the purpose |
 | The 160 bits of a typical message are a constant in both `link` and `tree` | One decides whether a frame is full, the other is part of the delay model, and each can be tuned alone |
 | The healthy-path checker repeats the pacing share, the frame gap and the yield margin of the core | A checker that imported them would follow a wrong change of the protocol |
-| `Engine::run_tick` runs the periodic work of the links, the trees, the logs and replication | One function for each |
-| `ticket` is a metaphor for a position in the control stream, and `Forest::rebalance` has no noun | Rename them together with their uses in `replication` and `engine` |
 | The server's configuration and the scenario each list a link's fields | They are two file formats with their own extra fields, and serde cannot flatten a struct while it rejects unknown fields |
-| `replication::Context` is also used by hints, receipts and admission | It belongs in a module of its own |
 | `Node::handle_timeout`, `join_room`, `leave_room` and `fetch_history` ignore `now` | Removing it changes the public API |
 | `scenario generate --topology` loads a workload that it discards, and fails if the file is missing | Documented |
 | Four test and benchmark targets each define `wait_until` | Sharing it needs a crate for test support |

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use crate::context::Context;
 use crate::log::{LogIndex, Logs};
 use crate::message::LinkId;
-use crate::replication::Context;
 use crate::time::Instant;
 
 /// A node is catching up from when its suppliers owe more than the first number of answers, until they owe the second.

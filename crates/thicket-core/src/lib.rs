@@ -4,6 +4,7 @@ mod admission;
 mod bit_set;
 mod catch_up;
 mod config;
+mod context;
 pub mod directory;
 mod engine;
 mod event;

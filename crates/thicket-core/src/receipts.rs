@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::context::Context;
 use crate::message::{LinkId, MessageId, RoomId, ServerId};
-use crate::replication::Context;
 use crate::time::Instant;
 use crate::wire::control::Record;
 use crate::wire::receipt::ReceiptRecord;

@@ -3,7 +3,8 @@
 //! The node cannot tell what its disk has lost, and a supplier reports the length of only a long backlog. So recovery
 //! ends when the node's requests have been received and no history has arrived for a while.
 
-use crate::replication::{Context, Replicator};
+use crate::context::Context;
+use crate::replication::Replicator;
 use crate::time::Instant;
 
 /// Recovery ends after this time without history, plus a multiple of the slowest parent's response timeout.
@@ -16,8 +17,8 @@ const INCOMPLETE_TIMEOUT_S: f64 = 600.0;
 pub struct StartRecovery {
     is_finished: bool,
     active_at: Instant,
-    /// The number of logs and of history messages at the last update.
-    progress: (usize, u64),
+    /// The number of logs plus that of history messages, at the last update.
+    received_count: u64,
 }
 
 impl StartRecovery {
@@ -30,11 +31,11 @@ impl StartRecovery {
         if self.is_finished {
             return;
         }
-        let progress = (context.logs.count_logs(), replicator.history_count);
+        let received_count = context.logs.count_logs() as u64 + replicator.history_count;
         let is_waiting = !is_connected
             || context.logs.is_recovering_membership()
             || replicator.has_unacknowledged_requests(context.links);
-        if std::mem::replace(&mut self.progress, progress) != progress || is_waiting {
+        if std::mem::replace(&mut self.received_count, received_count) != received_count || is_waiting {
             self.active_at = context.now;
         }
         let parents = context.links.get_active().iter().filter(|&&link| context.forest.is_parent(link));

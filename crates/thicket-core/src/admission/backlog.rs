@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use crate::context::Context;
 use crate::log::{LogIndex, Logs};
 use crate::message::{Draft, Message, MessageKind, Priority};
-use crate::replication::{Context, Replicator};
+use crate::replication::Replicator;
 use crate::storage::Store;
 
 /// A normal message is accepted while the backlog plus its user's part of it is below this, so one user can fill half.

@@ -12,11 +12,12 @@ use pricing::{MIN_PRICE_S, Prices};
 use rate_limit::RateLimiter;
 use signal::Signal;
 
+use crate::context::Context;
 use crate::event::{BusyReason, SendError};
 use crate::federation::Federation;
 use crate::log::Logs;
 use crate::message::{Draft, LinkId, MessageKind};
-use crate::replication::{Context, Replicator};
+use crate::replication::Replicator;
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::congestion::LevelChanges;

@@ -6,9 +6,10 @@
 
 use smallvec::SmallVec;
 
+use crate::context::Context;
 use crate::link_map::LinkMap;
 use crate::message::{LinkId, ServerId};
-use crate::replication::{Context, Replicator};
+use crate::replication::Replicator;
 use crate::time::Instant;
 use crate::wire::congestion::{LEVEL_COUNT, LevelChanges};
 use crate::wire::control::Record;
@@ -83,8 +84,8 @@ struct Exchange {
     next_record_at: Instant,
     /// The levels of servers are paced separately, so that hundreds of them do not delay the other keys.
     next_servers_at: Instant,
-    /// The ticket of the last record.
-    ticket: u64,
+    /// The stream position of the last record.
+    position: u64,
 }
 
 /// With T trees, key t is the delay from the root of tree t to the receiver, key T + t is the delay from the sender to
@@ -170,7 +171,7 @@ impl Signal {
         for index in 0..context.links.get_active().len() {
             let link = context.links.get_active()[index];
             let exchange = self.exchanges.entry(link).or_default();
-            let is_due = context.now >= exchange.next_record_at && context.links.is_processed(link, exchange.ticket);
+            let is_due = context.now >= exchange.next_record_at && context.links.is_processed(link, exchange.position);
             // Every second that the news of a spreading overload takes adds more than a second to the queues.
             let is_pressing = self.share_level > exchange.sent.get_level(share_key) + 1
                 && context.forest.get_child_rooms(SIGNAL_TREE, link).is_some();
@@ -247,7 +248,7 @@ impl Signal {
         if !changes.is_empty() {
             changes.iter().for_each(|&(key, level)| exchange.sent.set_level(key as usize, level));
             exchange.next_record_at = get_next_time(path_count);
-            exchange.ticket = context.links.enqueue_record(link, Record::Congestion(changes));
+            exchange.position = context.links.enqueue_record(link, Record::Congestion(changes));
         }
     }
 }

@@ -3,6 +3,7 @@
 mod prefetch;
 mod receiving;
 mod status;
+mod tick;
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use rand_chacha::ChaCha12Rng;
 use crate::admission::Admission;
 use crate::catch_up::CatchUp;
 use crate::config::Config;
+use crate::context::Context;
 use crate::event::{Event, SendError};
 use crate::failure_notices::FailureNotices;
 use crate::hints::Hints;
@@ -20,18 +22,13 @@ use crate::log::Logs;
 use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, RoomId};
 use crate::node::Transmit;
 use crate::receipts::ReceiptQueries;
-use crate::replication::{Context, Replicator};
+use crate::replication::Replicator;
 use crate::start_recovery::StartRecovery;
 use crate::storage::{StorageError, Store};
 use crate::time::Instant;
 use crate::trace::trace_link_event;
 use crate::tree::Forest;
 
-const TICK_INTERVAL_S: f64 = 10.0;
-/// How often the suppliers are asked for the answers that they have deferred.
-const AUDIT_INTERVAL_S: f64 = 300.0;
-/// How often the node compacts its coverage, and sends the barriers that let it forget what its peers hold.
-const COMPACTION_INTERVAL_S: f64 = 3600.0;
 /// For this long after a start or a message, a dead link is dialled often.
 const TRAFFIC_TIMEOUT_S: f64 = 300.0;
 /// Before it seals its log, a node waits for a silent neighbour's `Ready` for this many dial intervals.
@@ -226,57 +223,6 @@ impl Engine {
         now.get_seconds_since(self.forest.get_traffic_time().unwrap_or(self.started_at)) < TRAFFIC_TIMEOUT_S
             || self.admission.backlog.count_messages() > 0
             || self.forest.is_in_minority() && self.forest.get_traffic_time().is_some()
-    }
-
-    fn run_tick(&mut self, now: Instant, store: &mut Store) {
-        self.forest.prefetch_estimates();
-        self.next_tick_at = now.add_seconds(TICK_INTERVAL_S * self.rng.random_range(0.5..1.5));
-        for link in self.links.take_released_links() {
-            self.end_session(now, link);
-        }
-        self.links.select_peers(now, self.forest.is_in_minority(), &mut self.rng);
-        let (has_traffic, mut is_connected) = (self.has_traffic(now), false);
-        for link in self.links.get_active().to_vec() {
-            self.links[link].set_traffic_time(self.forest.get_traffic_time().filter(|_| self.forest.is_parent(link)));
-            if has_traffic {
-                self.links[link].expedite_dial(now);
-            }
-            is_connected |= self.links.is_responsive(link) && self.forest.has_neighbor(link);
-        }
-        if let Some(parent_move) =
-            self.forest.rebalance(now, &mut self.links, |link| self.replicator.get_queue_delay_s(now, link))
-        {
-            let (replicator, mut context) = self.split_context(now, store);
-            replicator.prepare_move(&mut context, parent_move);
-        }
-        let (Services { catch_up, .. }, mut context) = self.split_services(now, store);
-        catch_up.update_progress(&mut context);
-        self.update_trees(now, store);
-        self.logs.advance_membership_recovery(store);
-        self.logs.age_logs(now);
-        self.logs.close_retired_gaps(now, store, is_connected);
-        if self.logs.is_sealed()
-            && let Some(message) = self.logs.maintain_lineage(now, store, is_connected)
-        {
-            self.publish_message(now, store, &message);
-        }
-        let is_audit_due = now >= self.next_audit_at;
-        let (Services { replicator, start_recovery, .. }, mut context) = self.split_services(now, store);
-        start_recovery.update_progress(&context, replicator, is_connected);
-        replicator.advance_searches(&mut context);
-        replicator.expire_detours(&mut context);
-        if is_audit_due {
-            replicator.request_deferred_answers(&mut context);
-            replicator.review_scopes(&mut context);
-            self.next_audit_at = now.add_seconds(AUDIT_INTERVAL_S);
-        }
-        if now >= self.next_compaction_at {
-            self.next_compaction_at = now.add_seconds(COMPACTION_INTERVAL_S * self.rng.random_range(0.5..1.5));
-            let (replicator, mut context) = self.split_context(now, store);
-            replicator.release_settled_logs(&mut context);
-            self.replicator.send_barriers(&mut self.links, &self.logs);
-            self.logs.compact_coverage();
-        }
     }
 
     pub fn poll_transmit(&mut self, now: Instant, store: &mut Store, minute: u32) -> Option<Transmit> {

@@ -10,11 +10,12 @@ use std::collections::VecDeque;
 use allowance::Allowance;
 
 use crate::config::Config;
+use crate::context::Context;
 use crate::event::Event;
 use crate::link::FrameBuilder;
 use crate::message::{Hint, HintKind, LinkId, RoomId};
 use crate::prefetch::prefetch_value;
-use crate::replication::{Context, Replicator, encode_room, resolve_room};
+use crate::replication::{Replicator, encode_room, resolve_room};
 use crate::status::BitClass;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, DecodeResult};

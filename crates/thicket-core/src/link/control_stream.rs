@@ -54,7 +54,7 @@ impl ControlSender {
     }
 
     /// A request for a log that the peer named overtakes announcements, so that a new child's messages do not wait
-    /// until it has the name of every log. An overtaken record's ticket becomes due early, so it may only pace.
+    /// until it has the name of every log. An overtaken record's position is then too low, so it may only pace.
     fn find_insertion_index(&self, record: &Record) -> usize {
         let Record::Log(LogRecord::Want { .. } | LogRecord::Open { log: LogName { is_own: false, .. }, .. }) = record
         else {

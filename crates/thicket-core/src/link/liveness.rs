@@ -104,7 +104,7 @@ impl Liveness {
     }
 
     fn get_verdict_time(&self, path: &PathEstimate, series: &Series) -> Instant {
-        let timeout_s = path.get_response_timeout_s() + path.get_peer_excess_s();
+        let timeout_s = path.get_acknowledgement_timeout_s();
         // A peer that is still heard is more likely behind a queue than behind a one-way cut.
         let is_heard = series.requested_at.get_seconds_since(self.last_received_at) < timeout_s;
         let may_be_queued = is_heard && path.peer_modem.is_some() || path.had_peer_queue(series.requested_at);
@@ -131,7 +131,7 @@ impl Liveness {
             }
         });
         series.request_count += 1;
-        let timeout_s = path.get_response_timeout_s() + path.get_peer_excess_s();
+        let timeout_s = path.get_acknowledgement_timeout_s();
         let interval_s = if let Some(length) = self.max_length.filter(|&length| series.request_count <= length) {
             if series.request_count < length {
                 path.get_probe_interval_s()

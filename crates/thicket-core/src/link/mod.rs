@@ -89,14 +89,14 @@ impl Links {
         &self.active
     }
 
-    /// Appends `record` to the control stream of `link`, and returns its ticket for [`Self::is_processed`].
+    /// Appends `record` to the control stream of `link`, and returns its position for [`Self::is_processed`].
     pub fn enqueue_record(&mut self, link: LinkId, record: Record) -> u64 {
         self[link].session.as_mut().map_or(0, |session| session.control.enqueue_record(record))
     }
 
-    /// Returns whether the peer has acknowledged the record with `ticket` and all before it.
-    pub fn is_processed(&self, link: LinkId, ticket: u64) -> bool {
-        self[link].session.as_ref().is_some_and(|session| session.control.get_acknowledged_count() >= ticket)
+    /// Returns whether the peer has acknowledged the record with `position` and all before it.
+    pub fn is_processed(&self, link: LinkId, position: u64) -> bool {
+        self[link].session.as_ref().is_some_and(|session| session.control.get_acknowledged_count() >= position)
     }
 
     pub fn is_responsive(&self, link: LinkId) -> bool {

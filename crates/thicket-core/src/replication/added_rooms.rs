@@ -6,9 +6,10 @@
 
 use std::sync::Arc;
 
-use super::scheduler::LaneKey;
+use super::Replicator;
+use super::send_queues::LaneKey;
 use super::supply::MAX_DEFERRED_SILENCE;
-use super::{Context, Replicator};
+use crate::context::Context;
 use crate::message::{LinkId, RoomId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;

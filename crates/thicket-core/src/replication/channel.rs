@@ -27,15 +27,15 @@ pub struct Lane {
     pub incoming: Option<Flow>,
     /// The sequence numbers that this node has requested and that the peer has not answered.
     pub requested: RangeSet,
-    /// The ticket of this node's last `Cancel` or `Expired`.
-    pub cancel_ticket: u64,
+    /// The stream position of this node's last `Cancel` or `Expired`.
+    pub cancel_position: u64,
     /// The flow on which the peer requests the log from this node.
     pub outgoing: Option<Flow>,
     /// The sequence numbers that the peer has requested and that this node has not answered.
     pub pending: RangeSet,
     /// The parts of `pending` that the peer has requested for only some servers.
     pub scopes: Vec<PendingScope>,
-    /// Whether the lane is in the peer's catch-up queue, and in its repair queue.
+    /// Whether the lane is in the peer's queue for each `ScanKind`.
     pub is_scheduled: [bool; 2],
 }
 
@@ -97,7 +97,7 @@ impl Channel {
     /// message from elsewhere and send it to each other.
     pub fn get_open_outgoing(&self, links: &Links, replica: usize) -> Option<Flow> {
         let lane = &self.lanes[replica];
-        lane.outgoing.filter(|_| lane.incoming.is_none() && links.is_processed(self.link, lane.cancel_ticket))
+        lane.outgoing.filter(|_| lane.incoming.is_none() && links.is_processed(self.link, lane.cancel_position))
     }
 
     /// Returns the flow on which this node may send message `sequence`, if the peer has asked for it.
@@ -131,7 +131,7 @@ impl Channel {
     /// Returns whether neither end has a request or a search, and nothing is kept to prevent a second crossing.
     pub fn is_unused(&self, links: &Links) -> bool {
         let is_closed = |lane: &Lane| {
-            lane.incoming.is_none() && lane.outgoing.is_none() && links.is_processed(self.link, lane.cancel_ticket)
+            lane.incoming.is_none() && lane.outgoing.is_none() && links.is_processed(self.link, lane.cancel_position)
         };
         self.lanes.iter().all(|lane| is_closed(lane) && !lane.is_scheduled.contains(&true))
             && self.peer_holds.is_empty()

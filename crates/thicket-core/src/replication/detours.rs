@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use super::scheduler::LaneKey;
-use super::{Context, Replicator};
+use super::Replicator;
+use super::send_queues::{LaneKey, ScanKind};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::RangeSet;
@@ -85,7 +86,12 @@ impl Replicator {
             if let Some(search) = channel.search.as_mut().filter(|search| !search.peer_seeks.contains(sequence)) {
                 search.peer_fetches.remove(sequence..sequence + 1);
             }
-            self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica: 0 }, true);
+            self.peers.get_mut(link).queues.schedule_lane(
+                context,
+                channel,
+                LaneKey { log, replica: 0 },
+                ScanKind::Repair,
+            );
         }
     }
 }

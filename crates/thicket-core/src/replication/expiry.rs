@@ -1,7 +1,8 @@
 //! Tells requesters about deleted text before any answer skips it, so that expiry is never silent.
 
-use super::scheduler::LaneKey;
-use super::{Context, Replicator};
+use super::Replicator;
+use super::send_queues::LaneKey;
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::wire::control::LogRecord;
 
@@ -16,11 +17,11 @@ impl Replicator {
             let is_affected = pending.chain(unresolved).any(|sequences| sequences.start < end);
             let Some(name) = channel.name.filter(|_| is_affected) else { continue };
             channel.shared_expiry = end;
-            let ticket = context.send_record(channel.link, LogRecord::Expired { log: name, end });
+            let position = context.send_record(channel.link, LogRecord::Expired { log: name, end });
             // The lanes stay closed until the record is acknowledged, as they do after a `Cancel`.
             for (replica, lane) in channel.lanes.iter_mut().enumerate() {
-                lane.cancel_ticket = ticket;
-                peer.cancelled_lanes.push_back((ticket, LaneKey { log, replica }));
+                lane.cancel_position = position;
+                peer.cancelled_lanes.push_back((position, LaneKey { log, replica }));
             }
         }
     }

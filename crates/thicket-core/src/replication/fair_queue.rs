@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::scheduler::LaneKey;
+use super::send_queues::LaneKey;
 use crate::message::Message;
 use crate::prefetch::prefetch_front;
 use crate::time::Instant;

@@ -6,7 +6,8 @@
 
 use sha2::{Digest, Sha256};
 
-use super::{Context, Peer, Replicator};
+use super::{Peer, Replicator};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::tree::Move;

@@ -22,6 +22,7 @@ mod release;
 mod requests;
 mod scheduler;
 mod scopes;
+mod send_queues;
 mod sending;
 mod supply;
 mod transfers;
@@ -34,49 +35,20 @@ use compression::{Compressor, Decompressor};
 use reassembly::Reassembler;
 pub use receiving::resolve_room;
 use rustc_hash::FxHashMap;
-use scheduler::{LaneKey, SendQueues};
+use send_queues::{LaneKey, SendQueues};
 use sending::SentData;
 pub use sending::encode_room;
 use transfers::Transfers;
 
 use crate::bit_set::BitSet;
-use crate::config::Config;
+use crate::context::Context;
 use crate::link::Links;
 use crate::log::{LogIndex, Logs};
 use crate::message::LinkId;
 use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
-use crate::storage::Store;
-use crate::time::Instant;
 use crate::tree::Forest;
 use crate::wire::control::{LogRecord, Record};
-
-/// The other parts of the node, as replication uses them.
-pub struct Context<'a> {
-    pub now: Instant,
-    pub config: &'a Config,
-    pub links: &'a mut Links,
-    pub logs: &'a mut Logs,
-    pub forest: &'a mut Forest,
-    pub store: &'a mut Store,
-}
-
-impl Context<'_> {
-    fn send_record(&mut self, link: LinkId, record: LogRecord) -> u64 {
-        self.links.enqueue_record(link, Record::Log(record))
-    }
-
-    /// Iterates over the logs that travel on any tree in the bit set `trees`.
-    fn list_tree_logs(&self, trees: u32) -> impl Iterator<Item = LogIndex> {
-        let redundancy = self.config.federation.redundancy;
-        (0..self.logs.count_logs())
-            .filter(move |&log| (0..redundancy).any(|replica| trees >> self.get_tree(log, replica) & 1 == 1))
-    }
-
-    fn get_tree(&self, log: LogIndex, replica: usize) -> usize {
-        self.config.federation.get_tree(self.logs[log].id.origin, replica)
-    }
-}
 
 /// The state of one session that is not specific to a log.
 #[derive(Default)]
@@ -90,8 +62,8 @@ struct Peer {
     /// The logs whose channel `release` has dropped.
     released_logs: BitSet<1>,
     is_ready: bool,
-    /// The ticket of this node's last `Want`.
-    want_ticket: u64,
+    /// The stream position of this node's last `Want`.
+    want_position: u64,
     awaits_barrier_echo: bool,
     compressor: Compressor,
     decompressor: Decompressor,
@@ -101,7 +73,7 @@ struct Peer {
     transfers: Transfers,
     /// The data sections of the unresolved frames, in ascending order of frame number.
     sent_data: VecDeque<SentData>,
-    /// The lanes that wait for the acknowledgement of a `Cancel`, with its ticket, in ascending order.
+    /// The lanes that wait for the acknowledgement of a `Cancel`, with its position, in ascending order.
     cancelled_lanes: VecDeque<(u64, LaneKey)>,
 }
 
@@ -194,7 +166,8 @@ impl Replicator {
 
     pub fn has_unacknowledged_requests(&self, links: &Links) -> bool {
         links.get_active().iter().any(|&link| {
-            let is_waiting = |peer: &Peer| !peer.sent_digests.is_empty() || !links.is_processed(link, peer.want_ticket);
+            let is_waiting =
+                |peer: &Peer| !peer.sent_digests.is_empty() || !links.is_processed(link, peer.want_position);
             links.is_responsive(link) && self.peers.0[link.0].as_deref().is_some_and(is_waiting)
         })
     }

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use super::Replicator;
 use super::compression::FlowTarget;
 use super::scopes::{MAX_SCOPE_LENGTH, MAX_SCOPE_SERVERS};
-use super::{Context, Replicator};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::{LinkId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};

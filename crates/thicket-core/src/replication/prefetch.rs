@@ -1,9 +1,10 @@
 //! What replication reads for each kind of event; see [`crate::prefetch`].
 
+use super::Replicator;
 use super::compression::FlowTarget;
-use super::scheduler::LaneKey;
+use super::send_queues::LaneKey;
 use super::sending::SentItem;
-use super::{Context, Replicator};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::prefetch::{prefetch_front, prefetch_value};

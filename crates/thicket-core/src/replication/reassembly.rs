@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use super::Replicator;
 use super::transfers::MAX_ACTIVE_TRANSFERS;
-use super::{Context, Replicator};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::{LinkId, MessageId};
 use crate::range_set::{OPEN_END, RangeSet};

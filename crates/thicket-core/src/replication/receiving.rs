@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::Replicator;
 use super::compression::FlowTarget;
-use super::scheduler::predates_link;
-use super::{Context, Replicator};
+use super::send_queues::predates_link;
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::{Draft, LinkId, Message, MessageId, MessageKind, RoomId};
 use crate::trace::trace_link_event;
@@ -24,7 +25,7 @@ impl Replicator {
         arrivals: &mut Vec<MessageId>,
     ) -> DecodeResult<()> {
         let path = &context.links[link].path;
-        let max_flight_s = path.get_response_timeout_s() + path.get_peer_excess_s();
+        let max_flight_s = path.get_acknowledgement_timeout_s();
         self.peers.get_mut(link).recent_arrivals.record_frame(context.now, max_flight_s);
         let Some(code) = ContextCode::decode(reader)? else { return Ok(()) };
         let frame_context = self.peers.get_mut(link).decompressor.decode_context(frame_number, code)?;

@@ -4,11 +4,12 @@
 //! node floods a `Seek` against the direction of the requests. Holders answer with the lazy announcement `Have`, and
 //! each message then moves toward the top by `Fetch`, from one holder at a time. From there it spreads as usual.
 
+use super::Replicator;
 use super::channel::Search;
 use super::compression::FlowTarget;
-use super::scheduler::LaneKey;
+use super::send_queues::{LaneKey, ScanKind};
 use super::supply::Answer;
-use super::{Context, Replicator};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::{OPEN_END, RangeSet};
@@ -72,7 +73,7 @@ impl Replicator {
         search.peer_fetches.union_with(sequences);
         search.fetch_flow = flow;
         let channel = self.channels.find_or_add(context, link, log);
-        self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica: 0 }, false);
+        self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica: 0 }, ScanKind::CatchUp);
     }
 
     pub(super) fn find_fetched_message(

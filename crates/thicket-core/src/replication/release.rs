@@ -5,8 +5,9 @@
 //! session's tables keep the log's name and flows, so each end decides alone, and a later request reuses them.
 
 use super::compression::FlowTarget;
-use super::scheduler::LaneKey;
-use super::{Context, Peer, Replicator};
+use super::send_queues::LaneKey;
+use super::{Peer, Replicator};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::wire::control::LogName;
 

@@ -3,8 +3,9 @@
 use super::channel::{Channel, Flow, Lane};
 use super::compression::FlowTarget;
 use super::needs::NeededSpan;
-use super::scheduler::{LaneKey, MAX_REPAIR_BACKLOG};
-use super::{Context, Peer, Replicator};
+use super::send_queues::{LaneKey, MAX_REPAIR_BACKLOG, ScanKind};
+use super::{Peer, Replicator};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::{LinkId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
@@ -21,8 +22,8 @@ impl Peer {
     pub(super) fn cancel_request(&mut self, context: &mut Context, link: LinkId, key: LaneKey, lane: &mut Lane) {
         let Some(flow) = lane.incoming.take() else { return };
         lane.requested = RangeSet::default();
-        lane.cancel_ticket = context.send_record(link, LogRecord::Cancel { flow: flow.index });
-        self.cancelled_lanes.push_back((lane.cancel_ticket, key));
+        lane.cancel_position = context.send_record(link, LogRecord::Cancel { flow: flow.index });
+        self.cancelled_lanes.push_back((lane.cancel_position, key));
     }
 }
 
@@ -135,7 +136,7 @@ impl Replicator {
                 }
                 awaits_cancel |= has_backlog
                     && context.links.is_responsive(link)
-                    && !context.links.is_processed(link, lane.cancel_ticket);
+                    && !context.links.is_processed(link, lane.cancel_position);
             }
             for &link in suppliers.iter().filter(|_| !awaits_cancel) {
                 self.request_needs(context, link, FlowTarget { log, replica, is_unfiltered });
@@ -152,7 +153,8 @@ impl Replicator {
         }
         let channel = self.channels.list_mut(target.log).iter().find(|channel| channel.link == link);
         // If the trees change faster than the link carries records, each change would queue a `Want` and a `Cancel`.
-        if channel.is_some_and(|channel| !context.links.is_processed(link, channel.lanes[target.replica].cancel_ticket))
+        if channel
+            .is_some_and(|channel| !context.links.is_processed(link, channel.lanes[target.replica].cancel_position))
         {
             return;
         }
@@ -200,7 +202,7 @@ impl Replicator {
             let lane = LaneKey { log: target.log, replica: target.replica };
             self.add_requested_scope(context, link, lane, missing.get_span(), servers);
         }
-        self.peers.get_mut(link).want_ticket =
+        self.peers.get_mut(link).want_position =
             context.send_record(link, LogRecord::Want { flow: flow.index, missing, servers: servers.to_vec() });
     }
 
@@ -312,7 +314,7 @@ impl Replicator {
         channel.peer_holds.union_with(&span.get_difference(missing));
         channel.lanes[replica].pending.union_with(&span);
         channel.lanes[replica].outgoing = Some(Flow { index, is_unfiltered });
-        self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica }, true);
+        self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica }, ScanKind::Repair);
         self.enqueue_recent_messages(context, link, LaneKey { log, replica });
         // The extent lets the requester report its progress.
         if last.end == OPEN_END && context.logs[log].state.known_end - last.start > MAX_REPAIR_BACKLOG {

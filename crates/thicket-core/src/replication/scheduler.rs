@@ -2,44 +2,24 @@
 //!
 //! An urgent message that overtakes messages of its origin leaves a hole in its lane, so they follow it as a repair.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::channel::{Channel, Flow, Lane};
-use super::fair_queue::{FairQueue, OriginShares};
+use super::Replicator;
+use super::send_queues::{LaneKey, ScanKind};
 use super::sending::DataWriter;
-use super::{Context, Replicator, get_supply_filter};
-use crate::link::{FrameBuilder, Links};
-use crate::log::LogIndex;
-use crate::message::{LinkId, Message, MessageKind, Priority};
+use crate::context::Context;
+use crate::link::FrameBuilder;
+use crate::message::{LinkId, Message, Priority};
 use crate::time::Instant;
 
-/// A lane that is at most this far behind is repaired ahead of live traffic, which would be held without it.
-pub const MAX_REPAIR_BACKLOG: u32 = 24;
-/// Repairs go ahead of live messages until those have waited this long. After that only silence does, which is short
-/// and releases held messages.
-const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
 /// Urgent messages and resends get short frames with parity until live messages have waited this long.
 const MAX_WAIT_FOR_EXPEDITING_S: f64 = 8.0;
 /// When messages have waited this long, frames are filled to the MTU, since overhead then costs more than their length.
 const FULL_FRAME_WAIT_S: f64 = 20.0;
-/// The share of a link's rate that is typically left for live messages.
-const LIVE_EFFICIENCY: f64 = 0.8;
-/// See [`is_recent`]. A wrong wall clock only changes the priority of a few messages.
-const RECENT_MINUTES: u32 = 10;
-const MAX_RECENT_COUNT: u32 = 256;
-/// A message on its way to the root has most of its room waiting, so it is queued as if it had arrived this much earlier.
-const UPWARD_LEAD_S: f64 = 200.0;
 /// Catch-up is guaranteed one bit for this many bits of other data.
 const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 4;
 /// The guarantee starts after live messages have had this many bits, so it does not interrupt a short burst.
 const INITIAL_DEBT_BITS: i64 = 8192;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LaneKey {
-    pub log: LogIndex,
-    pub replica: usize,
-}
 
 #[derive(PartialEq)]
 enum ScanOutcome {
@@ -48,153 +28,7 @@ enum ScanOutcome {
     Exhausted,
 }
 
-#[derive(Default)]
-pub struct SendQueues {
-    urgent: FairQueue,
-    live: FairQueue,
-    urgent_shares: OriginShares,
-    upward_shares: OriginShares,
-    /// Lanes to scan for answers. A backlog is such an entry and a range of sequence numbers, never a list of messages.
-    repair: VecDeque<LaneKey>,
-    catch_up: VecDeque<LaneKey>,
-    /// Catch-up goes ahead of live messages while this is positive.
-    catch_up_credit: i64,
-    /// Since when there may be something to send.
-    pub waiting_since: Option<Instant>,
-}
-
-impl SendQueues {
-    fn get_message_queue(&mut self, priority: Priority) -> &mut FairQueue {
-        if priority == Priority::Urgent { &mut self.urgent } else { &mut self.live }
-    }
-
-    pub fn prefetch_messages(&self) {
-        self.urgent.prefetch_head();
-        self.live.prefetch_head();
-    }
-
-    /// Returns whether a repair may carry a message, and not only silence.
-    pub fn may_repair_messages(&self, now: Instant) -> bool {
-        self.live.get_wait_s(now) < MAX_WAIT_FOR_REPAIRS_S
-    }
-
-    fn get_lane_queue(&mut self, is_repair: bool) -> &mut VecDeque<LaneKey> {
-        if is_repair { &mut self.repair } else { &mut self.catch_up }
-    }
-
-    /// Returns `false` if the queue is full. The message is then read from the log as catch-up.
-    pub fn enqueue_message(
-        &mut self,
-        context: &Context,
-        link: LinkId,
-        lane: LaneKey,
-        flow: Flow,
-        message: &Arc<Message>,
-    ) -> bool {
-        let (now, link_bps) = (context.now, context.links[link].path.get_sustained_bps());
-        self.waiting_since.get_or_insert(now);
-        let has_lead = flow.is_unfiltered && self.upward_shares.charge_message(now, lane, message, link_bps);
-        let lead_s = if has_lead { UPWARD_LEAD_S } else { 0.0 };
-        let is_urgent = message.priority == Priority::Urgent || message.kind != MessageKind::Text;
-        is_urgent
-            && self.urgent_shares.charge_message(now, lane, message, link_bps)
-            && self.urgent.insert_message(now, 0.0, lane, message, link_bps)
-            || self.live.insert_message(now, lead_s, lane, message, link_bps)
-    }
-
-    /// Puts a message from a lost frame ahead of all others, since it has had its turn and later ones are held for it.
-    pub fn enqueue_resend(&mut self, now: Instant, lane: LaneKey, message: Arc<Message>) {
-        self.waiting_since.get_or_insert(now);
-        self.urgent.insert_resend(now, lane, message);
-    }
-
-    /// Drops the messages of a lane that the peer has cancelled, so that they no longer count as congestion.
-    pub fn cancel_lane(&mut self, lane: LaneKey) {
-        self.live.remove_lane(lane);
-    }
-
-    /// Schedules a scan of a lane. A repair scan schedules a catch-up scan for what it leaves.
-    pub fn schedule_lane(&mut self, context: &Context, channel: &mut Channel, key: LaneKey, is_repair: bool) {
-        self.waiting_since.get_or_insert(context.now);
-        let lane = &mut channel.lanes[key.replica];
-        if !std::mem::replace(&mut lane.is_scheduled[usize::from(is_repair)], true) {
-            self.get_lane_queue(is_repair).push_back(key);
-        }
-    }
-}
-
-/// Returns whether `message` was sent shortly before the wall clock's `minute`, at a time when it could reach `link`.
-pub fn is_recent(context: &Context, link: LinkId, message: &Message, minute: u32) -> bool {
-    message.sent_minute.abs_diff(minute) < RECENT_MINUTES && !predates_link(context, link, message, minute)
-}
-
-/// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
-pub fn predates_link(context: &Context, link: LinkId, message: &Message, minute: u32) -> bool {
-    let age_minutes = minute.saturating_sub(message.sent_minute);
-    (2..2 * RECENT_MINUTES).contains(&age_minutes)
-        && f64::from(age_minutes - 1) * 60.0 > context.forest.get_uptime_s(context.now, link)
-}
-
 impl Replicator {
-    /// Returns since when data may be waiting for `link`.
-    pub fn get_waiting_time(&self, link: LinkId) -> Instant {
-        self.peers.0[link.0].as_ref().and_then(|peer| peer.queues.waiting_since).unwrap_or(Instant::NEVER)
-    }
-
-    fn get_queues(&self, link: LinkId) -> Option<&SendQueues> {
-        self.peers.0[link.0].as_ref().map(|peer| &peer.queues)
-    }
-
-    /// Returns how long the next live message has waited for `link`.
-    pub fn get_queue_delay_s(&self, now: Instant, link: LinkId) -> f64 {
-        self.get_queues(link).map_or(0.0, |queues| queues.urgent.get_wait_s(now).max(queues.live.get_wait_s(now)))
-    }
-
-    /// Returns the time that `link` needs for its queued live messages. It shows an overload sooner than their age does.
-    pub fn estimate_drain_s(&self, links: &Links, link: LinkId) -> f64 {
-        let count_bits = |link| {
-            self.get_queues(link).map_or(0, |queues| queues.urgent.get_bit_count() + queues.live.get_bit_count())
-        };
-        // On a radio, the messages that wait for the link's next turn are a frame being filled, not a queue.
-        let path = &links[link].path;
-        let frame_bits = if path.is_half_duplex() { 8 * path.get_target_frame_bytes() } else { 0 };
-        let bit_count = count_bits(link).saturating_sub(frame_bits);
-        if bit_count == 0 || !links.is_responsive(link) {
-            return 0.0;
-        }
-        // The links of a shared modem take turns, so each of the others sends at most as much in that time.
-        let count_modem_bits =
-            || links.list_competing_links(link).map(|other| count_bits(other).min(bit_count)).sum::<usize>();
-        let modem_s = links.get_modem_bps(link).map_or(0.0, |modem_bps| count_modem_bits() as f64 / modem_bps);
-        modem_s.max(bit_count as f64 / links[link].path.get_sustained_bps()) / LIVE_EFFICIENCY
-    }
-
-    /// Queues the recent ones of the messages that a peer lacks as live, unless the link was down when they were sent.
-    /// A change of supplier would otherwise turn a long live queue into catch-up, and hold all that follows it.
-    pub(super) fn enqueue_recent_messages(&mut self, context: &mut Context, link: LinkId, lane: LaneKey) {
-        let (id, known_end) = (context.logs[lane.log].id, context.logs[lane.log].state.known_end);
-        let (channel, tree) =
-            (self.channels.find_or_add(context, link, lane.log), context.get_tree(lane.log, lane.replica));
-        let Lane { outgoing: Some(flow), pending, .. } = &channel.lanes[lane.replica] else { return };
-        let Some(rooms) = get_supply_filter(context.forest, &self.all_rooms, link, tree, *flow) else { return };
-        let queues = &mut self.peers.get_mut(link).queues;
-        for sequences in
-            pending.get_intersection(&(known_end.saturating_sub(MAX_RECENT_COUNT)..known_end).into()).iter()
-        {
-            let mut messages = context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize);
-            messages.retain(|message| rooms.contains(message.room) && channel.is_unsent(message.id.sequence));
-            for message in messages {
-                let is_queued = |queue: &FairQueue| queue.find_message(lane, message.id.sequence).is_some();
-                if is_recent(context, link, &message, self.minute)
-                    && !is_queued(&queues.urgent)
-                    && !is_queued(&queues.live)
-                {
-                    queues.enqueue_message(context, link, lane, *flow, &message);
-                }
-            }
-        }
-    }
-
     /// Appends the data section to `frame`, and returns the messages in it.
     pub fn fill_frame(
         &mut self,
@@ -224,12 +58,12 @@ impl Replicator {
         }
         let is_drained = is_drained
             && (!is_transfer_turn || self.write_fragments(context, &mut writer))
-            && self.write_lanes(context, &mut writer, true, usize::MAX)
-            && (!has_credit || self.write_lanes(context, &mut writer, false, 1))
+            && self.write_lanes(context, &mut writer, ScanKind::Repair, usize::MAX)
+            && (!has_credit || self.write_lanes(context, &mut writer, ScanKind::CatchUp, 1))
             && self.write_messages(context, &mut writer, Priority::Normal)
-            && self.write_lanes(context, &mut writer, true, usize::MAX)
+            && self.write_lanes(context, &mut writer, ScanKind::Repair, usize::MAX)
             && self.write_fragments(context, &mut writer)
-            && self.write_lanes(context, &mut writer, false, usize::MAX);
+            && self.write_lanes(context, &mut writer, ScanKind::CatchUp, usize::MAX);
         if !is_drained {
             self.pack_short_messages(context, &mut writer);
         }
@@ -282,28 +116,28 @@ impl Replicator {
         &mut self,
         context: &mut Context,
         writer: &mut DataWriter,
-        is_repair: bool,
+        kind: ScanKind,
         turn_count: usize,
     ) -> bool {
         let link = writer.link;
         for _ in 0..turn_count {
-            let Some(lane) = self.peers.get_mut(link).queues.get_lane_queue(is_repair).pop_front() else { break };
+            let Some(lane) = self.peers.get_mut(link).queues.get_lane_queue(kind).pop_front() else { break };
             let start_bits = writer.get_bit_count();
-            let mut outcome = self.write_next_answer(context, writer, lane, is_repair);
-            while !is_repair && outcome == ScanOutcome::Written {
-                outcome = self.write_next_answer(context, writer, lane, false);
+            let mut outcome = self.write_next_answer(context, writer, lane, kind);
+            while kind == ScanKind::CatchUp && outcome == ScanOutcome::Written {
+                outcome = self.write_next_answer(context, writer, lane, kind);
             }
             let (queues, channel) =
                 (&mut self.peers.get_mut(link).queues, self.channels.find_or_add(context, link, lane.log));
             let written_bits = writer.get_bit_count() - start_bits;
             if outcome == ScanOutcome::FrameFull && written_bits == 0 {
-                queues.get_lane_queue(is_repair).push_front(lane);
+                queues.get_lane_queue(kind).push_front(lane);
                 return false;
             }
             queues.catch_up_credit -= written_bits as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
-            channel.lanes[lane.replica].is_scheduled[usize::from(is_repair)] = false;
+            channel.lanes[lane.replica].is_scheduled[kind as usize] = false;
             if outcome != ScanOutcome::Exhausted {
-                queues.schedule_lane(context, channel, lane, is_repair);
+                queues.schedule_lane(context, channel, lane, kind);
             }
             if outcome == ScanOutcome::FrameFull {
                 return false;
@@ -317,12 +151,13 @@ impl Replicator {
         context: &mut Context,
         writer: &mut DataWriter,
         lane: LaneKey,
-        is_repair: bool,
+        kind: ScanKind,
     ) -> ScanOutcome {
-        let Some(answer) = self.scan_lane(context, writer.link, lane, is_repair) else { return ScanOutcome::Exhausted };
+        let Some(answer) = self.scan_lane(context, writer.link, lane, kind) else { return ScanOutcome::Exhausted };
         // A live message that the scan reaches first stays live, or the next hop would send it after its backlog.
         let live_index = self.peers.get_mut(writer.link).queues.live.find_message(lane, answer.sequences.end - 1);
-        if !self.write_answer(context, writer, answer, is_repair || live_index.is_some(), false) {
+        let is_live = kind == ScanKind::Repair || live_index.is_some();
+        if !self.write_answer(context, writer, answer, is_live, false) {
             return ScanOutcome::FrameFull;
         }
         live_index.and_then(|index| self.peers.get_mut(writer.link).queues.live.remove_at(index));

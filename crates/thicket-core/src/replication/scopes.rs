@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::Replicator;
 use super::channel::Channel;
 use super::compression::FlowTarget;
-use super::scheduler::LaneKey;
+use super::send_queues::{LaneKey, ScanKind};
 use super::supply::find_unskippable;
-use super::{Context, Replicator};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::{LinkId, ServerId};
 use crate::range_set::RangeSet;
@@ -173,7 +174,8 @@ fn find_covered(context: &mut Context, channel: &Channel, lane: LaneKey, scope: 
         covered.find_range(span.start).is_some_and(|first| first.contains(&unskippable.get_span().start));
     let saves_message = stored.iter().any(|message| unskippable.contains(message.id.sequence));
     let is_overdue = context.now.get_seconds_since(scope.waiting_since) >= PARTIAL_ANSWER_TIMEOUT_S;
-    let overtakes_backlog = covered == scope.sequences && channel.lanes[lane.replica].is_scheduled[0];
+    let overtakes_backlog =
+        covered == scope.sequences && channel.lanes[lane.replica].is_scheduled[ScanKind::CatchUp as usize];
     (!unskippable.is_empty() && (blocks_progress || saves_message || is_overdue) || overtakes_backlog)
         .then_some(covered)
 }

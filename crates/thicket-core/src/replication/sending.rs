@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use super::Replicator;
 use super::compression::FrameContext;
+use super::send_queues::ScanKind;
 use super::supply::Answer;
-use super::{Context, Replicator};
+use crate::context::Context;
 use crate::event::Event;
 use crate::federation::Federation;
 use crate::link::FrameBuilder;
@@ -208,7 +210,7 @@ impl Replicator {
                 && self.start_transfer(context, link, lane.log, message, is_live);
             if is_started && skipped_count > 0 {
                 let channel = self.channels.find_or_add(context, link, lane.log);
-                self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, true);
+                self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, ScanKind::Repair);
             }
             return is_started;
         }
@@ -227,7 +229,7 @@ impl Replicator {
         let pending = &mut channel.lanes[lane.replica].pending;
         pending.remove(sequences.clone());
         if pending.get_first().is_some_and(|first| first.start < sequences.start || is_live && first.end != OPEN_END) {
-            self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, true);
+            self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, ScanKind::Repair);
         }
         true
     }
@@ -267,12 +269,12 @@ impl Replicator {
         }
         let peer = self.peers.get_mut(link);
         while let Some((_, lane)) =
-            peer.cancelled_lanes.pop_front_if(|(ticket, _)| context.links.is_processed(link, *ticket))
+            peer.cancelled_lanes.pop_front_if(|(position, _)| context.links.is_processed(link, *position))
         {
             let channel = self.channels.find_or_add(context, link, lane.log);
             context.logs.mark_changed(lane.log);
             if channel.lanes[lane.replica].outgoing.is_some() {
-                peer.queues.schedule_lane(context, channel, lane, true);
+                peer.queues.schedule_lane(context, channel, lane, ScanKind::Repair);
             }
         }
     }
@@ -322,7 +324,8 @@ impl Replicator {
         }
         // The other lanes may have been waiting for this copy.
         for replica in 0..channel.lanes.len() {
-            queues.schedule_lane(context, channel, super::LaneKey { replica, ..answer.lane }, is_live);
+            let kind = if is_live { ScanKind::Repair } else { ScanKind::CatchUp };
+            queues.schedule_lane(context, channel, super::LaneKey { replica, ..answer.lane }, kind);
         }
     }
 }

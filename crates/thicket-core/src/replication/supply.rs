@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::channel::Channel;
-use super::scheduler::{LaneKey, MAX_REPAIR_BACKLOG, is_recent, predates_link};
-use super::{Context, Replicator, get_supply_filter};
+use super::send_queues::{LaneKey, MAX_REPAIR_BACKLOG, ScanKind, is_recent, predates_link};
+use super::{Replicator, get_supply_filter};
+use crate::context::Context;
 use crate::log::{Log, LogIndex};
 use crate::message::{LinkId, Message, MessageKind};
 use crate::range_set::{OPEN_END, RangeSet};
@@ -13,6 +14,9 @@ use crate::room_set::RoomSet;
 
 /// A run of silence of this length is reported on any link.
 pub const MAX_DEFERRED_SILENCE: usize = 128;
+const MIN_DEFERRED_SILENCE: usize = 24;
+/// Between those limits, the longest deferred run is this divided by the link's rate.
+const DEFERRED_SILENCE_BPS: f64 = 20_000.0;
 /// The most stored messages that are read to find one answer.
 const SCAN_BATCH: usize = 48;
 
@@ -52,8 +56,8 @@ pub fn find_unskippable(
 /// Returns whether silence over `sequences` is worth an item of its own, instead of waiting for the next message.
 fn is_silence_due(context: &Context, channel: &Channel, lane: LaneKey, sequences: Range<u32>) -> bool {
     // A stale position makes the next graft expensive, so a long run is reported, later on a slower link.
-    let max_length =
-        (20_000.0 / context.config.links[channel.link.0].bps).clamp(24.0, MAX_DEFERRED_SILENCE as f64) as usize;
+    let max_length = ((DEFERRED_SILENCE_BPS / context.config.links[channel.link.0].bps) as usize)
+        .clamp(MIN_DEFERRED_SILENCE, MAX_DEFERRED_SILENCE);
     let is_open =
         channel.lanes[lane.replica].pending.find_range(sequences.start).is_some_and(|range| range.end == OPEN_END);
     !is_open
@@ -83,7 +87,7 @@ impl Replicator {
                     let is_live = is_live && !predates_link(context, channel.link, message, self.minute)
                         || is_recent(context, channel.link, message, self.minute);
                     if !(is_live && queues.enqueue_message(context, channel.link, key, flow, message)) {
-                        queues.schedule_lane(context, channel, key, false);
+                        queues.schedule_lane(context, channel, key, ScanKind::CatchUp);
                     }
                 }
             }
@@ -110,11 +114,13 @@ impl Replicator {
         for channel in self.channels.list_mut(log) {
             for replica in 0..channel.lanes.len() {
                 let (lane, key) = (&channel.lanes[replica], LaneKey { log, replica });
-                if let Some(first) =
-                    lane.pending.get_first().filter(|first| !lane.is_scheduled[1] && first.start < known_end)
+                if let Some(first) = lane
+                    .pending
+                    .get_first()
+                    .filter(|first| !lane.is_scheduled[ScanKind::Repair as usize] && first.start < known_end)
                     && predicate(channel, key, first.start..known_end)
                 {
-                    self.peers.get_mut(channel.link).queues.schedule_lane(context, channel, key, true);
+                    self.peers.get_mut(channel.link).queues.schedule_lane(context, channel, key, ScanKind::Repair);
                 }
             }
         }
@@ -153,16 +159,16 @@ impl Replicator {
         context: &mut Context,
         link: LinkId,
         lane: LaneKey,
-        is_repair: bool,
+        kind: ScanKind,
     ) -> Option<Answer> {
         let fetched = self.find_fetched_message(context, link, lane);
         let mut has_backlog = fetched.is_some();
         let answer = fetched
-            .filter(|_| !is_repair)
-            .or_else(|| self.scan_pending(context, link, lane, is_repair, &mut has_backlog));
+            .filter(|_| kind == ScanKind::CatchUp)
+            .or_else(|| self.scan_pending(context, link, lane, kind, &mut has_backlog));
         if has_backlog {
             let channel = self.channels.find_or_add(context, link, lane.log);
-            self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, false);
+            self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, ScanKind::CatchUp);
         }
         answer
     }
@@ -173,7 +179,7 @@ impl Replicator {
         context: &mut Context,
         link: LinkId,
         lane: LaneKey,
-        is_repair: bool,
+        kind: ScanKind,
         has_backlog: &mut bool,
     ) -> Option<Answer> {
         let (channel, log) = (&*self.channels.find_or_add(context, link, lane.log), &context.logs[lane.log]);
@@ -200,7 +206,8 @@ impl Replicator {
                 );
                 if let Some(message) = message {
                     let is_old = message.kind == MessageKind::Text && !is_recent(context, link, message, self.minute);
-                    if is_repair && (is_old || is_congested || remaining.end - message.id.sequence > MAX_REPAIR_BACKLOG)
+                    if kind == ScanKind::Repair
+                        && (is_old || is_congested || remaining.end - message.id.sequence > MAX_REPAIR_BACKLOG)
                     {
                         *has_backlog = true;
                         break;
@@ -213,7 +220,7 @@ impl Replicator {
                     silence.filter(|silence| is_silence_due(context, channel, lane, silence.start..remaining.end))
                 {
                     // Silence beside unknown numbers releases nothing, and may grow while it waits.
-                    if is_repair && !unskippable.is_empty() {
+                    if kind == ScanKind::Repair && !unskippable.is_empty() {
                         *has_backlog = true;
                         break;
                     }

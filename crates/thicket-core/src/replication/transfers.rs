@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::Replicator;
 use super::reassembly::MAX_PARTIAL_MESSAGES;
 use super::sending::{DataWriter, SentItem, build_body};
-use super::{Context, Replicator};
+use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, Priority};
 use crate::range_set::{OPEN_END, RangeSet};

@@ -141,7 +141,7 @@ impl Forest {
     pub(super) fn update_attachment(&mut self, now: Instant, links: &mut Links, index: usize) {
         let tree = &mut self.trees[index];
         if let Some((previous, _)) = tree.previous_parent.take_if(|(_, deadline)| *deadline <= now)
-            && tree.parent.is_some_and(|parent| !links.is_processed(parent, tree.graft_ticket))
+            && tree.parent.is_some_and(|parent| !links.is_processed(parent, tree.graft_position))
         {
             tree.previous_parent = Some((previous, now.add_seconds(CHECK_INTERVAL_S)));
         }

@@ -61,7 +61,7 @@ pub struct Move {
 
 impl Forest {
     /// Updates the estimates, makes the most useful move if there is one, and sends the summaries that are due.
-    pub fn rebalance(
+    pub fn rebalance_trees(
         &mut self,
         now: Instant,
         links: &mut Links,

@@ -76,7 +76,7 @@ impl Interest {
 
 struct GraftVersion {
     rooms: Arc<RoomSet>,
-    ticket: u64,
+    position: u64,
     /// The first of the parent's frames that is known to have been built after it processed the `Graft`.
     first_frame: u64,
 }
@@ -88,14 +88,14 @@ struct GraftVersion {
 pub struct GraftHistory(SmallVec<[GraftVersion; 1]>);
 
 impl GraftHistory {
-    pub fn record_graft(&mut self, ticket: u64, rooms: Arc<RoomSet>) {
-        self.0.push(GraftVersion { rooms, ticket, first_frame: u64::MAX });
+    pub fn record_graft(&mut self, position: u64, rooms: Arc<RoomSet>) {
+        self.0.push(GraftVersion { rooms, position, first_frame: u64::MAX });
     }
 
     /// Records which grafts are acknowledged as of the parent's frame `frame_number`.
     pub fn record_acknowledgement(&mut self, frame_number: u64, is_processed: impl Fn(u64) -> bool) {
         for version in
-            self.0.iter_mut().filter(|version| version.first_frame == u64::MAX && is_processed(version.ticket))
+            self.0.iter_mut().filter(|version| version.first_frame == u64::MAX && is_processed(version.position))
         {
             version.first_frame = frame_number;
         }

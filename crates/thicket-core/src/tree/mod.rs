@@ -60,9 +60,9 @@ struct Tree {
     parent: Option<LinkId>,
     /// The parent before a voluntary move, which keeps supplying until this time while the new path fills.
     previous_parent: Option<(LinkId, Instant)>,
-    /// The ticket of the first `Graft` on the parent. The previous parent supplies until it is acknowledged, because
+    /// The stream position of the first `Graft` on the parent. The previous parent supplies until it is acknowledged, because
     /// requests that precede the `DigestReply` would each need a `Name`.
-    graft_ticket: u64,
+    graft_position: u64,
     children: LinkMap<Child>,
     /// The interest of this node and its responsive children, and its rooms.
     interest: Interest,

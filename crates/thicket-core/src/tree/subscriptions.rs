@@ -16,7 +16,7 @@ impl Forest {
         let Some(neighbor) = self.neighbors.get_mut(&link) else { return };
         for (index, history) in neighbor.grafts.iter_mut().enumerate() {
             if neighbor.unstable_grafts >> index & 1 == 1 {
-                history.record_acknowledgement(frame_number, |ticket| links.is_processed(link, ticket));
+                history.record_acknowledgement(frame_number, |position| links.is_processed(link, position));
                 if history.is_stable() {
                     neighbor.unstable_grafts &= !(1 << index);
                 }
@@ -62,9 +62,9 @@ impl Forest {
                 let is_first = subscription.count_servers() == 0;
                 subscription.apply_graft(&servers, &rooms);
                 neighbor.own_rooms.extend(&rooms);
-                let ticket = links.enqueue_record(link, Record::Tree(index, TreeRecord::Graft { servers, rooms }));
+                let position = links.enqueue_record(link, Record::Tree(index, TreeRecord::Graft { servers, rooms }));
                 if is_first {
-                    tree.graft_ticket = ticket;
+                    tree.graft_position = position;
                 }
                 let is_complete = subscription.joined_rooms == tree.interest.joined_rooms;
                 let rooms = if is_complete {
@@ -72,7 +72,7 @@ impl Forest {
                 } else {
                     Arc::new(subscription.build_room_set(&self.federation))
                 };
-                neighbor.grafts[index].record_graft(ticket, rooms);
+                neighbor.grafts[index].record_graft(position, rooms);
                 neighbor.unstable_grafts |= 1 << index;
             }
         }

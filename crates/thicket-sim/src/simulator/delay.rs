@@ -7,7 +7,8 @@ use std::iter;
 use rustc_hash::FxHashMap;
 use thicket_core::MessageId;
 
-use super::healthy_path::{HealthyDelivery, HealthyPathChecker, SETTLING_TIME_US};
+use super::healthy_path::{HealthyDelivery, HealthyPathChecker};
+use super::tree_history::SETTLING_TIME_US;
 use crate::link_model::Arrival;
 use crate::scenario::{ActionKind, Scenario};
 
@@ -69,7 +70,7 @@ struct Holder {
     path_delay: Delay,
     /// The healthy-path bound of `path_delay`, or `None` if a hop was not healthy.
     bound_us: Option<u64>,
-    /// [`HealthyPathChecker::find_ordered_replicas`] of every hop, intersected.
+    /// `TreeHistory::find_ordered_replicas` of every hop, intersected.
     ordered_replicas: u32,
     can_show_log: bool,
 }
@@ -184,7 +185,7 @@ impl DelayTracer {
             .bound_us
             .and_then(|bound_us| Some(bound_us + paths.compute_hop_bound_us(id, available_us..now_us, arrival)?));
         if holder.bound_us.is_some() {
-            holder.ordered_replicas &= paths.find_ordered_replicas(id, trace.sent_us, arrival);
+            holder.ordered_replicas &= paths.trees.find_ordered_replicas(id, trace.sent_us, arrival);
         }
         trace.holders.insert(arrival.to, (holder, false));
     }

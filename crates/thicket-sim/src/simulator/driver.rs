@@ -175,7 +175,7 @@ impl Simulator<'_> {
         let Some(core) = &mut self.hosts[node].node else { return Ok(()) };
         // After a failed commit the node rolls back and restarts by itself.
         let _ = core.commit(now);
-        self.observe_node(node);
+        self.record_tree_changes(node);
         while let Some(transmit) = self.hosts[node].node.as_mut().and_then(|core| core.poll_transmit(now)) {
             self.count_activity(node)?;
             self.offer_frame(node, transmit);
@@ -223,7 +223,7 @@ impl Simulator<'_> {
     pub(super) fn record_event(&mut self, node: usize, event: Event) {
         match event {
             Event::Shown(message, _) if message.kind == MessageKind::Directory => {
-                self.healthy_paths.record_room_change(self.now_us, node);
+                self.healthy_paths.trees.record_room_change(self.now_us, node);
                 if self.now_us < self.healthy_paths.end_us {
                     self.delays.record_room_change(self.now_us, node);
                 }

@@ -9,10 +9,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use thicket_core::{Federation, LinkId, MAX_TREE_COUNT, MessageId};
+use thicket_core::{Federation, LinkId, MessageId};
 
 use super::Simulator;
 use super::receiver_wait::ReceiverWaits;
+use super::tree_history::TreeHistory;
 use crate::checker::ViolationKind;
 use crate::link_model::{Arrival, LinkCounters, compute_serialization_us};
 use crate::scenario::{Fault, Link, MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
@@ -21,8 +22,6 @@ use crate::scenario::{Fault, Link, MICROSECONDS_PER_SECOND, Scenario, convert_se
 const PACING_SHARE: f64 = 0.995;
 /// Added to the airtime of each frame, for the rounding of timers.
 const TIMER_TOLERANCE_US: u64 = 1000;
-/// A path counts as healthy this long after the last change of its tree at any of its nodes.
-pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
 const MAX_IDLE_INTERVALS: usize = 64;
 /// A sender leaves a half-duplex link idle for this multiple of the time that a frame of the peer took.
 const PEER_TURN_FACTOR: f64 = 1.2;
@@ -45,20 +44,6 @@ struct Transmitter {
     idle_intervals: VecDeque<Range<u64>>,
 }
 
-/// The latest observation of one node in one tree.
-#[derive(Clone, Default)]
-struct TreeNode {
-    /// An index in the scenario's links.
-    parent_link: Option<usize>,
-    children: Vec<LinkId>,
-    /// From when paths through the node are healthy, unless its links change again.
-    settled_us: u64,
-    /// Whether control records are unacknowledged on a link of the tree.
-    has_pending_records: bool,
-    /// When a node of the subtree last showed a directory record.
-    rooms_changed_us: u64,
-}
-
 pub(super) struct HealthyPathChecker<'a> {
     scenario: &'a Scenario,
     /// Nothing is checked from this time on: the start of the first fault, or 0 if no link is eligible.
@@ -72,13 +57,7 @@ pub(super) struct HealthyPathChecker<'a> {
     overflows: Vec<[(u64, u64); 2]>,
     /// The arrival time and the airtime of the latest frames on each half-duplex link, by link and sender, newest first.
     turns: FxHashMap<(usize, usize), VecDeque<(u64, u64)>>,
-    /// By node and tree.
-    tree_nodes: Vec<Vec<TreeNode>>,
-    federation: Arc<Federation>,
-    redundancy: usize,
-    tree_revisions: Vec<u64>,
-    /// When each node was last observed.
-    observed_us: Vec<u64>,
+    pub(super) trees: TreeHistory<'a>,
     pub(super) check_count: u64,
 }
 
@@ -95,14 +74,7 @@ impl<'a> HealthyPathChecker<'a> {
             transmitters: FxHashMap::default(),
             overflows: vec![Default::default(); scenario.links.len()],
             turns: FxHashMap::default(),
-            tree_nodes: vec![
-                vec![TreeNode { settled_us: SETTLING_TIME_US, ..Default::default() }; MAX_TREE_COUNT];
-                scenario.nodes.len()
-            ],
-            federation,
-            redundancy,
-            tree_revisions: vec![0; scenario.nodes.len()],
-            observed_us: vec![0; scenario.nodes.len()],
+            trees: TreeHistory::new(scenario, federation, redundancy),
             check_count: 0,
         }
     }
@@ -214,44 +186,10 @@ impl<'a> HealthyPathChecker<'a> {
                 "t_ms={} late hop {id} n{from}->n{to} link={link} idle_ms={} idle_intervals_us={:?}",
                 hop_us.end / 1000,
                 (idle_us - peer_us) / 1000,
-                Vec::from_iter(intervals.clone()),
+                Vec::from_iter(intervals),
             );
         }
         Some(airtime_us + peer_us.min(idle_us) + max_latency_us)
-    }
-
-    /// Iterates over what is known of `node` in each tree that carries message `id`.
-    fn list_tree_nodes(&self, node: usize, id: MessageId) -> impl Iterator<Item = &TreeNode> {
-        let get_tree = move |replica| self.federation.get_tree(id.log.origin, replica);
-        (0..self.redundancy).map(move |replica| &self.tree_nodes[node][get_tree(replica)])
-    }
-
-    fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
-        self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
-    }
-
-    /// Returns the bit set of the replicas whose silence has to arrive with the message: those whose tree has the link
-    /// of `arrival`, unless the rooms of that edge have changed. The sender then has to request the silence first.
-    pub(super) fn find_ordered_replicas(&self, id: MessageId, sent_us: u64, arrival: &Arrival) -> u32 {
-        let ends = self.list_tree_nodes(arrival.from, id).zip(self.list_tree_nodes(arrival.to, id));
-        ends.enumerate().fold(0, |replicas, (replica, (sender, receiver))| {
-            let is_ordered = sender.parent_link == Some(arrival.link)
-                || receiver.parent_link == Some(arrival.link)
-                    && receiver.rooms_changed_us + SETTLING_TIME_US <= sent_us;
-            replicas | u32::from(is_ordered) << replica
-        })
-    }
-
-    /// Records that `node` showed a directory record, which may change its subscriptions and those of its ancestors.
-    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize) {
-        for tree in 0..MAX_TREE_COUNT {
-            let mut ancestor = node;
-            while std::mem::replace(&mut self.tree_nodes[ancestor][tree].rooms_changed_us, now_us) != now_us
-                && let Some(link) = self.tree_nodes[ancestor][tree].parent_link
-            {
-                ancestor = self.scenario.links[link].get_peer(ancestor);
-            }
-        }
     }
 
     fn get_transmitter_id(&self, link: usize, from: usize) -> TransmitterId {
@@ -289,27 +227,10 @@ pub(super) struct HealthyDelivery {
 
 impl Simulator<'_> {
     /// Records the changes of `node` that make a path through it unhealthy.
-    pub(super) fn observe_node(&mut self, node: usize) {
+    pub(super) fn record_tree_changes(&mut self, node: usize) {
         let (host, checker) = (&self.hosts[node], &mut self.healthy_paths);
         let Some(core) = host.node.as_ref().filter(|_| self.now_us < checker.end_us) else { return };
-        let trees = core.poll_trees(&mut checker.tree_revisions[node]).unwrap_or_default();
-        for (tree, observed) in trees.into_iter().zip(&mut checker.tree_nodes[node]) {
-            let parent_link = tree.parent.map(|link| host.link_indexes[link.0]);
-            if parent_link != observed.parent_link || tree.children != observed.children {
-                (observed.parent_link, observed.children) = (parent_link, tree.children);
-                observed.settled_us = self.now_us + SETTLING_TIME_US;
-            }
-        }
-        let previous_us = std::mem::replace(&mut checker.observed_us[node], self.now_us);
-        for observed in checker.tree_nodes[node].iter_mut().filter(|observed| observed.settled_us >= previous_us) {
-            // Records that are pending at the end of the settling time extend it until none is pending.
-            if observed.has_pending_records {
-                observed.settled_us = observed.settled_us.max(self.now_us);
-            }
-            let parent = observed.parent_link.map(|link| host.get_link_id(link));
-            observed.has_pending_records =
-                parent.iter().chain(&observed.children).any(|&link| core.has_pending_records(link));
-        }
+        checker.trees.record_node(self.now_us, node, host, core);
     }
 
     /// Checks that `node` does not take a working session as failed, which would exempt its paths from the bound.
@@ -332,7 +253,7 @@ impl Simulator<'_> {
     pub(super) fn check_healthy_delivery(&mut self, id: MessageId, delivery: HealthyDelivery) {
         let HealthyDelivery { sent_us, elapsed_us, bound_us, path } = delivery;
         let checker = &mut self.healthy_paths;
-        if self.now_us >= checker.end_us || !path.iter().all(|&node| checker.is_settled(node, id, sent_us)) {
+        if self.now_us >= checker.end_us || !path.iter().all(|&node| checker.trees.is_settled(node, id, sent_us)) {
             return;
         }
         checker.check_count += 1;

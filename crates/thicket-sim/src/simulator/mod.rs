@@ -12,6 +12,7 @@ mod observations;
 mod receiver_wait;
 mod text;
 mod totals;
+mod tree_history;
 mod utilization;
 
 use std::collections::VecDeque;

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use super::healthy_path::SETTLING_TIME_US;
+use super::tree_history::SETTLING_TIME_US;
 use crate::link_model::Arrival;
 use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario};
 

@@ -78,11 +78,12 @@ impl PathEstimate {
         (self.get_nominal_timeout_s() + self.rate.extra_delay_s).max(self.get_hole_timeout_s())
     }
 
-    /// Returns how much longer than the response timeout an acknowledgement may take. It waits for one frame of the
+    /// Returns the response timeout plus what an acknowledgement may take beyond it. It waits for one frame of the
     /// peer and travels in the next, and either may exceed the target length.
-    pub fn get_peer_excess_s(&self) -> f64 {
+    pub fn get_acknowledgement_timeout_s(&self) -> f64 {
         let peer_frames_s: f64 = self.peer_frame_bytes.iter().map(|&bytes| self.get_nominal_airtime_s(bytes)).sum();
-        (peer_frames_s - self.get_nominal_airtime_s(self.get_target_frame_bytes())).max(self.endpoint_delay_s)
+        let excess_s = peer_frames_s - self.get_nominal_airtime_s(self.get_target_frame_bytes());
+        self.get_response_timeout_s() + excess_s.max(self.endpoint_delay_s)
     }
 
     /// Returns the time that the peer's shared modem needs to send a full frame on each of its links.

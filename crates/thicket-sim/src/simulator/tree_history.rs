@@ -1,0 +1,108 @@
+//! Tracks when each node's tree links and rooms last changed, which decides whether a path counts as healthy.
+
+use std::sync::Arc;
+
+use thicket_core::{Federation, LinkId, MAX_TREE_COUNT, MessageId, Node};
+
+use super::{Disk, Host};
+use crate::link_model::Arrival;
+use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario};
+
+/// A path counts as healthy this long after the last change of its tree at any of its nodes.
+pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
+
+/// The latest observation of one node in one tree.
+#[derive(Clone, Default)]
+struct TreeNode {
+    /// An index in the scenario's links.
+    parent_link: Option<usize>,
+    children: Vec<LinkId>,
+    /// From when paths through the node are healthy, unless its links change again.
+    settled_us: u64,
+    /// Whether control records are unacknowledged on a link of the tree.
+    has_pending_records: bool,
+    /// When a node of the subtree last showed a directory record.
+    rooms_changed_us: u64,
+}
+
+pub(super) struct TreeHistory<'a> {
+    scenario: &'a Scenario,
+    /// By node and tree.
+    tree_nodes: Vec<Vec<TreeNode>>,
+    federation: Arc<Federation>,
+    redundancy: usize,
+    tree_revisions: Vec<u64>,
+    /// When each node was last observed.
+    observed_us: Vec<u64>,
+}
+
+impl<'a> TreeHistory<'a> {
+    pub(super) fn new(scenario: &'a Scenario, federation: Arc<Federation>, redundancy: usize) -> Self {
+        Self {
+            scenario,
+            tree_nodes: vec![
+                vec![TreeNode { settled_us: SETTLING_TIME_US, ..Default::default() }; MAX_TREE_COUNT];
+                scenario.nodes.len()
+            ],
+            federation,
+            redundancy,
+            tree_revisions: vec![0; scenario.nodes.len()],
+            observed_us: vec![0; scenario.nodes.len()],
+        }
+    }
+
+    /// Iterates over what is known of `node` in each tree that carries message `id`.
+    fn list_tree_nodes(&self, node: usize, id: MessageId) -> impl Iterator<Item = &TreeNode> {
+        let get_tree = move |replica| self.federation.get_tree(id.log.origin, replica);
+        (0..self.redundancy).map(move |replica| &self.tree_nodes[node][get_tree(replica)])
+    }
+
+    pub(super) fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
+        self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
+    }
+
+    /// Returns the bit set of the replicas whose silence has to arrive with the message: those whose tree has the link
+    /// of `arrival`, unless the rooms of that edge have changed. The sender then has to request the silence first.
+    pub(super) fn find_ordered_replicas(&self, id: MessageId, sent_us: u64, arrival: &Arrival) -> u32 {
+        let ends = self.list_tree_nodes(arrival.from, id).zip(self.list_tree_nodes(arrival.to, id));
+        ends.enumerate().fold(0, |replicas, (replica, (sender, receiver))| {
+            let is_ordered = sender.parent_link == Some(arrival.link)
+                || receiver.parent_link == Some(arrival.link)
+                    && receiver.rooms_changed_us + SETTLING_TIME_US <= sent_us;
+            replicas | u32::from(is_ordered) << replica
+        })
+    }
+
+    /// Records that `node` showed a directory record, which may change its subscriptions and those of its ancestors.
+    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize) {
+        for tree in 0..MAX_TREE_COUNT {
+            let mut ancestor = node;
+            while std::mem::replace(&mut self.tree_nodes[ancestor][tree].rooms_changed_us, now_us) != now_us
+                && let Some(link) = self.tree_nodes[ancestor][tree].parent_link
+            {
+                ancestor = self.scenario.links[link].get_peer(ancestor);
+            }
+        }
+    }
+
+    pub(super) fn record_node(&mut self, now_us: u64, node: usize, host: &Host, core: &Node<Disk>) {
+        let trees = core.poll_trees(&mut self.tree_revisions[node]).unwrap_or_default();
+        for (tree, observed) in trees.into_iter().zip(&mut self.tree_nodes[node]) {
+            let parent_link = tree.parent.map(|link| host.link_indexes[link.0]);
+            if parent_link != observed.parent_link || tree.children != observed.children {
+                (observed.parent_link, observed.children) = (parent_link, tree.children);
+                observed.settled_us = now_us + SETTLING_TIME_US;
+            }
+        }
+        let previous_us = std::mem::replace(&mut self.observed_us[node], now_us);
+        for observed in self.tree_nodes[node].iter_mut().filter(|observed| observed.settled_us >= previous_us) {
+            // Records that are pending at the end of the settling time extend it until none is pending.
+            if observed.has_pending_records {
+                observed.settled_us = observed.settled_us.max(now_us);
+            }
+            let parent = observed.parent_link.map(|link| host.get_link_id(link));
+            observed.has_pending_records =
+                parent.iter().chain(&observed.children).any(|&link| core.has_pending_records(link));
+        }
+    }
+}
