@@ -136,6 +136,8 @@ a disk loss in runs that destroyed nothing, and up to 2,000 s otherwise. On seed
 cleared it before it showed 19 and 6 messages that were older than its disk loss. `check_catch_up` passed, since it requires only the
 messages that the server had shown before. In the simulator, take a chain of six servers at 1,200 bps with 60 messages, cut link 3 for
 two hours, and wipe node 4. It reports `is_catching_up=false` with `missing_count=15` and 41 timeline entries, until the cut ends.
+The timeout now applies only where most servers are not known to have started, and never while a message is missing.
+That case is the test `node_reports_catching_up_until_partition_with_its_history_ends`.
 
 A smaller observation: relays fetched a message that the wiped origin already had back, and did not if the origin had restarted.
 The likely cause is a `Seek` that is not narrowed. It costs airtime only.

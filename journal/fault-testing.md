@@ -114,12 +114,13 @@ We took the remaining failures for one class, a hub's late `Want`. Five traces s
 | 200799 | The receiver had not sealed its log, and so held other origins | The check: promise 3 requires that |
 | 300712 | A peer's half-duplex frame arrived more than 90 s after its offer | The check counts from its arrival |
 
-The next 40,000 seeds showed two more:
+The next 40,000 seeds showed two more, and a further run a third:
 
 | Seed | Cause | Change |
 |---|---|---|
 | 338025 | A half-duplex link kept a queue of 16 s in a shared transmitter. The peer on another, full-duplex link took that for a slow link and paused | An acknowledgement's reported delay includes the bound of that queue |
 | 335759 | One frame brought a message and an invitation, whose join made the receiver ask again for earlier silence | The check had judged the frame before its room change |
+| 405414 | A server joined the receiver's subtree while the message travelled, so the relays had to ask again for earlier silence | The check: a new child is a room change for its ancestors |
 
 Of the nine scripted tests in `healthy_path.rs`, six fail on the old protocol and checker. The three that pass there, for
 the hub, the throttle and the transmit queue, guard the new code but are not shown to detect the original causes.
@@ -155,8 +156,10 @@ fallback pause was afterwards restricted to round trips above 45 s, which was no
 | The log's lineage record counts as a predecessor until the receiver has it (41669, 51368) | Exempts more, timeline only | No message can be shown before it |
 | A first copy whose path lies in no single tree is checked on arrival (18274) | Exempts more, timeline only | The bound is stated along a tree. That copy was shown before the next one arrived |
 | A frame that waits for a half-duplex peer counts as queued until it ends | Exempts more | It occupies the shared modem for that time |
-| Control records that are unacknowledged at the end of the 300 s extend them until the first moment without one | Exempts more | The sender has no request yet. The promise is for a path with nothing else queued |
+| Control records that are unacknowledged at the end of the 300 s extend them until the first moment without one, to at most 900 s | Exempts more | The sender has no request yet. The promise is for a path with nothing else queued |
 | A hop is not healthy if a full queue dropped a frame of its link and direction during it | Exempts more | The promise is for links without loss |
 | A server that holds other origins after its start is checked on arrival | Exempts more, timeline only | Promise 3 |
 | A half-duplex peer's frames count from their arrival, not their offer | Both | The sender cannot wait for a frame before it arrives |
+| A new child below a descending hop, or a room change in the frame of the message, counts like an earlier room change | Exempts more, timeline only | The edge's rooms have changed |
+| A preceding record exempts the timeline only if the receiver lacks it; a path outside the tree only above a redundancy of 1 | Stricter | The audit, which also asked for the limit of 900 s |
 | A delivery within the bound counts as checked even if its tree changed | Only the count | A message can itself trigger a move |

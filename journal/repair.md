@@ -38,7 +38,7 @@ Commit `000cb99` has the three dropped options.
   rooms, and each ancestor widened the request again. Scopes removed 40% of these messages. We guessed that moves caused the rest.
   A test written for scopes failed and showed the real cause: an open request starts hours back, behind deferred silence, so a `Graft`
   that adds a room releases that room's history. `Skipped` cut the test's 20 needless messages to the 2 that were under 3 minutes old,
-  which it sends by design. The test, not yet landed, was then changed to cut the link 200 s later, so it covers only older messages. Neither change moved p99 alone.
+  which it sends by design. The test, not yet landed, was then changed to cut the link 200 s later, so it covered only older messages; the audit had the first timing restored as a second case. Neither change moved p99 alone.
 - **Held messages.** Two thirds were released by silence, not by a message. Behind a 15 s queue, repairs got one item in each
   frame of the catch-up guarantee, and an item of silence is 22 bits.
 - **Precision cost more than it saved.** Leaving out what a child holds split requests into single numbers. One 600 bps link carried

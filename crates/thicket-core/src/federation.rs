@@ -86,6 +86,11 @@ impl Federation {
         self.rooms_by_server.len()
     }
 
+    /// A single server is never a majority.
+    pub(crate) fn is_majority(&self, server_count: usize) -> bool {
+        server_count * 2 > self.get_founder_count().max(2)
+    }
+
     pub(crate) fn get_configured_rooms(&self, server: ServerId) -> Option<&RoomSet> {
         self.rooms_by_server.get(usize::from(server.0))
     }

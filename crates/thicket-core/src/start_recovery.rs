@@ -1,7 +1,7 @@
 //! Decides when a node that has started has its history back.
 //!
 //! The node cannot tell what its disk has lost, and a supplier reports the length of only a long backlog. So recovery
-//! ends when the node's requests have been received and no history has arrived for a while.
+//! ends when the node's requests have been received, nothing is known to be missing, and no history has arrived for a while.
 
 use crate::context::Context;
 use crate::replication::Replicator;
@@ -10,8 +10,8 @@ use crate::time::Instant;
 /// Recovery ends after this time without history, plus a multiple of the slowest parent's response timeout.
 const QUIET_TIMEOUT_S: f64 = 15.0;
 const QUIET_RESPONSE_COUNT: f64 = 3.0;
-/// The timeout while messages are missing or most servers are unreachable, either of which may be permanent.
-const INCOMPLETE_TIMEOUT_S: f64 = 600.0;
+/// The timeout in a federation of which most servers are not known to have started, as during its installation.
+const MINORITY_TIMEOUT_S: f64 = 600.0;
 
 #[derive(Default)]
 pub struct StartRecovery {
@@ -40,9 +40,15 @@ impl StartRecovery {
         }
         let parents = context.links.get_active().iter().filter(|&&link| context.forest.is_parent(link));
         let response_s = parents.map(|&link| context.links[link].path.get_response_timeout_s()).fold(0.0, f64::max);
-        let is_incomplete = context.logs.count_missing() > 0 || !context.forest.are_all_trees_in_majority();
-        let timeout_s =
-            if is_incomplete { INCOMPLETE_TIMEOUT_S } else { QUIET_TIMEOUT_S + QUIET_RESPONSE_COUNT * response_s };
-        self.is_finished = context.now.get_seconds_since(self.active_at) >= timeout_s;
+        let timeout_s = if context.forest.are_all_trees_in_majority() {
+            QUIET_TIMEOUT_S + QUIET_RESPONSE_COUNT * response_s
+        } else if context.config.federation.is_majority(context.logs.count_origins()) {
+            // Servers beyond the partition may hold history that no reachable one knows of.
+            return;
+        } else {
+            MINORITY_TIMEOUT_S
+        };
+        self.is_finished =
+            context.now.get_seconds_since(self.active_at) >= timeout_s && context.logs.count_missing() == 0;
     }
 }

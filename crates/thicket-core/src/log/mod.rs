@@ -128,6 +128,11 @@ impl Logs {
         self.by_origin.get(usize::from(origin.0)).map_or(&[], SmallVec::as_slice)
     }
 
+    /// Counts the servers of which a log is known.
+    pub fn count_origins(&self) -> usize {
+        self.by_origin.iter().filter(|logs| !logs.is_empty()).count()
+    }
+
     pub fn prefetch_origin(&self, index: LogIndex) {
         prefetch_value(&self.by_origin[usize::from(self[index].id.origin.0)]);
     }

@@ -63,7 +63,7 @@ impl Forest {
         let attachment = &mut tree.attachment;
         match tree.root {
             Some(root) if is_root => {
-                let has_majority = tree.interest.count_servers() * 2 > self.federation.get_founder_count().max(2);
+                let has_majority = self.federation.is_majority(tree.interest.count_servers());
                 if has_majority {
                     attachment.had_majority_at = now;
                 }

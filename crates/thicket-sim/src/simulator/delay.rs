@@ -79,6 +79,8 @@ struct Trace {
     sent_us: u64,
     /// Another message of the origin was in transit shortly before, so a wait for order counts as queueing.
     has_recent_predecessor: bool,
+    /// The origin's previous message of the workload. The send times of the records after it are unknown.
+    previous_sequence: u32,
     /// The other members that have not shown the message. The trace is dropped when none is left.
     waiting_member_count: usize,
     attempts: FxHashMap<usize, Attempts>,
@@ -125,8 +127,7 @@ impl DelayTracer {
     pub(super) fn record_send(&mut self, id: MessageId, sent_us: u64, saved_us: u64, member_count: usize) {
         let origin = usize::from(id.log.origin.0);
         let (previous_us, previous_sequence) = std::mem::replace(&mut self.last_sends[origin], (sent_us, id.sequence));
-        // The send times of records, and of messages outside the workload, are unknown.
-        let has_recent_predecessor = previous_us + SETTLING_TIME_US > sent_us || previous_sequence + 1 != id.sequence;
+        let has_recent_predecessor = previous_us + SETTLING_TIME_US > sent_us;
         if member_count > 1 {
             let holder = Holder {
                 hop: None,
@@ -142,6 +143,7 @@ impl DelayTracer {
                 Trace {
                     sent_us,
                     has_recent_predecessor,
+                    previous_sequence,
                     waiting_member_count,
                     attempts: FxHashMap::default(),
                     holders,
@@ -162,7 +164,13 @@ impl DelayTracer {
         attempts.has_loss |= serialization_us.is_none();
     }
 
-    /// `can_show_log` is whether the receiver has its own history, and the record that precedes all messages of the log.
+    /// Lists the records that precede message `id`: the first of its log, and those since the previous message.
+    pub(super) fn list_preceding_records(&self, id: MessageId) -> impl Iterator<Item = MessageId> {
+        let start = self.traces.get(&id).map_or(id.sequence, |trace| trace.previous_sequence + 1);
+        iter::once(0).chain(start..id.sequence).map(move |sequence| MessageId { sequence, ..id })
+    }
+
+    /// `can_show_log` is whether the receiver has its own history, and all of [`Self::list_preceding_records`].
     pub(super) fn record_arrival(
         &mut self,
         now_us: u64,

@@ -67,7 +67,7 @@ impl Simulator<'_> {
             intern_id(&mut self.id_strings, id);
             let can_show_log = self.now_us < self.healthy_paths.end_us
                 && !self.get_node(arrival.to).is_some_and(Node::is_holding_other_origins)
-                && self.get_disk(arrival.to).contents.has_message(MessageId { sequence: 0, ..id });
+                && self.delays.list_preceding_records(id).all(|id| self.get_disk(arrival.to).contents.has_message(id));
             self.delays.record_arrival(self.now_us, id, arrival, can_show_log, &self.healthy_paths);
         }
         let messages: SmallVec<[&str; 16]> = ids.iter().map(|id| &*self.id_strings[id]).collect();

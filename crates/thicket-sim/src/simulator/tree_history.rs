@@ -10,6 +10,8 @@ use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario};
 
 /// A path counts as healthy this long after the last change of its tree at any of its nodes.
 pub(super) const SETTLING_TIME_US: u64 = 300 * MICROSECONDS_PER_SECOND;
+/// The same while control records are pending.
+const MAX_SETTLING_TIME_US: u64 = 900 * MICROSECONDS_PER_SECOND;
 
 /// The latest observation of one node in one tree.
 #[derive(Clone, Default)]
@@ -17,11 +19,12 @@ struct TreeNode {
     /// An index in the scenario's links.
     parent_link: Option<usize>,
     children: Vec<LinkId>,
+    links_changed_us: u64,
     /// From when paths through the node are healthy, unless its links change again.
     settled_us: u64,
     /// Whether control records are unacknowledged on a link of the tree.
     has_pending_records: bool,
-    /// When a node of the subtree last showed a directory record.
+    /// When a node of the subtree last showed a directory record or gained a child.
     rooms_changed_us: u64,
 }
 
@@ -66,39 +69,49 @@ impl<'a> TreeHistory<'a> {
     pub(super) fn find_ordered_replicas(&self, id: MessageId, sent_us: u64, arrival: &Arrival) -> u32 {
         let ends = self.list_tree_nodes(arrival.from, id).zip(self.list_tree_nodes(arrival.to, id));
         ends.enumerate().fold(0, |replicas, (replica, (sender, receiver))| {
-            let is_ordered = sender.parent_link == Some(arrival.link)
-                || receiver.parent_link == Some(arrival.link)
-                    && receiver.rooms_changed_us + SETTLING_TIME_US <= sent_us;
+            let is_ordered = if receiver.parent_link == Some(arrival.link) {
+                receiver.rooms_changed_us + SETTLING_TIME_US <= sent_us
+            } else {
+                sender.parent_link == Some(arrival.link) || self.redundancy == 1
+            };
             replicas | u32::from(is_ordered) << replica
         })
     }
 
     /// Records that `node` showed a directory record, which may change its subscriptions and those of its ancestors.
     pub(super) fn record_room_change(&mut self, now_us: u64, node: usize) {
-        for tree in 0..MAX_TREE_COUNT {
-            let mut ancestor = node;
-            while std::mem::replace(&mut self.tree_nodes[ancestor][tree].rooms_changed_us, now_us) != now_us
-                && let Some(link) = self.tree_nodes[ancestor][tree].parent_link
-            {
-                ancestor = self.scenario.links[link].get_peer(ancestor);
-            }
+        (0..MAX_TREE_COUNT).for_each(|tree| self.record_interest_change(now_us, node, tree));
+    }
+
+    fn record_interest_change(&mut self, now_us: u64, node: usize, tree: usize) {
+        let mut ancestor = node;
+        while std::mem::replace(&mut self.tree_nodes[ancestor][tree].rooms_changed_us, now_us) != now_us
+            && let Some(link) = self.tree_nodes[ancestor][tree].parent_link
+        {
+            ancestor = self.scenario.links[link].get_peer(ancestor);
         }
     }
 
     pub(super) fn record_node(&mut self, now_us: u64, node: usize, host: &Host, core: &Node<Disk>) {
         let trees = core.poll_trees(&mut self.tree_revisions[node]).unwrap_or_default();
-        for (tree, observed) in trees.into_iter().zip(&mut self.tree_nodes[node]) {
+        for (index, tree) in trees.into_iter().enumerate() {
+            let observed = &mut self.tree_nodes[node][index];
+            let has_new_child = tree.children.iter().any(|child| !observed.children.contains(child));
             let parent_link = tree.parent.map(|link| host.link_indexes[link.0]);
             if parent_link != observed.parent_link || tree.children != observed.children {
                 (observed.parent_link, observed.children) = (parent_link, tree.children);
-                observed.settled_us = now_us + SETTLING_TIME_US;
+                (observed.links_changed_us, observed.settled_us) = (now_us, now_us + SETTLING_TIME_US);
+            }
+            if has_new_child {
+                self.record_interest_change(now_us, node, index);
             }
         }
         let previous_us = std::mem::replace(&mut self.observed_us[node], now_us);
         for observed in self.tree_nodes[node].iter_mut().filter(|observed| observed.settled_us >= previous_us) {
             // Records that are pending at the end of the settling time extend it until none is pending.
             if observed.has_pending_records {
-                observed.settled_us = observed.settled_us.max(now_us);
+                observed.settled_us =
+                    now_us.clamp(observed.settled_us, observed.links_changed_us + MAX_SETTLING_TIME_US);
             }
             let parent = observed.parent_link.map(|link| host.get_link_id(link));
             observed.has_pending_records =

@@ -27,8 +27,8 @@ fn failure_notice_does_not_fail_working_link() {
     assert_eq!(get_slow_link_state_after(FaultKind::CutLink { link: 0, from: None }), LinkState::Up);
 }
 
-#[test]
-fn graft_fetches_no_old_messages_for_other_children() {
+/// Returns the messages sent to a new parent, if its first child loses its old parent `cut_s` after the first message.
+fn count_messages_to_new_parent(cut_s: f64) -> u64 {
     // Nodes 2 and 3 lose their links to the root 0 in turn, and move to node 1, which is in neither of their rooms.
     let mut scenario = build_network(600, [(0, 2), (0, 3), (0, 1), (1, 2), (1, 3), (0, 4), (0, 5), (0, 6)]);
     scenario.links[5..].iter_mut().for_each(|link| link.bps = 2000);
@@ -36,15 +36,27 @@ fn graft_fetches_no_old_messages_for_other_children() {
     for index in 0..20 {
         scenario.add_room_message(START_S + f64::from(index) * 10.0, 0, 1, Priority::Normal, "for node 2");
     }
-    scenario.add_cut(START_S + 500.0, 2800.0, 0);
+    scenario.add_cut(START_S + cut_s, 3300.0 - cut_s, 0);
     scenario.add_cut(START_S + 900.0, 2400.0, 1);
     scenario.add_room_message(START_S + 1500.0, 0, 2, Priority::Normal, "for node 3");
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
     run_until_second(&mut simulator, START_S + 1800.0);
     assert_at_most(events.find_shown_time_s(3, "for node 3"), START_S + 1510.0);
-    assert_eq!(get_link_status(&simulator, 0, 1).counters.sent_messages, 1);
+    let sent_count = get_link_status(&simulator, 0, 1).counters.sent_messages;
     assert_convergence(simulator);
+    sent_count
+}
+
+#[test]
+fn graft_fetches_no_old_messages_for_other_children() {
+    assert_eq!(count_messages_to_new_parent(500.0), 1);
+}
+
+#[test]
+fn graft_fetches_only_last_three_minutes_of_added_room() {
+    let sent_count = count_messages_to_new_parent(300.0);
+    assert!(sent_count <= 3, "sent_count={sent_count}");
 }
 
 #[test]
