@@ -114,13 +114,15 @@ We took the remaining failures for one class, a hub's late `Want`. Five traces s
 | 200799 | The receiver had not sealed its log, and so held other origins | The check: promise 3 requires that |
 | 300712 | A peer's half-duplex frame arrived more than 90 s after its offer | The check counts from its arrival |
 
-The next 40,000 seeds showed two more, and a further run a third:
+The next 40,000 seeds showed two more, and further runs three:
 
 | Seed | Cause | Change |
 |---|---|---|
 | 338025 | A half-duplex link kept a queue of 16 s in a shared transmitter. The peer on another, full-duplex link took that for a slow link and paused | An acknowledgement's reported delay includes the bound of that queue |
 | 335759 | One frame brought a message and an invitation, whose join made the receiver ask again for earlier silence | The check had judged the frame before its room change |
 | 405414 | A server joined the receiver's subtree while the message travelled, so the relays had to ask again for earlier silence | The check: a new child is a room change for its ancestors |
+| 501780, 502978 | A frame waited behind a half-duplex link's, for a frame of that peer which had not arrived yet. The next frame overtook it, and it was declared lost | The reorder count allows 6 s more on such a modem |
+| 508587 | A hub that was gaining links did not serve one for 61 s, and was taken as unresponsive | The first verdict on a shared modem waits 120 s instead of 60 s |
 
 Of the nine scripted tests in `healthy_path.rs`, six fail on the old protocol and checker. The three that pass there, for
 the hub, the throttle and the transmit queue, guard the new code but are not shown to detect the original causes.

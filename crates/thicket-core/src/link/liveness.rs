@@ -13,6 +13,8 @@ const MAX_SERIES_LENGTH: f64 = 16.0;
 const FADE_TIMEOUT_S: f64 = 50.0;
 /// The longest time for which a frame is assumed to wait in the receive queue of a shared modem.
 pub const MAX_RECEIVE_QUEUE_S: f64 = 60.0;
+/// A peer with a shared modem does not count as unresponsive this soon after the start of the session.
+const MODEM_START_TIMEOUT_S: f64 = 120.0;
 /// The session ends after this many further requests to an unresponsive peer.
 const FINAL_REQUEST_COUNT: u32 = 12;
 /// Those requests are this multiple of the probe interval apart.
@@ -113,7 +115,11 @@ impl Liveness {
         let round_end = series.started_at.add_seconds(timeout_s + path.get_longest_peer_round_s());
         let queue_end = series.requested_at.add_seconds(wait_s.max(queue_s));
         // At first the peer's shared modem is unknown, or is still gaining links because the peer has just started.
-        let start_s = if self.has_control_batch && path.peer_modem.is_none() { 0.0 } else { MAX_RECEIVE_QUEUE_S };
+        let start_s = match path.peer_modem {
+            Some(_) => MODEM_START_TIMEOUT_S,
+            None if self.has_control_batch => 0.0,
+            None => MAX_RECEIVE_QUEUE_S,
+        };
         series.retry_at.max(round_end).max(queue_end).max(self.started_at.add_seconds(start_s))
     }
 

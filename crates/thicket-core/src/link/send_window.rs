@@ -29,7 +29,8 @@ impl FrameEnd {
     /// On a half-duplex link `earlier` may have waited for any number of the peer's frames, so its time proves nothing.
     /// On another link of the same modem it may have waited behind such a frame.
     fn can_overtake(self, earlier: Self, path: &PathEstimate) -> bool {
-        let timeout_s = path.get_hole_timeout_s() + path.transmit_queue.max_wait_s;
+        let timeout_s =
+            path.get_hole_timeout_s() + path.transmit_queue.max_wait_s + path.transmit_queue.unobserved_wait_s;
         self.airtime_s - earlier.airtime_s < path.get_reordering_s()
             && (path.is_half_duplex() || self.time.get_seconds_since(earlier.time) < timeout_s)
     }

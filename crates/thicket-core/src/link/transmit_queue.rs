@@ -5,16 +5,24 @@
 
 use crate::time::Instant;
 
+/// The allowance for the wait behind a peer's frame that has not arrived yet.
+const UNOBSERVED_WAIT_S: f64 = 6.0;
+
 #[derive(Clone, Copy, Default)]
 pub struct TransmitQueue {
-    /// The upper bound.
+    /// The upper bound that follows from the frames that have arrived.
     pub max_wait_s: f64,
+    pub unobserved_wait_s: f64,
     /// The total time for which nothing was offered, in which the queue drains.
     idle_s: f64,
     busy_until: Instant,
 }
 
 impl TransmitQueue {
+    pub fn new(has_half_duplex_link: bool) -> Self {
+        Self { unobserved_wait_s: if has_half_duplex_link { UNOBSERVED_WAIT_S } else { 0.0 }, ..Self::default() }
+    }
+
     pub fn record_offer(&mut self, now: Instant, airtime_s: f64) {
         let idle_s = now.get_seconds_since(self.busy_until);
         (self.idle_s, self.max_wait_s) = (self.idle_s + idle_s, (self.max_wait_s - idle_s).max(0.0));
