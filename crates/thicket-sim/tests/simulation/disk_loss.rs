@@ -1,6 +1,6 @@
 //! Empty and restored disks.
 
-use thicket_core::Event;
+use thicket_core::{Event, TimelineEntry};
 use thicket_sim::scenario::{NodeFault, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::Simulator;
 
@@ -123,11 +123,15 @@ fn assert_catching_up_until_history_is_back(mut scenario: Scenario, node: usize,
     scenario.add_node_fault(START_S + 900.0, Some(10.0), node, NodeFault::Wipe);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, START_S + 899.0);
-    let expected_count = simulator.get_disk(node).contents.get_timeline().len();
+    let count_messages = |simulator: &Simulator| {
+        let timeline = simulator.get_disk(node).contents.get_timeline();
+        timeline.iter().filter(|entry| matches!(entry, TimelineEntry::Message(..))).count()
+    };
+    let expected_count = count_messages(&simulator);
     run_until_second(&mut simulator, START_S + 911.0);
     let deadline_us = convert_seconds_to_us(deadline_s);
     assert!(simulator.run_until(deadline_us, |simulator| !simulator.get_node(node).unwrap().is_catching_up()).unwrap());
-    assert_eq!(simulator.get_disk(node).contents.get_timeline().len(), expected_count);
+    assert_eq!(count_messages(&simulator), expected_count);
 }
 
 #[test]
