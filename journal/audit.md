@@ -5,6 +5,7 @@ promises, wrote `tests/audit/`, and reviewed the changes to the tests. All figur
 
 ```sh
 python3 tests/audit/run_audit.py --thicket target/release/thicket --seed 1
+python3 tests/audit/run_audit.py --thicket target/release/thicket --seed 1 --overload --time-scale 30
 ```
 
 The default load lasts 240 s. Six servers run at ten times real speed behind the audit's own UDP proxy: 600 to 2,000 bps,
@@ -15,23 +16,27 @@ timing. Each run first shows that its 12 checks detect 18 defects inserted into 
 
 ## Promises and results
 
-| Promise | Check | Result |
+| Promise | Check | Result at 23ee7f6 |
 |---|---|---|
 | A saved message with a surviving copy reaches every member, wiped ones too | `check_delivery` | Held |
 | A key gives one message | `check_idempotency` | Held across restarts and for keys in a backup; see finding 3 |
 | No ID is reused, and no field changes | `check_content` | Held |
 | Each message is shown once | `check_duplicates` | Held |
-| Send order, across rooms | `check_order` | **Violated on wiped servers**: finding 1 |
+| Send order, across rooms | `check_order` | Held; finding 1 is fixed |
 | A destroyed message is a visible gap, and nothing else is | `check_gaps` | Held |
 | Servers outside a room never show it | `check_isolation` | Held |
-| Pages in both directions and the resumed stream agree | `check_paging` | **Violated on wiped servers**: finding 2 |
-| A refused send leaves no trace | `check_refusals` | Held for 403 and 404. The load never caused `busy` |
-| Line rates and budgets, also in a crash loop | `check_budgets` | Held, with a tolerance of 1 s of protocol time |
+| Pages in both directions and the resumed stream agree | `check_paging` | Held; finding 2 is fixed |
+| A server that lost its disk reports `catching_up` until its history is back | `check_catch_up` | Held |
+| A refused send leaves no trace | `check_refusals` | Held for 403, 404 and `busy` |
+| `busy` has a retry time, and urgent sends are refused last | `overload.py` | Held |
+| Line rates and budgets, also in a crash loop | `check_budgets` | Held as documented. The check is stricter, and **failed in 1 of 14 runs**: see [below](#the-audit-of-23ee7f6) |
 | Servers converge and do not crash | `check_status` | Held |
 
-Not audited: crossings, since frames are encrypted; the healthy-path bound; overload and the order of shedding;
-`catching_up` before a server's last disk loss or in a long partition; delivery queries; retention; joining and leaving under load; the Matrix API; and power loss, since SIGKILL keeps
+Not audited: crossings, since frames are encrypted; the healthy-path bound; that hints are dropped (only the `shedding` flag is read);
+memory under overload; `catching_up` before a server's last disk loss or in a long partition; delivery queries; retention; joining and leaving under load; the Matrix API; and power loss, since SIGKILL keeps
 unsynced writes.
+
+## The first audit
 
 | Seed | Load | Faults | Acknowledged | Out of order | Keys that gave a second message |
 |---|---|---|---|---|---|
@@ -46,7 +51,9 @@ Seeds 1 to 3 ran an earlier build, and a harness with two mistakes: it misread t
 room with the account that replaces a wiped one. It also checked delivery on the stream, which `check_paging` now does.
 Their readable pages lacked no surviving message.
 
-## Findings
+### Findings
+
+Findings 1 and 2 describe that build. Their [fixes](#fixes-and-the-repeated-audit) follow.
 
 1. **A wiped server shows run-time rooms out of order.** That it joined an open room or created a private one is recorded
    only in its own old log. Until it has fetched that record it passes the room's messages, and then shows them late,
@@ -77,6 +84,8 @@ a test. It cannot see changes made before a test's first commit.
 | efe2276 | The unknown-model test uses three servers and a trained model | Stricter |
 | acbd053 | The restarted demo is read with its printed commands | Yes for the history. It no longer waits for the second `demo.json` |
 | ffd993f | A half-duplex peer's frames count 1.2 times, and any room change suspends the healthy-path check for 300 s | **No.** The factor is documented. But the guarantee exempts only a room change on the path, and the check exempts every path |
+
+Both exemptions marked **No** have since been narrowed, to the requested interval and to the subtree.
 
 ## Fixes and the repeated audit
 
@@ -159,3 +168,53 @@ The likely cause is a `Seek` that is not narrowed. It costs airtime only.
 | d1e2ccd: a hop during which a full queue dropped a frame is not healthy | Yes: the link lost a frame, by the link model's count |
 | d1e2ccd: a server that holds other origins is checked on arrival | Yes, by promise 3. This check does not bound the hold |
 | d1e2ccd: a half-duplex peer's frames count from their arrival | Yes |
+
+## The audit of 23ee7f6
+
+Each seed ran once with `--load-seconds 70`, the first eight at the same time. All checks passed, except `check_budgets` on seed 203.
+
+| Seed | 7 | 102 | 103 | 201 | 202 | 203 | 204 | 205 | 206 |
+|---|---|---|---|---|---|---|---|---|---|
+| Acknowledged | 2,067 | 1,873 | 2,031 | 1,816 | 1,707 | 2,017 | 1,993 | 2,025 | 2,238 |
+| Destroyed with every copy | 4 | 3 | 1 | 3 | 0 | 28 | 146 | 156 | 1 |
+| Real seconds to converge | 150 | 99 | 24 | 145 | 35 | 160 | 160 | 144 | 46 |
+
+**Seed 203: a frame was 1.03 s early, with a tolerance of 1 s.** A server offered 259 bytes to a 600 bps link, which take 3.45 s,
+and was killed and restarted. The new process waited for the 76 bytes of its handshake and offered it 2.42 s after the old frame.
+An empty bucket covers the new frame, but not the rest of one in progress. The modem then had 153 bytes queued, within the burst
+of two frames in `docs/guarantees.md`. The check allows no burst, and is unchanged, so a restart on a slow, busy link can fail
+it again. A pacer that first waits for the airtime of a full frame would pass. No other frame in the first eight runs was over 0.06 s early.
+
+**`catching_up` did not clear early.** All 27 servers that lost a disk cleared it, 81 to 1,941 s after their last loss. None
+afterwards showed a message that was acknowledged before that loss, in any room. The cost: a server that only restarted keeps
+the flag during another origin's gap search, for 1,800 s on seed 7.
+
+**Overload.** With `--overload`, one server sends 400-byte messages until `congestion`. Another is cut off, sends 4,000-byte
+messages until `origin_backlog`, and is killed and restarted. Seeds 301 to 305 passed, once each, at 30 times real speed.
+Seed 301 did not yet reuse the key refused for congestion, and only seed 305 scaled the limit of `Retry-After` to real time.
+
+| Property | Result |
+|---|---|
+| `congestion` | After 72 to 296 normal sends. The next urgent send was accepted |
+| `origin_backlog` | After 96 normal sends, and for urgent ones after 24 more. Both were still refused after the restart |
+| Retry time and `shedding` | Every refusal had `Retry-After`, and the flag was set at each first refusal |
+| A refused key | Was refused again, and later gave one message, also with another body. No body that was only refused was shown |
+| An accepted key, retried while busy | Gave the same message |
+| Delivery | All 1,365 accepted messages reached all six servers, in order |
+
+### Changed tests in 8ee2892 and from 5fb7977 to 741b861
+
+The counts are from the simulator, with temporary counters: `thicket sim fuzz --healthy --seed 900000 --count 300`. It checks
+205,793 deliveries on arrival, and 45,277 of them (22%) also in the timeline.
+
+| Change | As strict as the promise? |
+|---|---|
+| Settling ends after at most 900 s | Stricter, and documented. Resolves the earlier verdict |
+| A preceding record exempts the timeline only if the receiver lacks it | Stricter. Resolves the earlier verdict |
+| A path outside the tree is not exempt at a redundancy of 1 | Stricter. Resolves the earlier verdict |
+| `tree_history.rs` is split from `healthy_path.rs` | Yes: no logic changed |
+| A new child below a descending hop exempts the timeline | As documented, but the promise was narrowed after seed 405414 failed. **Too loose** for its reason: a child that adds no room to the edge counts too. It removes 4,496 of 49,773 timeline checks (9%), all of which would pass |
+| A room change in the message's frame exempts the timeline | Yes on a descending hop. **Too loose** on other hops, which the guarantee does not exempt: 25 checks. Limited to descending hops, seed 335759 and seeds 900000 to 901999 pass |
+| The graft test has its old timing as a second case | Stricter |
+| The test of `catching_up` in a partition | An addition |
+| 741b861: both tests of `catching_up` count messages, not timeline entries | Yes for the partition, by promise 4. The two extra entries are gaps for the wiped node's messages 2, 3, 7 and 8, whose copies were all beyond the cut. They return as `recovered`, and the flag clears with the same 60 messages. **Too loose** for the test without a cut, which no longer detects a false gap. The tests should expect 2 and 0 gaps |

@@ -44,7 +44,7 @@ def post_message(server, record, request):
     path, headers = f"/rooms/{request['room']}/messages", {"Idempotency-Key": request["key"]}
     status, reply, retry_after = server.send_request("POST", path, content, headers)
     attempt.update(end=time.time(), status=status, message_id=reply.get("message_id"))
-    attempt.update(error=reply.get("error"), retry_after=retry_after)
+    attempt.update(error=reply.get("error"), reason=reply.get("reason"), retry_after=retry_after)
     record["attempts"].append(attempt)
     return status
 

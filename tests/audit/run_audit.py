@@ -19,8 +19,10 @@ from clients import create_rooms, poll_last_page, read_events, read_history, rej
 from faults import FaultInjector
 from federation import provision_federation, wait_until
 from mutations import verify_checks
+from overload import run_overload
 
 CONVERGENCE_TIMEOUT_S = 1800  # On the protocol's clock.
+BACKLOG_TIMEOUT_S = 9000  # A full backlog of 320 KiB takes 4,400 s at 600 bps, without headers or loss.
 
 
 def parse_options():
@@ -29,13 +31,14 @@ def parse_options():
     parser.add_argument("--seed", type=int, default=1, help="selects links, traffic and faults, but not their timing")
     parser.add_argument("--load-seconds", type=float, default=240, help="real duration of the load and the faults")
     parser.add_argument("--time-scale", type=float, default=10.0, help="speed of the protocol's clock")
+    parser.add_argument("--overload", action="store_true", help="provoke `busy` instead of injecting random faults")
     parser.add_argument("--output-directory", type=Path, help="a new directory that keeps record.json, logs and data")
     return parser.parse_args()
 
 
-def wait_for_convergence(servers, record):
+def wait_for_convergence(servers, record, timeout_s):
     """Returns once delivery and status are correct in three consecutive polls, or at the timeout."""
-    deadline, correct_count = time.monotonic() + CONVERGENCE_TIMEOUT_S / record["time_scale"], 0
+    deadline, correct_count = time.monotonic() + timeout_s / record["time_scale"], 0
     while correct_count < 3 and time.monotonic() < deadline:
         time.sleep(2)
         for name, server in servers.items():
@@ -54,37 +57,48 @@ def record_histories(servers, record):
     record["histories"] = [read_history(server, room, is_backward) for server, room, is_backward in queries]
 
 
-def run_workload(options, servers, links, record):
-    def create_generator(purpose):
-        return random.Random(f"{options.seed} {purpose}")
+def create_generator(options, purpose):
+    return random.Random(f"{options.seed} {purpose}")
 
-    stop_load, stop_readers, burst = threading.Event(), threading.Event(), threading.Event()
+
+def run_load_with_faults(options, servers, links, record, pool):
+    stop, burst, tasks = threading.Event(), threading.Event(), []
+    try:
+        for name, server in servers.items():
+            for client in (f"{name}1", f"{name}2"):
+                generator = create_generator(options, client)
+                tasks.append(pool.submit(send_messages, server, record, client, generator, stop, burst))
+        shuffled = create_generator(options, "groups").sample(list(servers.values()), len(servers))
+        for index in range(2):
+            injector = FaultInjector(shuffled[index::2], links, record, create_generator(options, index), stop)
+            tasks.append(pool.submit(injector.inject_faults))
+        for fraction, end_phase in [(0.4, burst.set), (0.15, burst.clear), (0.45, stop.set)]:
+            time.sleep(options.load_seconds * fraction)
+            end_phase()
+        for task in tasks:
+            task.result()
+    finally:
+        stop.set()
+
+
+def run_workload(options, servers, links, record):
+    stop, readers = threading.Event(), []
     with ThreadPoolExecutor(64) as pool:
         try:
-            readers, tasks = [], []
             for name, server in servers.items():
-                readers.append(pool.submit(read_events, server, record, create_generator(name), stop_readers))
-                readers.append(pool.submit(rejoin_open_room, server, record, stop_readers))
-                readers.append(pool.submit(poll_last_page, server, record, stop_readers))
-                for client in (f"{name}1", f"{name}2"):
-                    generator = create_generator(client)
-                    tasks.append(pool.submit(send_messages, server, record, client, generator, stop_load, burst))
-            shuffled = create_generator("groups").sample(list(servers.values()), len(servers))
-            for index in range(2):
-                injector = FaultInjector(shuffled[index::2], links, record, create_generator(index), stop_load)
-                tasks.append(pool.submit(injector.inject_faults))
-            for fraction, end_phase in [(0.4, burst.set), (0.15, burst.clear), (0.45, stop_load.set)]:
-                time.sleep(options.load_seconds * fraction)
-                end_phase()
-            for task in tasks:
-                task.result()
+                readers.append(pool.submit(read_events, server, record, create_generator(options, name), stop))
+                readers.append(pool.submit(rejoin_open_room, server, record, stop))
+                readers.append(pool.submit(poll_last_page, server, record, stop))
+            if options.overload:
+                run_overload(servers, links, record, create_generator(options, "overload"))
+            else:
+                run_load_with_faults(options, servers, links, record, pool)
             start = time.monotonic()
-            wait_for_convergence(servers, record)
+            wait_for_convergence(servers, record, BACKLOG_TIMEOUT_S if options.overload else CONVERGENCE_TIMEOUT_S)
             print(f"Waited {time.monotonic() - start:.0f} s for convergence.")
             record_histories(servers, record)
         finally:
-            stop_load.set()
-            stop_readers.set()
+            stop.set()
     for reader in readers:
         reader.result()
 
