@@ -56,7 +56,7 @@ class FaultInjector:
         server.run_command("backup", path)
         self.stop.wait(self.random.uniform(3, 12))
         server.kill_process()
-        server.run_command("restore", path)
+        server.run_command("restore", "--discard-unsent", path)
         path.unlink()
         self.restart_after_disk_loss(server, backup_time)
 

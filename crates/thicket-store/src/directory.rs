@@ -13,10 +13,27 @@ use crate::{OpenError, schema};
 
 pub const DATABASE_FILE_NAME: &str = "thicket.db";
 
+const OPENING_LOCK_FILE_NAME: &str = "opening.lock";
+
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Waits until no other process is opening the database. One that creates it holds the directory's lock meanwhile, and
+/// would otherwise be taken for a running server.
+pub(crate) fn lock_opening(data_directory: &Path) -> Result<File, OpenError> {
+    let path = data_directory.join(OPENING_LOCK_FILE_NAME);
+    // An administrator's command may have created the file, which the server can then only read.
+    create_private_directory(data_directory)
+        .and_then(|()| File::open(&path).or_else(|_| File::create(&path)))
+        .and_then(|file| file.lock().map(|()| file))
+        .map_err(|cause| OpenError::from_io(data_directory, cause))
+}
+
 /// Creates `data_directory`, private to its owner, and locks it until the result is dropped or the process ends.
 pub(crate) fn lock_directory(data_directory: &Path) -> Result<File, OpenError> {
     let convert_error = |cause| OpenError::from_io(data_directory, cause);
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(data_directory).map_err(convert_error)?;
+    create_private_directory(data_directory).map_err(convert_error)?;
     let directory = File::open(data_directory).map_err(convert_error)?;
     match directory.try_lock() {
         Ok(()) => Ok(directory),

@@ -19,6 +19,11 @@ pub enum OpenError {
     Damaged { path: PathBuf, cause: String },
     #[error("database {path} has schema version {version}, but this release supports at most {SCHEMA_VERSION}")]
     NewerSchema { path: PathBuf, version: u32 },
+    #[error(
+        "database {path} has {count} messages that are neither in the backup nor known to be on another server. It was \
+         not modified. Run the server until `thicket status` shows none unsent, or pass --discard-unsent"
+    )]
+    UnsentMessages { path: PathBuf, count: i64 },
     #[error("{path}: {cause}")]
     Io { path: PathBuf, cause: std::io::Error },
     #[error("database {path}: {cause}")]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rusqlite::{Connection, params};
 use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage, StorageError};
 
-use crate::directory::{lock_directory, open_database};
+use crate::directory::{lock_directory, lock_opening, open_database};
 use crate::error::convert_error;
 use crate::rows::{MESSAGE_COLUMNS, compute_checksum, decode_message, encode_delivery, encode_kind, encode_log};
 use crate::timeline::GAP_ROOM;
@@ -27,9 +27,15 @@ pub struct SqliteStorage {
     _directory_lock: File,
 }
 
+pub(crate) fn read_state(connection: &Connection) -> rusqlite::Result<Vec<StateEntry>> {
+    let mut statement = connection.prepare("SELECT key, value FROM state ORDER BY key")?;
+    statement.query_map([], |row| row.try_into())?.collect()
+}
+
 impl SqliteStorage {
     /// Opens the database in `data_directory`, creating both if they are absent, and locks the directory.
     pub fn open(data_directory: &Path) -> Result<Self, OpenError> {
+        let _opening_lock = lock_opening(data_directory)?;
         let directory_lock = lock_directory(data_directory)?;
         let connection = open_database(data_directory)?;
         let epoch_tag = getrandom::u64().expect("the operating system has a random number generator") as i64;
@@ -102,10 +108,7 @@ fn record_epoch(connection: &Connection, position: i64, tag: i64) -> rusqlite::R
 
 impl Storage for SqliteStorage {
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
-        self.read(|connection| {
-            let mut statement = connection.prepare("SELECT key, value FROM state ORDER BY key")?;
-            statement.query_map([], |row| row.try_into())?.collect()
-        })
+        self.read(read_state)
     }
 
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {

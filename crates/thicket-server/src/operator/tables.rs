@@ -201,7 +201,7 @@ fn describe_catch_up(status: &Status) -> String {
     match (status.is_catching_up, status.missing_count, status.catch_up_remaining_s) {
         (false, 0, _) => "no message is known to be missing".to_owned(),
         (false, count, _) => format!("up to {count} messages in transit"),
-        (true, 0, _) => "waiting for the neighbours to answer".to_owned(),
+        (true, 0, _) => "checking with the other servers for missed messages".to_owned(),
         (true, count, None) => format!("up to {count} messages missing, no estimate yet"),
         (true, count, Some(seconds)) => {
             format!("up to {count} messages missing, about {} left", format_seconds(seconds))

@@ -4,6 +4,7 @@ use thicket_server::Server;
 use thicket_server::config::{RetentionConfig, ServerConfig};
 use thicket_server::testing::InjectedFaults;
 
+use crate::federation::build_chain;
 use crate::support::*;
 
 async fn start_single_server(edit_config: impl FnOnce(&mut ServerConfig)) -> (Deployment, Server) {
@@ -57,4 +58,21 @@ async fn size_limit_alone_warns_and_deletes_nothing() {
     wait_for_hours(&server, 2.0).await;
     assert_eq!(read_texts(&server), ["recent"]);
     assert_contains(get_report(&server).await, &["exceeds retention.max_bytes 1"]);
+}
+
+#[tokio::test]
+async fn restore_is_refused_while_only_replaced_database_has_unsent_message() {
+    let deployment = Deployment::new(&build_chain(""));
+    let config = deployment.load_config("hq");
+    let [old_path, new_path] = ["old.db", "new.db"].map(|name| deployment.get_path(name));
+    let server = deployment.start_server("hq").await;
+    thicket_store::create_backup(&config.data_directory, &old_path).unwrap();
+    let origin = send_text(&server, "unsent").await.unwrap().log.origin;
+    server.stop().await.unwrap();
+    thicket_store::create_backup(&config.data_directory, &new_path).unwrap();
+
+    let restore = |path, origin| thicket_store::restore_backup(path, &config.data_directory, origin);
+    assert_contains(restore(&old_path, Some(origin)).unwrap_err(), &["has 1 messages", "--discard-unsent"]);
+    assert!(restore(&new_path, Some(origin)).is_ok());
+    assert!(restore(&old_path, None).is_ok());
 }

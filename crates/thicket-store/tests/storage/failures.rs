@@ -99,3 +99,15 @@ fn full_database_fails_whole_transaction_and_recovers() {
     commit_messages(&mut storage, 10..1000);
     assert_eq!(read_committed_timeline(&storage).len(), 1000);
 }
+
+#[test]
+fn server_and_command_can_create_database_at_same_time() {
+    for _ in 0..10 {
+        let directory = tempfile::tempdir().unwrap();
+        std::thread::scope(|scope| {
+            let command = scope.spawn(|| thicket_store::client::open_shared_connection(directory.path()).map(drop));
+            let _storage = SqliteStorage::open(directory.path()).unwrap();
+            command.join().unwrap().unwrap();
+        });
+    }
+}

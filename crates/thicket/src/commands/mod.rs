@@ -67,7 +67,7 @@ pub enum Command {
     /// Copy a running or stopped server's database to a new file
     Backup(backup::Arguments),
     /// Replace a stopped server's database with a backup
-    Restore(backup::Arguments),
+    Restore(backup::RestoreArguments),
     /// Measure or train a text model
     #[command(subcommand)]
     Codec(codec::Command),
