@@ -192,14 +192,20 @@ class Audit:
                 yield f"unexpected reply: {attempt}"
 
     def check_budgets(self):
-        """Between any two frames lie at most the line rate's bytes, and in any window at most the budget's."""
+        """Between any two frames lie at most the line rate's bytes, and in any window at most the budget's.
+
+        The first frame of a process may queue behind the previous frame, of which it cannot know, but behind no other.
+        """
         scale = self.record["time_scale"]
         for link in self.record["links"]:
             frames, idle_time, window_index, window_bytes = link["frames"], 0, 0, 0
+            start_times, previous_time, previous_airtime = self.record["start_times"][link["sender"]], 0, 0
             for send_time, byte_count in frames:
-                if idle_time - send_time > SCHEDULING_TOLERANCE_S:
+                is_first = any(previous_time < start_time <= send_time for start_time in start_times)
+                if idle_time - send_time > (previous_airtime if is_first else 0) + SCHEDULING_TOLERANCE_S:
                     yield f"{link['name']}: a frame is {idle_time - send_time:.3f} s early for bps={link['bps']}"
-                idle_time = max(idle_time, send_time) + byte_count * 8 / link["bps"] / scale
+                previous_time, previous_airtime = send_time, byte_count * 8 / link["bps"] / scale
+                idle_time = max(idle_time, send_time) + previous_airtime
                 window_bytes += byte_count
                 while frames[window_index][0] < send_time - BUDGET_WINDOW_S / scale + SCHEDULING_TOLERANCE_S:
                     window_bytes -= frames[window_index][1]

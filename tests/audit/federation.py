@@ -45,7 +45,7 @@ class Server:
         self.reservation = reserve_port()
         self.port = self.reservation.getsockname()[1]
         self.process, self.token = None, None
-        self.unexpected_exit_codes = []
+        self.unexpected_exit_codes, self.start_times = [], []
 
     def build_command(self, *arguments):
         return [self.binary, *arguments, "--config", self.directory / "thicket.toml"]
@@ -62,6 +62,7 @@ class Server:
         self.token = self.run_command("user", "token", USER)
 
     def start_process(self):
+        self.start_times.append(time.time())
         with open(self.directory / "server.log", "a") as log:
             self.process = subprocess.Popen(self.build_command("serve"), stdout=log, stderr=log)
 

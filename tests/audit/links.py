@@ -40,7 +40,8 @@ class LinkProxy(threading.Thread):
                 endpoint.bind((LOOPBACK, 0))
                 frames = []
                 name = f"{sender} to {receiver}"
-                record["links"].append(dict(name=name, bps=link.bps, budget_bytes=link.budget_bytes, frames=frames))
+                limits = dict(bps=link.bps, budget_bytes=link.budget_bytes)
+                record["links"].append(dict(limits, name=name, sender=sender, frames=frames))
                 self.selector.register(endpoint, selectors.EVENT_READ, (link, receiver, frames))
 
     def run(self):

@@ -19,7 +19,8 @@ def build_correct_record():
         histories=[dict(server="b", room="first", status=200, messages=messages[::2], gaps=[])],
         polls=[dict(server="b", room="first", time=7, last_id="0-1-0", catching_up=False)],
         disk_losses=[],
-        links=[dict(name="a to b", bps=800, budget_bytes=250, frames=[(0, 100), (1, 100)])],
+        start_times={"a": [1.6, 1.7]},
+        links=[dict(name="a to b", sender="a", bps=800, budget_bytes=250, frames=[(0, 100), (1, 100)])],
         statuses={"b": dict(connected=True, catching_up=False, unsent_count=0, held_count=0, exit_codes=[])},
     )
 
@@ -46,6 +47,7 @@ MUTATIONS = [
     ("check_refusals", lambda record: record["attempts"][0].update(status=500)),
     ("check_budgets", lambda record: record["links"][0]["frames"].append((1.5, 10))),
     ("check_budgets", lambda record: record["links"][0]["frames"].append((30, 100))),
+    ("check_budgets", lambda record: record["links"][0]["frames"].extend([(1.65, 40), (1.75, 5)])),
     ("check_status", lambda record: record["statuses"]["b"].update(catching_up=True)),
     ("check_status", lambda record: record["statuses"]["b"].update(exit_codes=[101])),
 ]

@@ -107,6 +107,7 @@ def record_run(options, directory):
     record = dict(attempts=[], feeds={}, histories=[], polls=[], faults=[], disk_losses=[], links=[], statuses={})
     record["time_scale"] = options.time_scale
     servers, links = provision_federation(options, directory, record)
+    record["start_times"] = {name: server.start_times for name, server in servers.items()}
     try:
         for server in servers.values():
             server.create_account()
