@@ -86,6 +86,10 @@ impl Federation {
         self.rooms_by_server.len()
     }
 
+    pub fn get_tree_count(&self) -> usize {
+        self.tree_count
+    }
+
     /// A single server is never a majority.
     pub(crate) fn is_majority(&self, server_count: usize) -> bool {
         server_count * 2 > self.get_founder_count().max(2)

@@ -264,6 +264,11 @@ impl<S: Storage + 'static> Node<S> {
         session.is_some_and(|session| session.control.has_pending_records())
     }
 
+    /// Counts the rooms of this node and its descendants in tree `index`.
+    pub fn count_subtree_rooms(&self, index: usize) -> usize {
+        self.engine.as_ref().map_or(0, |engine| engine.forest.get_subtree_rooms(index).iter().count())
+    }
+
     /// Returns whether other servers' messages are held until this server has its own history.
     pub fn is_holding_other_origins(&self) -> bool {
         self.engine.as_ref().is_ok_and(|engine| engine.logs.is_holding_other_origins())

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use thicket_core::MessageId;
 
 use super::healthy_path::{HealthyDelivery, HealthyPathChecker};
-use super::tree_history::SETTLING_TIME_US;
+use super::tree_history::{SETTLING_TIME_US, TreeHistory};
 use crate::link_model::Arrival;
 use crate::scenario::{ActionKind, Scenario};
 
@@ -199,10 +199,11 @@ impl DelayTracer {
     }
 
     /// Records that `node` showed a directory record, which can be in the frame that has just brought a message.
-    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize) {
-        for trace in self.traces.values_mut() {
+    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize, trees: &TreeHistory) {
+        for (&id, trace) in &mut self.traces {
             if let Some((holder, _)) = trace.holders.get_mut(&node)
                 && trace.sent_us + holder.path_delay.get_total_us() == now_us
+                && holder.hop.is_some_and(|hop| trees.is_parent_link(node, id, hop.link))
             {
                 holder.ordered_replicas = 0;
             }

@@ -225,7 +225,7 @@ impl Simulator<'_> {
             Event::Shown(message, _) if message.kind == MessageKind::Directory => {
                 self.healthy_paths.trees.record_room_change(self.now_us, node);
                 if self.now_us < self.healthy_paths.end_us {
-                    self.delays.record_room_change(self.now_us, node);
+                    self.delays.record_room_change(self.now_us, node, &self.healthy_paths.trees);
                 }
             }
             // The history has only the scenario's rooms. `fuzz::rooms` checks those created at run time.

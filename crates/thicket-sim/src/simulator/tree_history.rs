@@ -24,8 +24,11 @@ struct TreeNode {
     settled_us: u64,
     /// Whether control records are unacknowledged on a link of the tree.
     has_pending_records: bool,
-    /// When a node of the subtree last showed a directory record or gained a child.
+    /// When a node of the subtree last showed a directory record, or a new descendant added rooms.
     rooms_changed_us: u64,
+    /// When a node of the subtree last gained a child.
+    child_added_us: u64,
+    room_count: usize,
 }
 
 pub(super) struct TreeHistory<'a> {
@@ -60,6 +63,10 @@ impl<'a> TreeHistory<'a> {
         (0..self.redundancy).map(move |replica| &self.tree_nodes[node][get_tree(replica)])
     }
 
+    pub(super) fn is_parent_link(&self, node: usize, id: MessageId, link: usize) -> bool {
+        self.list_tree_nodes(node, id).any(|tree_node| tree_node.parent_link == Some(link))
+    }
+
     pub(super) fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
         self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
     }
@@ -80,12 +87,14 @@ impl<'a> TreeHistory<'a> {
 
     /// Records that `node` showed a directory record, which may change its subscriptions and those of its ancestors.
     pub(super) fn record_room_change(&mut self, now_us: u64, node: usize) {
-        (0..MAX_TREE_COUNT).for_each(|tree| self.record_interest_change(now_us, node, tree));
+        (0..MAX_TREE_COUNT)
+            .for_each(|tree| self.set_ancestor_times(now_us, node, tree, |observed| &mut observed.rooms_changed_us));
     }
 
-    fn record_interest_change(&mut self, now_us: u64, node: usize, tree: usize) {
+    /// Sets a field of `node` and of its ancestors to `now_us`.
+    fn set_ancestor_times(&mut self, now_us: u64, node: usize, tree: usize, get_field: fn(&mut TreeNode) -> &mut u64) {
         let mut ancestor = node;
-        while std::mem::replace(&mut self.tree_nodes[ancestor][tree].rooms_changed_us, now_us) != now_us
+        while std::mem::replace(get_field(&mut self.tree_nodes[ancestor][tree]), now_us) != now_us
             && let Some(link) = self.tree_nodes[ancestor][tree].parent_link
         {
             ancestor = self.scenario.links[link].get_peer(ancestor);
@@ -103,7 +112,15 @@ impl<'a> TreeHistory<'a> {
                 (observed.links_changed_us, observed.settled_us) = (now_us, now_us + SETTLING_TIME_US);
             }
             if has_new_child {
-                self.record_interest_change(now_us, node, index);
+                self.set_ancestor_times(now_us, node, index, |observed| &mut observed.child_added_us);
+            }
+        }
+        for (index, observed) in self.tree_nodes[node].iter_mut().enumerate().take(self.federation.get_tree_count()) {
+            let room_count = core.count_subtree_rooms(index);
+            if std::mem::replace(&mut observed.room_count, room_count) < room_count
+                && now_us < observed.child_added_us + MAX_SETTLING_TIME_US
+            {
+                observed.rooms_changed_us = now_us;
             }
         }
         let previous_us = std::mem::replace(&mut self.observed_us[node], now_us);

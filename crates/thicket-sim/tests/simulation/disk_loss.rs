@@ -119,7 +119,7 @@ fn message_in_flight_at_disk_loss_returns_over_only_link() {
 }
 
 /// Wipes `node` 900 s after the start of the load.
-fn assert_catching_up_until_history_is_back(mut scenario: Scenario, node: usize, deadline_s: f64) {
+fn assert_catching_up_until_history_is_back(mut scenario: Scenario, node: usize, deadline_s: f64, gap_count: usize) {
     scenario.add_node_fault(START_S + 900.0, Some(10.0), node, NodeFault::Wipe);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, START_S + 899.0);
@@ -132,13 +132,14 @@ fn assert_catching_up_until_history_is_back(mut scenario: Scenario, node: usize,
     let deadline_us = convert_seconds_to_us(deadline_s);
     assert!(simulator.run_until(deadline_us, |simulator| !simulator.get_node(node).unwrap().is_catching_up()).unwrap());
     assert_eq!(count_messages(&simulator), expected_count);
+    assert_eq!(simulator.get_disk(node).contents.get_timeline().len(), expected_count + gap_count);
 }
 
 #[test]
 fn node_reports_catching_up_until_short_history_is_back() {
     let mut scenario = build_chain(6, 300);
     scenario.add_load(START_S..START_S + 600.0, 10.0, 0..6);
-    assert_catching_up_until_history_is_back(scenario, 5, START_S + 1500.0);
+    assert_catching_up_until_history_is_back(scenario, 5, START_S + 1500.0, 0);
 }
 
 #[test]
@@ -146,5 +147,6 @@ fn node_reports_catching_up_until_partition_with_its_history_ends() {
     let mut scenario = build_chain(6, 1200);
     scenario.add_load(START_S..START_S + 600.0, 10.0, 0..6);
     scenario.add_cut(START_S + 890.0, 7200.0, 3);
-    assert_catching_up_until_history_is_back(scenario, 4, START_S + 10_000.0);
+    // Two runs of the node's own messages have copies only beyond the cut.
+    assert_catching_up_until_history_is_back(scenario, 4, START_S + 10_000.0, 2);
 }
