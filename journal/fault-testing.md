@@ -124,6 +124,12 @@ The next 40,000 seeds showed two more, and further runs three:
 | 501780, 502978 | A frame waited behind a half-duplex link's, for a frame of that peer which had not arrived yet. The next frame overtook it, and it was declared lost | The reorder count allows 6 s more on such a modem |
 | 508587 | A hub that was gaining links did not serve one for 61 s, and was taken as unresponsive | The first verdict on a shared modem waits 120 s instead of 60 s |
 
+Seeds 0 to 99,999 of the normal mode then had three failures. In 35517 and 68477, changes of cost still arrived after 6 idle hours. We guessed
+that the estimates drifted, and stopped announcing them after 2 idle hours, which changed nothing in 35517. Its records were resends: on a 100 bps
+modem with many links, a lost advisory frame was noticed after 4.6 hours. That wait now has a limit of 30 minutes. 68477 was not traced separately.
+In 77401 a lost request made a round trip of 136 s, which was taken for a queue in the modem, and all its links paused for 65 s. Such a sample
+no longer pauses the modem.
+
 Of the nine scripted tests in `healthy_path.rs`, six fail on the old protocol and checker. The three that pass there, for
 the hub, the throttle and the transmit queue, guard the new code but are not shown to detect the original causes.
 
@@ -162,6 +168,6 @@ fallback pause was afterwards restricted to round trips above 45 s, which was no
 | A hop is not healthy if a full queue dropped a frame of its link and direction during it | Exempts more | The promise is for links without loss |
 | A server that holds other origins after its start is checked on arrival | Exempts more, timeline only | Promise 3 |
 | A half-duplex peer's frames count from their arrival, not their offer | Both | The sender cannot wait for a frame before it arrives |
-| A new child below a descending hop, or a room change in the frame of the message, counts like an earlier room change | Exempts more, timeline only | The edge's rooms have changed |
+| On a descending hop, a new descendant that adds a room, or a room change in the frame of the message, counts like an earlier room change | Exempts more, timeline only | The edge's rooms have changed |
 | A preceding record exempts the timeline only if the receiver lacks it; a path outside the tree only above a redundancy of 1 | Stricter | The audit, which also asked for the limit of 900 s |
 | A delivery within the bound counts as checked even if its tree changed | Only the count | A message can itself trigger a move |

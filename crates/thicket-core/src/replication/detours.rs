@@ -86,6 +86,11 @@ impl Replicator {
             if let Some(search) = channel.search.as_mut().filter(|search| !search.peer_seeks.contains(sequence)) {
                 search.peer_fetches.remove(sequence..sequence + 1);
             }
+            // A peer that has found another supplier may return before that one has reached the message.
+            let is_fetched = channel.search.as_ref().is_some_and(|search| search.peer_fetches.contains(sequence));
+            if !is_fetched && !channel.lanes[0].pending.contains(sequence) {
+                self.detours.final_arrivals.entry(link).or_default().push(Arrival { time: now, log, sequence });
+            }
             self.peers.get_mut(link).queues.schedule_lane(
                 context,
                 channel,

@@ -15,6 +15,8 @@ use crate::wire::frame::FrameHeader;
 const EXTRA_REQUEST_FRAMES: usize = 8;
 /// A frame with only advisory records waits this many times longer for an acknowledgement before it requests one.
 const ADVISORY_DELAY_FACTOR: f64 = 8.0;
+/// On a slow modem with many links, that would otherwise be several hours.
+const MAX_ADVISORY_DELAY_S: f64 = 1800.0;
 /// The time that parity saves an expedited frame is worth this multiple of the time that it takes from others.
 const EXPEDITED_FRAME_WEIGHT: usize = 3;
 /// The most that the mask of a parity frame adds to a header.
@@ -165,7 +167,12 @@ impl Session {
         bit_counts.add_bits(BitClass::FrameHeader, datagram.len() * 8 - bit_counts.get_total() as usize);
 
         let end = self.sent.compute_frame_end(path, starts_at, datagram.len());
-        let delay_s = path.get_acknowledgement_delay_s() * if is_time_critical { 1.0 } else { ADVISORY_DELAY_FACTOR };
+        let delay_s = path.get_acknowledgement_delay_s();
+        let delay_s = if is_time_critical {
+            delay_s
+        } else {
+            (ADVISORY_DELAY_FACTOR * delay_s).min(delay_s.max(MAX_ADVISORY_DELAY_S))
+        };
         let request_at = if has_content { end.time.add_seconds(delay_s) } else { Instant::NEVER };
         let body = is_protected.then_some(body).map(|mut body| {
             body.write_bits(0u8, plaintext.get_bit_count().wrapping_neg() as u32 % 8);
