@@ -124,11 +124,14 @@ The next 40,000 seeds showed two more, and further runs three:
 | 501780, 502978 | A frame waited behind a half-duplex link's, for a frame of that peer which had not arrived yet. The next frame overtook it, and it was declared lost | The reorder count allows 6 s more on such a modem |
 | 508587 | A hub that was gaining links did not serve one for 61 s, and was taken as unresponsive | The first verdict on a shared modem waits 120 s instead of 60 s |
 
-Seeds 0 to 99,999 of the normal mode then had three failures. In 35517 and 68477, changes of cost still arrived after 6 idle hours. We guessed
-that the estimates drifted, and stopped announcing them after 2 idle hours, which changed nothing in 35517. Its records were resends: on a 100 bps
-modem with many links, a lost advisory frame was noticed after 4.6 hours. That wait now has a limit of 30 minutes. 68477 was not traced separately.
-In 77401 a lost request made a round trip of 136 s, which was taken for a queue in the modem, and all its links paused for 65 s. Such a sample
-no longer pauses the modem.
+Seeds 0 to 99,999 of the normal mode then had three failures. We first took the two that were not idle after 6 hours for one cause, but each
+fix passes only its own seed.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 35517 | On a 100 bps modem with many links, a lost advisory frame was noticed and resent after 4.6 hours | That wait is at most 30 minutes |
+| 68477 | An idle hub kept announcing small changes of its costs | Announcements stop when idle moves do, after 2 hours |
+| 77401 | A lost frame withheld a later one's acknowledgement for 130 s. That was taken for a queue in the modem, whose links all paused for 65 s | An acknowledgement that reports a loss does not pause the modem. Our first guess, a lost request, changed nothing |
 
 Of the nine scripted tests in `healthy_path.rs`, six fail on the old protocol and checker. The three that pass there, for
 the hub, the throttle and the transmit queue, guard the new code but are not shown to detect the original causes.

@@ -24,7 +24,6 @@ fn is_summary_outdated(old: Summary, new: Summary) -> bool {
         || old.price.abs_diff(new.price) >= 3
         || old.traffic.abs_diff(new.traffic) >= 4
         || old.novelty.abs_diff(new.novelty) >= 2
-        || new.depth > old.depth
 }
 
 fn is_load_outdated(old: Load, new: Load) -> bool {
@@ -99,6 +98,8 @@ impl Forest {
     ) {
         let summaries: Vec<_> =
             (0..self.trees.len()).map(|index| self.build_summary(index, estimates[index])).collect();
+        // Without traffic the costs still drift, and nobody moves because of them.
+        let is_active = (0..self.trees.len()).any(|index| self.is_active(now, index));
         let due =
             self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_responsive && neighbor.next_summary_at <= now);
         for link in due.map(|(&link, _)| link).collect::<LinkList>() {
@@ -109,13 +110,15 @@ impl Forest {
                 .map(|(index, &summary)| self.adapt_summary(summary, index, link))
                 .collect();
             let (Some(neighbor), mut records) = (self.neighbors.get_mut(&link), Vec::new()) else { continue };
-            if is_load_outdated(neighbor.advertised_load, load) {
+            if is_active && is_load_outdated(neighbor.advertised_load, load) {
                 neighbor.advertised_load = load;
                 records.push(Record::Load(load));
             }
             for (index, route) in neighbor.advertised_routes.iter_mut().enumerate() {
                 if self.trees[index].parent.is_some()
-                    && route.summary.is_some_and(|old| is_summary_outdated(old, summaries[index]))
+                    && route.summary.is_some_and(|old| {
+                        summaries[index].depth > old.depth || is_active && is_summary_outdated(old, summaries[index])
+                    })
                 {
                     route.summary = Some(summaries[index]);
                     records.push(Record::Tree(index, TreeRecord::Summary(summaries[index])));

@@ -114,11 +114,16 @@ impl Forest {
     }
 
     pub(super) fn may_move(&self, now: Instant, index: usize) -> bool {
+        self.trees[index].attachment.idle_moves != (self.get_traffic_time(), MAX_IDLE_MOVES)
+            && self.is_active(now, index)
+    }
+
+    /// Returns whether a message, or a change of a neighbour or of the tree, is less than [`IDLE_MOVE_TIMEOUT_S`] old.
+    pub(super) fn is_active(&self, now: Instant, index: usize) -> bool {
         let (attachment, traffic_at) = (&self.trees[index].attachment, self.get_traffic_time());
         let neighbor_times = self.neighbors.values().map(|neighbor| neighbor.changed_at);
         let mut change_times = traffic_at.into_iter().chain([attachment.detached_at]).chain(neighbor_times);
-        attachment.idle_moves != (traffic_at, MAX_IDLE_MOVES)
-            && change_times.any(|time| now.get_seconds_since(time) < IDLE_MOVE_TIMEOUT_S)
+        change_times.any(|time| now.get_seconds_since(time) < IDLE_MOVE_TIMEOUT_S)
     }
 
     pub(super) fn list_candidates(&self, index: usize) -> impl Iterator<Item = Candidate> {

@@ -157,8 +157,8 @@ impl Session {
         {
             let is_drained = self.sent.get_request_time() == Instant::NEVER;
             path.record_round_trip(now, &frame, header.acknowledgement_delay, is_drained);
-            // After a lost request the newest received frame can be minutes old, which is no wait in the modem.
-            path.transmit_wait.take_if(|_| outcomes.last().is_some_and(|&(_, is_lost)| is_lost));
+            // A lost frame can withhold the acknowledgement of later ones for minutes, which is no wait in the modem.
+            path.transmit_wait.take_if(|_| outcomes.iter().any(|&(_, is_lost)| is_lost));
         }
         Ok(outcomes)
     }
