@@ -12,11 +12,11 @@ The default load lasts 240 s. Six servers run at ten times real speed behind the
 up to 4 s latency, 40% jitter and 3% loss. Twelve clients write in two configured rooms, an open room, an invite-only
 room and two direct rooms. They retry and repeat keys, and send 15 times faster for part of the run. Up to two faults
 overlap: SIGKILL, a crash loop, SIGSTOP, cuts, a wipe, and a restored backup. A seed fixes the choices but not the
-timing. Each run first shows that its 12 checks detect 18 defects inserted into a correct record.
+timing. Each run first shows that its 12 checks detect 19 defects inserted into a correct record.
 
 ## Promises and results
 
-| Promise | Check | Result at 23ee7f6 |
+| Promise | Check | Result at 03517f6 |
 |---|---|---|
 | A saved message with a surviving copy reaches every member, wiped ones too | `check_delivery` | Held |
 | A key gives one message | `check_idempotency` | Held across restarts and for keys in a backup; see finding 3 |
@@ -29,12 +29,17 @@ timing. Each run first shows that its 12 checks detect 18 defects inserted into 
 | A server that lost its disk reports `catching_up` until its history is back | `check_catch_up` | Held |
 | A refused send leaves no trace | `check_refusals` | Held for 403, 404 and `busy` |
 | `busy` has a retry time, and urgent sends are refused last | `overload.py` | Held |
-| Line rates and budgets, also in a crash loop | `check_budgets` | Held as documented. The check is stricter, and **failed in 1 of 14 runs**: see [below](#the-audit-of-23ee7f6) |
+| Line rates and budgets, also in a crash loop | `check_budgets` | Held |
 | Servers converge and do not crash | `check_status` | Held |
+| `status` counts the messages that no neighbour has stored, and `restore` refuses to drop them | Through the CLI | **Failed** if a neighbour does not need the room: [defect 1](#defects-at-03517f6) |
+| `restore` works once `status` shows none unsent | Through the CLI | **Failed** for about a minute: [defect 2](#defects-at-03517f6) |
+| `serve` and `user add` can create the database at the same time | Through the CLI | Held |
 
 Not audited: crossings, since frames are encrypted; the healthy-path bound; that hints are dropped (only the `shedding` flag is read);
 memory under overload; `catching_up` before a server's last disk loss or in a long partition; delivery queries; retention; joining and leaving under load; the Matrix API; and power loss, since SIGKILL keeps
 unsynced writes.
+
+Each section below describes the build that it audited. The [last](#the-audit-of-03517f6) is the latest.
 
 ## The first audit
 
@@ -162,7 +167,7 @@ The likely cause is a `Seek` that is not narrowed. It costs airtime only.
 | A frame that waits for a half-duplex peer counts as queued | Yes. The link model supplies the time, and the bound states it |
 | a2f6839: client tests wait until no server is catching up | Yes. No assertion changed, and the hold after a start is documented. No real client now tests that period |
 | a2f6839: `room_recovery.rs` accepts any delivery of the join | **No.** It now requires `InOrder` after the short cut, and `Recovered` after the long one |
-| 793cdab: the graft test cuts its link 200 s later | It matches the protocol's rule of 3 minutes, but changed a failing test's timing and dropped the case. The old timing sends 3 messages, and should be a second case with that limit |
+| 793cdab: the graft test cuts its link 200 s later | It matches the protocol's rule of 3 minutes, but changed a failing test's timing and dropped the case. The old timing sends 3 messages, and has since become a second case |
 | The idle check, `FuzzMode::Healthy`, the parser targets | Stricter, or additions |
 | d1e2ccd: unacknowledged control records extend the settling time | **Too loose.** The promise was narrowed after a failure. The node reports the condition itself and the extension has no limit, so a stalled control stream exempts itself |
 | d1e2ccd: a hop during which a full queue dropped a frame is not healthy | Yes: the link lost a frame, by the link model's count |
@@ -182,8 +187,8 @@ Each seed ran once with `--load-seconds 70`, the first eight at the same time. A
 **Seed 203: a frame was 1.03 s early, with a tolerance of 1 s.** A server offered 259 bytes to a 600 bps link, which take 3.45 s,
 and was killed and restarted. The new process waited for the 76 bytes of its handshake and offered it 2.42 s after the old frame.
 An empty bucket covers the new frame, but not the rest of one in progress. The modem then had 153 bytes queued, within the burst
-of two frames in `docs/guarantees.md`. The check allows no burst, and is unchanged, so a restart on a slow, busy link can fail
-it again. A pacer that first waits for the airtime of a full frame would pass. No other frame in the first eight runs was over 0.06 s early.
+of two frames in `docs/guarantees.md`. The check allowed no burst, and was changed in 62a1b54.
+A pacer that first waits for the airtime of a full frame would have passed it. No other frame in the first eight runs was over 0.06 s early.
 
 **`catching_up` did not clear early.** All 27 servers that lost a disk cleared it, 81 to 1,941 s after their last loss. None
 afterwards showed a message that was acknowledged before that loss, in any room. The cost: a server that only restarted keeps
@@ -205,7 +210,7 @@ Seed 301 did not yet reuse the key refused for congestion, and only seed 305 sca
 ### Changed tests in 8ee2892 and from 5fb7977 to 741b861
 
 The counts are from the simulator, with temporary counters: `thicket sim fuzz --healthy --seed 900000 --count 300`. It checks
-205,793 deliveries on arrival, and 45,277 of them (22%) also in the timeline.
+205,793 deliveries on arrival, and 45,277 of them (22%) also in the timeline. 8d60060 resolves the three verdicts of **Too loose**.
 
 | Change | As strict as the promise? |
 |---|---|
@@ -218,3 +223,58 @@ The counts are from the simulator, with temporary counters: `thicket sim fuzz --
 | The graft test has its old timing as a second case | Stricter |
 | The test of `catching_up` in a partition | An addition |
 | 741b861: both tests of `catching_up` count messages, not timeline entries | Yes for the partition, by promise 4. The two extra entries are gaps for the wiped node's messages 2, 3, 7 and 8, whose copies were all beyond the cut. They return as `recovered`, and the flag clears with the same 60 messages. **Too loose** for the test without a cut, which no longer detects a false gap. The tests should expect 2 and 0 gaps |
+
+## The audit of 03517f6
+
+Each seed ran once with `--load-seconds 70`, except 4105 with `--overload --time-scale 30`, four at a time on four cores of a
+busy machine. All 12 checks passed in all seven runs.
+
+| Seed | 7 | 203 | 4101 | 4102 | 4103 | 4104 | 4105 |
+|---|---|---|---|---|---|---|---|
+| Acknowledged | 1,577 | 1,708 | 1,486 | 1,749 | 1,881 | 1,397 | 519 |
+| Destroyed with every copy | 2 | 20 | 0 | 0 | 1 | 3 | 0 |
+| Real seconds to converge | 151 | 180 | 44 | 27 | 43 | 135 | 290 |
+
+Two runs were near their timeouts of 180 s and 300 s. On seed 203 the last server cleared `catching_up` 172 s after the load.
+Seed 4105 was refused for `congestion` after 396 sends, and for `origin_backlog` after 96 normal and 23 more urgent ones.
+
+### Operator commands
+
+These ran on two or three servers over loopback, most at ten times real speed.
+
+| Case | Result |
+|---|---|
+| `restore` with an acknowledged message, while the only neighbour is stopped | Refused, after SIGTERM, after SIGKILL, and after another start. The message was delivered later |
+| The same with `--discard-unsent` | Restored, and the next message was delivered |
+| The same over a database that is truncated, empty or missing, or has its header or pages overwritten | Restored, and the server started |
+| The same with only a wrong message checksum | Refused, since the unsent message is still readable. Restored with `--discard-unsent` |
+| `restore` 70, 350 and 700 s after the neighbour stored the message | Restored, and the message returned |
+| `serve` and `user add` on an empty or absent data directory, 0 to 36 ms apart in both orders | Both succeeded in 40 of 40 trials |
+
+### Defects at 03517f6
+
+1. **`restore` drops an acknowledged message that never left the server, if any working neighbour does not need it.** Link `a` to `b`
+   and to `c`, with a room of `a` and `c`. Back up `a`, stop `c`, post in the room at `a`, and wait 100 s. `thicket status` prints
+   `0 messages exist only on this server`. Stop `a`, and `restore` succeeds without `--discard-unsent`. After 25 minutes with all
+   servers running, neither member had the message or a gap. It remains only in the `replaced-*` directory.
+   `find_forwarded_end` takes the maximum over the neighbours, and one that needs nothing counts as having everything. It failed
+   in all three such cases, one of them a triangle. In two cases where the neighbour relays the room, the message reached the member.
+   A room whose only member is the origin, configured or created at run time, loses its messages in the same way.
+   The documented closure of a camp relies on the same count.
+2. **`restore` refuses although `status` has just shown 0 unsent messages.** Post, wait for 0, and stop the server at once with
+   SIGTERM or SIGKILL: refused in 5 of 5 trials, one at real speed. `forwarded_end` is saved every 60 s, and not at shutdown.
+   Nothing is lost, but the error advises what the operator has already done, and otherwise `--discard-unsent`.
+
+### Changed tests from 91708b6 to 03517f6
+
+The Rust changes were read, not instrumented. `thicket sim fuzz --healthy` passes seeds 335759, 405414 and 4100000 to 4100199.
+
+| Change | As strict as the promise? |
+|---|---|
+| `check_budgets` lets a process's first frame queue behind the previous frame | Looser, and changed after seed 203 failed, but justified: promise 6 already allowed two frames. The queue carries over a restart, so a crash loop cannot accumulate it, and the budget's window is unchanged. Without any tolerance, the largest burst was 1.01 frames in the failed record, and 1.08 in the seven runs. Seed 4104 had a frame 1.57 s early, which the old check would have reported |
+| The audit restores with `--discard-unsent` | Yes: the fault and the checks are as before. The audit therefore does not test the refusal, and counts the losses of defect 1 as destroyed |
+| `tree_history.rs`: a new descendant exempts the timeline only if the subtree's room count rises within 900 s | Narrower, and documented. Resolves the earlier verdict. The node reports the count itself, and the 300 s start when the hop's receiver learns of the room |
+| `delay.rs`: a room change in the message's frame exempts only a descending hop | Stricter. Resolves the earlier verdict. Above a redundancy of 1, a hop that descends in either tree counts |
+| `disk_loss.rs` expects 0 gaps without a cut, and 2 in the partition | Stricter. Resolves the earlier verdict |
+| The store's tests pass `None` to `restore_backup` | Yes: no assertion changed |
+| Tests of the refused restore and of concurrent creation, and a 19th inserted defect | Additions. The restore test has no running neighbour, so it detects neither defect |
