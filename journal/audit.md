@@ -31,8 +31,8 @@ timing. Each run first shows that its 12 checks detect 19 defects inserted into 
 | `busy` has a retry time, and urgent sends are refused last | `overload.py` | Held |
 | Line rates and budgets, also in a crash loop | `check_budgets` | Held |
 | Servers converge and do not crash | `check_status` | Held |
-| `status` counts the messages that no neighbour has stored, and `restore` refuses to drop them | Through the CLI | **Failed** if a neighbour does not need the room: [defect 1](#defects-at-03517f6) |
-| `restore` works once `status` shows none unsent | Through the CLI | **Failed** for about a minute: [defect 2](#defects-at-03517f6) |
+| `status` counts the messages that no neighbour has stored, and `restore` refuses to drop them | Through the CLI | Failed at 03517f6 if a neighbour did not need the room, and since changed: [defect 1](#defects-at-03517f6) |
+| `restore` works once `status` shows none unsent | Through the CLI | Failed at 03517f6 for about a minute, and since changed: [defect 2](#defects-at-03517f6) |
 | `serve` and `user add` can create the database at the same time | Through the CLI | Held |
 
 Not audited: crossings, since frames are encrypted; the healthy-path bound; that hints are dropped (only the `shedding` flag is read);
@@ -264,6 +264,10 @@ These ran on two or three servers over loopback, most at ten times real speed.
 2. **`restore` refuses although `status` has just shown 0 unsent messages.** Post, wait for 0, and stop the server at once with
    SIGTERM or SIGKILL: refused in 5 of 5 trials, one at real speed. `forwarded_end` is saved every 60 s, and not at shutdown.
    Nothing is lost, but the error advises what the operator has already done, and otherwise `--discard-unsent`.
+
+`restore` now reads each message's own `forwarded` flag, which only a neighbour's copy sets. The authors, not the auditor, checked that with the
+auditor's cases of a stopped member and of a message just sent. `unsent_count` is unchanged, and is now described as the messages that wait for a neighbour. Counting the others would
+fill the backlog for as long as a member is down. Not built: a root that gives one child a copy of each message that no reachable server needs.
 
 ### Changed tests from 91708b6 to 03517f6
 

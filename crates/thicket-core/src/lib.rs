@@ -35,7 +35,6 @@ pub use config::{Budget, Config, ConfigError, Key, LinkConfig, MIN_MTU_BYTES, Mo
 pub use event::{BusyReason, Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, MAX_REDUNDANCY, MAX_TREE_COUNT};
 pub use link::derive_public_key;
-pub use log::list_unsent_starts;
 pub use message::*;
 pub use node::{Node, Transmit};
 pub use prefetch::prefetch_value;

@@ -152,7 +152,7 @@ pub struct Status {
     pub missing_count: u64,
     /// The estimated time until `missing_count` is 0, if it is falling.
     pub catch_up_remaining_s: Option<f64>,
-    /// This node's own messages that no neighbour has acknowledged.
+    /// This node's own messages that wait for a neighbour.
     pub unsent_count: u64,
     pub is_shedding: bool,
     /// Set while the node is stopped by a storage failure.

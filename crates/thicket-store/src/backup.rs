@@ -6,12 +6,10 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
-use thicket_core::{MessageId, ServerId, list_unsent_starts};
 
 use crate::directory::{DATABASE_FILE_NAME, create_temporary_file, list_database_files, lock_directory, persist_file};
 use crate::reader::open_read_only;
-use crate::rows::{MESSAGE_COLUMNS, decode_message, encode_log};
-use crate::storage::read_state;
+use crate::rows::{MESSAGE_COLUMNS, decode_message};
 use crate::{OpenError, schema};
 
 /// Writes a verified snapshot of the database in `data_directory` to the new file `backup_path`. The server may be
@@ -34,17 +32,17 @@ pub struct RestoreSummary {
 
 /// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept.
 ///
-/// Fails if only that database has messages of `protected_origin` that no neighbour has stored.
+/// Unless `discard_unsent` is set, fails if that database has the only copy of a user's message.
 pub fn restore_backup(
     backup_path: &Path,
     data_directory: &Path,
-    protected_origin: Option<ServerId>,
+    discard_unsent: bool,
 ) -> Result<RestoreSummary, OpenError> {
     let _lock = lock_directory(data_directory)?;
     let path = data_directory.join(DATABASE_FILE_NAME);
     let (copy, message_count) = copy_database(backup_path, &path)?;
     // A database that cannot be read is the usual reason for a restore.
-    if let Some(count @ 1..) = protected_origin.and_then(|origin| count_lost_messages(&path, copy.path(), origin)) {
+    if !discard_unsent && let Ok(count @ 1..) = count_lost_messages(&path, copy.path()) {
         return Err(OpenError::UnsentMessages { path, count });
     }
     let replaced_directory = move_database(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?;
@@ -52,17 +50,13 @@ pub fn restore_backup(
     Ok(RestoreSummary { message_count, replaced_directory })
 }
 
-/// Counts the unsent messages of `origin` at `path` that `backup_path` lacks. Returns `None` if either is unreadable.
-fn count_lost_messages(path: &Path, backup_path: &Path, origin: ServerId) -> Option<i64> {
-    let connection = open_read_only(path).ok()?;
-    connection.execute("ATTACH ? AS backup", [backup_path.to_string_lossy()]).ok()?;
-    let query = "SELECT count(*) FROM main.messages AS current WHERE log = ? AND sequence >= ? AND kind != 3 \
-                 AND NOT EXISTS (SELECT 1 FROM backup.messages WHERE log = current.log AND sequence = current.sequence)";
-    let starts = list_unsent_starts(&read_state(&connection).ok()?, origin).ok()?;
-    let count_messages = |start: &MessageId| {
-        connection.query_row(query, (encode_log(start.log), start.sequence), |row| row.get::<_, i64>(0)).ok()
-    };
-    starts.iter().map(count_messages).sum()
+/// Counts the users' messages at `path` that no neighbour has stored and that `backup_path` lacks.
+fn count_lost_messages(path: &Path, backup_path: &Path) -> rusqlite::Result<i64> {
+    let connection = open_read_only(path)?;
+    connection.execute("ATTACH ? AS backup", [backup_path.to_string_lossy()])?;
+    let query = "SELECT count(*) FROM main.sent_messages AS sent WHERE NOT is_forwarded \
+                 AND NOT EXISTS (SELECT 1 FROM backup.messages WHERE log = sent.log AND sequence = sent.sequence)";
+    connection.query_row(query, [], |row| row.get(0))
 }
 
 /// Copies one snapshot of `source_path` to a temporary file beside `target_path`, and verifies the copy.

@@ -21,7 +21,7 @@ pub enum OpenError {
     NewerSchema { path: PathBuf, version: u32 },
     #[error(
         "database {path} has {count} messages that are neither in the backup nor known to be on another server. It was \
-         not modified. Run the server until `thicket status` shows none unsent, or pass --discard-unsent"
+         not modified. Run the server until another server of their rooms has them, or pass --discard-unsent"
     )]
     UnsentMessages { path: PathBuf, count: i64 },
     #[error("{path}: {cause}")]

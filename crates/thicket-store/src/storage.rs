@@ -27,7 +27,7 @@ pub struct SqliteStorage {
     _directory_lock: File,
 }
 
-pub(crate) fn read_state(connection: &Connection) -> rusqlite::Result<Vec<StateEntry>> {
+fn read_state(connection: &Connection) -> rusqlite::Result<Vec<StateEntry>> {
     let mut statement = connection.prepare("SELECT key, value FROM state ORDER BY key")?;
     statement.query_map([], |row| row.try_into())?.collect()
 }

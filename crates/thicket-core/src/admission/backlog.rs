@@ -1,4 +1,4 @@
-//! This server's own messages that no neighbour has stored yet.
+//! This server's own messages that wait for a neighbour.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

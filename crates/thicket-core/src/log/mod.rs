@@ -8,8 +8,6 @@ mod origin;
 mod persistence;
 mod retirement;
 
-pub use persistence::list_unsent_starts;
-
 use std::collections::BTreeSet;
 use std::ops::{Index, Range};
 use std::sync::Arc;

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::membership_recovery::MembershipRecovery;
 use super::{LogState, Logs};
 use crate::config::Config;
-use crate::message::{LogId, MessageId, RoomId, ServerId};
+use crate::message::{LogId, RoomId, ServerId};
 use crate::range_set::RangeSet;
-use crate::storage::{StateEntry, StorageError, Store};
+use crate::storage::{StorageError, Store};
 use crate::time::Instant;
 
 /// The version of the keys and values in this file.
@@ -36,20 +36,6 @@ fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
 
 fn describe_error(error: postcard::Error) -> StorageError {
     StorageError(format!("the stored protocol state is damaged: {error}"))
-}
-
-/// Returns for each log of `server` in the stored `state` the first message that no neighbour is known to have.
-pub fn list_unsent_starts(state: &[StateEntry], server: ServerId) -> Result<Vec<MessageId>, StorageError> {
-    let mut starts = Vec::new();
-    for (key, value) in state {
-        if let StateKey::Log(log) = postcard::from_bytes(key).map_err(describe_error)?
-            && log.origin == server
-        {
-            let state: LogState = postcard::from_bytes(value).map_err(describe_error)?;
-            starts.push(MessageId { log, sequence: state.forwarded_end });
-        }
-    }
-    Ok(starts)
 }
 
 impl Logs {

@@ -45,7 +45,7 @@ impl Metrics<'_> {
             ("catching_up", "1 while history is being fetched", node.is_catching_up.into()),
             ("catch_up_remaining_seconds", "Estimate, or NaN", node.catch_up_remaining_s.unwrap_or(f64::NAN)),
             ("missing_messages", "Upper bound of the messages not yet received", node.missing_count as f64),
-            ("unsent_messages", "Own messages that no neighbour has stored", node.unsent_count as f64),
+            ("unsent_messages", "Own messages that wait for a neighbour", node.unsent_count as f64),
             ("shedding", "1 while overload drops all hints", node.is_shedding.into()),
         ] {
             self.add_gauges(name, help, [(Labels::new(), value)]);

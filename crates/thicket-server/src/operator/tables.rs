@@ -36,7 +36,7 @@ impl StatusReport {
             ("Server", format!("{}, Thicket {}, up {}", self.name, self.version, format_seconds(self.uptime_s))),
             ("Roster", format!("{} active, {retired_count} retired", server_count.saturating_sub(retired_count))),
             ("Catch-up", describe_catch_up(&self.node)),
-            ("Unsent", format!("{} messages exist only on this server", self.node.unsent_count)),
+            ("Unsent", format!("{} messages wait for a neighbour", self.node.unsent_count)),
             (
                 "Load",
                 format!("{load}; {} sends refused, {} hints dropped", counters.refused_sends, counters.dropped_hints),
