@@ -133,6 +133,10 @@ fix passes only its own seed.
 | 68477 | An idle hub kept announcing small changes of its costs | Announcements stop when idle moves do, after 2 hours |
 | 77401 | A lost frame withheld a later one's acknowledgement for 130 s. That was taken for a queue in the modem, whose links all paused for 65 s | An acknowledgement that reports a loss does not pause the modem. Our first guess, a lost request, changed nothing |
 
+At 03517f6, seeds 0 to 99,999 pass. Of the 30,000 healthy seeds from 600000, 611505 fails and is not fixed. Three moves in 45 s put an
+origin into the interest of its own descendant, which cancelled its request and renewed it 38 s later. That is a loop in the protocol, so the
+check was not changed.
+
 Of the nine scripted tests in `healthy_path.rs`, six fail on the old protocol and checker. The three that pass there, for
 the hub, the throttle and the transmit queue, guard the new code but are not shown to detect the original causes.
 

@@ -104,5 +104,6 @@ that is two crossings since the loss. It happened in 15 of 20 runs of `chaos --r
 The receiver now withholds the last messages of the old session, and both ends avoid the link in that tree. On seeds 1 to 10 the
 count by arrival then found nothing. The detour saves no airtime, and delays one origin's history at one node by a minute or more.
 On `chaos` seed 14 at full rate, a restored node's detour was a 300 bps link, and it returned to its old parent before that link had reached
-the message. A renewed request now starts another detour.
+the message. A renewed request now starts another detour. A run of 50 real processes before that change had one such crossing,
+with a 150 bps detour. One run after it, at 8 times real speed, had none.
 A node with one link has no detour, so there the two promises conflict, and the message returns after 240 s.
