@@ -265,8 +265,10 @@ These ran on two or three servers over loopback, most at ten times real speed.
    SIGTERM or SIGKILL: refused in 5 of 5 trials, one at real speed. `forwarded_end` is saved every 60 s, and not at shutdown.
    Nothing is lost, but the error advises what the operator has already done, and otherwise `--discard-unsent`.
 
-`restore` now reads each message's own `forwarded` flag, which only a neighbour's copy sets. The authors, not the auditor, checked that with the
-auditor's cases of a stopped member and of a message just sent. `unsent_count` is unchanged, and is now described as the messages that wait for a neighbour. Counting the others would
+Commit 6574ee6 used each text's `forwarded` flag instead. A further auditor passed it on both cases and on three seeds of the fault audit, but
+showed that it missed room changes, and that the flag can be stale in both directions. `restore` now needs `--discard-unsent` whenever the
+backup lacks any of the server's own messages. No auditor has run that version.
+`unsent_count` is unchanged, and is now described as the messages that wait for a neighbour. Counting the others would
 fill the backlog for as long as a member is down. Not built: a root that gives one child a copy of each message that no reachable server needs.
 
 ### Changed tests from 91708b6 to 03517f6

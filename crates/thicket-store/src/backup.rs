@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
+use thicket_core::{LogId, ServerId};
 
 use crate::directory::{DATABASE_FILE_NAME, create_temporary_file, list_database_files, lock_directory, persist_file};
 use crate::reader::open_read_only;
-use crate::rows::{MESSAGE_COLUMNS, decode_message};
+use crate::rows::{MESSAGE_COLUMNS, decode_message, encode_log};
 use crate::{OpenError, schema};
 
 /// Writes a verified snapshot of the database in `data_directory` to the new file `backup_path`. The server may be
@@ -32,17 +33,19 @@ pub struct RestoreSummary {
 
 /// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept.
 ///
-/// Unless `discard_unsent` is set, fails if that database has the only copy of a user's message.
+/// Fails if that database has messages of `protected_origin` that the backup lacks, since it may have their only copy.
 pub fn restore_backup(
     backup_path: &Path,
     data_directory: &Path,
-    discard_unsent: bool,
+    protected_origin: Option<ServerId>,
 ) -> Result<RestoreSummary, OpenError> {
     let _lock = lock_directory(data_directory)?;
     let path = data_directory.join(DATABASE_FILE_NAME);
     let (copy, message_count) = copy_database(backup_path, &path)?;
     // A database that cannot be read is the usual reason for a restore.
-    if !discard_unsent && let Ok(count @ 1..) = count_lost_messages(&path, copy.path()) {
+    if let Some(origin) = protected_origin
+        && let Ok(count @ 1..) = count_newer_messages(&path, copy.path(), origin)
+    {
         return Err(OpenError::UnsentMessages { path, count });
     }
     let replaced_directory = move_database(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?;
@@ -50,13 +53,14 @@ pub fn restore_backup(
     Ok(RestoreSummary { message_count, replaced_directory })
 }
 
-/// Counts the users' messages at `path` that no neighbour has stored and that `backup_path` lacks.
-fn count_lost_messages(path: &Path, backup_path: &Path) -> rusqlite::Result<i64> {
+/// Counts the texts, room changes and roster updates of `origin` that are at `path` and not at `backup_path`.
+fn count_newer_messages(path: &Path, backup_path: &Path, origin: ServerId) -> rusqlite::Result<i64> {
     let connection = open_read_only(path)?;
     connection.execute("ATTACH ? AS backup", [backup_path.to_string_lossy()])?;
-    let query = "SELECT count(*) FROM main.sent_messages AS sent WHERE NOT is_forwarded \
-                 AND NOT EXISTS (SELECT 1 FROM backup.messages WHERE log = sent.log AND sequence = sent.sequence)";
-    connection.query_row(query, [], |row| row.get(0))
+    let query = "SELECT count(*) FROM main.messages AS own WHERE log BETWEEN ? AND ? AND kind != 3 \
+                 AND NOT EXISTS (SELECT 1 FROM backup.messages WHERE log = own.log AND sequence = own.sequence)";
+    let logs = [0, u32::MAX].map(|incarnation| encode_log(LogId { origin, incarnation }));
+    connection.query_row(query, logs, |row| row.get(0))
 }
 
 /// Copies one snapshot of `source_path` to a temporary file beside `target_path`, and verifies the copy.

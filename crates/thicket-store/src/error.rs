@@ -20,8 +20,8 @@ pub enum OpenError {
     #[error("database {path} has schema version {version}, but this release supports at most {SCHEMA_VERSION}")]
     NewerSchema { path: PathBuf, version: u32 },
     #[error(
-        "database {path} has {count} messages that are neither in the backup nor known to be on another server. It was \
-         not modified. Run the server until another server of their rooms has them, or pass --discard-unsent"
+        "database {path} has {count} messages of this server that the backup lacks. It was not modified. Pass \
+         --discard-unsent to restore anyway: those that another server has then return, and the others are lost"
     )]
     UnsentMessages { path: PathBuf, count: i64 },
     #[error("{path}: {cause}")]

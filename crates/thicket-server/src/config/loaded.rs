@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
+use thicket_core::ServerId;
 use thicket_store::{DATABASE_FILE_NAME, ReaderPool, list_roster_payloads};
 
 use super::ServerConfig;
@@ -42,6 +43,10 @@ impl LoadedFiles {
             }
             _ => bail!(problems),
         }
+    }
+
+    pub fn find_server_id(&self) -> Option<ServerId> {
+        self.base_roster.find_server(&self.config.name)
     }
 
     /// Returns the roster file with the updates in `payloads` applied.

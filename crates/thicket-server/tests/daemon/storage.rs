@@ -4,7 +4,6 @@ use thicket_server::Server;
 use thicket_server::config::{RetentionConfig, ServerConfig};
 use thicket_server::testing::InjectedFaults;
 
-use crate::client::Client;
 use crate::federation::build_chain;
 use crate::support::*;
 
@@ -68,12 +67,12 @@ async fn restore_is_refused_while_only_replaced_database_has_unsent_message() {
     let [old_path, new_path] = ["old.db", "new.db"].map(|name| deployment.get_path(name));
     let server = deployment.start_server("hq").await;
     thicket_store::create_backup(&config.data_directory, &old_path).unwrap();
-    Client::add_user(&server, "amina").send_text("operations", "unsent").await;
+    let origin = send_text(&server, "unsent").await.unwrap().log.origin;
     server.stop().await.unwrap();
     thicket_store::create_backup(&config.data_directory, &new_path).unwrap();
 
-    let restore = |path, discard_unsent| thicket_store::restore_backup(path, &config.data_directory, discard_unsent);
-    assert_contains(restore(&old_path, false).unwrap_err(), &["has 1 messages", "--discard-unsent"]);
-    assert!(restore(&new_path, false).is_ok());
-    assert!(restore(&old_path, true).is_ok());
+    let restore = |path, origin| thicket_store::restore_backup(path, &config.data_directory, origin);
+    assert_contains(restore(&old_path, Some(origin)).unwrap_err(), &["has 1 messages", "--discard-unsent"]);
+    assert!(restore(&new_path, Some(origin)).is_ok());
+    assert!(restore(&old_path, None).is_ok());
 }

@@ -15,10 +15,10 @@ fn online_backup_restores_committed_state_and_keeps_replaced_database() {
     let expected = read_committed_timeline(&storage);
     commit_messages(&mut storage, 5..8);
     assert!(create_backup(directory.path(), &backup_path).is_err(), "an existing backup must not be overwritten");
-    assert!(matches!(restore_backup(&backup_path, directory.path(), false), Err(OpenError::Locked { .. })));
+    assert!(matches!(restore_backup(&backup_path, directory.path(), None), Err(OpenError::Locked { .. })));
     drop(storage);
 
-    let replaced_directory = restore_backup(&backup_path, directory.path(), false).unwrap().replaced_directory.unwrap();
+    let replaced_directory = restore_backup(&backup_path, directory.path(), None).unwrap().replaced_directory.unwrap();
     assert_eq!(read_committed_timeline(&SqliteStorage::open(directory.path()).unwrap()), expected);
     assert_eq!(read_committed_timeline(&SqliteStorage::open(&replaced_directory).unwrap()).len(), 8);
 }
@@ -33,7 +33,7 @@ fn damaged_source_is_neither_backed_up_nor_restored() {
     let (directory, mut storage) = create_storage();
     commit_messages(&mut storage, 0..3);
     drop(storage);
-    let result = restore_backup(&damaged.path().join(DATABASE_FILE_NAME), directory.path(), false);
+    let result = restore_backup(&damaged.path().join(DATABASE_FILE_NAME), directory.path(), None);
     assert!(matches!(result, Err(OpenError::Damaged { .. })));
     assert_eq!(read_committed_timeline(&SqliteStorage::open(directory.path()).unwrap()).len(), 3);
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use thicket_server::config::LoadedFiles;
 
 use super::operator_client::ConfigArgument;
 
@@ -34,8 +35,8 @@ pub struct RestoreArguments {
 impl RestoreArguments {
     pub fn restore_backup(self) -> Result<()> {
         let config = self.source.config.load_config()?;
-        let summary =
-            thicket_store::restore_backup(&self.source.backup_file, &config.data_directory, self.discard_unsent)?;
+        let origin = if self.discard_unsent { None } else { LoadedFiles::load(config.clone())?.find_server_id() };
+        let summary = thicket_store::restore_backup(&self.source.backup_file, &config.data_directory, origin)?;
         println!("restored {} messages; the server fetches newer ones when it starts", summary.message_count);
         if let Some(directory) = summary.replaced_directory {
             println!("the previous database is in {}", directory.display());
