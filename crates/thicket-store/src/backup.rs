@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
-use thicket_core::{LogId, ServerId};
+use thicket_core::{LogId, MessageKind, ServerId};
 
 use crate::directory::{DATABASE_FILE_NAME, create_temporary_file, list_database_files, lock_directory, persist_file};
 use crate::reader::open_read_only;
-use crate::rows::{MESSAGE_COLUMNS, decode_message, encode_log};
+use crate::rows::{MESSAGE_COLUMNS, decode_message, encode_kind, encode_log};
 use crate::{OpenError, schema};
 
 /// Writes a verified snapshot of the database in `data_directory` to the new file `backup_path`. The server may be
@@ -34,6 +34,7 @@ pub struct RestoreSummary {
 /// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept.
 ///
 /// Fails if that database has messages of `protected_origin` that the backup lacks, since it may have their only copy.
+/// Also fails if they cannot be counted, unless that database is missing, empty or damaged.
 pub fn restore_backup(
     backup_path: &Path,
     data_directory: &Path,
@@ -42,11 +43,13 @@ pub fn restore_backup(
     let _lock = lock_directory(data_directory)?;
     let path = data_directory.join(DATABASE_FILE_NAME);
     let (copy, message_count) = copy_database(backup_path, &path)?;
-    // A database that cannot be read is the usual reason for a restore.
-    if let Some(origin) = protected_origin
-        && let Ok(count @ 1..) = count_newer_messages(&path, copy.path(), origin)
-    {
-        return Err(OpenError::UnsentMessages { path, count });
+    if let Some(origin) = protected_origin {
+        match count_newer_messages(&path, copy.path(), origin) {
+            // Damage is the usual reason for a restore.
+            Ok(0) | Err(OpenError::Damaged { .. }) => {}
+            Ok(count) => return Err(OpenError::UnsentMessages { path, count }),
+            Err(cause) => return Err(OpenError::ComparisonFailed { cause: cause.into() }),
+        }
     }
     let replaced_directory = move_database(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?;
     persist_file(copy, &path)?;
@@ -54,13 +57,23 @@ pub fn restore_backup(
 }
 
 /// Counts the texts, room changes and roster updates of `origin` that are at `path` and not at `backup_path`.
-fn count_newer_messages(path: &Path, backup_path: &Path, origin: ServerId) -> rusqlite::Result<i64> {
-    let connection = open_read_only(path)?;
-    connection.execute("ATTACH ? AS backup", [backup_path.to_string_lossy()])?;
-    let query = "SELECT count(*) FROM main.messages AS own WHERE log BETWEEN ? AND ? AND kind != 3 \
+fn count_newer_messages(path: &Path, backup_path: &Path, origin: ServerId) -> Result<i64, OpenError> {
+    match fs::metadata(path) {
+        // SQLite would delete the write-ahead log of an empty file.
+        Ok(metadata) if metadata.len() == 0 => return Ok(0),
+        Ok(_) => {}
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(0),
+        Err(cause) => return Err(OpenError::from_io(path, cause)),
+    }
+    let convert_error = |cause| OpenError::from_sqlite(path, cause);
+    let connection = open_read_only(path).map_err(convert_error)?;
+    schema::check_version(&connection, path)?;
+    connection.execute("ATTACH ? AS backup", [backup_path.to_string_lossy()]).map_err(convert_error)?;
+    let query = "SELECT count(*) FROM main.messages AS own WHERE log BETWEEN ? AND ? AND kind != ? \
                  AND NOT EXISTS (SELECT 1 FROM backup.messages WHERE log = own.log AND sequence = own.sequence)";
-    let logs = [0, u32::MAX].map(|incarnation| encode_log(LogId { origin, incarnation }));
-    connection.query_row(query, logs, |row| row.get(0))
+    let [first_log, last_log] = [0, u32::MAX].map(|incarnation| encode_log(LogId { origin, incarnation }));
+    let parameters = (first_log, last_log, encode_kind(MessageKind::Lineage));
+    connection.query_row(query, parameters, |row| row.get(0)).map_err(convert_error)
 }
 
 /// Copies one snapshot of `source_path` to a temporary file beside `target_path`, and verifies the copy.

@@ -24,6 +24,11 @@ pub enum OpenError {
          --discard-unsent to restore anyway: those that another server has then return, and the others are lost"
     )]
     UnsentMessages { path: PathBuf, count: i64 },
+    #[error(
+        "cannot compare the database with the backup: {cause}. It was not modified. Correct the cause, or pass \
+         --discard-unsent to restore anyway and lose any messages that only this database has"
+    )]
+    ComparisonFailed { cause: Box<OpenError> },
     #[error("{path}: {cause}")]
     Io { path: PathBuf, cause: std::io::Error },
     #[error("database {path}: {cause}")]

@@ -1,8 +1,12 @@
 //! Backup and restore.
 
-use thicket_store::{DATABASE_FILE_NAME, OpenError, create_backup, restore_backup};
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use super::failures::{create_damaged_directory, flip_payload_bit};
+use thicket_store::rusqlite::Connection;
+use thicket_store::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION, create_backup, restore_backup};
+
+use super::failures::{FILE_DAMAGES, create_damaged_directory, flip_payload_bit};
 use super::*;
 
 #[test]
@@ -36,4 +40,72 @@ fn damaged_source_is_neither_backed_up_nor_restored() {
     let result = restore_backup(&damaged.path().join(DATABASE_FILE_NAME), directory.path(), None);
     assert!(matches!(result, Err(OpenError::Damaged { .. })));
     assert_eq!(read_committed_timeline(&SqliteStorage::open(directory.path()).unwrap()).len(), 3);
+}
+
+/// Returns a data directory with a closed database of 5 messages, and the path of its backup.
+fn create_directory_with_backup() -> (tempfile::TempDir, PathBuf) {
+    let (directory, mut storage) = create_storage();
+    let backup_path = directory.path().join("backup.db");
+    commit_messages(&mut storage, 0..5);
+    create_backup(directory.path(), &backup_path).unwrap();
+    (directory, backup_path)
+}
+
+#[test]
+fn restore_counts_newer_own_messages_except_lineage() {
+    let (directory, backup_path) = create_directory_with_backup();
+    let mut storage = SqliteStorage::open(directory.path()).unwrap();
+    let kinds =
+        [MessageKind::Text, MessageKind::Directory, MessageKind::Roster, MessageKind::Lineage, MessageKind::Lineage];
+    for (kind, sequence) in kinds.into_iter().zip(5..) {
+        storage.insert_message(&Arc::new(Message { kind, ..Message::clone(&create_message(sequence)) })).unwrap();
+    }
+    storage.commit().unwrap();
+    drop(storage);
+    let result = restore_backup(&backup_path, directory.path(), Some(LOG.origin));
+    assert!(matches!(result, Err(OpenError::UnsentMessages { count: 3, .. })), "{result:?}");
+    restore_backup(&backup_path, directory.path(), Some(ServerId(4))).unwrap();
+}
+
+#[test]
+fn missing_empty_or_damaged_database_is_replaced_despite_protected_origin() {
+    let (_backup_directory, backup_path) = create_directory_with_backup();
+    for directory in FILE_DAMAGES.map(create_damaged_directory).into_iter().chain([tempfile::tempdir().unwrap()]) {
+        restore_backup(&backup_path, directory.path(), Some(LOG.origin)).unwrap();
+        assert_eq!(read_committed_timeline(&SqliteStorage::open(directory.path()).unwrap()).len(), 5);
+    }
+}
+
+#[test]
+fn restore_keeps_write_ahead_log_of_empty_database() {
+    let (_backup_directory, backup_path) = create_directory_with_backup();
+    let directory = create_damaged_directory(Vec::clear);
+    fs::write(directory.path().join("thicket.db-wal"), "frames").unwrap();
+    let summary = restore_backup(&backup_path, directory.path(), Some(LOG.origin)).unwrap();
+    assert_eq!(fs::read_to_string(summary.replaced_directory.unwrap().join("thicket.db-wal")).unwrap(), "frames");
+}
+
+/// Asserts that after `make_unreadable` of the database's path, a restore succeeds only without a protected origin.
+fn assert_restore_is_refused(make_unreadable: impl FnOnce(&Path), expected_cause: &str) {
+    let (directory, backup_path) = create_directory_with_backup();
+    let path = directory.path().join(DATABASE_FILE_NAME);
+    make_unreadable(&path);
+    let expected_bytes = fs::read(&path).unwrap();
+    let error = restore_backup(&backup_path, directory.path(), Some(LOG.origin)).unwrap_err().to_string();
+    assert!(error.contains(expected_cause) && error.contains("--discard-unsent"), "{error}");
+    assert!(fs::read(&path).unwrap() == expected_bytes, "the database was modified");
+    restore_backup(&backup_path, directory.path(), None).unwrap();
+}
+
+#[test]
+fn restore_refuses_database_with_newer_schema() {
+    let raise_version =
+        |path: &Path| Connection::open(path).unwrap().pragma_update(None, "user_version", SCHEMA_VERSION + 1).unwrap();
+    assert_restore_is_refused(raise_version, "has schema version");
+}
+
+#[test]
+fn restore_refuses_database_that_cannot_be_opened() {
+    // Unlike a file mode, a directory at the path of the write-ahead log also fails for root.
+    assert_restore_is_refused(|path| fs::create_dir(path.with_extension("db-wal")).unwrap(), "unable to open");
 }

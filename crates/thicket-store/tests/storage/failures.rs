@@ -7,6 +7,14 @@ use thicket_store::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION};
 
 use super::*;
 
+/// Changes after which a database cannot be opened.
+pub const FILE_DAMAGES: [fn(&mut Vec<u8>); 4] = [
+    |bytes| bytes.clear(),
+    |bytes| bytes.truncate(bytes.len() / 2),
+    |bytes| bytes[..16].fill(0),
+    |bytes| bytes[100..4096].fill(0xaa),
+];
+
 /// Returns a data directory whose closed database has 100 messages and was then changed by `damage`.
 pub fn create_damaged_directory(damage: impl FnOnce(&mut Vec<u8>)) -> tempfile::TempDir {
     let (directory, mut storage) = create_storage();
@@ -28,13 +36,7 @@ pub fn flip_payload_bit(bytes: &mut [u8]) {
 
 #[test]
 fn damaged_database_is_reported_and_left_unchanged() {
-    let damages: [fn(&mut Vec<u8>); 4] = [
-        |bytes| bytes.clear(),
-        |bytes| bytes.truncate(bytes.len() / 2),
-        |bytes| bytes[..16].fill(0),
-        |bytes| bytes[100..4096].fill(0xaa),
-    ];
-    for (index, damage) in damages.into_iter().enumerate() {
+    for (index, damage) in FILE_DAMAGES.into_iter().enumerate() {
         let directory = create_damaged_directory(damage);
         let path = directory.path().join(DATABASE_FILE_NAME);
         let expected = fs::read(&path).unwrap();
