@@ -18,7 +18,7 @@ pub enum Event {
     Held(Arc<Message>),
     /// The gap was appended to the timeline.
     Gap(Gap),
-    /// A neighbour has stored this message of ours. It may be reported more than once.
+    /// A neighbour has stored this message of ours. A restart can repeat the report.
     Forwarded(MessageId),
     /// A hint from another server.
     Hint(Hint),

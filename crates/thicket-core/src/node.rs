@@ -235,6 +235,17 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().ok()?.receipts.get_receipts(id)
     }
 
+    /// Returns whether a neighbour is known to have stored this server's message `id`. After a restart, that knowledge
+    /// ends at the log's first unsent message until a neighbour confirms the later ones again.
+    pub fn is_forwarded(&self, id: MessageId) -> bool {
+        let Ok(Engine { logs, admission, .. }) = self.engine.as_deref() else { return false };
+        logs.list_own_logs().iter().find(|&&log| logs[log].id == id.log).is_some_and(|&log| {
+            let end =
+                if self.config.links.is_empty() { logs[log].state.forwarded_end } else { logs[log].state.known_end };
+            id.sequence < end && !admission.backlog.contains_message(log, id.sequence)
+        })
+    }
+
     pub fn get_status(&self, now: Instant) -> Status {
         match &self.engine {
             Ok(engine) => engine.get_status(now),
@@ -242,10 +253,9 @@ impl<S: Storage + 'static> Node<S> {
         }
     }
 
-    /// Returns [`Status::trees`] if it may have changed since the call that last updated `revision`.
-    pub fn poll_trees(&self, revision: &mut u64) -> Option<Vec<TreeStatus>> {
-        let forest = &self.engine.as_ref().ok()?.forest;
-        (std::mem::replace(revision, forest.revision) != forest.revision).then(|| forest.get_status())
+    /// Returns a number that changes whenever the result of [`Self::list_trees`] may have.
+    pub fn get_tree_revision(&self) -> u64 {
+        self.engine.as_ref().map_or(0, |engine| engine.forest.revision)
     }
 
     /// Returns the interval that the peer on `link` has requested between frames that are not full.

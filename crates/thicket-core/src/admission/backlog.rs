@@ -1,14 +1,14 @@
-//! This server's own messages that wait for a neighbour.
+//! This server's own messages that no neighbour is known to have stored.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use crate::context::Context;
+use crate::event::Event;
 use crate::log::{LogIndex, Logs};
-use crate::message::{Draft, Message, MessageKind, Priority};
-use crate::replication::Replicator;
+use crate::message::{Draft, Message, MessageId, MessageKind, Priority, RoomId};
 use crate::storage::Store;
 
 /// A normal message is accepted while the backlog plus its user's part of it is below this, so one user can fill half.
@@ -17,74 +17,106 @@ const MAX_BACKLOG_BITS: usize = 8 * (512 << 10);
 const READ_BATCH: usize = 256;
 
 struct UnsentMessage {
-    sequence: u32,
     bit_count: u32,
+    kind: MessageKind,
+    room: RoomId,
     user: Arc<str>,
 }
 
 #[derive(Default)]
 pub struct Backlog {
-    /// Each list is in ascending order of sequence, and not empty.
-    messages_by_log: BTreeMap<LogIndex, VecDeque<UnsentMessage>>,
+    /// By log and sequence number.
+    messages: BTreeMap<(LogIndex, u32), UnsentMessage>,
+    /// What earlier runs of this node may have left unsent, and that is not in `messages` yet.
+    unread: BTreeMap<LogIndex, Range<u32>>,
     bits_by_user: FxHashMap<Arc<str>, usize>,
     bit_count: usize,
 }
 
 impl Backlog {
-    /// Reads what earlier runs of this node left unsent.
     pub fn load(logs: &Logs, store: &mut Store) -> Self {
-        let mut backlog = Self::default();
-        for &log in logs.list_origin_logs(logs[logs.get_current()].id.origin) {
-            let mut sequences = logs[log].state.forwarded_end..logs[log].state.known_end;
-            while backlog.bit_count < 2 * MAX_BACKLOG_BITS
-                && let messages @ [.., last] = &store.read_messages(logs[log].id, sequences.clone(), READ_BATCH)[..]
-            {
-                sequences.start = last.id.sequence + 1;
-                messages.iter().for_each(|message| backlog.add_message(log, message));
-            }
-        }
+        let get_unread = |&log: &LogIndex| (log, logs[log].state.forwarded_end..logs[log].state.known_end);
+        let mut backlog = Self { unread: logs.list_own_logs().iter().map(get_unread).collect(), ..Self::default() };
+        backlog.read_messages(logs, store);
         backlog
     }
 
+    /// Moves messages from `unread` to `messages`, up to a limit on memory.
+    pub fn read_messages(&mut self, logs: &Logs, store: &mut Store) {
+        while self.bit_count < 2 * MAX_BACKLOG_BITS
+            && let Some((log, sequences)) = self.unread.pop_first()
+        {
+            let messages = store.read_messages(logs[log].id, sequences.clone(), READ_BATCH);
+            self.unread.extend(messages.last().map(|last| (log, last.id.sequence + 1..sequences.end)));
+            messages.iter().for_each(|message| self.add_message(log, message));
+        }
+    }
+
     pub fn add_message(&mut self, log: LogIndex, message: &Message) {
-        if message.kind != MessageKind::Lineage {
+        let &Message { id, kind, room, ref user, .. } = message;
+        if kind != MessageKind::Lineage {
             let bit_count = message.payload.estimate_item_bits();
             self.bit_count += bit_count;
-            *self.bits_by_user.entry(message.user.clone()).or_default() += bit_count;
-            let unsent = UnsentMessage {
-                sequence: message.id.sequence,
-                bit_count: bit_count as u32,
-                user: message.user.clone(),
-            };
-            self.messages_by_log.entry(log).or_default().push_back(unsent);
+            *self.bits_by_user.entry(user.clone()).or_default() += bit_count;
+            let unsent = UnsentMessage { bit_count: bit_count as u32, kind, room, user: user.clone() };
+            self.messages.insert((log, id.sequence), unsent);
         }
     }
 
-    pub fn remove_forwarded(&mut self, logs: &Logs, replicator: &Replicator) {
-        self.messages_by_log.retain(|&log, messages| {
-            replicator.prefetch_channels(log);
-            let forwarded_end = replicator.find_forwarded_end(logs, log);
-            while let Some(UnsentMessage { bit_count, user, .. }) =
-                messages.pop_front_if(|unsent| unsent.sequence < forwarded_end)
-            {
-                self.bit_count -= bit_count as usize;
-                let remaining_bits = self.bits_by_user.remove(&user).unwrap_or(0) - bit_count as usize;
-                self.bits_by_user.extend((remaining_bits > 0).then_some((user, remaining_bits)));
-            }
-            !messages.is_empty()
-        });
+    /// Removes the messages in `sequences` that satisfy `predicate`, and returns their sequence numbers.
+    fn remove_messages(
+        &mut self,
+        log: LogIndex,
+        sequences: Range<u32>,
+        predicate: fn(&UnsentMessage) -> bool,
+    ) -> Vec<u32> {
+        let removed =
+            self.messages.extract_if((log, sequences.start)..(log, sequences.end), |_, unsent| predicate(unsent));
+        let release_bits = |((_, sequence), UnsentMessage { bit_count, user, .. })| {
+            self.bit_count -= bit_count as usize;
+            let remaining_bits = self.bits_by_user.remove(&user).unwrap_or(0) - bit_count as usize;
+            self.bits_by_user.extend((remaining_bits > 0).then_some((user, remaining_bits)));
+            sequence
+        };
+        removed.map(release_bits).collect()
     }
 
-    /// Records where the backlog of each log starts, for [`Self::load`].
-    pub fn save_positions(&self, context: &mut Context) {
-        for log in context.logs.list_origin_logs(context.config.server).to_vec() {
-            let first_unsent = self.messages_by_log.get(&log).map(|messages| messages[0].sequence);
-            context.logs.set_forwarded_end(log, first_unsent.unwrap_or(context.logs[log].state.known_end));
+    /// Records that a neighbour has stored `sequences` of `log`.
+    pub fn remove_forwarded(&mut self, logs: &mut Logs, log: LogIndex, sequences: Range<u32>) {
+        let (id, removed) = (logs[log].id, self.remove_messages(log, sequences, |_| true));
+        logs.events.extend(removed.iter().map(|&sequence| Event::Forwarded(MessageId { log: id, sequence })));
+        if !removed.is_empty() {
+            self.save_position(logs, log);
         }
+    }
+
+    /// Removes the text that retention has deleted, and passes over the messages that neighbours have returned.
+    pub fn update_positions(&mut self, logs: &mut Logs) {
+        for log in logs.list_own_logs().to_vec() {
+            self.remove_messages(log, 0..logs[log].state.expired_end, |unsent| unsent.kind == MessageKind::Text);
+            self.save_position(logs, log);
+        }
+    }
+
+    /// Records where the backlog of `log` starts, for [`Self::load`].
+    fn save_position(&self, logs: &mut Logs, log: LogIndex) {
+        let first_unsent = self.messages.range((log, 0)..(log + 1, 0)).next().map(|(&(_, sequence), _)| sequence);
+        let start = first_unsent.or(self.unread.get(&log).map(|unread| unread.start));
+        logs.set_forwarded_end(log, start.unwrap_or(logs[log].state.known_end));
+    }
+
+    pub fn contains_message(&self, log: LogIndex, sequence: u32) -> bool {
+        self.messages.contains_key(&(log, sequence))
+            || self.unread.get(&log).is_some_and(|unread| unread.contains(&sequence))
+    }
+
+    /// Iterates over the log, the sequence number and the room of each message, in ascending order.
+    pub fn list_messages(&self) -> impl Iterator<Item = (LogIndex, u32, RoomId)> {
+        self.messages.iter().map(|(&(log, sequence), unsent)| (log, sequence, unsent.room))
     }
 
     pub fn count_messages(&self) -> u64 {
-        self.messages_by_log.values().map(|messages| messages.len() as u64).sum()
+        self.messages.len() as u64
     }
 
     pub fn is_half_full(&self) -> bool {

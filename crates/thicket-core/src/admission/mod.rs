@@ -12,6 +12,7 @@ use pricing::{MIN_PRICE_S, Prices};
 use rate_limit::RateLimiter;
 use signal::Signal;
 
+use crate::config::Config;
 use crate::context::Context;
 use crate::event::{BusyReason, SendError};
 use crate::federation::Federation;
@@ -26,8 +27,6 @@ use crate::wire::congestion::LevelChanges;
 const UPDATE_INTERVAL_S: f64 = 3.0;
 /// The same after a neighbour has sent changes.
 const FORWARDING_INTERVAL_S: f64 = 0.7;
-/// The interval at which the start of the backlog is saved. After a restart it is too long by at most this much traffic.
-const SAVE_INTERVAL_S: f64 = 60.0;
 /// Prices may fall and links may heal at any moment, so no client is told to wait longer.
 const MAX_RETRY_AFTER_S: f64 = 120.0;
 
@@ -38,22 +37,20 @@ pub struct Admission {
     limiter: RateLimiter,
     updated_at: Instant,
     has_new_levels: bool,
-    next_save_at: Instant,
     /// Keeps hints shed until the last refusal has been reported to its client.
     overloaded_until: Instant,
     pub refused_count: u64,
 }
 
 impl Admission {
-    pub fn load(now: Instant, tree_count: usize, logs: &Logs, store: &mut Store) -> Self {
+    pub fn load(now: Instant, config: &Config, logs: &Logs, store: &mut Store) -> Self {
         Self {
-            backlog: Backlog::load(logs, store),
-            signal: Signal::new(tree_count),
+            backlog: if config.links.is_empty() { Backlog::default() } else { Backlog::load(logs, store) },
+            signal: Signal::new(config.federation.tree_count),
             prices: Prices::default(),
             limiter: RateLimiter::default(),
             updated_at: now,
             has_new_levels: false,
-            next_save_at: now,
             overloaded_until: now,
             refused_count: 0,
         }
@@ -64,16 +61,23 @@ impl Admission {
         self.has_new_levels = true;
     }
 
-    pub fn apply_changes(&mut self, context: &mut Context, replicator: &Replicator) {
+    /// Called periodically.
+    pub fn maintain_backlog(&mut self, context: &mut Context, replicator: &mut Replicator) {
+        if !context.config.links.is_empty() {
+            self.backlog.read_messages(context.logs, context.store);
+            self.backlog.update_positions(context.logs);
+            replicator.offer_messages(context, self.backlog.list_messages());
+        }
+    }
+
+    pub fn apply_changes(&mut self, context: &mut Context, replicator: &mut Replicator) {
         let now = context.now;
-        self.backlog.remove_forwarded(context.logs, replicator);
+        for (log, sequences) in replicator.take_forwarded() {
+            self.backlog.remove_forwarded(context.logs, log, sequences);
+        }
         if context.config.links.is_empty() {
             // Nothing could ever drain the backlog of a standalone server.
             self.backlog = Backlog::default();
-        }
-        if now >= self.next_save_at {
-            self.next_save_at = now.add_seconds(SAVE_INTERVAL_S);
-            self.backlog.save_positions(context);
         }
         let interval_s = if self.has_new_levels { FORWARDING_INTERVAL_S } else { UPDATE_INTERVAL_S };
         if now.get_seconds_since(self.updated_at) >= interval_s {

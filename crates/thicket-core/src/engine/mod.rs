@@ -81,7 +81,7 @@ impl Engine {
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
         Ok(Self {
             replicator: Replicator::new(config.links.len()),
-            admission: Admission::load(now, config.federation.tree_count, &logs, store),
+            admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::default(),
             catch_up: CatchUp::default(),
             failure_notices: FailureNotices::default(),

@@ -29,7 +29,7 @@ impl Logs {
     }
 
     fn are_own_logs_shown(&self) -> bool {
-        let mut own_logs = self.list_origin_logs(self.server).iter().map(|&index| &self[index].state);
+        let mut own_logs = self.list_own_logs().iter().map(|&index| &self[index].state);
         self.is_sealed() && own_logs.all(|state| state.shown_end == state.known_end)
     }
 
@@ -37,7 +37,7 @@ impl Logs {
     pub(super) fn resume_membership_recovery(&mut self) {
         let is_incomplete =
             |&index: &LogIndex| index != self.current && self[index].state.shown_end < self[index].state.known_end;
-        if self.has_directory_records && self.list_origin_logs(self.server).iter().any(is_incomplete) {
+        if self.has_directory_records && self.list_own_logs().iter().any(is_incomplete) {
             self.membership_recovery = MembershipRecovery::Running;
         }
     }

@@ -44,7 +44,7 @@ pub struct LogState {
     ordered_end: u32,
     /// The sequence number of the last stored lineage record.
     last_lineage_sequence: u32,
-    /// In a log of this server, neighbours have stored all that they need below this.
+    /// In a log of this server, each message below this has been stored by a neighbour, or has expired.
     pub forwarded_end: u32,
     gaps: Vec<Range<u32>>,
     /// Sequence numbers below `shown_end` to examine again, for rooms that were joined since.
@@ -104,6 +104,10 @@ pub struct Logs {
 }
 
 impl Logs {
+    pub fn list_own_logs(&self) -> &[LogIndex] {
+        self.list_origin_logs(self.server)
+    }
+
     pub fn count_logs(&self) -> usize {
         self.logs.len()
     }

@@ -19,7 +19,7 @@ const MAX_LINEAGE_ENTRIES: usize = 300;
 
 impl Logs {
     pub(super) fn start_own_log(&mut self, store: &mut Store, text_model: u32, draw_incarnation: impl FnMut() -> u32) {
-        let own_logs = self.list_origin_logs(self.server).to_vec();
+        let own_logs = self.list_own_logs().to_vec();
         let is_unused = |incarnation: &u32| own_logs.iter().all(|&index| self[index].id.incarnation != *incarnation);
         let incarnation = std::iter::repeat_with(draw_incarnation).find(is_unused).expect("the iterator is endless");
         self.current = self.find_or_add_log(LogId { origin: self.server, incarnation }, text_model);
@@ -65,7 +65,7 @@ impl Logs {
     }
 
     fn list_earlier_logs(&self, successor: LogIndex) -> impl Iterator<Item = &Log> {
-        let indexes = self.list_origin_logs(self.server).iter();
+        let indexes = self.list_own_logs().iter();
         indexes.filter(move |&&index| index != successor && index != self.current).map(|&index| &self[index])
     }
 

@@ -13,8 +13,8 @@ mod expiry;
 mod fair_queue;
 mod handover;
 mod needs;
+mod offers;
 mod prefetch;
-mod progress;
 mod reassembly;
 mod receiving;
 mod recovery;
@@ -28,6 +28,7 @@ mod supply;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use channel::{Channel, Flow};
@@ -45,7 +46,6 @@ use crate::context::Context;
 use crate::link::Links;
 use crate::log::{LogIndex, Logs};
 use crate::message::LinkId;
-use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
 use crate::tree::Forest;
 use crate::wire::control::{LogRecord, Record};
@@ -69,6 +69,8 @@ struct Peer {
     decompressor: Decompressor,
     scopes: scopes::SessionScopes,
     recent_arrivals: detours::RecentArrivals,
+    /// The unsent messages that this node has listed in an `Offer`, by log and sequence number.
+    offered: BTreeSet<(LogIndex, u32)>,
     queues: SendQueues,
     transfers: Transfers,
     /// The data sections of the unresolved frames, in ascending order of frame number.
@@ -114,8 +116,8 @@ pub struct Replicator {
     channels: Channels,
     /// Outlives sessions, so that a long message resumes after a cut.
     reassemblers: FxHashMap<LinkId, Reassembler>,
-    /// This server's own messages that were unacknowledged when their session ended.
-    unconfirmed: FxHashMap<(LinkId, LogIndex), RangeSet>,
+    /// This server's own messages that a neighbour has stored, until `admission` takes them.
+    forwarded: Vec<(LogIndex, Range<u32>)>,
     searches: BTreeMap<LogIndex, recovery::LogSearch>,
     detours: detours::Detours,
     all_rooms: Arc<RoomSet>,
@@ -132,7 +134,7 @@ impl Replicator {
             peers: Peers(std::iter::repeat_with(|| None).take(link_count).collect()),
             channels: Channels::default(),
             reassemblers: FxHashMap::default(),
-            unconfirmed: FxHashMap::default(),
+            forwarded: Vec::new(),
             searches: BTreeMap::new(),
             detours: detours::Detours::default(),
             all_rooms: Arc::new(RoomSet::new_universal()),
@@ -142,17 +144,20 @@ impl Replicator {
         }
     }
 
+    fn list_channels(&self, log: LogIndex) -> &[Channel] {
+        self.channels.0.get(log).map_or(&[], Vec::as_slice)
+    }
+
+    fn find_channel(&self, log: LogIndex, link: LinkId) -> Option<&Channel> {
+        self.list_channels(log).iter().find(|channel| channel.link == link)
+    }
+
     /// Forgets everything about the session on `link`, because the peer may come back with another disk.
     pub fn end_session(&mut self, logs: &mut Logs, link: LinkId) {
         let Some(peer) = self.peers.0[link.0].take() else { return };
         self.detours.end_session(link, peer.recent_arrivals);
         for (log, channels) in self.channels.0.iter_mut().enumerate() {
-            for channel in channels.extract_if(.., |channel| channel.link == link) {
-                logs.mark_changed(log);
-                if logs[log].id.origin == logs[logs.get_current()].id.origin && !channel.in_flight.is_empty() {
-                    self.unconfirmed.entry((link, log)).or_default().union_with(&channel.in_flight);
-                }
-            }
+            channels.extract_if(.., |channel| channel.link == link).for_each(|_| logs.mark_changed(log));
         }
         if let Some(reassembler) = self.reassemblers.get_mut(&link) {
             reassembler.end_session();

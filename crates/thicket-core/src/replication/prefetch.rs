@@ -64,7 +64,7 @@ impl Replicator {
         self.prefetch_channels(log);
     }
 
-    pub fn prefetch_channels(&self, log: LogIndex) {
+    fn prefetch_channels(&self, log: LogIndex) {
         self.channels.0.get(log).map(Vec::as_slice).map(prefetch_value);
     }
 }

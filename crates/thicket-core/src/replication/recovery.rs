@@ -57,7 +57,7 @@ impl Replicator {
     }
 
     pub(super) fn handle_have(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
-        self.channels.find_or_add(context, link, log).peer_holds.union_with(sequences);
+        self.record_holdings(context, link, log, sequences);
         self.get_search(context, link, log).offered.union_with(sequences);
     }
 
@@ -181,10 +181,14 @@ impl Replicator {
             assignments.extend((!sequences.is_empty()).then_some((*link, sequences)));
         }
         for (link, sequences) in assignments {
-            let flow = self.open_flow(context, link, FlowTarget { log, replica: 0, is_unfiltered: true }).index;
-            self.report_partial_messages(context, link, log, flow, &sequences);
-            context.send_record(link, LogRecord::Fetch { flow, sequences });
+            self.send_fetch(context, link, log, sequences);
         }
+    }
+
+    pub(super) fn send_fetch(&mut self, context: &mut Context, link: LinkId, log: LogIndex, sequences: RangeSet) {
+        let flow = self.open_flow(context, link, FlowTarget { log, replica: 0, is_unfiltered: true }).index;
+        self.report_partial_messages(context, link, log, flow, &sequences);
+        context.send_record(link, LogRecord::Fetch { flow, sequences });
     }
 
     fn announce_stored(&mut self, context: &mut Context, log: LogIndex) {

@@ -292,6 +292,10 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 self.handle_have(context, link, log, &sequences);
             }
+            LogRecord::Offer { log, sequences } => {
+                let log = self.resolve_name(link, log)?;
+                self.handle_offer(context, link, log, &sequences)?;
+            }
             LogRecord::Fetch { flow, sequences } => {
                 let log = peer.compressor.get_target(flow)?.log;
                 self.start_detours(context, link, log, &sequences);
@@ -306,12 +310,12 @@ impl Replicator {
         let Some(last) = missing.iter().next_back() else { return };
         context.logs.raise_known_end(log, if last.end == OPEN_END { last.start } else { last.end });
         context.logs.mark_changed(log);
-        self.confirm_forwarding(context, link, log, missing);
         // A released channel has lost the name that `announce_expiry` needs.
         self.name_log(context, link, log);
 
-        let (channel, span) = (self.channels.find_or_add(context, link, log), RangeSet::from(missing.get_span()));
-        channel.peer_holds.union_with(&span.get_difference(missing));
+        let span = RangeSet::from(missing.get_span());
+        self.record_holdings(context, link, log, &span.get_difference(missing));
+        let channel = self.channels.find_or_add(context, link, log);
         channel.lanes[replica].pending.union_with(&span);
         channel.lanes[replica].outgoing = Some(Flow { index, is_unfiltered });
         self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica }, ScanKind::Repair);

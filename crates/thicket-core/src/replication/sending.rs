@@ -10,12 +10,11 @@ use super::compression::FrameContext;
 use super::send_queues::ScanKind;
 use super::supply::Answer;
 use crate::context::Context;
-use crate::event::Event;
 use crate::federation::Federation;
 use crate::link::FrameBuilder;
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageKind, RoomId};
-use crate::range_set::{OPEN_END, RangeSet};
+use crate::range_set::OPEN_END;
 use crate::status::BitClass;
 use crate::wire::item::{Body, ContextCode, Envelope, Item, RoomCode, Run, StartCode, UserCode};
 
@@ -285,26 +284,8 @@ impl Replicator {
         if channel.lanes.iter().any(|lane| lane.pending.contains(message.id.sequence)) {
             context.logs.mark_changed(log);
         }
-        if message.id.log.origin == context.config.server && message.kind != MessageKind::Lineage {
-            context.logs.events.push(Event::Forwarded(message.id));
-        }
-    }
-
-    /// Reports the messages whose acknowledgement was lost with an earlier session, and that a `Want` now omits.
-    pub(super) fn confirm_forwarding(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        log: LogIndex,
-        missing: &RangeSet,
-    ) {
-        let Some(unconfirmed) = self.unconfirmed.get_mut(&(link, log)) else { return };
-        let decided = unconfirmed.get_intersection(&(0..missing.get_span().end).into());
-        unconfirmed.subtract(&decided);
-        for sequences in decided.get_difference(missing).iter() {
-            let messages = context.store.read_messages(context.logs[log].id, sequences.clone(), sequences.len());
-            let reported = messages.iter().filter(|message| message.kind != MessageKind::Lineage);
-            context.logs.events.extend(reported.map(|message| Event::Forwarded(message.id)));
+        if message.id.log.origin == context.config.server {
+            self.forwarded.push((log, message.id.sequence..message.id.sequence + 1));
         }
     }
 

@@ -123,7 +123,9 @@ impl BatchCoder {
                 writer.write_golomb(*sequence, SEQUENCE_ORDER);
                 write_ranges(bytes, writer);
             }
-            LogRecord::Seek { log, sequences } | LogRecord::Have { log, sequences } => {
+            LogRecord::Seek { log, sequences }
+            | LogRecord::Have { log, sequences }
+            | LogRecord::Offer { log, sequences } => {
                 self.write_name(*log, writer);
                 write_ranges(sequences, writer);
             }
@@ -194,6 +196,7 @@ impl BatchCoder {
             },
             type_code::SEEK => LogRecord::Seek { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             type_code::HAVE => LogRecord::Have { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
+            type_code::OFFER => LogRecord::Offer { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             type_code::FETCH => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
             type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
             type_code::LATE_FRAME => return Ok(Record::LateFrame),

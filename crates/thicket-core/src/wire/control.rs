@@ -195,7 +195,12 @@ pub enum LogRecord {
         log: LogName,
         sequences: RangeSet,
     },
-    /// Requests messages that a `Have` announced.
+    /// Asks the receiver to store these messages of the sender. It answers each with a `Have` or a `Fetch`.
+    Offer {
+        log: LogName,
+        sequences: RangeSet,
+    },
+    /// Requests messages that a `Have` or an `Offer` announced.
     Fetch {
         flow: u32,
         sequences: RangeSet,

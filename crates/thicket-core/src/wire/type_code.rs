@@ -32,6 +32,7 @@ pub const BARRIER_ECHO: u32 = 26;
 pub const MODEM: u32 = 27;
 pub const CONGESTION: u32 = 28;
 pub const EXPIRED: u32 = 29;
+pub const OFFER: u32 = 30;
 pub const SKIPPED: u32 = 37;
 pub const FAILURE: u32 = 38;
 pub const AVOID: u32 = 39;
@@ -69,6 +70,7 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Seek { .. }) => SEEK,
         Record::Log(LogRecord::Have { .. }) => HAVE,
         Record::Log(LogRecord::Fetch { .. }) => FETCH,
+        Record::Log(LogRecord::Offer { .. }) => OFFER,
         Record::LateFrame => LATE_FRAME,
         Record::Release => RELEASE,
         Record::Receipt(..) => RECEIPT,

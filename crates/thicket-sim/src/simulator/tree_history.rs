@@ -102,7 +102,8 @@ impl<'a> TreeHistory<'a> {
     }
 
     pub(super) fn record_node(&mut self, now_us: u64, node: usize, host: &Host, core: &Node<Disk>) {
-        let trees = core.poll_trees(&mut self.tree_revisions[node]).unwrap_or_default();
+        let previous_revision = std::mem::replace(&mut self.tree_revisions[node], core.get_tree_revision());
+        let trees = if previous_revision == self.tree_revisions[node] { Vec::new() } else { core.list_trees() };
         for (index, tree) in trees.into_iter().enumerate() {
             let observed = &mut self.tree_nodes[node][index];
             let has_new_child = tree.children.iter().any(|child| !observed.children.contains(child));

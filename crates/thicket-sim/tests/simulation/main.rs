@@ -4,6 +4,7 @@ mod catch_up;
 mod defective_nodes;
 mod disk_loss;
 mod faults;
+mod forwarding;
 mod healthy_network;
 mod healthy_path;
 mod hints;

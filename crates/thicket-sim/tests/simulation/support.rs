@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use thicket_core::{Event, Gap, LinkStatus, TimelineEntry};
+use thicket_core::{Event, Gap, LinkStatus, MessageId, TimelineEntry};
 use thicket_sim::checker::CheckResult;
 use thicket_sim::fuzz::run_to_convergence;
 use thicket_sim::scenario::{
@@ -168,6 +168,14 @@ impl EventLog {
     /// Returns the time of the first event of `node` that satisfies `predicate`.
     pub fn find_time_s(&self, node: usize, predicate: impl Fn(&Event) -> bool) -> Option<f64> {
         self.0.borrow().iter().find(|entry| entry.1 == node && predicate(&entry.2)).map(|entry| entry.0)
+    }
+
+    /// Returns the ID of the first message that `node` showed.
+    pub fn find_shown_id(&self, node: usize) -> Option<MessageId> {
+        self.0.borrow().iter().find_map(|entry| match entry {
+            (_, other, Event::Shown(message, _)) if *other == node => Some(message.id),
+            _ => None,
+        })
     }
 
     pub fn find_shown_time_s(&self, node: usize, body: &str) -> Option<f64> {

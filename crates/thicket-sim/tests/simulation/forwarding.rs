@@ -1,0 +1,77 @@
+//! Every message gets a copy beyond its origin, and the origin knows which ones have one.
+
+use thicket_core::Event;
+use thicket_sim::scenario::{FaultKind, NodeFault, Priority, Scenario};
+
+use crate::support::*;
+
+const SEND_S: f64 = START_S + 600.0;
+
+/// Returns a star with slow links between its leaves. The root, node 0, sends `body` to nodes 2 and 4, which are cut off.
+fn build_root_with_unreachable_members(body: &str) -> Scenario {
+    let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)).chain([(1, 2), (3, 4), (1, 3)]));
+    scenario.links[4..].iter_mut().for_each(|link| link.bps = 100);
+    scenario.add_fault(START_S, Some(7200.0), FaultKind::Partition { nodes: vec![2, 4] });
+    scenario.add_room_message(SEND_S, 0, EVEN_NODES_ROOM, Priority::Normal, body);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, SEND_S);
+    assert_eq!(simulator.list_trees()[0].roots[0], 0);
+    drop(simulator);
+    scenario
+}
+
+#[test]
+fn message_that_no_reachable_server_needs_survives_its_root() {
+    for body in ["order".to_owned(), "long order ".repeat(200)] {
+        for (fault, duration_s) in [(NodeFault::Kill, None), (NodeFault::Wipe, Some(60.0))] {
+            let mut scenario = build_root_with_unreachable_members(&body);
+            scenario.add_node_fault(SEND_S + 120.0, duration_s, 0, fault);
+            let (_, events) = run_scenario(&scenario);
+            assert_eq!(
+                [1, 2, 3, 4].map(|node| events.find_shown_time_s(node, &body).is_some()),
+                [false, true, false, true]
+            );
+        }
+    }
+}
+
+#[test]
+fn message_is_unsent_until_neighbor_stores_it() {
+    let scenario = build_root_with_unreachable_members("order");
+    let mut simulator = start_simulator(&scenario);
+    for (time_s, expected_count) in [(SEND_S + 1.0, 1), (SEND_S + 60.0, 0)] {
+        run_until_second(&mut simulator, time_s);
+        let status = simulator.get_status(0).unwrap();
+        let sent_count: u64 = status.links.iter().map(|link| link.counters.sent_messages).sum();
+        assert_eq!((status.unsent_count, sent_count), (expected_count, 1 - expected_count));
+    }
+}
+
+#[test]
+fn origin_that_restarts_before_acknowledgement_learns_that_message_was_forwarded() {
+    for origin in [0, 1] {
+        let mut scenario = build_chain(2, 1200);
+        scenario.add_fault(SEND_S, Some(100.0), FaultKind::CutLink { link: 0, from: Some(1 - origin) });
+        scenario.add_message(SEND_S, origin, "order");
+        scenario.add_node_fault(SEND_S + 30.0, Some(10.0), origin, NodeFault::Kill);
+        let mut simulator = start_simulator(&scenario);
+        let events = EventLog::attach_to(&mut simulator);
+        run_until_second(&mut simulator, SEND_S + 99.0);
+        let id = events.find_shown_id(1 - origin).unwrap();
+        assert!(!simulator.get_node(origin).unwrap().is_forwarded(id));
+
+        run_until_second(&mut simulator, SEND_S + 400.0);
+        assert!(simulator.get_node(origin).unwrap().is_forwarded(id));
+        assert!(events.find_time_s(origin, |event| *event == Event::Forwarded(id)).is_some());
+        assert_convergence(simulator);
+    }
+}
+
+#[test]
+fn root_forwards_more_messages_than_one_offer_lists() {
+    let mut scenario = build_root_with_unreachable_members("order");
+    (0..600)
+        .for_each(|index| scenario.add_room_message(SEND_S, 0, EVEN_NODES_ROOM, Priority::Normal, &index.to_string()));
+    // Convergence requires an `unsent_count` of 0.
+    assert_eq!(run_scenario(&scenario).0.replies.busy, 0);
+}
