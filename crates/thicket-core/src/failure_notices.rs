@@ -49,3 +49,61 @@ impl FailureNotices {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::sync::Arc;
+
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha12Rng;
+
+    use super::*;
+    use crate::federation::Federation;
+    use crate::fuzzing::build_config;
+
+    const RELAY_LINK: LinkId = LinkId(0);
+    const SOURCE_LINK: LinkId = LinkId(1);
+
+    /// Returns the links of node 0, with a session on [`RELAY_LINK`].
+    fn connect_links() -> Links {
+        let federation = Arc::new(Federation::new(Vec::new(), 1, 1).unwrap());
+        let (now, mut rng) = (Instant::default(), ChaCha12Rng::seed_from_u64(1));
+        let [mut links, mut peer_links] = [0, 1].map(|node| Links::new(now, &build_config(node, &federation)));
+        let peer_link = LinkId(1);
+        let request = links[RELAY_LINK].build_handshake(now, true, &mut rng).unwrap();
+        peer_links.handle_datagram(now, peer_link, &request, &mut rng);
+        let response = peer_links[peer_link].build_handshake(now, true, &mut rng).unwrap();
+        links.handle_datagram(now, RELAY_LINK, &response, &mut rng);
+        links.activate_link(RELAY_LINK);
+        assert!(links.is_responsive(RELAY_LINK));
+        links
+    }
+
+    /// Handles a notice for each of `servers` at `time_s`, and returns how many were queued on [`RELAY_LINK`].
+    fn count_relayed_notices(notices: &mut FailureNotices, time_s: f64, servers: Range<u16>) -> usize {
+        let (now, mut links) = (Instant::default().add_seconds(time_s), connect_links());
+        for server in servers.map(ServerId) {
+            notices.handle_notice(now, &mut links, SOURCE_LINK, FailureNotice { server, hop_count: 1 });
+        }
+        // The position of a record is the number of records up to and including it.
+        links.enqueue_record(RELAY_LINK, Record::Release) as usize - 1
+    }
+
+    #[test]
+    fn notices_beyond_limit_are_neither_relayed_nor_stored_until_interval_ends() {
+        let mut notices = FailureNotices::default();
+        assert_eq!(count_relayed_notices(&mut notices, 0.0, 100..200), MAX_RECENT_NOTICES);
+        assert_eq!(count_relayed_notices(&mut notices, NOTICE_INTERVAL_S - 1.0, 200..300), 0);
+        assert_eq!(notices.received_at.len(), MAX_RECENT_NOTICES);
+        assert_eq!(count_relayed_notices(&mut notices, NOTICE_INTERVAL_S, 200..300), MAX_RECENT_NOTICES);
+    }
+
+    #[test]
+    fn notice_for_one_server_is_relayed_once_per_interval() {
+        let mut notices = FailureNotices::default();
+        for (time_s, expected_count) in [(0.0, 1), (NOTICE_INTERVAL_S - 1.0, 0), (NOTICE_INTERVAL_S, 1)] {
+            assert_eq!(count_relayed_notices(&mut notices, time_s, 100..101), expected_count, "time_s is {time_s}");
+        }
+    }
+}

@@ -179,3 +179,64 @@ fn find_covered(context: &mut Context, channel: &Channel, lane: LaneKey, scope: 
     (!unskippable.is_empty() && (blocks_progress || saves_message || is_overdue) || overtakes_backlog)
         .then_some(covered)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::federation::Federation;
+    use crate::fuzzing::build_config;
+    use crate::link::Links;
+    use crate::log::Logs;
+    use crate::storage::{MemoryStorage, Store};
+    use crate::tree::Forest;
+    use crate::wire::bits::DecodeError;
+    use crate::wire::control::TreeRecord;
+
+    const CHILD_LINK: LinkId = LinkId(0);
+
+    /// Handles a child's scoped requests on one lane, each a span and a server count. Returns the indexes of the stored
+    /// scopes, and the index that the next request would get.
+    fn receive_requests(requests: impl IntoIterator<Item = (Range<u32>, usize)>) -> DecodeResult<(Vec<u32>, u32)> {
+        let (now, child) = (Instant::default(), ServerId(1));
+        let config = &build_config(0, &Arc::new(Federation::new(vec![vec![child]], 1, 1).unwrap()));
+        let store = &mut Store { error: None, storage: MemoryStorage::default() };
+        let logs = &mut Logs::load(now, config, store, || 1).unwrap();
+        let (links, forest) = (&mut Links::new(now, config), &mut Forest::new(now, config));
+        forest.add_neighbor(now, CHILD_LINK, child);
+        let graft = TreeRecord::Graft { servers: vec![child], rooms: Vec::new() };
+        forest.handle_record(now, links, CHILD_LINK, 0, graft).unwrap();
+
+        let target = FlowTarget { log: logs.get_current(), replica: 0, is_unfiltered: false };
+        let context = Context { now, config, links, logs, forest, store };
+        let mut replicator = Replicator::new(config.links.len());
+        for (span, server_count) in requests {
+            let servers = (1..).map(ServerId).take(server_count).collect();
+            replicator.set_pending_scope(&context, CHILD_LINK, target, span, servers)?;
+        }
+        let scopes = &replicator.channels.find_or_add(&context, CHILD_LINK, target.log).lanes[0].scopes;
+        let indexes = scopes.iter().map(|scope| scope.index).collect();
+        Ok((indexes, replicator.peers.get_mut(CHILD_LINK).scopes.received_count))
+    }
+
+    #[test]
+    fn scopes_beyond_limit_are_counted_but_not_stored() {
+        let expected = Ok(((0..MAX_PENDING_SCOPES as u32).collect(), 100));
+        assert_eq!(receive_requests((0..100).map(|start| (start..start + 1, 1))), expected);
+        assert_eq!(receive_requests(std::iter::repeat_n((0..1, 1), 100)), expected);
+    }
+
+    #[test]
+    fn scope_with_too_many_servers_is_rejected() {
+        assert_eq!(receive_requests([(0..1, MAX_SCOPE_SERVERS)]), Ok((vec![0], 1)));
+        let expected = DecodeError::InvalidValue { field: "scope server count", value: MAX_SCOPE_SERVERS as u64 + 1 };
+        assert_eq!(receive_requests([(0..1, MAX_SCOPE_SERVERS + 1)]), Err(expected));
+    }
+
+    #[test]
+    fn scope_with_too_long_span_is_rejected() {
+        let max_length = MAX_SCOPE_LENGTH as u32;
+        assert_eq!(receive_requests([(0..max_length, 1)]), Ok((vec![0], 1)));
+        let expected = DecodeError::InvalidValue { field: "scope length", value: u64::from(max_length) + 1 };
+        assert_eq!(receive_requests([(0..max_length + 1, 1)]), Err(expected));
+    }
+}
