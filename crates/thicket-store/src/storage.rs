@@ -27,11 +27,6 @@ pub struct SqliteStorage {
     _directory_lock: File,
 }
 
-fn read_state(connection: &Connection) -> rusqlite::Result<Vec<StateEntry>> {
-    let mut statement = connection.prepare("SELECT key, value FROM state ORDER BY key")?;
-    statement.query_map([], |row| row.try_into())?.collect()
-}
-
 impl SqliteStorage {
     /// Opens the database in `data_directory`, creating both if they are absent, and locks the directory.
     pub fn open(data_directory: &Path) -> Result<Self, OpenError> {
@@ -108,7 +103,10 @@ fn record_epoch(connection: &Connection, position: i64, tag: i64) -> rusqlite::R
 
 impl Storage for SqliteStorage {
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
-        self.read(read_state)
+        self.read(|connection| {
+            let mut statement = connection.prepare("SELECT key, value FROM state ORDER BY key")?;
+            statement.query_map([], |row| row.try_into())?.collect()
+        })
     }
 
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
