@@ -1,8 +1,8 @@
 //! The `thicket` command line.
+#![deny(clippy::print_stdout, reason = "println! panics if standard output is closed; use output::print_line!")]
 
 mod commands;
-
-use std::process::ExitCode;
+mod output;
 
 use clap::Parser;
 
@@ -13,12 +13,8 @@ struct Arguments {
     command: commands::Command,
 }
 
-fn main() -> ExitCode {
-    match Arguments::parse().command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+fn main() {
+    if let Err(error) = Arguments::parse().command.run() {
+        output::exit_with_error(&error);
     }
 }

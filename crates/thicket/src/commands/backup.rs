@@ -6,6 +6,7 @@ use anyhow::Result;
 use thicket_server::config::LoadedFiles;
 
 use super::operator_client::ConfigArgument;
+use crate::output::print_line;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,7 +19,7 @@ impl Arguments {
     pub fn create_backup(self) -> Result<()> {
         let message_count =
             thicket_store::create_backup(&self.config.load_config()?.data_directory, &self.backup_file)?;
-        println!("wrote and verified {} with {message_count} messages", self.backup_file.display());
+        print_line!("wrote and verified {} with {message_count} messages", self.backup_file.display())?;
         Ok(())
     }
 }
@@ -37,9 +38,9 @@ impl RestoreArguments {
         let config = self.source.config.load_config()?;
         let origin = if self.discard_unsent { None } else { LoadedFiles::load(config.clone())?.find_server_id() };
         let summary = thicket_store::restore_backup(&self.source.backup_file, &config.data_directory, origin)?;
-        println!("restored {} messages; the server fetches newer ones when it starts", summary.message_count);
+        print_line!("restored {} messages; the server fetches newer ones when it starts", summary.message_count)?;
         if let Some(directory) = summary.replaced_directory {
-            println!("the previous database is in {}", directory.display());
+            print_line!("the previous database is in {}", directory.display())?;
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use thicket_sim::cluster::hosts::{HostOptions, MergePlan, run_host};
 use thicket_sim::cluster::{ClusterOptions, RunSettings, run_cluster};
 
 use super::run_arguments::RunArguments;
+use crate::output::print_line;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -85,7 +86,7 @@ async fn run_scenario(arguments: ClusterRunArguments) -> Result<()> {
     if let Some(HostArguments { addresses, host_index, start_unix_s }) = host {
         let host_options = HostOptions { addresses, host_index, start_unix_s };
         let log_path = run_host(&scenario, &options, &host_options, &run.output_directory).await?;
-        println!("wrote {}; `thicket cluster merge` combines the logs of all hosts", log_path.display());
+        print_line!("wrote {}; `thicket cluster merge` combines the logs of all hosts", log_path.display())?;
         return Ok(());
     }
     let outcome = run_cluster(&scenario, &options, &run.output_directory, run.is_tracing).await?;
@@ -98,10 +99,10 @@ fn merge_logs(MergeArguments { run, log_paths }: MergeArguments) -> Result<()> {
     let plan = MergePlan::read_logs(&run.load_scenario()?, get_settings(&run), &log_paths)?;
     let scenario_path = plan.derived_scenario.save(&run.output_directory.join("derived"))?;
     let (report, placeholder_counts) = plan.write_results(&run.output_directory, run.is_tracing)?;
-    println!("host failures: {}", plan.failures.len());
-    plan.failures.iter().for_each(|failure| println!("  {failure}"));
-    println!("placeholders for lost records: {placeholder_counts}");
-    println!("derived scenario: {}\n", scenario_path.display());
+    print_line!("host failures: {}", plan.failures.len())?;
+    plan.failures.iter().try_for_each(|failure| print_line!("  {failure}"))?;
+    print_line!("placeholders for lost records: {placeholder_counts}")?;
+    print_line!("derived scenario: {}\n", scenario_path.display())?;
     run.publish_report(&report)
 }
 

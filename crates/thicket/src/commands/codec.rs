@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use thicket_codec::{MAX_TEXT_BYTES, Model, TrainOptions, encode_bit_count, train_model};
 
+use crate::output::print_line;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Encode and decode each line of a file alone, and print the mean size and time as JSON
@@ -50,7 +52,7 @@ impl Command {
             Self::Measure(arguments) => measure_file(&arguments)?,
             Self::Train(arguments) => train_from_files(&arguments)?,
         };
-        Ok(writeln!(std::io::stdout(), "{summary}")?)
+        print_line!("{summary}")
     }
 }
 

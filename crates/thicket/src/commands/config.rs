@@ -3,6 +3,7 @@
 use thicket_server::config::LoadedFiles;
 
 use super::operator_client::ConfigArgument;
+use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -15,7 +16,7 @@ impl Command {
         let Self::Check(config) = self;
         let files = LoadedFiles::load(config.load_config()?)?;
         files.find_roster_conflicts(&files.read_effective_roster()?).into_result()?;
-        println!("{} is valid", config.config_path.display());
+        print_line!("{} is valid", config.config_path.display())?;
         Ok(())
     }
 }

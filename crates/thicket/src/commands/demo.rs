@@ -1,12 +1,13 @@
 //! `thicket demo`: runs a small federation on this machine.
 
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
 use thicket_sim::demo::{Demo, ManifestNode};
 use thicket_sim::interrupt::listen_for_interrupt;
+
+use crate::output::print_line;
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -33,10 +34,10 @@ impl Command {
         let program = std::env::args_os().next().map_or("thicket".into(), PathBuf::from);
         let mut demo = Demo::start(&std::env::current_exe()?, self.node_count, self.directory.as_deref())?;
         demo.wait_for_servers().await?;
-        writeln!(stdout(), "{}", demo.format_instructions(&program))?;
-        writeln!(stdout(), "The camps are connecting. You can sign in already.")?;
+        print_line!("{}", demo.format_instructions(&program))?;
+        print_line!("The camps are connecting. You can sign in already.")?;
         demo.wait_until_ready().await?;
-        writeln!(stdout(), "Ready after {} s. Press Ctrl-C to stop.", start_time.elapsed().as_secs())?;
+        print_line!("Ready after {} s. Press Ctrl-C to stop.", start_time.elapsed().as_secs())?;
         let report_exit = |node: &ManifestNode, error| {
             eprintln!("\n{}: {error}\nTo restart it: {}", node.name, node.format_command(&program, "serve"));
         };

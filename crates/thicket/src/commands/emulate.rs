@@ -1,6 +1,5 @@
 //! `thicket emulate`: runs the link emulator between any UDP programs.
 
-use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -12,6 +11,8 @@ use thicket_sim::fault_schedule::FaultSchedule;
 use thicket_sim::interrupt::listen_for_interrupt;
 use thicket_sim::scenario::{FaultKind, Link, Node, Scenario, ScenarioNames};
 use thicket_sim::table::format_table;
+
+use crate::output::print_line;
 
 const DEFAULT_BPS: u32 = 1200;
 const DEFAULT_LATENCY_MS: u32 = 2000;
@@ -51,7 +52,7 @@ impl Command {
         let address_table = format_addresses(&scenario, &proxies);
         let options = EmulatorOptions { seed: self.seed, clock, proxies, tunnel: None, is_recording: false };
         let emulator = Emulator::start(&scenario, options)?;
-        writeln!(stdout(), "{address_table}\nRunning until interrupted.")?;
+        print_line!("{address_table}\nRunning until interrupted.")?;
 
         let serve_commands = async {
             match &control_socket {
@@ -69,8 +70,8 @@ impl Command {
         let link_table =
             emulator.access_links(|links, now_us| list_command.apply_to_links(&scenario, links, now_us))?;
         let figures = emulator.compute_figures();
-        writeln!(stdout(), "\n{link_table}\nemulator lag: {}", figures.lag)?;
-        Ok(writeln!(stdout(), "unroutable datagrams: {}", figures.unroutable_datagrams)?)
+        print_line!("\n{link_table}\nemulator lag: {}", figures.lag)?;
+        print_line!("unroutable datagrams: {}", figures.unroutable_datagrams)
     }
 
     fn load_scenario(&self) -> Result<Scenario> {

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use thicket_server::keys::ServerKey;
 
+use crate::output::print_line;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create a server's private key file and print its public key
@@ -22,7 +24,7 @@ impl Command {
             }
             Self::Show { key_file } => ServerKey::load(&key_file)?,
         };
-        println!("{}", key.get_public_key());
+        print_line!("{}", key.get_public_key())?;
         Ok(())
     }
 }

@@ -1,9 +1,10 @@
 //! `thicket link`: controls the links of a running emulator or demo.
 
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 
 use thicket_sim::emulator::control::LinkCommand;
+
+use crate::output::print_text;
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -16,6 +17,6 @@ pub struct Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
-        Ok(write!(stdout(), "{}", self.command.send_request(&self.socket_path)?)?)
+        print_text(self.command.send_request(&self.socket_path)?)
     }
 }

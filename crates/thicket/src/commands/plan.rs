@@ -12,6 +12,7 @@ use thicket_sim::scenario::Scenario;
 
 use super::run_arguments::RunArguments;
 use super::sim::{SimRunArguments, run_scenario};
+use crate::output::print_line;
 
 /// Five messages a second among 300 camps.
 const DEFAULT_MESSAGES_PER_CAMP_S: f64 = 1.0 / 60.0;
@@ -45,7 +46,7 @@ impl Command {
             ..GeneratorOptions::default()
         };
         let scenario = generate_traffic(topology, &options)?;
-        println!("{}{}", Bounds::new(&scenario, MessageSize::default()), Resilience::new(&scenario));
+        print_line!("{}{}", Bounds::new(&scenario, MessageSize::default()), Resilience::new(&scenario))?;
         let run = RunArguments {
             scenario_path: scenario.save(&self.output_directory)?,
             output_directory: self.output_directory,

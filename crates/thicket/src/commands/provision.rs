@@ -6,6 +6,8 @@ use thicket_server::provision::{
     CAMPS_DIRECTORY_NAME, COALITION_KEY_FILE_NAME, FederationFile, UPDATE_FILE_NAME, provision_federation,
 };
 
+use crate::output::print_line;
+
 #[derive(clap::Args)]
 pub struct Command {
     /// The TOML file that lists camps, links and rooms
@@ -24,20 +26,20 @@ impl Command {
         let key_path = self.coalition_key.unwrap_or_else(|| directory.join(COALITION_KEY_FILE_NAME));
         let summary = provision_federation(&FederationFile::load(&self.federation_file)?, directory, &key_path)?;
         if summary.is_new_federation {
-            println!("Created a federation. {} signs roster updates: copy it to no server.", key_path.display());
+            print_line!("Created a federation. {} signs roster updates: copy it to no server.", key_path.display())?;
         }
         if !summary.changed_camps.is_empty() {
-            println!("Copy each of these directories to its camp, and start or restart that server:");
+            print_line!("Copy each of these directories to its camp, and start or restart that server:")?;
             for name in &summary.changed_camps {
-                println!("  {}", directory.join(CAMPS_DIRECTORY_NAME).join(name).display());
+                print_line!("  {}", directory.join(CAMPS_DIRECTORY_NAME).join(name).display())?;
             }
         }
         if !summary.changed_entries.is_empty() {
-            println!("Signed these roster updates:");
-            summary.changed_entries.iter().for_each(|entry| println!("  {entry}"));
-            println!("On any running server: thicket roster apply {}", directory.join(UPDATE_FILE_NAME).display());
+            print_line!("Signed these roster updates:")?;
+            summary.changed_entries.iter().try_for_each(|entry| print_line!("  {entry}"))?;
+            print_line!("On any running server: thicket roster apply {}", directory.join(UPDATE_FILE_NAME).display())?;
         } else if summary.changed_camps.is_empty() {
-            println!("Nothing changed.");
+            print_line!("Nothing changed.")?;
         }
         Ok(())
     }

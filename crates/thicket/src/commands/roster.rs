@@ -1,12 +1,12 @@
 //! `thicket roster`: shows the roster and sends signed updates.
 
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 
 use anyhow::Context;
 use thicket_server::files::read_text;
 
 use super::operator_client::{ConfigArgument, OperatorClient};
+use crate::output::{print_line, print_text};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -27,14 +27,14 @@ impl Command {
             Self::Show(config) => {
                 let files = thicket_server::config::LoadedFiles::load(config.load_config()?)?;
                 for (index, server) in files.read_effective_roster()?.servers.iter().enumerate() {
-                    writeln!(stdout(), "{index:4}  {}  {server}", server.public_key)?;
+                    print_line!("{index:4}  {}  {server}", server.public_key)?;
                 }
             }
             Self::Apply { config, update_file } => {
                 let update_text = read_text(&update_file)?;
                 let (client, _) = OperatorClient::connect(&config.load_config()?)?;
                 let outcome = client.post_roster_updates(&update_text);
-                write!(stdout(), "{}", outcome.with_context(|| format!("cannot apply {}", update_file.display()))?)?;
+                print_text(outcome.with_context(|| format!("cannot apply {}", update_file.display()))?)?;
             }
         }
         Ok(())

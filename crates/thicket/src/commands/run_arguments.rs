@@ -7,6 +7,8 @@ use thicket_core::DEFAULT_TREE_COUNT;
 use thicket_sim::report::{HTML_FILE_NAME, Report};
 use thicket_sim::scenario::Scenario;
 
+use crate::output::print_line;
+
 #[derive(Args)]
 pub struct RunArguments {
     /// The scenario file
@@ -43,14 +45,14 @@ impl RunArguments {
     /// Writes the report files and prints the summary. Returns an error if a promise was violated.
     pub fn publish_report(&self, report: &Report) -> anyhow::Result<()> {
         report.write_files(&self.output_directory)?;
-        println!("{report}");
+        print_line!("{report}")?;
         if let Some(figures) = &report.protocol.simulator {
-            println!("{figures}");
+            print_line!("{figures}")?;
         }
         if let Some(figures) = &report.protocol.cluster {
-            println!("{figures}");
+            print_line!("{figures}")?;
         }
-        println!("report: {}", self.output_directory.join(HTML_FILE_NAME).display());
+        print_line!("report: {}", self.output_directory.join(HTML_FILE_NAME).display())?;
         anyhow::ensure!(report.check.violations.is_empty(), "the run violated a promise");
         Ok(())
     }

@@ -1,6 +1,5 @@
 //! `thicket scenario`: generates scenarios, computes their limits and checks their runs.
 
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -9,6 +8,8 @@ use thicket_sim::analysis::{Bounds, MessageSize, Resilience};
 use thicket_sim::checker::check_files;
 use thicket_sim::generator::{GeneratorOptions, Preset, generate_scenario, generate_traffic, read_corpus};
 use thicket_sim::scenario::{ActionKind, Scenario};
+
+use crate::output::{print_line, print_text};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -114,8 +115,7 @@ fn write_scenario(arguments: &GenerateArguments) -> Result<()> {
     };
     let path = scenario.save(&arguments.output_directory)?;
     let messages = scenario.workload.iter().filter(|action| matches!(action.kind, ActionKind::Message { .. }));
-    Ok(writeln!(
-        stdout(),
+    print_line!(
         "{}: {} nodes, {} links, {} rooms, {} messages, {} faults",
         path.display(),
         scenario.nodes.len(),
@@ -123,7 +123,7 @@ fn write_scenario(arguments: &GenerateArguments) -> Result<()> {
         scenario.rooms.len(),
         messages.count(),
         scenario.faults.len()
-    )?)
+    )
 }
 
 fn print_bounds(arguments: &BoundsArguments) -> Result<()> {
@@ -135,9 +135,9 @@ fn print_bounds(arguments: &BoundsArguments) -> Result<()> {
     let bounds = Bounds::new(&scenario, MessageSize { header_bits, bits_per_byte });
     let resilience = Resilience::new(&scenario);
     if arguments.json {
-        writeln!(stdout(), "{:#}", serde_json::json!({ "bounds": bounds, "resilience": resilience }))?;
+        print_line!("{:#}", serde_json::json!({ "bounds": bounds, "resilience": resilience }))?;
     } else {
-        write!(stdout(), "{bounds}{resilience}")?;
+        print_text(format_args!("{bounds}{resilience}"))?;
     }
     Ok(())
 }
@@ -145,7 +145,7 @@ fn print_bounds(arguments: &BoundsArguments) -> Result<()> {
 fn check_run(arguments: &CheckArguments) -> Result<()> {
     let scenario = arguments.input.load_scenario()?;
     let result = check_files(&scenario, &arguments.result_directory, arguments.redundancy.into())?;
-    writeln!(stdout(), "{}", serde_json::to_string_pretty(&result)?)?;
+    print_line!("{}", serde_json::to_string_pretty(&result)?)?;
     let violations: Vec<_> = result.violations.iter().map(ToString::to_string).collect();
     ensure!(violations.is_empty(), "the run violates promises:\n  {}", violations.join("\n  "));
     Ok(())

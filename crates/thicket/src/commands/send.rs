@@ -7,6 +7,7 @@ use serde_json::json;
 use thicket_codec::MAX_TEXT_BYTES;
 
 use super::api_client::{ApiArguments, format_field};
+use crate::output::print_line;
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -34,7 +35,7 @@ impl Command {
         let body = body.map_or_else(read_standard_input, Ok)?;
         let message = json!({"body": body, "priority": if urgent { "urgent" } else { "normal" }});
         let reply = api.read_json(request.content_type("application/json").send(message.to_string()))?;
-        println!("{}", format_field(&reply, "message_id"));
+        print_line!("{}", format_field(&reply, "message_id"))?;
         Ok(())
     }
 }

@@ -12,6 +12,8 @@ use thicket_sim::progress::create_progress_bar;
 use thicket_sim::simulator::SimulatorOptions;
 use tracing::Level;
 
+use crate::output::{exit_with_error, print_line};
+
 #[derive(Args)]
 pub struct FuzzArguments {
     /// The first seed
@@ -68,13 +70,18 @@ impl FuzzArguments {
                     failure_count += 1;
                     let mode_option = if self.healthy { " --healthy" } else { "" };
                     let replay_command = format!("thicket sim fuzz{mode_option} --seed {seed} --out fuzz-{seed}");
-                    progress.suspend(|| println!("seed {seed}: {failure}\n  replay: {replay_command}"));
+                    progress.suspend(|| {
+                        // This callback cannot stop `run_seeds`.
+                        if let Err(error) = print_line!("seed {seed}: {failure}\n  replay: {replay_command}") {
+                            exit_with_error(&error);
+                        }
+                    });
                 }
             },
         )?;
         drop(progress);
         ensure!(failure_count == 0, "{failure_count} of {seed_count} seeds failed");
-        println!("{seed_count} seeds passed");
+        print_line!("{seed_count} seeds passed")?;
         Ok(())
     }
 
@@ -87,19 +94,19 @@ impl FuzzArguments {
         }
         let scenario_path = case.scenario.save(output_directory)?;
         let SimulatorOptions { seed, tree_count, redundancy, raw_text, .. } = case.options;
-        println!(
+        print_line!(
             "for a report: thicket sim run {} --out {} --seed {seed} --trees {tree_count} --redundancy {redundancy}{} --trace",
             scenario_path.display(),
             output_directory.display(),
             if raw_text { " --raw-text" } else { "" },
-        );
+        )?;
         let log_path = output_directory.join("protocol.log");
         let log_file = File::create(&log_path).with_context(|| format!("cannot create {}", log_path.display()))?;
         let subscriber = tracing_subscriber::fmt().with_max_level(Level::TRACE).with_writer(log_file).with_ansi(false);
         let subscriber = subscriber.without_time().with_level(false).with_target(false).finish();
         tracing::subscriber::with_default(subscriber, || case.run_case(Some(output_directory)))
             .with_context(|| format!("seed {seed}"))?;
-        println!("seed {seed} passed");
+        print_line!("seed {seed} passed")?;
         Ok(())
     }
 }

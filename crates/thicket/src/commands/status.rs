@@ -1,8 +1,7 @@
 //! `thicket status`: prints the state of a local server.
 
-use std::io::{Write, stdout};
-
 use super::operator_client::{ConfigArgument, OperatorClient};
+use crate::output::print_line;
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -17,9 +16,9 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         let (client, report) = OperatorClient::connect(&self.config.load_config()?)?;
         if self.json {
-            writeln!(stdout(), "{}", serde_json::to_string_pretty(&report)?)?;
+            print_line!("{}", serde_json::to_string_pretty(&report)?)?;
         } else {
-            writeln!(stdout(), "{report}\nOperator's page: {}", client.url)?;
+            print_line!("{report}\nOperator's page: {}", client.url)?;
         }
         Ok(())
     }

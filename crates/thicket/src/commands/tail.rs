@@ -1,6 +1,6 @@
 //! `thicket tail`: prints messages as they are shown.
 
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,6 +8,7 @@ use serde_json::Value;
 use ureq::Agent;
 
 use super::api_client::{ApiArguments, format_field};
+use crate::output::print_line;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -33,10 +34,7 @@ impl Command {
     pub fn run(self) -> Result<()> {
         let mut tail =
             Tail { agent: self.api.create_agent()?, command: self, room_id: None, rooms: Vec::new(), cursor: None };
-        match tail.print_messages() {
-            Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => Ok(()),
-            result => result,
-        }
+        tail.print_messages()
     }
 }
 
@@ -117,7 +115,7 @@ impl Tail {
                 format!("[{}] {user}@{origin}{marks}: {body}", self.find_room_name(room_id))
             }
         };
-        Ok(writeln!(io::stdout(), "{line}")?)
+        print_line!("{line}")
     }
 
     /// Falls back to the identifier if the server does not answer.

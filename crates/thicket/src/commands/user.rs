@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use thicket_server::accounts::{Accounts, generate_password};
 
 use super::operator_client::ConfigArgument;
+use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -82,7 +83,8 @@ impl PasswordSource {
             return store_password(&std::io::stdin().lines().next().transpose()?.unwrap_or_default());
         }
         let password = generate_password();
-        store_password(&password).map(|()| println!("{password}"))
+        store_password(&password)?;
+        print_line!("{password}")
     }
 }
 
@@ -98,14 +100,14 @@ impl Command {
             Self::Disable(target) => target.open_accounts()?.set_disabled(&target.name, true),
             Self::Enable(target) => target.open_accounts()?.set_disabled(&target.name, false),
             Self::Token(target) => {
-                target.open_accounts()?.create_token(&target.name).map(|credentials| println!("{}", credentials.token))
+                print_line!("{}", target.open_accounts()?.create_token(&target.name)?.token)
             }
             Self::Revoke { target, device } => {
                 let token_count = target.open_accounts()?.revoke_tokens(&target.name, device.as_deref())?;
                 if let Some(device) = device {
                     ensure!(token_count > 0, "user {:?} has no device {device:?}", target.name);
                 }
-                println!("tokens revoked: {token_count}");
+                print_line!("tokens revoked: {token_count}")?;
                 Ok(())
             }
             Self::Join { target, room } => target.open_accounts()?.set_membership(&target.name, &room, true),
@@ -114,7 +116,7 @@ impl Command {
                 for user in Accounts::open(&config.load_config()?)?.list_users()? {
                     let state = if user.is_disabled { "disabled" } else { "enabled" };
                     let (rooms, devices) = (user.configured_rooms.join(","), user.devices.join(","));
-                    println!("{}\t{state}\trooms={rooms}\tdevices={devices}", user.name);
+                    print_line!("{}\t{state}\trooms={rooms}\tdevices={devices}", user.name)?;
                 }
                 Ok(())
             }

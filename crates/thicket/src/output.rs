@@ -1,0 +1,48 @@
+//! Standard output, and the exit status of a failed command.
+//!
+//! SIGPIPE stays ignored, so that a closed socket cannot kill the process. A closed standard output is an error that
+//! propagates like any other, so a command still stops its child processes and removes its temporary files.
+
+use std::fmt::{self, Display};
+use std::io::{self, Write};
+
+use anyhow::{Context, Error, Result};
+
+/// What a shell reports for a process that SIGPIPE ended. It is not 0, since the command may have had a failure to report.
+const CLOSED_OUTPUT_EXIT_CODE: i32 = 141;
+
+/// Distinguishes a broken pipe on standard output from one on a socket.
+#[derive(Debug)]
+struct ClosedOutput;
+
+impl Display for ClosedOutput {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("standard output is closed")
+    }
+}
+
+pub fn print_text(text: impl Display) -> Result<()> {
+    let mut stdout = io::stdout().lock();
+    match write!(stdout, "{text}").and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(Error::msg(ClosedOutput)),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Like `println!`, but returns an error instead of panicking.
+macro_rules! print_line {
+    ($($arguments:tt)+) => {
+        $crate::output::print_text(format_args!("{}\n", format_args!($($arguments)+)))
+    };
+}
+pub(crate) use print_line;
+
+/// Exits with a failure status. Prints `error`, unless it only means that standard output is closed.
+pub fn exit_with_error(error: &Error) -> ! {
+    if error.is::<ClosedOutput>() {
+        std::process::exit(CLOSED_OUTPUT_EXIT_CODE);
+    }
+    // Standard error may be closed too.
+    writeln!(io::stderr(), "error: {error:#}").ok();
+    std::process::exit(1)
+}
