@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +15,15 @@ use crate::keys::is_private_key;
 pub fn read_text(path: &Path) -> Result<String> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Like [`read_text`], for a secret. Fails if the mode of `path` grants any access to its group or to other users.
+pub(crate) fn read_private_text(path: &Path) -> Result<String> {
+    let text = read_text(path)?;
+    let mode = fs::metadata(path)?.permissions().mode() & 0o777;
+    let path = path.display();
+    ensure!(mode & 0o077 == 0, "{path} has mode {mode:o}, so other users can access it; run `chmod 600 {path}`");
+    Ok(text)
 }
 
 /// Parses the TOML file at `path`. An error quotes the line that holds the invalid field.

@@ -1,17 +1,16 @@
 //! Keys and key files. Both halves of a key are written as 64 hexadecimal digits.
 
 use std::fmt;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use ed25519_dalek::SigningKey;
 use hex::FromHex;
 use serde::{Deserialize, Serialize};
 use thicket_core::Key;
 
-use crate::files::{create_private_file, read_text};
+use crate::files::{create_private_file, read_private_text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -111,13 +110,8 @@ fn write_key_file(path: &Path, label: &str, key: &Key) -> Result<()> {
 
 /// Errors never quote the content of the file.
 fn read_key_file(path: &Path, label: &str) -> Result<Key> {
-    let text = read_text(path)?;
-    let mode = std::fs::metadata(path)?.permissions().mode() & 0o777;
+    let text = read_private_text(path)?;
     let path = path.display();
-    ensure!(
-        mode & 0o077 == 0,
-        "key file {path} has mode {mode:o}, so other users can access it; run `chmod 600 {path}`"
-    );
     let key = text.trim().strip_prefix(label).and_then(|digits| Key::from_hex(digits.trim()).ok());
     key.with_context(|| format!("key file {path} must contain `{label}` followed by 64 hexadecimal digits"))
 }

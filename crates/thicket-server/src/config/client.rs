@@ -9,7 +9,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 
-use crate::files::read_text;
+use crate::files::read_private_text;
 use crate::problems::Problems;
 
 const MIN_SERVICE_TOKEN_BYTES: usize = 32;
@@ -60,7 +60,7 @@ impl ClientConfig {
 
     pub(crate) fn load_service_tokens(&self) -> Result<Vec<String>> {
         let Some(path) = &self.service_token_file else { return Ok(Vec::new()) };
-        let tokens: Vec<String> = read_text(path)?.split_whitespace().map(str::to_owned).collect();
+        let tokens: Vec<String> = read_private_text(path)?.split_whitespace().map(str::to_owned).collect();
         let byte_count = tokens.iter().map(String::len).min().unwrap_or(0);
         ensure!(
             byte_count >= MIN_SERVICE_TOKEN_BYTES,

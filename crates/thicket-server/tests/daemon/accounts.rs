@@ -3,6 +3,7 @@
 use serde_json::json;
 use thicket_server::Server;
 use thicket_server::accounts::generate_token;
+use thicket_server::files::create_private_file;
 
 use crate::client::*;
 use crate::support::*;
@@ -68,7 +69,7 @@ async fn disabling_a_user_ends_open_streams_before_the_next_message() {
 async fn only_a_service_token_acts_for_other_users() {
     let (deployment, token) = (Deployment::new(SINGLE_CAMP), generate_token());
     let mut config = deployment.load_config("hq");
-    std::fs::write(config.client.service_token_file.insert(deployment.get_path("service.token")), &token).unwrap();
+    create_private_file(config.client.service_token_file.insert(deployment.get_path("service.token")), &token).unwrap();
     let server = Server::start(config).await.unwrap();
     let (service, amina) = (Client::new(&server, &token), Client::add_user(&server, "amina"));
     for (client, query, expected) in [(&service, "", 400), (&amina, "user=Kofi", 403), (&service, "user=Kofi", 201)] {

@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use thicket_server::accounts::generate_token;
 use thicket_server::config::{LoadedFiles, ServerConfig};
 use thicket_server::keys::ServerKey;
 
@@ -105,4 +106,20 @@ fn key_file_is_private_never_overwritten_and_never_quoted() {
     }
     std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
     assert_contains(ServerKey::load(&path).err().unwrap(), &["mode 644", "chmod 600"]);
+}
+
+#[test]
+fn service_token_file_must_be_private() {
+    let (deployment, token) = (Deployment::new(SINGLE_CAMP), generate_token());
+    let path = deployment.get_path("camps/hq/service.token");
+    std::fs::write(&path, token).unwrap();
+    let load_with_mode = |mode| {
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(mode)).unwrap();
+        load_files(&deployment, "name = 'hq'\nclient.service_token_file = 'service.token'")
+    };
+    for mode in [0o644, 0o640, 0o602] {
+        let error = load_with_mode(mode).err().unwrap();
+        assert_contains(error, &["client.service_token_file", &format!("mode {mode:o}"), "chmod 600"]);
+    }
+    load_with_mode(0o600).unwrap();
 }
