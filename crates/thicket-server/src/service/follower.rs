@@ -1,11 +1,11 @@
-//! The task that keeps the feed and the directory up to date. Events only wake it and become notices, so a missed
-//! event loses no message.
+//! The task that keeps the feed, the directory and the `forwarded` flags up to date. After a missed event, it reads the
+//! messages from the timeline and the flags from the node.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use thicket_core::{Event, MessageId, MessageKind};
+use thicket_core::{Event, LogId, MessageId, MessageKind, ServerId};
 use thicket_store::client::messages;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
@@ -17,11 +17,16 @@ use super::{Item, Notice, Result, Service};
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Decoded bodies are written in batches of this size, since each write costs an fsync.
 const BODY_BATCH_COUNT: usize = 32;
+/// The most unset `forwarded` flags that one tick compares with the node's state.
+const SCAN_BATCH_COUNT: usize = 4096;
+const MIN_MESSAGE_ID: MessageId = MessageId { log: LogId { origin: ServerId(0), incarnation: 0 }, sequence: 0 };
 
 struct Follower {
     service: Arc<Service>,
     /// Reported as forwarded, but not yet marked so in the database.
     forwarded_ids: BTreeSet<MessageId>,
+    /// Where the scan for missed [`Event::Forwarded`] events continues. It runs after a start and after a lag.
+    scan_start: Option<MessageId>,
     /// The position of the last body that was written to the cache.
     cached_position: u64,
     /// Whether the database may have changed since the feed last read it.
@@ -30,7 +35,13 @@ struct Follower {
 
 pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Event>) {
     let shutdown = service.context.shutdown.clone();
-    let mut follower = Follower { service, forwarded_ids: BTreeSet::new(), cached_position: 0, is_feed_stale: true };
+    let mut follower = Follower {
+        service,
+        forwarded_ids: BTreeSet::new(),
+        scan_start: Some(MIN_MESSAGE_ID),
+        cached_position: 0,
+        is_feed_stale: true,
+    };
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut was_failing = false;
@@ -41,7 +52,7 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
             event = events.recv() => {
                 match event {
                     Ok(event) => follower.handle_event(event),
-                    Err(RecvError::Lagged(_)) => follower.is_feed_stale = true,
+                    Err(RecvError::Lagged(_)) => follower.handle_lag(),
                     Err(RecvError::Closed) => break,
                 }
                 false
@@ -50,7 +61,7 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
         for _ in 0..events.len() {
             match events.try_recv() {
                 Ok(event) => follower.handle_event(event),
-                Err(_) => follower.is_feed_stale = true,
+                Err(_) => follower.handle_lag(),
             }
         }
         follower.is_feed_stale |= is_tick;
@@ -80,6 +91,10 @@ impl Follower {
         }
     }
 
+    fn handle_lag(&mut self) {
+        (self.is_feed_stale, self.scan_start) = (true, Some(MIN_MESSAGE_ID));
+    }
+
     async fn publish_changes(&mut self) -> Result<()> {
         if self.is_feed_stale {
             self.service.publish_timeline().await?;
@@ -96,6 +111,24 @@ impl Follower {
             self.service.feed.send_modify(|feed| feed.is_catching_up = is_catching_up);
             self.service.publish_notice(Notice::CatchingUp(is_catching_up));
         }
+        self.scan_unforwarded_messages().await
+    }
+
+    /// Only sets flags, because the node's answer can revert to false after a restart.
+    async fn scan_unforwarded_messages(&mut self) -> Result<()> {
+        let Some(start) = self.scan_start else { return Ok(()) };
+        let query = self.service.read_database(move |_, connection| {
+            messages::list_unforwarded_ids(connection, start, SCAN_BATCH_COUNT + 1)
+        });
+        let mut ids = query.await?;
+        let next_start = if ids.len() > SCAN_BATCH_COUNT { ids.pop() } else { None };
+        // While storage fails, every answer is false. Unlike `inspect`, `call` then fails, so the batch is retried.
+        let forwarded_ids = self.service.context.node.call(|node, _| {
+            ids.retain(|&id| node.is_forwarded(id));
+            ids
+        });
+        self.forwarded_ids.extend(forwarded_ids.await?);
+        self.scan_start = next_start;
         Ok(())
     }
 

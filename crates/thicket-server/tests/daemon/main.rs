@@ -5,6 +5,7 @@ mod client;
 mod configuration;
 mod federation;
 mod fixture;
+mod forwarded;
 mod matrix;
 mod messages;
 mod operator;

@@ -42,6 +42,16 @@ pub fn find_by_id(connection: &Connection, id: MessageId) -> Result<Option<SentM
     statement.query_row(params![encode_log(id.log), id.sequence], decode_sent_message).optional()
 }
 
+/// Returns the first `limit` sent messages from `start` on that are not marked as forwarded, in ascending order.
+pub fn list_unforwarded_ids(connection: &Connection, start: MessageId, limit: usize) -> Result<Vec<MessageId>> {
+    let mut statement = connection.prepare_cached(
+        "SELECT log, sequence FROM sent_messages WHERE (log, sequence) >= (?, ?) AND NOT is_forwarded
+         ORDER BY log, sequence LIMIT ?",
+    )?;
+    let decode_id = |row: &Row<'_>| Ok(MessageId { log: decode_log(row.get(0)?), sequence: row.get(1)? });
+    statement.query_map(params![encode_log(start.log), start.sequence, limit as i64], decode_id)?.collect()
+}
+
 pub fn mark_forwarded(connection: &Connection, id: MessageId) -> Result<()> {
     let sql = "UPDATE sent_messages SET is_forwarded = 1 WHERE log = ? AND sequence = ? AND NOT is_forwarded";
     connection.prepare_cached(sql)?.execute(params![encode_log(id.log), id.sequence]).map(drop)
