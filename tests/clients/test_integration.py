@@ -34,6 +34,7 @@ def test_openapi_document_is_valid(camps):
 def test_bridge_example_sends_and_receives_for_its_own_users(camps, tmp_path, request):
     camp, peer, token = camps[0], camps[1], secrets.token_hex()
     token_path, output_path = tmp_path / "service.token", tmp_path / "received.jsonl"
+    token_path.touch(mode=0o600)
     token_path.write_text(token)
     with Path(camp.config).open("a") as config:
         config.write(f"\n[client]\nservice_token_file = {json.dumps(str(token_path))}\n")
