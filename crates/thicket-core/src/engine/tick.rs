@@ -45,12 +45,7 @@ impl Engine {
     }
 
     fn maintain_trees(&mut self, now: Instant, store: &mut Store) {
-        if let Some(parent_move) =
-            self.forest.rebalance_trees(now, &mut self.links, |link| self.replicator.get_queue_delay_s(now, link))
-        {
-            let (replicator, mut context) = self.split_context(now, store);
-            replicator.prepare_move(&mut context, parent_move);
-        }
+        self.forest.rebalance_trees(now, &mut self.links, |link| self.replicator.get_queue_delay_s(now, link));
         let (Services { catch_up, .. }, mut context) = self.split_services(now, store);
         catch_up.update_progress(&mut context);
         self.update_trees(now, store);

@@ -10,7 +10,6 @@ use super::{Peer, Replicator};
 use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::LinkId;
-use crate::tree::Move;
 use crate::wire::bits::{DecodeError, DecodeResult};
 use crate::wire::control::LogRecord;
 
@@ -47,10 +46,6 @@ fn digest_logs(context: &Context, tree: usize) -> (Vec<LogIndex>, u64) {
 }
 
 impl Replicator {
-    pub fn prepare_move(&mut self, context: &mut Context, Move { tree, old_parent }: Move) {
-        context.send_record(old_parent, LogRecord::Flush { tree });
-    }
-
     /// Must be called before the first `Graft` to `parent` is sent.
     pub fn prepare_graft(&mut self, context: &mut Context, tree: usize, parent: LinkId) {
         let is_unnamed = |&log: &LogIndex| {

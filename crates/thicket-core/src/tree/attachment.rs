@@ -40,10 +40,9 @@ pub struct Attachment {
     pub(super) majority_loss_count: u32,
     /// The time of a live message, and the number of voluntary moves between it and the next one.
     idle_moves: (Option<Instant>, u32),
-    /// The links whose `Verify` is unanswered, and the parent to which it was passed on.
+    /// The links whose `Verify` is unanswered.
     verifying_peers: LinkList,
-    forwarded_to: Option<LinkId>,
-    /// When this node sent its own `Verify` on a link, and when a link answered with a `Confirm`.
+    /// When this node sent an unanswered `Verify` on a link, and when a link answered with a `Confirm`.
     verifications: SmallVec<[(LinkId, Instant); 2]>,
     confirmations: SmallVec<[(LinkId, Instant); 2]>,
     /// The links that sent a `Confirm` since `answer_verifications` last ran, which may be at a later `now`.
@@ -55,8 +54,12 @@ impl Attachment {
         Self { detached_at: now, ..Self::default() }
     }
 
-    pub fn is_loop_suspected(&self) -> bool {
-        self.in_own_subtree_since.is_some()
+    pub fn is_newly_confirmed(&self, link: LinkId) -> bool {
+        self.new_confirmations.contains(&link)
+    }
+
+    pub fn awaits_confirm(&self, link: LinkId) -> bool {
+        self.verifications.iter().any(|(other, _)| *other == link)
     }
 
     /// `traffic_at` is when the node last saw a live message.
@@ -75,7 +78,6 @@ impl Attachment {
         self.confirmations.retain(|(other, _)| *other != link);
         self.confirmations.push((link, now));
         self.new_confirmations.push(link);
-        self.forwarded_to.take_if(|parent| *parent == link);
     }
 
     fn record_loss(&mut self, now: Instant, root: Option<Root>) {
@@ -101,7 +103,6 @@ impl Forest {
     pub(super) fn abandon_link(&mut self, now: Instant, index: usize, link: LinkId) {
         let tree = &mut self.trees[index];
         tree.previous_parent.take_if(|(previous, _)| *previous == link);
-        tree.attachment.forwarded_to.take_if(|parent| *parent == link);
         // The control stream is reliable, so a `Verify` is repeated only after its link has failed.
         tree.attachment.verifications.retain(|(other, _)| *other != link);
         if tree.parent == Some(link) {
@@ -114,7 +115,11 @@ impl Forest {
     }
 
     pub(super) fn may_move(&self, now: Instant, index: usize) -> bool {
-        self.trees[index].attachment.idle_moves != (self.get_traffic_time(), MAX_IDLE_MOVES)
+        let tree = &self.trees[index];
+        now >= tree.hold_until
+            && tree.planned_parent.or(tree.previous_parent).is_none()
+            && tree.attachment.in_own_subtree_since.is_none()
+            && tree.attachment.idle_moves != (self.get_traffic_time(), MAX_IDLE_MOVES)
             && self.is_active(now, index)
     }
 
@@ -165,13 +170,15 @@ impl Forest {
         if !awaits_deferred_route {
             self.run_election(now, index);
         }
+        self.advance_move(now, links, index);
 
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let is_stable =
             tree.root.is_some() && (is_root || tree.parent.is_some()) && tree.attachment.in_own_subtree_since.is_none();
         let interval_s = if is_stable { STABLE_CHECK_INTERVAL_S } else { CHECK_INTERVAL_S };
-        tree.attachment.check_at =
-            now.add_seconds(interval_s).min(tree.previous_parent.map_or(Instant::NEVER, |(_, deadline)| deadline));
+        tree.attachment.check_at = now
+            .add_seconds(interval_s)
+            .min(tree.planned_parent.or(tree.previous_parent).map_or(Instant::NEVER, |(_, deadline)| deadline));
     }
 
     fn break_loop(&mut self, now: Instant, index: usize) {
@@ -254,19 +261,20 @@ impl Forest {
         true
     }
 
-    pub(super) fn answer_verifications(&mut self, links: &mut Links, index: usize) {
+    pub(super) fn answer_verifications(&mut self, now: Instant, links: &mut Links, index: usize) {
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let attachment = &mut tree.attachment;
         let new_confirmations = std::mem::take(&mut attachment.new_confirmations);
-        if is_root || tree.parent.is_some_and(|parent| new_confirmations.contains(&parent)) {
-            attachment.forwarded_to = None;
+        let upstream = tree.planned_parent.map(|(link, _)| link).or(tree.parent);
+        if is_root || upstream.is_some_and(|link| new_confirmations.contains(&link)) {
             for link in attachment.verifying_peers.drain(..).filter(|link| self.neighbors.contains_key(link)) {
                 links.enqueue_record(link, Record::Tree(index, TreeRecord::Confirm));
             }
-        } else if let Some(parent) = tree.parent.filter(|_| !attachment.verifying_peers.is_empty())
-            && attachment.forwarded_to.replace(parent) != Some(parent)
+        } else if let Some(link) = upstream.filter(|&link| !attachment.awaits_confirm(link))
+            && (tree.planned_parent.is_some() || !attachment.verifying_peers.is_empty())
         {
-            links.enqueue_record(parent, Record::Tree(index, TreeRecord::Verify));
+            attachment.verifications.push((link, now));
+            links.enqueue_record(link, Record::Tree(index, TreeRecord::Verify));
         }
     }
 }

@@ -1,7 +1,6 @@
 //! Moves to a cheaper parent when the gain is worth the bytes that a move costs.
 
 use super::Forest;
-use super::attachment::Candidate;
 use super::cost::ParentEstimate;
 use super::loads::Loads;
 use super::metric::{DELAY_SCALE, RATE_SCALE, UTILIZATION_SCALE};
@@ -23,13 +22,6 @@ const OVERLOAD_GAIN: f64 = 3.0;
 const RADIO_OVERLOAD_GAIN: f64 = 0.6;
 /// The factor by which the memory of earlier moves fades at each call of `rebalance`.
 const MOVE_PENALTY_DECAY: f64 = 0.98;
-/// The least time between two moves in one tree.
-const HOLD_S: f64 = 35.0;
-/// After a move onto a half-duplex link or a shared modem, where its records delay other traffic, the node makes no
-/// other for the time that this many bits take on that link.
-const SHARED_HOLD_BITS: f64 = 5000.0;
-/// The old parent keeps supplying for this long, while the subscription spreads above the new one.
-const PREPARATION_S: f64 = 16.0;
 /// A link counts as congested when messages wait this long, plus the time that a full frame takes.
 const CONGESTED_QUEUE_S: f64 = 15.0;
 const FULL_FRAME_BITS: f64 = 2000.0;
@@ -52,21 +44,9 @@ const START_PERIOD_S: f64 = 270.0;
 /// Each tree's traffic is recomputed at one in this many calls of `rebalance`.
 const TRAFFIC_UPDATE_PERIOD: usize = 3;
 
-/// A voluntary change of parent.
-#[derive(Clone, Copy)]
-pub struct Move {
-    pub tree: usize,
-    pub old_parent: LinkId,
-}
-
 impl Forest {
     /// Updates the estimates, makes the most useful move if there is one, and sends the summaries that are due.
-    pub fn rebalance_trees(
-        &mut self,
-        now: Instant,
-        links: &mut Links,
-        get_queue_delay_s: impl Fn(LinkId) -> f64,
-    ) -> Option<Move> {
+    pub fn rebalance_trees(&mut self, now: Instant, links: &mut Links, get_queue_delay_s: impl Fn(LinkId) -> f64) {
         self.rebalance_count += 1;
         for index in (self.rebalance_count % TRAFFIC_UPDATE_PERIOD..self.trees.len()).step_by(TRAFFIC_UPDATE_PERIOD) {
             self.traffic.record_observation(index, &self.trees[index].rooms);
@@ -91,20 +71,9 @@ impl Forest {
             (tree.delay_s, tree.move_penalty) = (delay_s, tree.move_penalty * MOVE_PENALTY_DECAY);
         }
         self.advertise_metrics(now, links, &loads, &estimates);
-        let (index, new_parent) = self.find_best_move(now, links, &loads, &estimates)?;
-        let tree = &mut self.trees[index];
-        let old_parent = tree.parent.replace(new_parent)?;
-        tree.previous_parent = Some((old_parent, now.add_seconds(PREPARATION_S)));
-        tree.hold_until = now.add_seconds(HOLD_S);
-        tree.move_penalty += 1.0;
-        tree.attachment.record_move(self.traffic.last_message_at);
-        self.stale_trees |= 1 << index;
-        self.move_count += 1;
-        if links[new_parent].path.is_half_duplex() || links.get_modem_bps(new_parent).is_some() {
-            let hold_until = now.add_seconds(SHARED_HOLD_BITS / links[new_parent].path.get_sustained_bps());
-            self.trees.iter_mut().for_each(|tree| tree.hold_until = tree.hold_until.max(hold_until));
+        if let Some((index, link)) = self.find_best_move(now, links, &loads, &estimates) {
+            self.plan_move(now, links, index, link);
         }
-        Some(Move { tree: index, old_parent })
     }
 
     /// Gives a link with a queue more turns on its shared modem, the more servers wait for each of its messages. With equal
@@ -127,42 +96,48 @@ impl Forest {
         loads: &Loads,
         estimates: &[Option<ParentEstimate>],
     ) -> Option<(usize, LinkId)> {
-        let move_bits = MOVE_BITS_PER_LOG
-            * self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64;
         let (mut best_gain, mut best_move) = (0.0, None);
-        for (index, tree) in self
-            .trees
-            .iter()
-            .enumerate()
-            .filter(|(_, tree)| now >= tree.hold_until && !tree.attachment.is_loop_suspected())
-            .filter(|&(index, _)| self.may_move(now, index))
-        {
-            let Some(ParentEstimate { cost, .. }) = estimates[index].filter(|_| tree.previous_parent.is_none()) else {
-                continue;
-            };
-            for Candidate { link, .. } in
-                self.list_candidates(index).filter(|candidate| Some(candidate.root) == tree.root)
+        for (index, estimate) in estimates.iter().enumerate().filter(|&(index, _)| self.may_move(now, index)) {
+            let Some(ParentEstimate { cost, .. }) = *estimate else { continue };
+            // The `Confirm` of an abandoned plan would be taken for that of the new one.
+            for link in self.list_move_targets(index).filter(|&link| !self.trees[index].attachment.awaits_confirm(link))
             {
-                let (min_gain, overload_gain) = if links[link].path.is_half_duplex() {
-                    (MIN_RADIO_GAIN, RADIO_OVERLOAD_GAIN)
-                } else {
-                    (MIN_RELATIVE_GAIN, OVERLOAD_GAIN)
-                };
-                let move_cost = (min_gain + overload_gain * self.delayed_share) * cost
-                    + move_bits / links[link].path.get_sustained_bps();
-                let max_cost = cost - move_cost * (1.0 + tree.move_penalty);
-                let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
-                let gain = if min_cost < max_cost {
-                    max_cost - self.estimate_parent(links, loads, index, link).cost
-                } else {
-                    0.0
-                };
+                let gain = self.compute_move_gain(links, loads, index, cost, link);
                 if gain > best_gain {
                     (best_gain, best_move) = (gain, Some((index, link)));
                 }
             }
         }
         best_move
+    }
+
+    pub(super) fn list_move_targets(&self, index: usize) -> impl Iterator<Item = LinkId> {
+        let root = self.trees[index].root.filter(|_| self.trees[index].parent.is_some());
+        self.list_candidates(index)
+            .filter(move |candidate| Some(candidate.root) == root)
+            .map(|candidate| candidate.link)
+    }
+
+    pub(super) fn is_move_useful(&self, links: &Links, index: usize, link: LinkId) -> bool {
+        let loads = self.compute_loads(links);
+        self.estimate_current_parent(links, &loads, index)
+            .is_some_and(|current| self.compute_move_gain(links, &loads, index, current.cost, link) > 0.0)
+    }
+
+    /// Returns what a move to `link` saves beyond the required gain. `cost` is that of the present parent.
+    fn compute_move_gain(&self, links: &Links, loads: &Loads, index: usize, cost: f64, link: LinkId) -> f64 {
+        let move_bits = MOVE_BITS_PER_LOG
+            * self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64;
+        let (min_gain, overload_gain) = if links[link].path.is_half_duplex() {
+            (MIN_RADIO_GAIN, RADIO_OVERLOAD_GAIN)
+        } else {
+            (MIN_RELATIVE_GAIN, OVERLOAD_GAIN)
+        };
+        let move_cost =
+            (min_gain + overload_gain * self.delayed_share) * cost + move_bits / links[link].path.get_sustained_bps();
+        let max_cost = cost - move_cost * (1.0 + self.trees[index].move_penalty);
+        let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
+        if min_cost < max_cost { max_cost - self.estimate_parent(links, loads, index, link).cost } else { 0.0 }
     }
 
     pub(super) fn is_starting(&self, now: Instant) -> bool {
@@ -195,14 +170,6 @@ impl Forest {
         let expected_bps = (UTILIZATION_SCALE.decode(advertised.modem_traffic) + REFUSAL_MARGIN) * modem_bps;
         if actual.demand.bps > (REFUSAL_UTILIZATION * modem_bps).max(expected_bps) {
             links.enqueue_record(link, Record::Tree(index, TreeRecord::Refuse));
-        }
-    }
-
-    /// Returns to the previous parent. A node that has none, such as an orphan, stays where it was refused.
-    pub(super) fn undo_move(&mut self, link: LinkId, index: usize) {
-        let tree = &mut self.trees[index];
-        if let Some((previous, _)) = tree.previous_parent.take_if(|_| tree.parent == Some(link)) {
-            tree.parent = Some(previous);
         }
     }
 }

@@ -12,6 +12,7 @@ mod election;
 mod interest;
 mod loads;
 mod metric;
+mod moves;
 mod neighbors;
 mod prefetch;
 mod subscriptions;
@@ -19,7 +20,6 @@ mod traffic;
 
 use std::sync::Arc;
 
-pub use balance::Move;
 use interest::Interest;
 use neighbors::Neighbor;
 use smallvec::SmallVec;
@@ -58,6 +58,8 @@ struct Tree {
     root: Option<Root>,
     depth: u32,
     parent: Option<LinkId>,
+    /// The target of a voluntary move, which waits for a `Confirm` until this time.
+    planned_parent: Option<(LinkId, Instant)>,
     /// The parent before a voluntary move, which keeps supplying until this time while the new path fills.
     previous_parent: Option<(LinkId, Instant)>,
     /// The stream position of the first `Graft` on the parent. The previous parent supplies until it is acknowledged, because
@@ -187,10 +189,10 @@ impl Forest {
         self.trees[index].parent.filter(|link| !self.trees[index].subscriptions.contains_key(link))
     }
 
-    pub fn send_updates(&mut self, links: &mut Links, index: usize) {
+    pub fn send_updates(&mut self, now: Instant, links: &mut Links, index: usize) {
         self.update_subscriptions(links, index);
         self.advertise_root(links, index);
-        self.answer_verifications(links, index);
+        self.answer_verifications(now, links, index);
     }
 
     pub fn get_timeout(&self) -> Instant {
