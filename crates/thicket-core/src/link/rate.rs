@@ -120,7 +120,10 @@ impl RateEstimator {
         late.max_round_trip_s = late.max_round_trip_s.max(round_trip_s);
         late.max_delivered_bps =
             late.max_delivered_bps.max(transmitted_bytes as f64 * 8.0 / interval_s.max(nominal_timeout_s));
-        self.phase = if is_drained {
+        self.phase = if is_drained && late.count == 0 && has_receive_queue {
+            // The peer has named the cause, and a busy hub takes minutes to answer a measurement.
+            Phase::Steady
+        } else if is_drained {
             Phase::Measuring { late, remaining_count: MEASUREMENT_COUNT, min_round_trip_s: round_trip_s }
         } else {
             Phase::Draining(late)
