@@ -9,6 +9,7 @@ use super::Replicator;
 use super::compression::FrameContext;
 use super::send_queues::ScanKind;
 use super::supply::Answer;
+use super::transfers::MIN_FRAGMENT_BITS;
 use crate::context::Context;
 use crate::federation::Federation;
 use crate::link::FrameBuilder;
@@ -17,6 +18,9 @@ use crate::message::{LinkId, Message, MessageKind, RoomId};
 use crate::range_set::OPEN_END;
 use crate::status::BitClass;
 use crate::wire::item::{Body, ContextCode, Envelope, Item, RoomCode, Run, StartCode, UserCode};
+
+/// A generous estimate of a silence item, and of half of a message's header.
+const SILENCE_BITS: usize = 40;
 
 pub enum SentItem {
     Answer { answer: Answer, is_live: bool, defined_user: Option<u32> },
@@ -65,6 +69,16 @@ impl DataWriter<'_> {
     /// Returns the bits that remain until the frame has its target length.
     pub fn get_free_bits(&self) -> usize {
         self.frame.target_bits.saturating_sub(self.frame.body.get_bit_count())
+    }
+
+    fn get_remaining_bits(&self) -> usize {
+        self.frame.limit_bits.saturating_sub(self.frame.body.get_bit_count())
+    }
+
+    /// Raises the frame's target length until `bit_count` bits are free, as far as its limit allows.
+    pub fn reserve_bits(&mut self, bit_count: usize) {
+        let end = self.frame.body.get_bit_count() + bit_count.min(self.get_remaining_bits());
+        self.frame.target_bits = self.frame.target_bits.max(end);
     }
 
     /// Returns whether the previous item is a catch-up message of `flow` that ends at `start`.
@@ -150,20 +164,11 @@ impl Replicator {
         messages
     }
 
-    /// Writes the silence that precedes the message of `answer` on the other replicas, which get no copy of their own.
-    /// The peer's children in those trees would otherwise hold it for a round trip. Returns `false` if the frame is full.
-    fn write_replica_silence(&mut self, context: &mut Context, writer: &mut DataWriter, answer: &Answer) -> bool {
-        let Some(message) = &answer.message else { return true };
-        (0..context.config.federation.redundancy).filter(|&replica| replica != answer.lane.replica).all(|replica| {
-            let other = self.build_answer(context, writer.link, super::LaneKey { replica, ..answer.lane }, message);
-            other.filter(|other| other.sequences.len() > 1).is_none_or(|other| {
-                let silence = Answer { sequences: other.sequences.start..message.id.sequence, message: None, ..other };
-                self.write_answer(context, writer, silence, true, false)
-            })
-        })
-    }
-
-    /// Writes `answer`, or starts a transfer if no frame can hold its message. Returns `false` if it has to wait.
+    /// Writes `answer` and the silence that its message would be held for, or starts a transfer if no frame can hold
+    /// the message. Returns `false` if it has to wait.
+    ///
+    /// The silence shares a frame with the message or with a fragment. In a frame of its own it could arrive second,
+    /// and then miss the message on every later hop.
     pub(super) fn write_answer(
         &mut self,
         context: &mut Context,
@@ -172,10 +177,57 @@ impl Replicator {
         is_live: bool,
         is_resend: bool,
     ) -> bool {
-        if !self.write_replica_silence(context, writer, &answer) || writer.get_free_bits() == 0 {
+        if writer.get_free_bits() == 0 {
             return false;
         }
-        let (link, Answer { lane, flow, ref sequences, ref message }) = (writer.link, answer);
+        let Some(message) = &answer.message else {
+            return self.write_whole(context, writer, &answer, is_live, is_resend);
+        };
+        let (link, had_content) = (writer.link, writer.has_content());
+        let silences = self.list_releasing_silences(context, link, &answer, message);
+        // Fragments skip no sequence numbers.
+        let skipped = Answer { sequences: answer.sequences.start..message.id.sequence, message: None, ..answer };
+        let is_long = message.payload.bit_count > writer.frame.limit_bits;
+        let silence_count = silences.len() + usize::from(is_long && !skipped.sequences.is_empty());
+        let message_bits = if is_long { MIN_FRAGMENT_BITS } else { message.payload.bit_count + 8 * message.user.len() };
+        if had_content
+            && silence_count > 0
+            && writer.get_remaining_bits() < message_bits + (silence_count + 2) * SILENCE_BITS
+            || is_long && !self.start_transfer(context, link, answer.lane.log, message, is_live)
+        {
+            return false;
+        }
+        // What does not fit stays pending, and a repair scan sends it.
+        silences.iter().all(|silence| self.write_whole(context, writer, silence, is_live, false));
+        if !is_long {
+            if self.write_whole(context, writer, &answer, is_live, is_resend) {
+                return true;
+            }
+            if had_content || !self.start_transfer(context, link, answer.lane.log, message, is_live) {
+                return false;
+            }
+        }
+        if !skipped.sequences.is_empty() {
+            self.write_whole(context, writer, &skipped, is_live, false);
+        } else if silences.is_empty() {
+            return true;
+        }
+        self.write_first_fragment(writer, answer.flow);
+        let channel = self.channels.find_or_add(context, link, answer.lane.log);
+        self.peers.get_mut(link).queues.schedule_lane(context, channel, answer.lane, ScanKind::Repair);
+        true
+    }
+
+    /// Writes `answer` as one item. Returns `false` if it does not fit.
+    fn write_whole(
+        &mut self,
+        context: &mut Context,
+        writer: &mut DataWriter,
+        answer: &Answer,
+        is_live: bool,
+        is_resend: bool,
+    ) -> bool {
+        let (link, &Answer { lane, flow, ref sequences, ref message }) = (writer.link, answer);
         let compressor = &mut self.peers.get_mut(link).compressor;
         let (start, skipped_count) =
             (compressor.encode_start(writer.frame.number, flow, sequences.start), sequences.len() as u32 - 1);
@@ -198,20 +250,9 @@ impl Replicator {
                 if !is_live && writer.can_continue_run(flow, sequences.start) { StartCode::Continued } else { start };
             Item::Message { flow, start, skipped_count, is_live, body }
         });
-        let answer = Answer { lane, flow, sequences: sequences.clone(), message: message.clone() };
-        if writer.write_item(&item, SentItem::Answer { answer, is_live, defined_user }, is_resend).is_err() {
-            let needs_fragments =
-                |message: &&Arc<Message>| !writer.has_content() || message.payload.bit_count > writer.frame.limit_bits;
-            let Some(message) = message.as_ref().filter(needs_fragments) else { return false };
-            // Fragments skip no sequence numbers, so without this silence the message would be held for a round trip.
-            let silence = Answer { lane, flow, sequences: sequences.start..sequences.end - 1, message: None };
-            let is_started = (skipped_count == 0 || self.write_answer(context, writer, silence, is_live, false))
-                && self.start_transfer(context, link, lane.log, message, is_live);
-            if is_started && skipped_count > 0 {
-                let channel = self.channels.find_or_add(context, link, lane.log);
-                self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, ScanKind::Repair);
-            }
-            return is_started;
+        let sent = SentItem::Answer { answer: answer.clone(), is_live, defined_user };
+        if writer.write_item(&item, sent, is_resend).is_err() {
+            return false;
         }
         compressor.record_item(writer.frame.number, flow, sequences.end);
 

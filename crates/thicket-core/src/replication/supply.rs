@@ -20,6 +20,10 @@ const DEFERRED_SILENCE_BPS: f64 = 20_000.0;
 /// The most stored messages that are read to find one answer.
 const SCAN_BATCH: usize = 48;
 
+/// A message takes at most this many separate runs of silence along, from the last `MAX_SKIPPED` numbers before it.
+const MAX_RELEASING_SILENCES: usize = 4;
+const MAX_SKIPPED: u32 = 256;
+
 /// The statement that the requester holds all that it needs within `sequences`, once it has `message`.
 #[derive(Clone)]
 pub struct Answer {
@@ -140,14 +144,68 @@ impl Replicator {
         let rooms =
             get_supply_filter(context.forest, &self.all_rooms, link, context.get_tree(lane.log, lane.replica), flow)?;
         let mut start =
-            channel.lanes[lane.replica].pending.find_range(sequence)?.start.max(sequence.saturating_sub(256));
+            channel.lanes[lane.replica].pending.find_range(sequence)?.start.max(sequence.saturating_sub(MAX_SKIPPED));
         if start < sequence {
-            let stored = context.store.read_messages(message.id.log, start..sequence, 256);
+            let stored = context.store.read_messages(message.id.log, start..sequence, MAX_SKIPPED as usize);
             start = start.max(
                 find_unskippable(&context.logs[lane.log], channel, rooms, start..sequence, &stored).get_span().end,
             );
         }
         Some(Answer { lane, flow: flow.index, sequences: start..sequence + 1, message: Some(message.clone()) })
+    }
+
+    /// Returns the silence outside `answer` without which the peer, or a server beyond it, would hold `message`.
+    ///
+    /// That is what directly precedes it on the other replicas, which get no copy of their own, and the numbers that
+    /// later messages have overtaken, if the peer needs none of those.
+    pub(super) fn list_releasing_silences(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        answer: &Answer,
+        message: &Arc<Message>,
+    ) -> Vec<Answer> {
+        let mut silences = Vec::new();
+        self.add_overtaken_silences(context, link, answer, &mut silences);
+        for replica in (0..context.config.federation.redundancy).filter(|&replica| replica != answer.lane.replica) {
+            let Some(other) = self.build_answer(context, link, LaneKey { replica, ..answer.lane }, message) else {
+                continue;
+            };
+            self.add_overtaken_silences(context, link, &other, &mut silences);
+            let sequences = other.sequences.start..message.id.sequence;
+            silences.extend((!sequences.is_empty()).then_some(Answer { sequences, message: None, ..other }));
+        }
+        silences
+    }
+
+    /// Appends silence for all that is pending below `answer`, unless a part of it cannot be skipped.
+    fn add_overtaken_silences(&self, context: &mut Context, link: LinkId, answer: &Answer, silences: &mut Vec<Answer>) {
+        let (lane, end) = (answer.lane, answer.sequences.start);
+        let Some(channel) = self.find_channel(lane.log, link) else { return };
+        // The flow of `answer` may be that of a `Fetch`, on which silence would hold for all rooms.
+        let Some(flow) = channel.get_open_outgoing(context.links, lane.replica) else { return };
+        let pending = &channel.lanes[lane.replica].pending;
+        if pending.get_first().is_none_or(|first| !(end.saturating_sub(MAX_SKIPPED)..end).contains(&first.start)) {
+            return;
+        }
+        let (log, tree) = (&context.logs[lane.log], context.get_tree(lane.log, lane.replica));
+        let Some(rooms) = get_supply_filter(context.forest, &self.all_rooms, link, tree, flow) else { return };
+        let is_skippable = |range: Range<u32>| {
+            let stored = context.store.read_messages(log.id, range.clone(), range.len());
+            find_unskippable(log, channel, rooms, range, &stored).is_empty()
+        };
+        let overtaken = pending.get_intersection(&(0..end).into());
+        if overtaken.iter().len() <= MAX_RELEASING_SILENCES
+            && overtaken.count_below(end) as usize <= SCAN_BATCH
+            && overtaken.iter().all(is_skippable)
+        {
+            silences.extend(overtaken.iter().map(|sequences| Answer {
+                lane,
+                flow: flow.index,
+                sequences,
+                message: None,
+            }));
+        }
     }
 
     /// Returns the answer with the lowest sequence numbers that is due on `lane`.

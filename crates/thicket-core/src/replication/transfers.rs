@@ -20,7 +20,7 @@ pub const MAX_ACTIVE_TRANSFERS: usize = 8;
 /// A transfer that the peer has stopped requesting is forgotten after this time.
 const PAUSED_TRANSFER_TIMEOUT_S: f64 = 3600.0;
 /// A frame that has other content takes a fragment only if this much space remains.
-const MIN_FRAGMENT_BITS: usize = 200;
+pub const MIN_FRAGMENT_BITS: usize = 200;
 
 struct Transfer {
     log: LogIndex,
@@ -128,7 +128,15 @@ impl Replicator {
             let Transfer { is_live, message, unsent, .. } = &transfers[index];
             (!is_live, message.priority != Priority::Urgent, unsent.count_below(OPEN_END))
         });
-        active.into_iter().all(|(index, flow)| write_transfer(writer, &mut transfers[index], flow))
+        active.into_iter().all(|(index, flow)| write_transfer(writer, &mut transfers[index], flow, MIN_FRAGMENT_BITS))
+    }
+
+    /// Writes a fragment of the transfer that has just been started, however short it has to be.
+    pub(super) fn write_first_fragment(&mut self, writer: &mut DataWriter, flow: u32) {
+        writer.reserve_bits(MIN_FRAGMENT_BITS);
+        if let Some(transfer) = self.peers.get_mut(writer.link).transfers.transfers.last_mut() {
+            write_transfer(writer, transfer, flow, 0);
+        }
     }
 
     pub(super) fn handle_fragment_outcome(
@@ -156,9 +164,9 @@ impl Replicator {
 }
 
 /// Returns `false` if the frame filled up first.
-fn write_transfer(writer: &mut DataWriter, transfer: &mut Transfer, flow: u32) -> bool {
+fn write_transfer(writer: &mut DataWriter, transfer: &mut Transfer, flow: u32, min_fragment_bits: usize) -> bool {
     while let Some(mut bytes) = transfer.unsent.get_first() {
-        if writer.has_content() && writer.get_free_bits() < MIN_FRAGMENT_BITS.min(bytes.len() * 8) {
+        if writer.has_content() && writer.get_free_bits() < min_fragment_bits.min(bytes.len() * 8) {
             return false;
         }
         bytes.end = bytes.end.min(bytes.start + writer.get_free_bits() as u32 / 8);

@@ -1,7 +1,7 @@
 //! Every message gets a copy beyond its origin, and the origin knows which ones have one.
 
 use thicket_core::Event;
-use thicket_sim::scenario::{FaultKind, NodeFault, Priority, Scenario};
+use thicket_sim::scenario::{FaultKind, NodeFault, Priority, Room, Scenario};
 
 use crate::support::*;
 
@@ -33,6 +33,15 @@ fn message_that_no_reachable_server_needs_survives_its_root() {
             );
         }
     }
+}
+
+#[test]
+fn offered_message_does_not_hide_earlier_message_of_another_room() {
+    let mut scenario = build_root_with_unreachable_members("offered");
+    scenario.rooms.push(Room { name: "other".to_owned(), nodes: vec![0, 1, 4] });
+    scenario.add_room_message(SEND_S - 60.0, 0, 2, Priority::Normal, "earlier");
+    scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
+    assert!(run_scenario(&scenario).1.find_shown_time_s(4, "earlier").is_some());
 }
 
 #[test]

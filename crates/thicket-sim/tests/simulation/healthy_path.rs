@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use thicket_core::LinkState;
-use thicket_sim::fuzz::{FuzzMode, run_seeds};
+use thicket_sim::fuzz::{FuzzCase, FuzzMode, run_seeds};
 use thicket_sim::scenario::{HalfDuplex, Link, Modem, Priority, Room, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -129,6 +129,60 @@ fn silence_of_each_replica_arrives_with_message_and_at_end_of_log() {
         let options = SimulatorOptions { seed, redundancy: 2, ..build_options() };
         assert_convergence(Simulator::new(&scenario, options).unwrap());
     }
+}
+
+#[test]
+fn silence_does_not_fall_behind_fragments_on_link_that_reorders() {
+    let mut scenario = build_network(2000, [(0, 1), (1, 2)].into_iter().chain((3..8).map(|node| (0, node))));
+    scenario.links[0] = Link { jitter: 1.0, mtu_bytes: 48, ..scenario.links[0].clone() };
+    scenario.links[1] = Link { bps: 100, latency_ms: 50, mtu_bytes: 48, ..scenario.links[1].clone() };
+    scenario.rooms[EVEN_NODES_ROOM].nodes = (3..8).collect();
+    for (round, node) in (0..40).flat_map(|round| (3..8).map(move |node| (round, node))) {
+        let at_s = START_S + 1000.0 * round as f64;
+        scenario.add_room_message(at_s, node, EVEN_NODES_ROOM, Priority::Normal, "skipped");
+        scenario.add_message(at_s + 400.0, node, &"x".repeat(40 + round + node));
+    }
+    run_scenario(&scenario);
+}
+
+#[test]
+fn overtaken_silence_travels_with_next_message_past_backlog() {
+    let mut scenario = build_network(2000, (1..6).map(|node| (0, node)));
+    scenario.links[0].bps = 100;
+    for node in 3..6 {
+        scenario.add_room_message(START_S - 100.0, node, ALL_NODES_ROOM, Priority::Urgent, &"x".repeat(8000));
+    }
+    scenario.add_room_message(START_S, 2, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
+    for at_s in [START_S + 1.0, START_S + 900.0] {
+        scenario.add_room_message(at_s, 2, ALL_NODES_ROOM, Priority::Urgent, "order");
+    }
+    run_scenario(&scenario);
+}
+
+/// Counts the nodes of all trees whose parents lead to no root.
+fn count_nodes_in_loops(simulator: &Simulator) -> usize {
+    let node_count = simulator.get_scenario().nodes.len();
+    let statuses: Vec<_> = (0..node_count).map(|node| simulator.get_status(node).unwrap()).collect();
+    let is_in_loop = |&(tree, node): &(usize, usize)| {
+        let get_parent = |&node: &usize| Some(statuses[node].links[statuses[node].trees[tree].parent?.0].peer.0.into());
+        std::iter::successors(Some(node), get_parent).nth(node_count).is_some()
+    };
+    (0..statuses[0].trees.len())
+        .flat_map(|tree| (0..node_count).map(move |node| (tree, node)))
+        .filter(is_in_loop)
+        .count()
+}
+
+#[test]
+fn moves_in_overloaded_ring_form_no_loop() {
+    // This seed draws a ring with queues of 11 minutes. Its load starts at 400 s.
+    let FuzzCase { scenario, options, .. } = FuzzCase::from_seed(611_505, FuzzMode::Healthy);
+    let mut simulator = Simulator::new(&scenario, options).unwrap();
+    for time_s in (400..1500).step_by(2) {
+        run_until_second(&mut simulator, time_s.into());
+        assert_eq!(count_nodes_in_loops(&simulator), 0, "time_s={time_s}");
+    }
+    assert!(simulator.compute_totals().moves > 50);
 }
 
 #[test]
