@@ -6,13 +6,16 @@ promises, wrote `tests/audit/`, and reviewed the changes to the tests. All figur
 ```sh
 python3 tests/audit/run_audit.py --thicket target/release/thicket --seed 1
 python3 tests/audit/run_audit.py --thicket target/release/thicket --seed 1 --overload --time-scale 30
+python3 tests/audit/run_cases.py --thicket target/release/thicket
 ```
 
 The default load lasts 240 s. Six servers run at ten times real speed behind the audit's own UDP proxy: 600 to 2,000 bps,
 up to 4 s latency, 40% jitter and 3% loss. Twelve clients write in two configured rooms, an open room, an invite-only
-room and two direct rooms. They retry and repeat keys, and send 15 times faster for part of the run. Up to two faults
-overlap: SIGKILL, a crash loop, SIGSTOP, cuts, a wipe, and a restored backup. A seed fixes the choices but not the
-timing. Each run first shows that its 12 checks detect 19 defects inserted into a correct record.
+room and two direct rooms, half of them through the Matrix API. They retry and repeat keys, and send 15 times faster for part of
+the run. Four servers keep leaving and rejoining another invite-only room. Up to two faults overlap: SIGKILL, a crash loop, SIGSTOP,
+cuts in one or both directions, a wipe, a restored backup, a full disk and a clock step. A seed fixes the choices but not the
+timing. Each run first shows that its 14 checks detect 23 defects inserted into a correct record. The audits before that of
+8a29bbd had fewer clients and faults, so their seeds need the harness of their own commit.
 
 ## Promises and results
 
@@ -35,11 +38,20 @@ timing. Each run first shows that its 12 checks detect 19 defects inserted into 
 | `restore` works once `status` shows none unsent | Through the CLI | Failed at 03517f6 for about a minute, and since changed: [defect 2](#defects-at-03517f6) |
 | `serve` and `user add` can create the database at the same time | Through the CLI | Held |
 
+| Promise | Check | Result at 8a29bbd |
+|---|---|---|
+| On a full disk sends get 503, none is acknowledged, and the server resumes by itself | `check_full_disks`, `check_refusals` | Held, but the status is wrong meanwhile: [defect 1](#defects-at-8a29bbd) |
+| A chain of `/sync` tokens gives the paged timeline | `check_sync`, `run_cases.py` | Held, except for defect 5 |
+| Joins and leaves take effect, and a server that rejoins gets the history | `membership.py`, `run_cases.py` | Held, except for defect 6 |
+| A damaged database is reported | `run_cases.py` | Failed: defects 2 and 3 |
+| `restore` refuses to drop the server's own messages | `run_cases.py` | Held, but see defect 4 |
+| A second process on a data directory is refused | `run_cases.py` | Held |
+
 Not audited: crossings, since frames are encrypted; the healthy-path bound; that hints are dropped (only the `shedding` flag is read);
-memory under overload; `catching_up` before a server's last disk loss or in a long partition; delivery queries; retention; joining and leaving under load; the Matrix API; and power loss, since SIGKILL keeps
+memory under overload; `catching_up` before a server's last disk loss or in a long partition; delivery queries; retention; and power loss, since SIGKILL keeps
 unsynced writes.
 
-Each section below describes the build that it audited. The [last](#the-audit-of-03517f6) is the latest.
+Each section below describes the build that it audited. The [last](#the-audit-of-8a29bbd) is the latest.
 
 ## The first audit
 
@@ -267,7 +279,7 @@ These ran on two or three servers over loopback, most at ten times real speed.
 
 Commit 6574ee6 used each text's `forwarded` flag instead. A further auditor passed it on both cases and on three seeds of the fault audit, but
 showed that it missed room changes, and that the flag can be stale in both directions. `restore` now needs `--discard-unsent` whenever the
-backup lacks any of the server's own messages. No auditor has run that version.
+backup lacks any of the server's own messages. The next audit ran that version.
 `unsent_count` is unchanged, and is now described as the messages that wait for a neighbour. Counting the others would
 fill the backlog for as long as a member is down. Not built: a root that gives one child a copy of each message that no reachable server needs.
 
@@ -284,3 +296,63 @@ The Rust changes were read, not instrumented. `thicket sim fuzz --healthy` passe
 | `disk_loss.rs` expects 0 gaps without a cut, and 2 in the partition | Stricter. Resolves the earlier verdict |
 | The store's tests pass `None` to `restore_backup` | Yes: no assertion changed |
 | Tests of the refused restore and of concurrent creation, and a 19th inserted defect | Additions. The restore test has no running neighbour, so it detects neither defect |
+
+## The audit of 8a29bbd
+
+Each seed ran once with `--load-seconds 70`, up to six at a time on six cores of a busy machine. A full disk is `RLIMIT_FSIZE` on the running
+process, so a commit can fail in the middle of its writes. `cluster run` instead sets `query_only`, which fails before any write.
+
+| Seed | `--faults` | Acknowledged | Destroyed with every copy | Status 503 | Result |
+|---|---|---|---|---|---|
+| 6001 | `fill_disk` | 1,534 | 0 | 1,261 | Passed |
+| 6002 | `kill_server run_crash_loop pause_server step_clock cut_one_direction` | 1,951 | 0 | 0 | Passed |
+| 6004 | `wipe_disk fill_disk` | 1,235 | 4 | 815 | `check_catch_up` failed in 59 polls, all during a full disk or within 1.5 real seconds of its end |
+| 6005 | `wipe_disk restore_backup run_crash_loop` | 1,539 | 14 | 0 | Passed |
+| 6006 | `step_clock kill_server` | 1,523 | 0 | 0 | Passed |
+| 6008 | `cut_one_direction cut_links run_crash_loop` | 1,842 | 0 | 0 | Passed |
+| 6013 | `wipe_disk restore_backup cut_links` | 1,699 | 5 | 0 | Passed, in 173 s of the 180 s allowed for convergence |
+| 6003, 6007, 6010, 6011, 6012, 6015 | All | 10,872 | 19 | 585 | Passed |
+| 6014 | `--overload --time-scale 30` | 341 | 0 | 0 | Passed |
+
+These experiments ran once and were not kept. Times are on the protocol's clock.
+
+| Experiment | Result |
+|---|---|
+| Servers leave and rejoin an open room under kills, pauses, cuts and full disks | All 14 checks passed, with 876 acknowledged messages |
+| A relay's tmpfs is filled five times under load, with restarts while it is full | 180 sends got 503 and were never shown. All 373 acknowledged ones were shown once everywhere. Pages and `/sync` kept working |
+| Three partitions of 600 s, one with a restart and one with a join inside the region | Each side showed its own messages within 73 s. All 738 were later everywhere, in order within each room |
+| Three `serve` processes start on one data directory at once | Exactly one ran, in 20 of 20 trials. A paused server also keeps its lock |
+| `restore` over an unsent text, a forwarded text or a room change that the backup lacks | Refused in each case. With `--discard-unsent` the forwarded text returned |
+| A page of each of six tables and indexes is zeroed | A read or the status reported each, and `backup` failed |
+| 11 single bits are flipped in each of those pages | Pages had wrong content without an error in 8 cases for `decoded_bodies` and 8 for `timeline_by_room`, and in none for `messages`, `messages_by_log`, `timeline` or `state` |
+
+### Defects at 8a29bbd
+
+Each has a case in `run_cases.py` that fails at this commit.
+
+1. **While storage fails, the status is that of an idle server.** A cut-off server with 20 unsent messages and `catching_up=true` answers
+   `unsent_count=0` and `catching_up=false` once its disk is full. A wiped server then presents an empty room as complete.
+   `Node::get_status` and `Node::is_catching_up` return defaults while the engine is stopped.
+2. **A flipped bit in `decoded_bodies` is shown as the message.** "Send 100 litres" became "Send 900 litres", and `backup` verified it.
+   The cache has no checksum. A flipped bit in the index `timeline_by_room` also changes pages without an error; no case covers that.
+3. **A flipped bit in the write-ahead log silently drops acknowledged messages, even after a clean shutdown.** SIGTERM leaves the log in place:
+   1.5 MB, with all 40 messages. SQLite takes a bad frame as the log's end, so 21 of them were gone, with no warning. The likely
+   cause is that a read-only connection closes last, which cannot checkpoint.
+4. **`restore` accepts another server's backup.** The server then has that server's accounts and tokens. It also takes that server's positions in the
+   logs for its own, so it skipped five messages of a room that the other is not in, with no gap and `catching_up=false`. The database does not name its server.
+5. **`/sync` omits a join or a leave that precedes a restart.** With a token from before the change, the joined room has an empty timeline
+   with `limited=false`, and the left room is never listed under `leave`. `find_room_changes` has no snapshot for a token of an earlier process.
+6. **After a restore, an older membership record overrides an acknowledged one in a private room.** A user who left is in the room again, and one who
+   joined is only invited. The new record's version follows the backup's, and so can be below that of a lost record that returns.
+
+### The acceptance runs and the gaps in the tests
+
+`check_run.py` found no violation, with `--trace`, in the simulator on `chaos --rate 1` (seeds 6101 to 6120) and on `relay-death --rate 1`,
+`rejoin --rate 1` and `radio --rate 0.5` (seeds 6101 to 6103). It found none on `chaos --nodes 50 --rate 1`, seed 6130, as real processes
+at 8 times real speed. The Rust tests were read, not run.
+
+| Subject | Gap |
+|---|---|
+| Public bug reports | No test has two different messages under one ID (a forked feed), or measures the heap over a long run (two reports of leaks). The test with a peer down for days measures stored state |
+| Broken nodes and histories | The simulator's checker cannot detect a false `catching_up`, and has no idempotency keys. Only this audit has inserted defects for those |
+| Parsers | No property test or fuzz target reaches the stored protocol state, the database's rows, `RosterUpdate::parse_body` (behind the signature), a model's sections (behind its hash), or the AX.25 header |

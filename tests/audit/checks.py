@@ -9,6 +9,7 @@ from links import BUDGET_WINDOW_S
 
 # Real time by which the operating system may delay one send relative to the next.
 SCHEDULING_TOLERANCE_S = 0.1
+STORAGE_RECOVERY_TIMEOUT_S = 10  # On the protocol's clock; docs/operations.md states "within seconds".
 
 
 class Audit:
@@ -105,7 +106,8 @@ class Audit:
     def check_order(self):
         """A message acknowledged before another was submitted precedes it, across rooms.
 
-        Every server joins its rooms before the first send, so the `history` flag permits no exception.
+        Every server joins its rooms before the first send, so the `history` flag permits an exception only in the room
+        that servers leave and rejoin.
         """
         for server, view in self.views:
             latest = defaultdict(lambda: (0, ""))
@@ -114,6 +116,8 @@ class Audit:
                 if message["recovered"]:
                     if not self.list_disk_losses(origin):
                         yield f"server {server} marks {message_id} as recovered, but its origin lost no disk"
+                    continue
+                if message["history"] and message["room"] == self.record["changing_room"]:
                     continue
                 if self.acknowledgements.get(message_id, {"end": math.inf})["end"] < latest[origin][0]:
                     details = f"room={message['room']}, history={message['history']}"
@@ -151,11 +155,31 @@ class Audit:
             if room == self.record["open_room"] and self.is_write_lost(server, 0, 0):
                 # The new account joined again, and the stream does not replay what precedes a join.
                 actual = actual[len(actual) - len(expected) :]
+            if room == self.record["changing_room"]:
+                # The stream omits what the server showed between the user's leave and next join.
+                actual = [message_id for message_id in actual if message_id in expected]
             if actual != expected:
                 yield f"server {server}, room {room}: {len(actual)} paged IDs differ from {len(expected)} streamed IDs"
         for server, feeds in self.record["feeds"].items():
             if len(feeds) - 1 > len(self.list_disk_losses(server)):
                 yield f"server {server} rejected {len(feeds) - 1} cursors, more than it lost disks"
+
+    def check_sync(self):
+        """A Matrix client that pages back only from `limited` timelines has the same timeline as the HTTP API."""
+        for history in self.record["histories"]:
+            server, room = history["server"], history["room"]
+            expected = [message["message_id"] for message in history["messages"]]
+            actual = self.record["timelines"][server].get(self.record["matrix_room_ids"][room], [])
+            if actual != expected:
+                yield f"server {server}, room {room}: {len(actual)} synced IDs differ from {len(expected)} paged IDs"
+
+    def check_full_disks(self):
+        """No send that is first attempted while every write fails is acknowledged before writes succeed again."""
+        for disk in self.record["full_disks"]:
+            for message_id, attempt in self.acknowledgements.items():
+                start, end = self.attempts_by_body[attempt["body"]][0]["start"], attempt["end"]
+                if attempt["server"] == disk["server"] and disk["unwritable_start"] < start and end < disk["end"]:
+                    yield f"server {disk['server']} acknowledged {message_id} while its disk was full"
 
     def check_catch_up(self):
         """After its last disk loss, a server reports `catching_up` while it lacks messages that it had shown before.
@@ -183,12 +207,19 @@ class Audit:
             attempts = self.attempts_by_body.get(message["body"])
             if attempts and all(400 <= attempt["status"] < 500 for attempt in attempts):
                 yield f"{message_id} is shown, but every attempt to send it was refused"
+        recovery_s = STORAGE_RECOVERY_TIMEOUT_S / self.record["time_scale"]
         for attempt in self.record["attempts"]:
             status = attempt["status"]
             is_busy = status == 429 and attempt["error"] == "busy" and attempt["retry_after"]
             # A wiped server has new tokens, and does not know its run-time rooms until it has fetched them.
             is_recovering = status in (401, 403, 404) and self.is_write_lost(attempt["server"], 0, 0, attempt["end"])
-            if status not in (0, 201) and not is_busy and not is_recovering:
+            is_disk_full = status == 503 and any(
+                disk["start"] <= attempt["end"] and attempt["start"] <= disk["end"] + recovery_s
+                for disk in self.record["full_disks"]
+                if disk["server"] == attempt["server"]
+            )
+            expected_statuses = (0, 403, 404) if attempt.get("has_left") else (0, 201)
+            if status not in expected_statuses and not (is_busy or is_recovering or is_disk_full):
                 yield f"unexpected reply: {attempt}"
 
     def check_budgets(self):

@@ -5,8 +5,11 @@ import json
 import time
 
 from federation import CONFIGURED_ROOMS, SERVER_NAMES, TRANSPORT_ERRORS, USER, wait_until
+from matrix import submit_matrix_message
 
 RUN_TIME_ROOMS = [("open", "abdef"), ("invite_only", "bcdf"), ("direct", "ad"), ("direct", "ce")]
+CHANGING_ROOM_MEMBERS = "abcef"
+RUN_TIME_ROOMS += [("invite_only", CHANGING_ROOM_MEMBERS)]
 PHRASES = ["We need water", "Road closed", "Shift change at noon", "Où est le médecin ?", "ok"]
 
 
@@ -16,7 +19,7 @@ def create_rooms(servers):
     rooms = {room["room"]: CONFIGURED_ROOMS[room["name"]] for room in listing}
     for access, members in RUN_TIME_ROOMS:
         invitees = [] if access == "open" else [f"{USER}@{name}" for name in members[1:]]
-        request = {"name": "" if access == "direct" else access, "access": access, "invite": invitees}
+        request = {"name": {"direct": "", "open": "open"}.get(access, members), "access": access, "invite": invitees}
         rooms[servers[members[0]].send_request("POST", "/rooms", request)[1]["room"]] = members
 
     def join_room(server, room):
@@ -38,25 +41,31 @@ def rejoin_open_room(server, record, stop):
             server.send_request("POST", f"/rooms/{room}/join")
 
 
-def post_message(server, record, request):
-    attempt = {**request, "server": server.name, "start": time.time()}
+def submit_http_message(server, request):
     content = {"body": request["body"], "priority": request["priority"]}
     path, headers = f"/rooms/{request['room']}/messages", {"Idempotency-Key": request["key"]}
-    status, reply, retry_after = server.send_request("POST", path, content, headers)
+    return server.send_request("POST", path, content, headers)
+
+
+def post_message(server, record, request):
+    attempt = {**request, "server": server.name, "start": time.time()}
+    submit_message = submit_matrix_message if request.get("api") == "matrix" else submit_http_message
+    status, reply, retry_after = submit_message(server, request)
     attempt.update(end=time.time(), status=status, message_id=reply.get("message_id"))
     attempt.update(error=reply.get("error"), reason=reply.get("reason"), retry_after=retry_after)
     record["attempts"].append(attempt)
     return status
 
 
-def send_messages(server, record, client_name, generator, stop, burst):
+def send_messages(server, record, api, generator, stop, burst):
     """Sends until `stop` is set, faster while `burst` is set. Retries unknown outcomes and repeats some old keys."""
     rooms = [room for room, members in record["rooms"].items() if server.name in members]
+    rooms = [room for room in rooms if room != record["changing_room"]]
     acknowledged = []
     for index in itertools.count():
-        key = f"{client_name} {index}"
+        key = f"{server.name}{api[0]} {index}"
         request = {"key": key, "room": generator.choice(rooms), "body": f"{generator.choice(PHRASES)} {key}"}
-        request["priority"] = "urgent" if generator.random() < 0.1 else "normal"
+        request.update(api=api, priority="urgent" if generator.random() < 0.1 else "normal")
         while (status := post_message(server, record, request)) in (0, 401, 503):
             if stop.wait(0.1):
                 return

@@ -1,17 +1,22 @@
 """Injects faults. Each one ends before its method returns, and two injectors run at once on disjoint servers."""
 
+import json
+import resource
 import shutil
 import signal
 import time
+
+FAULT_KINDS = ["kill_server", "run_crash_loop", "pause_server", "cut_links", "wipe_disk", "restore_backup"]
+FAULT_KINDS += ["fill_disk", "step_clock", "cut_one_direction"]
+CLOCK_OFFSETS_S = [-2e9, -86400, -90, 90, 200 * 86400, 3e9]  # From before 1970 to beyond 2106.
 
 
 class FaultInjector:
     def __init__(self, servers, links, record, generator, stop):
         self.servers, self.links, self.record, self.random, self.stop = servers, links, record, generator, stop
 
-    def inject_faults(self):
-        faults = [self.kill_server, self.run_crash_loop, self.pause_server, self.cut_links]
-        faults += [self.wipe_disk, self.restore_backup]
+    def inject_faults(self, kinds):
+        faults = [getattr(self, kind) for kind in kinds]
         while True:
             for fault in self.random.sample(faults, len(faults)):
                 if self.stop.wait(self.random.uniform(2, 8)):
@@ -45,6 +50,38 @@ class FaultInjector:
         for link in links:
             link.cut_count -= 1
 
+    def cut_one_direction(self, server):
+        directions = [(link, self.random.choice(link.ends)) for link in self.links if server.name in link.ends]
+        for link, sender in directions:
+            link.cut_senders.append(sender)
+        self.stop.wait(self.random.uniform(10, 25))
+        for link, sender in directions:
+            link.cut_senders.remove(sender)
+
+    def step_clock(self, server):
+        """The offset stays until the server's next step."""
+        path = server.fault_path.with_suffix(".new")
+        path.write_text(json.dumps({"clock_offset_s": self.random.choice(CLOCK_OFFSETS_S)}))
+        path.replace(server.fault_path)
+
+    def fill_disk(self, server):
+        """Makes write(2) fail: first beyond a random offset, which can truncate a commit, and then at every offset."""
+
+        def limit_file_size(byte_count):
+            resource.prlimit(server.process.pid, resource.RLIMIT_FSIZE, (byte_count, resource.RLIM_INFINITY))
+
+        interval = {"server": server.name, "start": time.time()}
+        limit_file_size(int((server.directory / "data/thicket.db-wal").stat().st_size * self.random.uniform(0.5, 1.1)))
+        self.stop.wait(self.random.uniform(1, 5))
+        limit_file_size(0)
+        interval["unwritable_start"] = time.time()
+        self.stop.wait(self.random.uniform(2, 10))
+        self.record["full_disks"].append(dict(interval, end=time.time()))
+        if self.random.random() < 0.3:
+            self.kill_server(server)
+        else:
+            limit_file_size(resource.RLIM_INFINITY)
+
     def wipe_disk(self, server):
         server.kill_process()
         shutil.rmtree(server.directory / "data")
@@ -52,8 +89,7 @@ class FaultInjector:
         self.restart_after_disk_loss(server, backup_time=0)
 
     def restore_backup(self, server):
-        backup_time, path = time.time(), server.directory / "backup.db"
-        server.run_command("backup", path)
+        backup_time, path = time.time(), server.create_backup()
         self.stop.wait(self.random.uniform(3, 12))
         server.kill_process()
         server.run_command("restore", "--discard-unsent", path)

@@ -1,8 +1,11 @@
 """Provisions and controls `thicket serve` processes."""
 
+import argparse
+import contextlib
 import http.client
 import json
 import random
+import signal
 import socket
 import subprocess
 import time
@@ -42,6 +45,7 @@ class Server:
     def __init__(self, name, binary, directory):
         self.name, self.binary = name, binary
         self.directory = directory / "site" / "camps" / name
+        self.fault_path = self.directory.absolute() / "faults.json"
         self.reservation = reserve_port()
         self.port = self.reservation.getsockname()[1]
         self.process, self.token = None, None
@@ -61,10 +65,15 @@ class Server:
         self.run_command("user", "add", USER, *rooms)
         self.token = self.run_command("user", "token", USER)
 
+    def create_backup(self):
+        self.run_command("backup", path := self.directory / "backup.db")
+        return path
+
     def start_process(self):
         self.start_times.append(time.time())
         with open(self.directory / "server.log", "a") as log:
-            self.process = subprocess.Popen(self.build_command("serve"), stdout=log, stderr=log)
+            # The process inherits Python's ignored SIGXFSZ, so that a write beyond RLIMIT_FSIZE only fails.
+            self.process = subprocess.Popen(self.build_command("serve"), stdout=log, stderr=log, restore_signals=False)
 
     def kill_process(self):
         if self.process:
@@ -74,16 +83,16 @@ class Server:
             self.process.wait()
             self.process = None
 
-    def open_request(self, method, path, body=None, headers=None):
+    def open_request(self, method, path, body=None, headers=None, prefix="/v1"):
         connection = http.client.HTTPConnection(LOOPBACK, self.port, timeout=REQUEST_TIMEOUT_S)
         headers = {"Authorization": f"Bearer {self.token}", "Connection": "close", **(headers or {})}
-        connection.request(method, f"/v1{path}", None if body is None else json.dumps(body), headers)
+        connection.request(method, prefix + path, None if body is None else json.dumps(body), headers)
         return connection.getresponse()
 
-    def send_request(self, method, path, body=None, headers=None):
+    def send_request(self, *arguments, **options):
         """Returns the status, the JSON reply and Retry-After. Status 0 means that the outcome is unknown."""
         try:
-            with self.open_request(method, path, body, headers) as response:
+            with self.open_request(*arguments, **options) as response:
                 return response.status, json.loads(response.read() or "{}"), response.getheader("Retry-After")
         except TRANSPORT_ERRORS:
             return 0, {}, None
@@ -102,7 +111,7 @@ def provision_federation(options, directory, record):
     lines = []
     for name, port in ports.items():
         lines += ["[[camps]]", f'name = "{name}"', f'listen = "{LOOPBACK}:{port}"']
-        lines += [f"testing = {{ time_scale = {options.time_scale} }}"]
+        lines += [f'testing = {{ time_scale = {options.time_scale}, fault_file = "{servers[name].fault_path}" }}']
     for link in links:
         lines += ["[[links]]", f"bps = {link.bps}", f"latency_ms = {link.latency_ms}", f"jitter = {JITTER}"]
         if link.budget_bytes:
@@ -116,3 +125,30 @@ def provision_federation(options, directory, record):
     command = [options.thicket, "provision", directory / "federation.toml", "--out", directory / "site"]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     return servers, links
+
+
+@contextlib.contextmanager
+def run_federation(options, directory, record):
+    """Yields the running servers and their links. Kills the servers and saves `record` on exit or on a signal."""
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, signal.default_int_handler)
+    servers, links = provision_federation(options, directory, record)
+    record["start_times"] = {name: server.start_times for name, server in servers.items()}
+    try:
+        for server in servers.values():
+            server.create_account()
+            server.start_process()
+        wait_until(lambda: all(server.send_request("GET", "/me")[0] == 200 for server in servers.values()), "startup")
+        yield servers, links
+    finally:
+        for server in servers.values():
+            server.kill_process()
+        (directory / "record.json").write_text(json.dumps(record))
+
+
+def build_parser(description):
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--thicket", required=True, help="the binary to audit")
+    parser.add_argument("--seed", type=int, default=1, help="selects links, traffic and faults, but not their timing")
+    parser.add_argument("--time-scale", type=float, default=10.0, help="speed of the protocol's clock")
+    return parser

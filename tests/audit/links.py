@@ -24,6 +24,7 @@ class Link:
     latency_ms: int
     budget_bytes: int | None
     cut_count: int = 0
+    cut_senders: list[str] = field(default_factory=list)
     sockets: dict[str, socket.socket] = field(default_factory=dict)
 
 
@@ -41,19 +42,19 @@ class LinkProxy(threading.Thread):
                 frames = []
                 name = f"{sender} to {receiver}"
                 limits = dict(bps=link.bps, budget_bytes=link.budget_bytes)
-                record["links"].append(dict(limits, name=name, sender=sender, frames=frames))
-                self.selector.register(endpoint, selectors.EVENT_READ, (link, receiver, frames))
+                record.setdefault("links", []).append(dict(limits, name=name, sender=sender, frames=frames))
+                self.selector.register(endpoint, selectors.EVENT_READ, (link, sender, receiver, frames))
 
     def run(self):
         queue = []
         while True:
             timeout = max(0, queue[0][0] - time.monotonic()) if queue else None
             for key, _ in self.selector.select(timeout):
-                link, receiver, frames = key.data
+                link, sender, receiver, frames = key.data
                 datagram, ancillary, _, _ = key.fileobj.recvmsg(65536, 64)
                 seconds, nanoseconds = struct.unpack("ll", ancillary[0][2])
                 frames.append((seconds + nanoseconds / 1e9, len(datagram) + FRAME_OVERHEAD_BYTES))
-                if not link.cut_count and self.random.random() >= LOSS:
+                if not link.cut_count and sender not in link.cut_senders and self.random.random() >= LOSS:
                     delay_s = link.latency_ms / 1000 * self.random.uniform(1 - JITTER, 1 + JITTER)
                     delay_s += frames[-1][1] * 8 / link.bps
                     heapq.heappush(queue, (time.monotonic() + delay_s / self.time_scale, datagram, receiver, link))

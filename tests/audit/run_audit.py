@@ -1,10 +1,7 @@
 """Runs real servers under load and faults, and checks what clients saw. Exits with status 1 on a violation."""
 
-import argparse
 import contextlib
-import json
 import random
-import signal
 import sys
 import tempfile
 import threading
@@ -15,9 +12,19 @@ from itertools import product
 from pathlib import Path
 
 from checks import Audit
-from clients import create_rooms, poll_last_page, read_events, read_history, rejoin_open_room, send_messages
-from faults import FaultInjector
-from federation import provision_federation, wait_until
+from clients import (
+    CHANGING_ROOM_MEMBERS,
+    create_rooms,
+    poll_last_page,
+    read_events,
+    read_history,
+    rejoin_open_room,
+    send_messages,
+)
+from faults import FAULT_KINDS, FaultInjector
+from federation import build_parser, run_federation
+from matrix import find_matrix_room_id, follow_sync
+from membership import change_membership, invite_former_members
 from mutations import verify_checks
 from overload import run_overload
 
@@ -26,11 +33,9 @@ BACKLOG_TIMEOUT_S = 9000  # A full backlog of 320 KiB takes 4,400 s at 600 bps, 
 
 
 def parse_options():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--thicket", required=True, help="the binary to audit")
-    parser.add_argument("--seed", type=int, default=1, help="selects links, traffic and faults, but not their timing")
+    parser = build_parser(__doc__)
     parser.add_argument("--load-seconds", type=float, default=240, help="real duration of the load and the faults")
-    parser.add_argument("--time-scale", type=float, default=10.0, help="speed of the protocol's clock")
+    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS, help="the kinds to inject")
     parser.add_argument("--overload", action="store_true", help="provoke `busy` instead of injecting random faults")
     parser.add_argument("--output-directory", type=Path, help="a new directory that keeps record.json, logs and data")
     return parser.parse_args()
@@ -61,17 +66,17 @@ def create_generator(options, purpose):
     return random.Random(f"{options.seed} {purpose}")
 
 
-def run_load_with_faults(options, servers, links, record, pool):
-    stop, burst, tasks = threading.Event(), threading.Event(), []
+def run_load_with_faults(options, servers, links, record, pool, stop):
+    burst, tasks = threading.Event(), []
     try:
         for name, server in servers.items():
-            for client in (f"{name}1", f"{name}2"):
-                generator = create_generator(options, client)
-                tasks.append(pool.submit(send_messages, server, record, client, generator, stop, burst))
+            for api in ("http", "matrix"):
+                generator = create_generator(options, f"{name} {api}")
+                tasks.append(pool.submit(send_messages, server, record, api, generator, stop, burst))
         shuffled = create_generator(options, "groups").sample(list(servers.values()), len(servers))
         for index in range(2):
             injector = FaultInjector(shuffled[index::2], links, record, create_generator(options, index), stop)
-            tasks.append(pool.submit(injector.inject_faults))
+            tasks.append(pool.submit(injector.inject_faults, options.faults))
         for fraction, end_phase in [(0.4, burst.set), (0.15, burst.clear), (0.45, stop.set)]:
             time.sleep(options.load_seconds * fraction)
             end_phase()
@@ -82,45 +87,45 @@ def run_load_with_faults(options, servers, links, record, pool):
 
 
 def run_workload(options, servers, links, record):
-    stop, readers = threading.Event(), []
+    load_end, stop, client_tasks = threading.Event(), threading.Event(), []
     with ThreadPoolExecutor(64) as pool:
         try:
             for name, server in servers.items():
-                readers.append(pool.submit(read_events, server, record, create_generator(options, name), stop))
-                readers.append(pool.submit(rejoin_open_room, server, record, stop))
-                readers.append(pool.submit(poll_last_page, server, record, stop))
+                client_tasks.append(pool.submit(read_events, server, record, create_generator(options, name), stop))
+                client_tasks.append(pool.submit(rejoin_open_room, server, record, stop))
+                client_tasks.append(pool.submit(poll_last_page, server, record, stop))
+                client_tasks.append(pool.submit(follow_sync, server, record, create_generator(options, name), stop))
             if options.overload:
                 run_overload(servers, links, record, create_generator(options, "overload"))
             else:
-                run_load_with_faults(options, servers, links, record, pool)
+                client_tasks.append(pool.submit(invite_former_members, servers[CHANGING_ROOM_MEMBERS[0]], record, stop))
+                for name in CHANGING_ROOM_MEMBERS:
+                    generator = create_generator(options, f"{name} membership")
+                    client_tasks.append(
+                        pool.submit(change_membership, servers[name], record, generator, load_end, stop)
+                    )
+                run_load_with_faults(options, servers, links, record, pool, load_end)
             start = time.monotonic()
             wait_for_convergence(servers, record, BACKLOG_TIMEOUT_S if options.overload else CONVERGENCE_TIMEOUT_S)
             print(f"Waited {time.monotonic() - start:.0f} s for convergence.")
             record_histories(servers, record)
         finally:
             stop.set()
-    for reader in readers:
-        reader.result()
+    for task in client_tasks:
+        task.result()
 
 
 def record_run(options, directory):
-    record = dict(attempts=[], feeds={}, histories=[], polls=[], faults=[], disk_losses=[], links=[], statuses={})
-    record["time_scale"] = options.time_scale
-    servers, links = provision_federation(options, directory, record)
-    record["start_times"] = {name: server.start_times for name, server in servers.items()}
-    try:
-        for server in servers.values():
-            server.create_account()
-            server.start_process()
-        wait_until(lambda: all(server.send_request("GET", "/me")[0] == 200 for server in servers.values()), "startup")
+    record = dict(attempts=[], feeds={}, histories=[], polls=[], faults=[], disk_losses=[], statuses={})
+    record.update(timelines={}, full_disks=[], time_scale=options.time_scale)
+    with run_federation(options, directory, record) as (servers, links):
         record["rooms"] = create_rooms(servers)
         record["open_room"] = servers["a"].send_request("GET", "/rooms/open")[1]["room"]
+        record["changing_room"] = servers["a"].send_request("GET", f"/rooms/{CHANGING_ROOM_MEMBERS}")[1]["room"]
+        rooms = record["rooms"].items()
+        record["matrix_room_ids"] = {room: find_matrix_room_id(servers[members[0]], room) for room, members in rooms}
         print("All servers have joined their rooms. Starting the load and the faults.", flush=True)
         run_workload(options, servers, links, record)
-    finally:
-        for server in servers.values():
-            server.kill_process()
-        (directory / "record.json").write_text(json.dumps(record))
     return record
 
 
@@ -144,8 +149,6 @@ def print_report(record):
 
 def main():
     options = parse_options()
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.default_int_handler)
     verify_checks()
     with contextlib.ExitStack() as stack:
         if directory := options.output_directory:

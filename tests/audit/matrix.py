@@ -1,0 +1,57 @@
+"""A Matrix client that adds to the record in the form of the HTTP API's clients."""
+
+from urllib.parse import quote
+
+MATRIX_PREFIX = "/_matrix/client/v3"
+
+
+def find_matrix_room_id(server, room):
+    return server.send_request("GET", f"/directory/room/%23{room}:thicket", prefix=MATRIX_PREFIX)[1]["room_id"]
+
+
+def submit_matrix_message(server, request):
+    path = f"/rooms/%23{request['room']}:thicket/send/m.room.message/{quote(request['key'])}"
+    content = {"msgtype": "m.text", "body": request["body"], "thicket.priority": request["priority"]}
+    status, reply, retry_after = server.send_request("PUT", path, content, prefix=MATRIX_PREFIX)
+    if status == 200:
+        return 201, {"message_id": reply["event_id"][1:]}, None
+    return status, {"error": "busy"} if reply.get("errcode") == "M_LIMIT_EXCEEDED" else reply, retry_after
+
+
+def list_message_ids(events):
+    return [event["event_id"][1:] for event in events if not event["event_id"].startswith("$gap-")]
+
+
+def read_earlier_ids(server, room_id, token):
+    """Returns the message IDs before `token`, oldest first, or None if a request fails."""
+    message_ids = []
+    while token:
+        path = f"/rooms/{room_id}/messages?dir=b&limit=200&from={token}"
+        status, page, _ = server.send_request("GET", path, prefix=MATRIX_PREFIX)
+        if status != 200:
+            return None
+        message_ids += list_message_ids(page["chunk"])
+        token = page.get("end")
+    return message_ids[::-1]
+
+
+def follow_sync(server, record, generator, stop):
+    """Builds each room's timeline from one chain of `/sync` tokens. Discards some replies, as if they were lost."""
+    timelines, since = record["timelines"].setdefault(server.name, {}), ""
+    while not stop.wait(0.1):
+        status, reply, _ = server.send_request("GET", f"/sync?timeout=1000&since={since}", prefix=MATRIX_PREFIX)
+        if status != 200 or generator.random() < 0.1:
+            continue
+        updates = {}
+        for room_id, update in reply["rooms"].get("join", {}).items():
+            timeline = update["timeline"]
+            earlier_ids = timelines.get(room_id, [])
+            if (
+                timeline["limited"]
+                and (earlier_ids := read_earlier_ids(server, room_id, timeline["prev_batch"])) is None
+            ):
+                break
+            updates[room_id] = earlier_ids + list_message_ids(timeline["events"])
+        else:
+            timelines.update(updates)
+            since = reply["next_batch"]

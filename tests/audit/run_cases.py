@@ -1,0 +1,169 @@
+"""Runs scripted cases that random faults rarely reach, each on new servers. Exits with status 1 if one fails.
+
+The server under test is f, whose only link is `links[-1]`, to e.
+"""
+
+import contextlib
+import resource
+import sqlite3
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from clients import submit_http_message
+from federation import USER, build_parser, run_federation, wait_until
+from matrix import MATRIX_PREFIX, find_matrix_room_id
+
+BODIES = [f"Send 100 litres to camp {index}." for index in range(20)]
+
+
+def get_status(server):
+    return server.send_request("GET", "/status")[1]
+
+
+def list_bodies(server, room="medical"):
+    status, page, _ = server.send_request("GET", f"/rooms/{room}/messages")
+    return [message["body"] for message in page["messages"]] if status == 200 else None
+
+
+def post_bodies(server, room="medical"):
+    for body in BODIES:
+        assert submit_http_message(server, dict(key=body, room=room, body=body, priority="normal"))[0] == 201
+
+
+def create_room(server, name):
+    return server.send_request("POST", "/rooms", {"name": name, "invite": [f"{USER}@f"]})[1]["room"]
+
+
+def change_room(server, room, action, body=None):
+    wait_until(lambda: server.send_request("POST", f"/rooms/{room}/{action}", body)[0] == 204, f"{action} of {room}")
+
+
+def wait_for_catch_up(server):
+    wait_until(lambda: (status := get_status(server)).get("connected") and not status["catching_up"], "catch-up", 180)
+
+
+def assert_refusal(server, *arguments):
+    result = subprocess.run(server.build_command(*arguments), capture_output=True, timeout=60)
+    assert result.returncode == 1, f"{arguments[0]} exited with status {result.returncode}"
+    return result.stderr.decode()
+
+
+def assert_damage_is_reported_or_harmless(server):
+    server.start_process()
+    wait_until(lambda: server.process.poll() or get_status(server), "startup or exit")
+    bodies = list_bodies(server)
+    is_reported = bodies is None or get_status(server)["storage_error"]
+    assert is_reported or bodies == BODIES, f"{len(set(BODIES) - set(bodies))} bodies are wrong or absent"
+
+
+def test_second_process_is_refused(servers, _links):
+    assert "in use by another process" in assert_refusal(servers["f"], "serve")
+
+
+def test_restore_refuses_to_drop_own_messages(servers, _links):
+    path = servers["f"].create_backup()
+    post_bodies(servers["f"])
+    servers["f"].kill_process()
+    assert "--discard-unsent" in assert_refusal(servers["f"], "restore", path)
+
+
+def test_restore_refuses_backup_of_other_server(servers, _links):
+    wait_for_catch_up(servers["e"])
+    servers["f"].kill_process()
+    assert_refusal(servers["f"], "restore", servers["e"].create_backup())
+
+
+def test_status_reports_unsent_messages_and_catch_up_on_full_disk(servers, links):
+    server, links[-1].cut_count = servers["f"], 1
+    post_bodies(server)
+    expected = get_status(server)
+    resource.prlimit(server.process.pid, resource.RLIMIT_FSIZE, (0, 0))
+    assert server.send_request("POST", "/rooms/medical/messages", {"body": "refused"})[0] == 503
+    status = get_status(server)
+    assert all(status[field] == expected[field] for field in ("unsent_count", "catching_up")), f"{expected}, {status}"
+
+
+def test_flipped_bit_in_stored_body_is_not_shown(servers, _links):
+    server, path = servers["f"], servers["f"].directory / "data/thicket.db"
+    wait_for_catch_up(server)  # A server then stores each decoded body in the transaction of its send.
+    post_bodies(server)
+    server.kill_process()
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    path.write_bytes(path.read_bytes().replace(b"100 litres to camp 7.", b"900 litres to camp 7."))
+    assert_damage_is_reported_or_harmless(server)
+
+
+def test_flipped_bit_in_write_ahead_log_after_shutdown_loses_no_message(servers, links):
+    server, links[-1].cut_count = servers["f"], 1
+    post_bodies(server)
+    server.process.terminate()
+    server.process.wait()
+    if (path := server.directory / "data/thicket.db-wal").exists() and (content := bytearray(path.read_bytes())):
+        content[len(content) // 2] ^= 1
+        path.write_bytes(content)
+    assert_damage_is_reported_or_harmless(server)
+
+
+def test_sync_reports_join_and_leave_across_restart(servers, _links):
+    server, (joined, left) = servers["f"], (create_room(servers["e"], name) for name in ("joined", "left"))
+    joined_id, left_id = (find_matrix_room_id(servers["e"], room) for room in (joined, left))
+    post_bodies(servers["e"], joined)
+    servers["e"].send_request("POST", f"/rooms/{left}/messages", {"body": "last"})
+    change_room(server, left, "join")
+    wait_until(lambda: list_bodies(server, left), "delivery")
+    since = server.send_request("GET", "/sync", prefix=MATRIX_PREFIX)[1]["next_batch"]
+    change_room(server, joined, "join")
+    change_room(server, left, "leave")
+    server.kill_process()
+    server.start_process()
+    wait_until(lambda: get_status(server), "restart")
+    rooms = server.send_request("GET", f"/sync?since={since}", prefix=MATRIX_PREFIX)[1]["rooms"]
+    is_limited, has_leave = rooms["join"][joined_id]["timeline"]["limited"], left_id in rooms.get("leave", {})
+    assert is_limited and has_leave, f"{is_limited=}, {has_leave=}"
+
+
+def test_leave_after_restore_overrides_older_join(servers, links):
+    inviter, server, room = servers["e"], servers["f"], create_room(servers["e"], "private")
+
+    def wait_for_members(expected):
+        wait_until(lambda: inviter.send_request("GET", f"/rooms/{room}")[1]["servers"] == list(expected), expected)
+
+    change_room(server, room, "join")
+    path = server.create_backup()
+    change_room(server, room, "leave")
+    wait_for_members("e")
+    change_room(inviter, room, "invite", {"user": f"{USER}@f"})
+    change_room(server, room, "join")
+    post_bodies(server, room)
+    wait_until(lambda: list_bodies(inviter, room) == BODIES, "delivery")
+    server.kill_process()
+    links[-1].cut_count = 1
+    server.run_command("restore", "--discard-unsent", path)
+    server.start_process()
+    change_room(server, room, "leave")
+    links[-1].cut_count = 0
+    wait_for_catch_up(server)
+    assert list_bodies(server, room) is None, "the user is in the room again"
+
+
+def main():
+    cases = {name: function for name, function in globals().items() if name.startswith("test_")}
+    parser = build_parser(__doc__)
+    parser.add_argument("--cases", nargs="+", choices=cases, default=cases, metavar="NAME")
+    options, failure_count = parser.parse_args(), 0
+    for name in options.cases:
+        with tempfile.TemporaryDirectory() as directory, run_federation(options, Path(directory), {}) as federation:
+            try:
+                cases[name](*federation)
+                print(f"{name}: passed", flush=True)
+            except (AssertionError, TimeoutError) as error:
+                failure_count += 1
+                print(f"{name}: FAILED: {error}", flush=True)
+    return min(failure_count, 1)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
