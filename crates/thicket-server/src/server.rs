@@ -50,7 +50,8 @@ impl Server {
     pub async fn start(config: ServerConfig) -> Result<Self> {
         let files = LoadedFiles::load(config)?;
         let (config, codec) = (files.config.clone(), files.codec.clone());
-        let storage = SqliteStorage::open(&config.data_directory)?;
+        let mut storage = SqliteStorage::open(&config.data_directory)?;
+        storage.claim_database(&files.get_identity()?)?;
         let roster = files.read_effective_roster()?;
         let resolved = ResolvedConfig::new(&files, &roster)?;
         let server_id = resolved.core.server;

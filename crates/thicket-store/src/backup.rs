@@ -4,14 +4,18 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use rusqlite::Connection;
-use tempfile::NamedTempFile;
+use rusqlite::{Connection, OpenFlags};
 use thicket_core::{LogId, MessageKind, ServerId};
 
 use crate::directory::{DATABASE_FILE_NAME, create_temporary_file, list_database_files, lock_directory, persist_file};
+use crate::identity::claim_database;
+use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
 use crate::reader::open_read_only;
 use crate::rows::{MESSAGE_COLUMNS, decode_message, encode_kind, encode_log};
-use crate::{OpenError, schema};
+use crate::{OpenError, ServerIdentity, schema};
+
+/// Holds the last index page of each log and room while a table is compared with its indexes.
+const CHECK_CACHE_KIB: i32 = 8192;
 
 /// Writes a verified snapshot of the database in `data_directory` to the new file `backup_path`. The server may be
 /// running. Returns the number of messages in the snapshot.
@@ -19,9 +23,19 @@ pub fn create_backup(data_directory: &Path, backup_path: &Path) -> Result<u64, O
     if backup_path.exists() {
         return Err(OpenError::from_io(backup_path, io::ErrorKind::AlreadyExists.into()));
     }
-    let (copy, message_count) = copy_database(&data_directory.join(DATABASE_FILE_NAME), backup_path)?;
+    let copy = create_temporary_file(backup_path)?;
+    let message_count = copy_database(&data_directory.join(DATABASE_FILE_NAME), copy.path())?;
     persist_file(copy, backup_path)?;
     Ok(message_count)
+}
+
+/// What a restore does if the previous database has messages of its own server that the backup lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnsentPolicy {
+    /// Fail, since it may have their only copy. Also fail if they cannot be counted, unless that database is missing,
+    /// empty or damaged.
+    Protect,
+    Discard,
 }
 
 #[derive(Debug)]
@@ -33,18 +47,22 @@ pub struct RestoreSummary {
 
 /// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept.
 ///
-/// Fails if that database has messages of `protected_origin` that the backup lacks, since it may have their only copy.
-/// Also fails if they cannot be counted, unless that database is missing, empty or damaged.
+/// Fails if the backup belongs to another server than `identity`.
 pub fn restore_backup(
     backup_path: &Path,
     data_directory: &Path,
-    protected_origin: Option<ServerId>,
+    identity: &ServerIdentity,
+    unsent_policy: UnsentPolicy,
 ) -> Result<RestoreSummary, OpenError> {
     let _lock = lock_directory(data_directory)?;
     let path = data_directory.join(DATABASE_FILE_NAME);
-    let (copy, message_count) = copy_database(backup_path, &path)?;
-    if let Some(origin) = protected_origin {
-        match count_newer_messages(&path, copy.path(), origin) {
+    let copy = create_temporary_file(&path)?;
+    let message_count = copy_database(backup_path, copy.path())?;
+    open_connection(copy.path(), OpenFlags::SQLITE_OPEN_READ_WRITE)
+        .map_err(|cause| OpenError::from_sqlite(backup_path, cause))
+        .and_then(|connection| claim_database(&connection, backup_path, identity))?;
+    if unsent_policy == UnsentPolicy::Protect {
+        match count_newer_messages(&path, copy.path(), identity.id) {
             // Damage is the usual reason for a restore.
             Ok(0) | Err(OpenError::Damaged { .. }) => {}
             Ok(count) => return Err(OpenError::UnsentMessages { path, count }),
@@ -76,21 +94,30 @@ fn count_newer_messages(path: &Path, backup_path: &Path, origin: ServerId) -> Re
     connection.query_row(query, parameters, |row| row.get(0)).map_err(convert_error)
 }
 
-/// Copies one snapshot of `source_path` to a temporary file beside `target_path`, and verifies the copy.
-fn copy_database(source_path: &Path, target_path: &Path) -> Result<(NamedTempFile, u64), OpenError> {
+/// Copies one snapshot of `source_path` to the empty file `copy_path`, verifies both and upgrades the copy.
+/// Returns the number of messages.
+pub(crate) fn copy_database(source_path: &Path, copy_path: &Path) -> Result<u64, OpenError> {
     let convert_error = |cause| OpenError::from_sqlite(source_path, cause);
-    fs::metadata(source_path).map_err(|cause| OpenError::from_io(source_path, cause))?;
-    let source = open_read_only(source_path).map_err(convert_error)?;
-    schema::check_version(&source, source_path)?;
-    let copy = create_temporary_file(target_path)?;
-    source.execute("VACUUM INTO ?", [copy.path().to_string_lossy()]).map_err(convert_error)?;
-
-    let connection = Connection::open(copy.path()).map_err(convert_error)?;
-    let report: String = connection.query_row("PRAGMA quick_check(1)", [], |row| row.get(0)).map_err(convert_error)?;
-    if report != "ok" {
-        return Err(OpenError::from_damage(source_path, report));
+    // SQLite would delete the write-ahead log of an empty file.
+    if fs::metadata(source_path).map_err(|cause| OpenError::from_io(source_path, cause))?.len() == 0 {
+        return Err(OpenError::from_damage(source_path, "the file is empty"));
     }
-    Ok((copy, verify_messages(&connection).map_err(convert_error)?))
+    check_write_ahead_log(source_path)?;
+    let source = open_read_only(source_path).map_err(convert_error)?;
+    let version = schema::check_version(&source, source_path)?;
+    let run_check = |connection: &Connection, sql| {
+        connection.pragma_update(None, "cache_size", -CHECK_CACHE_KIB).map_err(convert_error)?;
+        let report: String = connection.query_row(sql, [], |row| row.get(0)).map_err(convert_error)?;
+        if report == "ok" { Ok(()) } else { Err(OpenError::from_damage(source_path, report)) }
+    };
+    // This compares each index with its table. The copy rebuilds some indexes, and would hide their damage.
+    run_check(&source, "PRAGMA integrity_check(1)")?;
+    reserve_page_trailer(&source).map_err(convert_error)?;
+    source.execute("VACUUM INTO ?", [copy_path.to_string_lossy()]).map_err(convert_error)?;
+
+    let copy = open_connection(copy_path, OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
+    run_check(&copy, "PRAGMA quick_check(1)")?;
+    schema::upgrade_schema(&copy, version).and_then(|()| verify_messages(&copy)).map_err(convert_error)
 }
 
 /// Checks the checksum of every message, and returns their number.

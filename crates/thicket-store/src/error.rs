@@ -17,6 +17,11 @@ pub enum OpenError {
          the data directory away to fetch the history from other servers"
     )]
     Damaged { path: PathBuf, cause: String },
+    #[error(
+        "database {path} belongs to {owner}, but the configuration is that of {expected}. Use this server's own \
+         database or backup, or start with an empty data directory to fetch the history from other servers"
+    )]
+    ForeignDatabase { path: PathBuf, owner: String, expected: String },
     #[error("database {path} has schema version {version}, but this release supports at most {SCHEMA_VERSION}")]
     NewerSchema { path: PathBuf, version: u32 },
     #[error(

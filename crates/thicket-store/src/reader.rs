@@ -8,6 +8,7 @@ use thicket_core::StorageError;
 
 use crate::DATABASE_FILE_NAME;
 use crate::error::convert_error;
+use crate::integrity::open_connection;
 
 /// Opens one connection for each concurrent reader and reuses it. Readers never wait for the writer.
 #[derive(Clone)]
@@ -34,8 +35,7 @@ impl ReaderPool {
 }
 
 pub(crate) fn open_read_only(path: &Path) -> rusqlite::Result<Connection> {
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(path, flags)?;
+    let connection = open_connection(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     // Each commit invalidates a reader's page cache, so a cache above 256 KiB would rarely be used.
     connection.pragma_update(None, "cache_size", -256)?;
     connection.set_prepared_statement_cache_capacity(64);

@@ -10,9 +10,10 @@ use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage,
 
 use crate::directory::{lock_directory, lock_opening, open_database};
 use crate::error::convert_error;
+use crate::identity::claim_database;
 use crate::rows::{MESSAGE_COLUMNS, compute_checksum, decode_message, encode_delivery, encode_kind, encode_log};
 use crate::timeline::GAP_ROOM;
-use crate::{OpenError, ReaderPool};
+use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity};
 
 /// The node's store: SQLite in WAL mode with an fsync at every commit.
 pub struct SqliteStorage {
@@ -32,7 +33,7 @@ impl SqliteStorage {
     pub fn open(data_directory: &Path) -> Result<Self, OpenError> {
         let _opening_lock = lock_opening(data_directory)?;
         let directory_lock = lock_directory(data_directory)?;
-        let connection = open_database(data_directory)?;
+        let connection = open_database(data_directory, Some(&directory_lock))?;
         let epoch_tag = getrandom::u64().expect("the operating system has a random number generator") as i64;
         Ok(Self {
             connection,
@@ -43,6 +44,20 @@ impl SqliteStorage {
             epoch_tag,
             _directory_lock: directory_lock,
         })
+    }
+
+    /// Records that the database belongs to `identity`, or fails if it belongs to another server.
+    pub fn claim_database(&mut self, identity: &ServerIdentity) -> Result<(), OpenError> {
+        claim_database(&self.connection, &self.data_directory.join(DATABASE_FILE_NAME), identity)
+    }
+
+    /// Discards the open transaction, and checkpoints and truncates the write-ahead log. Dropping the store does the
+    /// latter only if no other connection is open. After an error the committed transactions remain in the log.
+    pub fn close(mut self) -> Result<(), StorageError> {
+        self.roll_back();
+        let is_blocked =
+            self.read(|connection| connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0)))?;
+        if is_blocked { Err(StorageError("another connection blocks the checkpoint".to_owned())) } else { Ok(()) }
     }
 
     pub fn create_reader_pool(&self) -> ReaderPool {

@@ -62,7 +62,7 @@ impl Accounts {
     pub fn open(config: &ServerConfig) -> Result<Self> {
         let roster = Roster::load(&config.roster_file)?;
         Ok(Self {
-            connection: open_shared_connection(&config.data_directory)?,
+            connection: open_shared_connection(&config.data_directory, &roster.get_identity(&config.name)?)?,
             server_name: config.name.clone(),
             roster,
         })

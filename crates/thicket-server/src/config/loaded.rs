@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use thicket_core::ServerId;
-use thicket_store::{DATABASE_FILE_NAME, ReaderPool, list_roster_payloads};
+use thicket_store::{DATABASE_FILE_NAME, ReaderPool, ServerIdentity, list_roster_payloads};
 
 use super::ServerConfig;
 use crate::keys::ServerKey;
@@ -45,8 +44,8 @@ impl LoadedFiles {
         }
     }
 
-    pub fn find_server_id(&self) -> Option<ServerId> {
-        self.base_roster.find_server(&self.config.name)
+    pub fn get_identity(&self) -> Result<ServerIdentity> {
+        self.base_roster.get_identity(&self.config.name)
     }
 
     /// Returns the roster file with the updates in `payloads` applied.

@@ -88,6 +88,9 @@ impl Driver {
         loop {
             let batch = inputs.wait_for_batch(timeout).context("cannot wait for the node's inputs")?;
             if batch.is_none_or(|batch| self.process_batch(batch)) {
+                if let Err(error) = self.node.into_storage().close() {
+                    tracing::error!(%error, "cannot checkpoint the write-ahead log, so the next start recovers it");
+                }
                 return Ok(());
             }
             if self.is_roster_stale {

@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use thicket_core::{DEFAULT_TREE_COUNT, Federation, RoomId, ServerId};
+use thicket_store::ServerIdentity;
 pub use update::{RosterUpdate, format_update_file, parse_update_file};
 
 use crate::files::{read_toml, write_toml};
@@ -101,6 +102,12 @@ impl Roster {
 
     pub fn find_server(&self, name: &str) -> Option<ServerId> {
         self.servers.iter().position(|server| server.name == name).map(|index| ServerId(index as u16))
+    }
+
+    /// Returns what the database of the server `name` records as its owner.
+    pub fn get_identity(&self, name: &str) -> Result<ServerIdentity> {
+        let id = self.find_server(name).with_context(|| format!("name {name:?} is not a server in roster_file"))?;
+        Ok(ServerIdentity { id, name: name.to_owned(), coalition_key: self.coalition_key.map(|key| key.0) })
     }
 
     pub fn find_entry(&self, name: &str) -> Option<&RosterServer> {

@@ -3,7 +3,7 @@
 use thicket_core::{Draft, MessageKind, Priority, RoomId};
 use thicket_server::Server;
 use thicket_store::client::open_shared_connection;
-use thicket_store::{create_backup, restore_backup};
+use thicket_store::{UnsentPolicy, create_backup, restore_backup};
 use tokio::sync::broadcast::error::TryRecvError;
 
 use crate::client::*;
@@ -36,7 +36,7 @@ async fn flag_is_set_if_origin_restarts_before_acknowledgement() {
     wait_for_texts(&relay, &["first"]).await;
     hq.stop().await.unwrap();
     // The snapshot is what a crash before the acknowledgement would leave.
-    restore_backup(&snapshot_path, &data_directory, None).unwrap();
+    restore_backup(&snapshot_path, &data_directory, &deployment.load_identity("hq"), UnsentPolicy::Discard).unwrap();
     wait_until_forwarded(&deployment.start_server("hq").await, &token).await;
 }
 
@@ -49,7 +49,8 @@ async fn flag_is_set_if_origin_restarts_between_acknowledgement_and_write() {
     relay.stop().await.unwrap();
     Client::new(&hq, &token).send_text("operations", "unsent").await;
     hq.stop().await.unwrap();
-    let connection = open_shared_connection(&deployment.load_config("hq").data_directory).unwrap();
+    let connection =
+        open_shared_connection(&deployment.load_config("hq").data_directory, &deployment.load_identity("hq")).unwrap();
     connection.execute("UPDATE sent_messages SET is_forwarded = 0", []).unwrap();
     // More unforwarded messages than one batch of the scan, which sort before the forwarded one.
     let sql = "WITH RECURSIVE sequences (value) AS (SELECT 0 UNION ALL SELECT value + 1 FROM sequences LIMIT 5000)

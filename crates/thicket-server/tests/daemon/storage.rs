@@ -3,6 +3,7 @@
 use thicket_server::Server;
 use thicket_server::config::{RetentionConfig, ServerConfig};
 use thicket_server::testing::InjectedFaults;
+use thicket_store::UnsentPolicy;
 
 use crate::federation::build_chain;
 use crate::support::*;
@@ -67,12 +68,37 @@ async fn restore_is_refused_while_only_replaced_database_has_unsent_message() {
     let [old_path, new_path] = ["old.db", "new.db"].map(|name| deployment.get_path(name));
     let server = deployment.start_server("hq").await;
     thicket_store::create_backup(&config.data_directory, &old_path).unwrap();
-    let origin = send_text(&server, "unsent").await.unwrap().log.origin;
+    send_text(&server, "unsent").await.unwrap();
     server.stop().await.unwrap();
     thicket_store::create_backup(&config.data_directory, &new_path).unwrap();
 
-    let restore = |path, origin| thicket_store::restore_backup(path, &config.data_directory, origin);
-    assert_contains(restore(&old_path, Some(origin)).unwrap_err(), &["has 1 messages", "--discard-unsent"]);
-    assert!(restore(&new_path, Some(origin)).is_ok());
-    assert!(restore(&old_path, None).is_ok());
+    let restore = |path, policy| {
+        thicket_store::restore_backup(path, &config.data_directory, &deployment.load_identity("hq"), policy)
+    };
+    assert_contains(restore(&old_path, UnsentPolicy::Protect).unwrap_err(), &["has 1 messages", "--discard-unsent"]);
+    assert!(restore(&new_path, UnsentPolicy::Protect).is_ok());
+    assert!(restore(&old_path, UnsentPolicy::Discard).is_ok());
+}
+
+#[tokio::test]
+async fn stop_empties_write_ahead_log_while_reader_connection_is_open() {
+    let (deployment, server) = start_single_server(|_| {}).await;
+    send_text(&server, "saved").await.unwrap();
+    wait_for_texts(&server, &["saved"]).await;
+    let _readers = server.get_context().readers.clone();
+    server.stop().await.unwrap();
+    let log_path = deployment.load_config("hq").data_directory.join("thicket.db-wal");
+    assert_eq!(std::fs::metadata(log_path).unwrap().len(), 0);
+    wait_for_texts(&deployment.start_server("hq").await, &["saved"]).await;
+}
+
+#[tokio::test]
+async fn server_refuses_database_of_other_server_or_federation() {
+    let [deployment, other_deployment] = [(); 2].map(|()| Deployment::new(&build_chain("")));
+    deployment.start_server("hq").await.stop().await.unwrap();
+    for mut config in [deployment.load_config("field"), other_deployment.load_config("hq")] {
+        config.data_directory = deployment.load_config("hq").data_directory;
+        assert_contains(Server::start(config).await.err().unwrap(), &["belongs to server \"hq\""]);
+    }
+    deployment.start_server("hq").await;
 }

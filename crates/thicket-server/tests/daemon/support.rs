@@ -32,6 +32,10 @@ impl Deployment {
         deployment
     }
 
+    pub fn load_identity(&self, name: &str) -> thicket_store::ServerIdentity {
+        thicket_server::roster::Roster::load(&self.load_config(name).roster_file).unwrap().get_identity(name).unwrap()
+    }
+
     pub fn get_path(&self, relative_path: &str) -> PathBuf {
         self.0.path().join(relative_path)
     }

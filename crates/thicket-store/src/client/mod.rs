@@ -8,15 +8,17 @@ use std::path::Path;
 
 use rusqlite::Connection;
 
-use crate::directory::{lock_directory, lock_opening, open_database};
-use crate::{DATABASE_FILE_NAME, OpenError};
+use crate::directory::{lock_opening, open_database};
+use crate::identity::claim_database;
+use crate::{DATABASE_FILE_NAME, OpenError, ServerIdentity};
 
 /// Opens a writing connection beside that of a running server, if any. Creates the database if it is absent.
+/// Fails if it belongs to another server than `identity`.
 ///
 /// The server waits for each transaction on this connection, so keep them short.
-pub fn open_shared_connection(data_directory: &Path) -> Result<Connection, OpenError> {
+pub fn open_shared_connection(data_directory: &Path, identity: &ServerIdentity) -> Result<Connection, OpenError> {
     let _opening_lock = lock_opening(data_directory)?;
-    let is_absent = !data_directory.join(DATABASE_FILE_NAME).exists();
-    let _directory_lock = is_absent.then(|| lock_directory(data_directory)).transpose()?;
-    open_database(data_directory)
+    let connection = open_database(data_directory, None)?;
+    claim_database(&connection, &data_directory.join(DATABASE_FILE_NAME), identity)?;
+    Ok(connection)
 }

@@ -7,10 +7,14 @@ use rusqlite::Connection;
 use crate::OpenError;
 
 /// Entry `n` upgrades schema version `n` to `n + 1`. A released entry never changes.
-const MIGRATIONS: [&str; 1] = [concat!(include_str!("transport.sql"), include_str!("client.sql"))];
+const MIGRATIONS: [&str; 2] =
+    [concat!(include_str!("transport.sql"), include_str!("client.sql")), include_str!("owner.sql")];
 
 /// Stored in SQLite's `user_version`.
 pub const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
+
+/// The first version whose pages have checksums. An older database is upgraded by copying it.
+pub(crate) const PAGE_CHECKSUM_VERSION: u32 = 2;
 
 /// Stored in SQLite's `application_id`.
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"THKT");

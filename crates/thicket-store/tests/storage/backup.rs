@@ -3,7 +3,6 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use thicket_store::rusqlite::Connection;
 use thicket_store::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION, create_backup, restore_backup};
 
 use super::failures::{FILE_DAMAGES, create_damaged_directory, flip_payload_bit};
@@ -19,10 +18,16 @@ fn online_backup_restores_committed_state_and_keeps_replaced_database() {
     let expected = read_committed_timeline(&storage);
     commit_messages(&mut storage, 5..8);
     assert!(create_backup(directory.path(), &backup_path).is_err(), "an existing backup must not be overwritten");
-    assert!(matches!(restore_backup(&backup_path, directory.path(), None), Err(OpenError::Locked { .. })));
+    assert!(matches!(
+        restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Discard),
+        Err(OpenError::Locked { .. })
+    ));
     drop(storage);
 
-    let replaced_directory = restore_backup(&backup_path, directory.path(), None).unwrap().replaced_directory.unwrap();
+    let replaced_directory = restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Discard)
+        .unwrap()
+        .replaced_directory
+        .unwrap();
     assert_eq!(read_committed_timeline(&SqliteStorage::open(directory.path()).unwrap()), expected);
     assert_eq!(read_committed_timeline(&SqliteStorage::open(&replaced_directory).unwrap()).len(), 8);
 }
@@ -37,7 +42,12 @@ fn damaged_source_is_neither_backed_up_nor_restored() {
     let (directory, mut storage) = create_storage();
     commit_messages(&mut storage, 0..3);
     drop(storage);
-    let result = restore_backup(&damaged.path().join(DATABASE_FILE_NAME), directory.path(), None);
+    let result = restore_backup(
+        &damaged.path().join(DATABASE_FILE_NAME),
+        directory.path(),
+        &create_identity(),
+        UnsentPolicy::Discard,
+    );
     assert!(matches!(result, Err(OpenError::Damaged { .. })));
     assert_eq!(read_committed_timeline(&SqliteStorage::open(directory.path()).unwrap()).len(), 3);
 }
@@ -62,16 +72,22 @@ fn restore_counts_newer_own_messages_except_lineage() {
     }
     storage.commit().unwrap();
     drop(storage);
-    let result = restore_backup(&backup_path, directory.path(), Some(LOG.origin));
+    let result = restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Protect);
     assert!(matches!(result, Err(OpenError::UnsentMessages { count: 3, .. })), "{result:?}");
-    restore_backup(&backup_path, directory.path(), Some(ServerId(4))).unwrap();
+    restore_backup(
+        &backup_path,
+        directory.path(),
+        &ServerIdentity { id: ServerId(4), ..create_identity() },
+        UnsentPolicy::Protect,
+    )
+    .unwrap();
 }
 
 #[test]
 fn missing_empty_or_damaged_database_is_replaced_despite_protected_origin() {
     let (_backup_directory, backup_path) = create_directory_with_backup();
     for directory in FILE_DAMAGES.map(create_damaged_directory).into_iter().chain([tempfile::tempdir().unwrap()]) {
-        restore_backup(&backup_path, directory.path(), Some(LOG.origin)).unwrap();
+        restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Protect).unwrap();
         assert_eq!(read_committed_timeline(&SqliteStorage::open(directory.path()).unwrap()).len(), 5);
     }
 }
@@ -81,26 +97,29 @@ fn restore_keeps_write_ahead_log_of_empty_database() {
     let (_backup_directory, backup_path) = create_directory_with_backup();
     let directory = create_damaged_directory(Vec::clear);
     fs::write(directory.path().join("thicket.db-wal"), "frames").unwrap();
-    let summary = restore_backup(&backup_path, directory.path(), Some(LOG.origin)).unwrap();
+    let summary = restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Protect).unwrap();
     assert_eq!(fs::read_to_string(summary.replaced_directory.unwrap().join("thicket.db-wal")).unwrap(), "frames");
 }
 
-/// Asserts that after `make_unreadable` of the database's path, a restore succeeds only without a protected origin.
+/// Asserts that after `make_unreadable` of the database's path, a restore succeeds only with `UnsentPolicy::Discard`.
 fn assert_restore_is_refused(make_unreadable: impl FnOnce(&Path), expected_cause: &str) {
     let (directory, backup_path) = create_directory_with_backup();
     let path = directory.path().join(DATABASE_FILE_NAME);
     make_unreadable(&path);
     let expected_bytes = fs::read(&path).unwrap();
-    let error = restore_backup(&backup_path, directory.path(), Some(LOG.origin)).unwrap_err().to_string();
+    let error = restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Protect)
+        .unwrap_err()
+        .to_string();
     assert!(error.contains(expected_cause) && error.contains("--discard-unsent"), "{error}");
     assert!(fs::read(&path).unwrap() == expected_bytes, "the database was modified");
-    restore_backup(&backup_path, directory.path(), None).unwrap();
+    restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Discard).unwrap();
 }
 
 #[test]
 fn restore_refuses_database_with_newer_schema() {
-    let raise_version =
-        |path: &Path| Connection::open(path).unwrap().pragma_update(None, "user_version", SCHEMA_VERSION + 1).unwrap();
+    let raise_version = |path: &Path| {
+        open_writer(path.parent().unwrap()).pragma_update(None, "user_version", SCHEMA_VERSION + 1).unwrap()
+    };
     assert_restore_is_refused(raise_version, "has schema version");
 }
 

@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use thicket_store::rusqlite::Connection;
 use thicket_store::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION};
 
 use super::*;
@@ -64,6 +63,16 @@ fn write_ahead_log_survives_missing_or_empty_database() {
 fn flipped_payload_bit_is_an_error() {
     let directory = create_damaged_directory(|bytes| flip_payload_bit(bytes));
     let error = SqliteStorage::open(directory.path()).unwrap().read_messages(LOG, 0..100, 100).unwrap_err();
+    assert!(error.0.contains("malformed"), "{error}");
+}
+
+#[test]
+fn changed_payload_in_valid_page_is_an_error() {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..100);
+    let sql = "UPDATE messages SET payload = CAST('qayload 42' AS BLOB) WHERE sequence = 42";
+    open_writer(directory.path()).execute(sql, []).unwrap();
+    let error = storage.read_messages(LOG, 0..100, 100).unwrap_err();
     assert!(error.0.contains("3-9f3a01c2-42 does not match its checksum"), "{error}");
 }
 
@@ -71,7 +80,7 @@ fn flipped_payload_bit_is_an_error() {
 fn newer_schema_is_refused() {
     let (directory, storage) = create_storage();
     drop(storage);
-    let connection = Connection::open(directory.path().join(DATABASE_FILE_NAME)).unwrap();
+    let connection = open_writer(directory.path());
     connection.pragma_update(None, "user_version", SCHEMA_VERSION + 1).unwrap();
     assert!(matches!(SqliteStorage::open(directory.path()), Err(OpenError::NewerSchema { .. })));
 }
@@ -107,7 +116,7 @@ fn server_and_command_can_create_database_at_same_time() {
     for _ in 0..10 {
         let directory = tempfile::tempdir().unwrap();
         std::thread::scope(|scope| {
-            let command = scope.spawn(|| thicket_store::client::open_shared_connection(directory.path()).map(drop));
+            let command = scope.spawn(|| open_shared_connection(directory.path(), &create_identity()).map(drop));
             let _storage = SqliteStorage::open(directory.path()).unwrap();
             command.join().unwrap().unwrap();
         });

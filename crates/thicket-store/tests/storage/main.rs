@@ -3,13 +3,18 @@
 mod backup;
 mod conformance;
 mod failures;
+mod identity;
+mod integrity;
 mod timeline;
+mod upgrade;
 
 use std::sync::Arc;
 
 use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId, Storage};
-use thicket_store::SqliteStorage;
+use thicket_store::client::open_shared_connection;
+use thicket_store::rusqlite::Connection;
 use thicket_store::timeline::{TimelineQuery, TimelineRow, read_rows};
+use thicket_store::{ServerIdentity, SqliteStorage, UnsentPolicy};
 
 const LOG: LogId = LogId { origin: ServerId(3), incarnation: 0x9f3a_01c2 };
 
@@ -44,4 +49,12 @@ fn create_storage() -> (tempfile::TempDir, SqliteStorage) {
     let directory = tempfile::tempdir().unwrap();
     let storage = SqliteStorage::open(directory.path()).unwrap();
     (directory, storage)
+}
+
+fn create_identity() -> ServerIdentity {
+    ServerIdentity { id: LOG.origin, name: "north".to_owned(), coalition_key: Some([7; 32]) }
+}
+
+fn open_writer(data_directory: &std::path::Path) -> Connection {
+    open_shared_connection(data_directory, &create_identity()).unwrap()
 }

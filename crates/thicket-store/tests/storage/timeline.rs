@@ -43,7 +43,7 @@ fn cursor_survives_restart_but_not_loss_of_its_row() {
     };
 
     assert_validity(SqliteStorage::open(directory.path()).unwrap(), [true, true, true]);
-    restore_backup(&backup_path, directory.path(), None).unwrap();
+    restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Discard).unwrap();
     assert_validity(SqliteStorage::open(directory.path()).unwrap(), [true, true, false]);
     assert_validity(create_storage().1, [true, false, false]);
 }

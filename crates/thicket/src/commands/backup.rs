@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use thicket_server::config::LoadedFiles;
+use thicket_server::roster::Roster;
+use thicket_store::UnsentPolicy;
 
 use super::operator_client::ConfigArgument;
 use crate::output::print_line;
@@ -36,8 +37,10 @@ pub struct RestoreArguments {
 impl RestoreArguments {
     pub fn restore_backup(self) -> Result<()> {
         let config = self.source.config.load_config()?;
-        let origin = if self.discard_unsent { None } else { LoadedFiles::load(config.clone())?.find_server_id() };
-        let summary = thicket_store::restore_backup(&self.source.backup_file, &config.data_directory, origin)?;
+        let identity = Roster::load(&config.roster_file)?.get_identity(&config.name)?;
+        let policy = if self.discard_unsent { UnsentPolicy::Discard } else { UnsentPolicy::Protect };
+        let summary =
+            thicket_store::restore_backup(&self.source.backup_file, &config.data_directory, &identity, policy)?;
         print_line!("restored {} messages; the server fetches newer ones when it starts", summary.message_count)?;
         if let Some(directory) = summary.replaced_directory {
             print_line!("the previous database is in {}", directory.display())?;

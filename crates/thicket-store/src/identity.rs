@@ -1,0 +1,65 @@
+//! Which server a database belongs to. Its accounts and its positions in the logs are wrong for any other.
+
+use std::fmt;
+use std::path::Path;
+
+use rusqlite::{Connection, OptionalExtension, params};
+use thicket_core::ServerId;
+
+use crate::OpenError;
+
+/// What identifies a server across key rotations and roster updates.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ServerIdentity {
+    pub id: ServerId,
+    pub name: String,
+    /// Identifies the federation, if its roster has this key.
+    pub coalition_key: Option<[u8; 32]>,
+}
+
+impl ServerIdentity {
+    fn is_same_server(&self, other: &Self) -> bool {
+        let keys = self.coalition_key.zip(other.coalition_key);
+        self.id == other.id && keys.map_or(self.name == other.name, |(key, other_key)| key == other_key)
+    }
+}
+
+impl fmt::Display for ServerIdentity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "server {:?} (ID {}", self.name, self.id.0)?;
+        if let Some(key) = &self.coalition_key {
+            write!(formatter, ", coalition_key {:08x}...", u32::from_be_bytes(key.as_chunks().0[0]))?;
+        }
+        write!(formatter, ")")
+    }
+}
+
+/// Records `identity` as the owner of a database that has none, and fails if it has another. Errors name `path`.
+pub(crate) fn claim_database(connection: &Connection, path: &Path, identity: &ServerIdentity) -> Result<(), OpenError> {
+    let convert_error = |cause| OpenError::from_sqlite(path, cause);
+    let build_error =
+        |owner| OpenError::ForeignDatabase { path: path.to_owned(), owner, expected: identity.to_string() };
+    match find_owner(connection).map_err(convert_error)? {
+        Some(owner) if !owner.is_same_server(identity) => return Err(build_error(owner.to_string())),
+        Some(owner) if owner.coalition_key.is_some() || owner == *identity => return Ok(()),
+        // The roster has gained a coalition key.
+        Some(_) => {}
+        None => {
+            if let Some(origin) = find_sender(connection).map_err(convert_error)?.filter(|&id| id != identity.id) {
+                return Err(build_error(format!("the server with ID {}", origin.0)));
+            }
+        }
+    }
+    let parameters = params![identity.id.0, identity.name, identity.coalition_key];
+    connection.execute("REPLACE INTO owner VALUES (0, ?, ?, ?)", parameters).map(drop).map_err(convert_error)
+}
+
+fn find_owner(connection: &Connection) -> rusqlite::Result<Option<ServerIdentity>> {
+    let row = connection.query_row("SELECT server, name, coalition_key FROM owner", [], |row| row.try_into());
+    row.map(|(id, name, coalition_key)| ServerIdentity { id: ServerId(id), name, coalition_key }).optional()
+}
+
+/// Returns the origin of a message that a local client sent. Schema version 1 has no other record of its server.
+fn find_sender(connection: &Connection) -> rusqlite::Result<Option<ServerId>> {
+    connection.query_row("SELECT log >> 32 FROM sent_messages", [], |row| row.get(0).map(ServerId)).optional()
+}

@@ -1,0 +1,8 @@
+//! Detects damage that SQLite itself accepts: changed bytes in a page, and invalid frames in the write-ahead log.
+
+mod page;
+mod vfs;
+mod wal;
+
+pub(crate) use vfs::{open_connection, reserve_page_trailer};
+pub(crate) use wal::check_write_ahead_log;

@@ -1,0 +1,220 @@
+//! A SQLite VFS over the default one. It writes a checksum with each page of a database or of its write-ahead log, and
+//! fails the read of a page that does not match its checksum with `SQLITE_CORRUPT`.
+//!
+//! Every `unsafe` function here requires the arguments that SQLite passes to the VFS method that it implements.
+
+use std::ffi::{CStr, c_int, c_void};
+use std::path::Path;
+use std::sync::LazyLock;
+use std::{ptr, slice};
+
+use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
+use rusqlite::{Connection, OpenFlags};
+
+use super::page::{PAGE_BYTES, Page, TRAILER_BYTES, has_valid_checksum, write_checksum};
+
+const VFS_NAME: &CStr = c"thicket-checksum";
+const DATABASE_HEADER_BYTES: usize = 100;
+/// The offsets of two fields of the database header.
+const RESERVED_BYTES_OFFSET: usize = 20;
+const USER_VERSION_OFFSET: usize = 60;
+
+/// Opens the existing file `path` through this VFS. `access` is `SQLITE_OPEN_READ_ONLY` or `SQLITE_OPEN_READ_WRITE`.
+pub fn open_connection(path: &Path, access: OpenFlags) -> rusqlite::Result<Connection> {
+    static REGISTRATION_CODE: LazyLock<c_int> = LazyLock::new(register_vfs);
+    check_code(*REGISTRATION_CODE)?;
+    Connection::open_with_flags_and_vfs(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX, VFS_NAME)
+}
+
+/// Sets the page layout of the database that `connection` creates next, by its first write or by `VACUUM INTO`.
+pub fn reserve_page_trailer(connection: &Connection) -> rusqlite::Result<()> {
+    connection.pragma_update(None, "page_size", PAGE_BYTES as u32)?;
+    let mut byte_count = TRAILER_BYTES as c_int;
+    let argument = (&raw mut byte_count).cast();
+    // SAFETY: The connection is open, and this operation takes a pointer to an int.
+    check_code(unsafe {
+        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), ffi::SQLITE_FCNTL_RESERVE_BYTES, argument)
+    })
+}
+
+fn check_code(code: c_int) -> rusqlite::Result<()> {
+    if code == ffi::SQLITE_OK { Ok(()) } else { Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)) }
+}
+
+#[repr(C)]
+struct ChecksumVfs {
+    /// A copy of `inner`, with another `xOpen`.
+    base: sqlite3_vfs,
+    inner: *mut sqlite3_vfs,
+}
+
+/// The default VFS's file object follows this in the same allocation.
+#[repr(C, align(8))]
+struct ChecksumFile {
+    base: sqlite3_file,
+    kind: FileKind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum FileKind {
+    Database,
+    WriteAheadLog,
+    /// A temporary file, a rollback journal, or a database of schema version 1 or its log.
+    Unchecked,
+}
+
+fn register_vfs() -> c_int {
+    // SAFETY: The default VFS is static, and the new one is never freed.
+    unsafe {
+        let inner = ffi::sqlite3_vfs_find(ptr::null());
+        if inner.is_null() {
+            return ffi::SQLITE_ERROR;
+        }
+        let base = sqlite3_vfs {
+            szOsFile: size_of::<ChecksumFile>() as c_int + (*inner).szOsFile,
+            pNext: ptr::null_mut(),
+            zName: VFS_NAME.as_ptr(),
+            xOpen: Some(open_file),
+            ..*inner
+        };
+        ffi::sqlite3_vfs_register(Box::into_raw(Box::new(ChecksumVfs { base, inner })).cast(), 0)
+    }
+}
+
+fn get_inner_file(file: *mut sqlite3_file) -> *mut sqlite3_file {
+    file.wrapping_byte_add(size_of::<ChecksumFile>())
+}
+
+unsafe fn get_kind(file: *mut sqlite3_file) -> FileKind {
+    unsafe { (*file.cast::<ChecksumFile>()).kind }
+}
+
+/// Calls `$method` of the default VFS's file within `$file`.
+macro_rules! call_inner {
+    ($file:expr, $method:ident $(, $argument:expr)*) => {{
+        let inner = get_inner_file($file);
+        (*(*inner).pMethods).$method.expect("the default VFS has every method of version 2")(inner $(, $argument)*)
+    }};
+}
+
+/// Expands to an implementation of `$method` that only calls the default VFS.
+macro_rules! delegate_method {
+    ($method:ident($($name:ident: $type:ty),*) $(-> $result:ty)?) => {{
+        unsafe extern "C" fn call_method(file: *mut sqlite3_file $(, $name: $type)*) $(-> $result)? {
+            unsafe { call_inner!(file, $method $(, $name)*) }
+        }
+        Some(call_method)
+    }};
+}
+
+/// Version 2 has no memory-mapped reads, which would bypass `read_file`.
+static FILE_METHODS: sqlite3_io_methods = sqlite3_io_methods {
+    iVersion: 2,
+    xRead: Some(read_file),
+    xWrite: Some(write_file),
+    xDeviceCharacteristics: Some(get_device_characteristics),
+    xClose: delegate_method!(xClose() -> c_int),
+    xTruncate: delegate_method!(xTruncate(size: i64) -> c_int),
+    xSync: delegate_method!(xSync(flags: c_int) -> c_int),
+    xFileSize: delegate_method!(xFileSize(size: *mut i64) -> c_int),
+    xLock: delegate_method!(xLock(level: c_int) -> c_int),
+    xUnlock: delegate_method!(xUnlock(level: c_int) -> c_int),
+    xCheckReservedLock: delegate_method!(xCheckReservedLock(result: *mut c_int) -> c_int),
+    xFileControl: delegate_method!(xFileControl(operation: c_int, argument: *mut c_void) -> c_int),
+    xSectorSize: delegate_method!(xSectorSize() -> c_int),
+    xShmMap: delegate_method!(xShmMap(index: c_int, size: c_int, extend: c_int, result: *mut *mut c_void) -> c_int),
+    xShmLock: delegate_method!(xShmLock(offset: c_int, count: c_int, flags: c_int) -> c_int),
+    xShmBarrier: delegate_method!(xShmBarrier()),
+    xShmUnmap: delegate_method!(xShmUnmap(delete: c_int) -> c_int),
+    xFetch: None,
+    xUnfetch: None,
+};
+
+unsafe extern "C" fn open_file(
+    vfs: *mut sqlite3_vfs,
+    name: ffi::sqlite3_filename,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    output_flags: *mut c_int,
+) -> c_int {
+    unsafe {
+        let inner_vfs = (*vfs.cast::<ChecksumVfs>()).inner;
+        let open_inner = (*inner_vfs).xOpen.expect("every VFS has xOpen");
+        // SQLite does not close a file without methods.
+        (*file).pMethods = ptr::null();
+        let code = open_inner(inner_vfs, name, get_inner_file(file), flags, output_flags);
+        if code != ffi::SQLITE_OK {
+            return code;
+        }
+        let mut kind = FileKind::Unchecked;
+        if flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
+            let mut header = [0u8; DATABASE_HEADER_BYTES];
+            let code = call_inner!(file, xRead, header.as_mut_ptr().cast(), header.len() as c_int, 0);
+            if !is_buffer_filled(code) {
+                call_inner!(file, xClose);
+                return code;
+            }
+            if !is_version_1(&header) {
+                kind = FileKind::Database;
+            }
+        } else if flags & ffi::SQLITE_OPEN_WAL != 0
+            && get_kind(ffi::sqlite3_database_file_object(name)) == FileKind::Database
+        {
+            kind = FileKind::WriteAheadLog;
+        }
+        file.cast::<ChecksumFile>().write(ChecksumFile { base: sqlite3_file { pMethods: &FILE_METHODS }, kind });
+        ffi::SQLITE_OK
+    }
+}
+
+/// Tests two fields, so that damage to one cannot disable the checksums.
+fn is_version_1(header: &[u8; DATABASE_HEADER_BYTES]) -> bool {
+    header[RESERVED_BYTES_OFFSET] == 0 && header[USER_VERSION_OFFSET..].starts_with(&1u32.to_be_bytes())
+}
+
+/// A short read fills the rest of its buffer with zeros.
+fn is_buffer_filled(read_code: c_int) -> bool {
+    matches!(read_code, ffi::SQLITE_OK | ffi::SQLITE_IOERR_SHORT_READ)
+}
+
+unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
+    unsafe {
+        let code = call_inner!(file, xRead, buffer, length, offset);
+        let length = length as usize;
+        let is_page = match get_kind(file) {
+            // A damaged header may give any page size.
+            FileKind::Database => length > DATABASE_HEADER_BYTES,
+            // Other reads are of headers, or of whole frames for the log's own checksums.
+            FileKind::WriteAheadLog => length == PAGE_BYTES,
+            FileKind::Unchecked => false,
+        };
+        if is_page && is_buffer_filled(code) && !has_valid_checksum(slice::from_raw_parts(buffer.cast(), length)) {
+            return ffi::SQLITE_CORRUPT;
+        }
+        code
+    }
+}
+
+unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, length: c_int, offset: i64) -> c_int {
+    unsafe {
+        match (get_kind(file), Page::try_from(slice::from_raw_parts(buffer.cast::<u8>(), length as usize))) {
+            (FileKind::Unchecked, _) | (FileKind::WriteAheadLog, Err(_)) => {
+                call_inner!(file, xWrite, buffer, length, offset)
+            }
+            (FileKind::Database, Err(_)) => ffi::SQLITE_IOERR_WRITE,
+            // Without `reserve_page_trailer`, the checksum would overwrite content.
+            (FileKind::Database, Ok(page)) if offset == 0 && page[RESERVED_BYTES_OFFSET] != TRAILER_BYTES as u8 => {
+                ffi::SQLITE_IOERR_WRITE
+            }
+            (_, Ok(mut page)) => {
+                write_checksum(&mut page);
+                call_inner!(file, xWrite, page.as_ptr().cast(), length, offset)
+            }
+        }
+    }
+}
+
+/// Makes SQLite read overflow pages whole. The default `SQLITE_IOCAP_POWERSAFE_OVERWRITE` makes it write pages whole.
+unsafe extern "C" fn get_device_characteristics(file: *mut sqlite3_file) -> c_int {
+    unsafe { call_inner!(file, xDeviceCharacteristics) & !ffi::SQLITE_IOCAP_SUBPAGE_READ }
+}
