@@ -87,6 +87,55 @@ pub fn run_hostile_peer(mut script: &[u8]) {
     network.advance_time(60);
 }
 
+/// Restarts a node of a running network on stored state that `edits` has changed. Each edit is 4 bytes: the index of an
+/// entry, and the arguments of [`edit_bytes`]. Returns whether the node accepted the state.
+pub fn run_on_edited_state(edits: &[u8]) -> bool {
+    let mut network = Network::new(1 + edits.len() % 2);
+    network.nodes[1].join_room(network.now, RoomId::from_creator(ServerId(0), 0));
+    network.nodes[1].retire_server(ServerId(7));
+    for node in 0..NODE_COUNT {
+        network.restart_node(node);
+        network.exchange_messages(90);
+    }
+    let mut storage = network.nodes.remove(1).into_storage();
+    for &[entry_index, code, offset, operand] in edits.as_chunks().0 {
+        let mut entries = storage.load_state().unwrap();
+        let (mut key, mut value) = entries.swap_remove(usize::from(entry_index) % entries.len());
+        edit_bytes(if code < 224 { &mut value } else { &mut key }, code, offset, operand);
+        storage.put_state(&key, &value).unwrap();
+    }
+    storage.commit().unwrap();
+    network.start_node(1, storage);
+    if network.nodes[1].get_status(network.now).storage_error.is_some() {
+        return false;
+    }
+    // This exceeds the timeout after which an origin declares its missing messages lost.
+    network.exchange_messages(1500);
+    network.nodes[1].list_held_messages(100);
+    // No node may have derived state that it then rejects.
+    (0..NODE_COUNT).for_each(|node| network.restart_node(node));
+    network.exchange_messages(90);
+    true
+}
+
+/// Applies the operation `code` to one of the variable-length integers of which `bytes` consists.
+fn edit_bytes(bytes: &mut Vec<u8>, code: u8, offset: u8, operand: u8) {
+    let mut fields: Vec<_> = bytes.split_inclusive(|&byte| byte < 0x80).map(Vec::from).collect();
+    fields.push(Vec::new());
+    let index = usize::from(offset) % fields.len();
+    let encode_integer = |value: u64| postcard::to_extend(&value, Vec::new()).unwrap();
+    match code % 8 {
+        0..3 => fields[index] = vec![operand % 8],
+        3 => fields[index] = encode_integer(u64::from(u32::MAX) - u64::from(operand % 4)),
+        4 => fields[index] = encode_integer(1 << (operand % 64)),
+        5 => fields[index] = vec![operand],
+        // This turns an empty list of ranges into a list of one.
+        6 => fields[index] = vec![1, operand % 8, operand / 32],
+        _ => fields.truncate(index),
+    }
+    *bytes = fields.concat();
+}
+
 /// A change to the plaintext of a frame.
 enum Edit {
     FlipBit(usize),
@@ -157,6 +206,16 @@ impl Network {
         self.start_node(node, storage);
     }
 
+    fn exchange_messages(&mut self, seconds: u64) {
+        for node in &mut self.nodes {
+            let (room, payload) = (RoomId::from_configured_index(0), vec![1; 10].into());
+            let draft =
+                Draft { room, kind: MessageKind::Text, priority: Priority::Normal, user: "amina".into(), payload };
+            _ = node.send_message(self.now, draft);
+        }
+        self.advance_time(seconds);
+    }
+
     fn get_link(&mut self, node: usize, link: LinkId) -> &mut Link {
         &mut self.nodes[node].engine.as_mut().ok().expect("the storage never fails").links[link]
     }
@@ -216,7 +275,17 @@ mod tests {
         vec(prop_oneof![6 => any::<u8>(), 1 => 0..16u8, 1 => Just(0)], 0..max_length)
     }
 
+    #[test]
+    fn unedited_state_is_accepted() {
+        assert!(super::run_on_edited_state(&[]));
+    }
+
     proptest! {
+        #[test]
+        fn edited_state_causes_no_panic_or_busy_loop(inputs in vec(vec(any::<u8>(), 4..14), 8)) {
+            inputs.iter().for_each(|edits| _ = super::run_on_edited_state(edits));
+        }
+
         #[test]
         fn decoded_values_survive_round_trip(inputs in vec(generate_bytes(64), 50)) {
             inputs.iter().for_each(|input| super::check_wire_round_trips(input));

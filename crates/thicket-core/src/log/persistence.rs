@@ -1,5 +1,6 @@
 //! Saves and loads the state of the logs and the server's run-time rooms.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use super::membership_recovery::MembershipRecovery;
 use super::{LogState, Logs};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
-use crate::range_set::RangeSet;
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::{StorageError, Store};
 use crate::time::Instant;
 
@@ -34,8 +35,19 @@ fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
     });
 }
 
-fn describe_error(error: postcard::Error) -> StorageError {
+fn describe_error(error: impl Display) -> StorageError {
     StorageError(format!("the stored protocol state is damaged: {error}"))
+}
+
+/// Decodes the state of log `id`, and checks the bounds on which the arithmetic with its sequence numbers relies.
+fn decode_log_state(id: LogId, bytes: &[u8]) -> Result<LogState, StorageError> {
+    let state: LogState = postcard::from_bytes(bytes).map_err(describe_error)?;
+    let ends = [state.shown_end, state.expired_end, state.ordered_end, state.forwarded_end, state.backfill.end];
+    let mut ends = ends.into_iter().chain(state.declared_end).chain(state.gaps.iter().map(|gap| gap.end));
+    if state.known_end == OPEN_END || ends.any(|end| end > state.known_end) {
+        return Err(describe_error(format!("{id:?} has a sequence number out of range in {state:?}")));
+    }
+    Ok(state)
 }
 
 impl Logs {
@@ -81,8 +93,11 @@ impl Logs {
                     logs.retirement.servers = postcard::from_bytes(&value).map_err(describe_error)?
                 }
                 StateKey::HasDirectoryRecords => logs.has_directory_records = true,
-                StateKey::Log(id) => logs.restore_log(id, postcard::from_bytes(&value).map_err(describe_error)?),
+                StateKey::Log(id) => logs.restore_log(id, decode_log_state(id, &value)?),
             }
+        }
+        if let Some(room) = logs.joined_rooms.iter().find(|room| !room.is_created()) {
+            return Err(describe_error(format!("joined room {} was not created at run time", room.0)));
         }
         put_value(store, &StateKey::Version, &STATE_VERSION);
         logs.rebuild_own_rooms();

@@ -59,7 +59,18 @@ fn merge_rejects_final_status_with_unknown_link() {
     }
 }
 
+#[test]
+fn unedited_databases_are_readable() {
+    assert_eq!((read_edited_rows(&[]), read_edited_file(&[])), (true, true));
+}
+
 proptest! {
+    #[test]
+    fn edited_database_causes_no_panic(edits in vec(any::<u8>(), 4..40)) {
+        read_edited_rows(&edits);
+        read_edited_file(&edits[..edits.len().min(8)]);
+    }
+
     #[test]
     fn tunnel_accepts_any_datagram(input in vec(prop_oneof![8 => Just(0), 1 => any::<u8>()], 0..20)) {
         // The run ID and the only link's index are 0.

@@ -1,6 +1,7 @@
 //! Passes arbitrary bytes to each parser outside the wire format. The `cargo fuzz` targets include this module too.
 
 mod client_api;
+mod database;
 mod emulator;
 
 use std::fs;
@@ -8,6 +9,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 pub use client_api::ApiTarget;
+pub use database::{read_edited_file, read_edited_rows};
 pub use emulator::{apply_link_command, send_tunnel_datagram};
 use thicket_codec::{MAX_TEXT_BYTES, Model};
 use thicket_core::directory::Directory;
