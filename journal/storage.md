@@ -49,6 +49,63 @@ the process that wrote its row. It stays valid exactly as long as that row does.
 - A full integrity check at each start (not built) reads 1.2 GB. It runs in backup and restore instead, so damage to
   old rows is found when they are read or backed up.
 
+## Page checksums
+
+The audit changed "100 litres" to "900 litres" in a cached body, and flipped bits in an index, without an error. A
+checksum for each row (not built) cannot cover an index. SQLite's `cksumvfs` extension is not in the bundled source, so
+`integrity/vfs.rs` is a VFS of our own, with a CRC-32 in 12 reserved bytes of each page.
+
+The hard part is the write-ahead log, since SQLite computes a frame's checksum before the VFS sees the page.
+
+| Option | Result |
+|---|---|
+| Add the CRC at the checkpoint (not built) | Reads from the log are unverified, and a damaged frame gets a valid CRC. A checkpoint by the `sqlite3` shell writes pages with stale CRCs |
+| Add it in the log, and remove it at each read (not built) | Any other SQLite program sees invalid frames, and discards the log |
+| Add it in the log, with two words that cancel it in the frame's linear checksum | Chosen. It costs 8 more bytes a page |
+
+The CRC omits the page number, because SQLite writes a frame's page before the header that names it. The messages' own
+CRC stays: it is the only check of a version 1 backup's text, and also detects an intact but outdated overflow page.
+
+Wrong guess: that `VACUUM INTO` reads every page. The test that flips bits in each page found one that it skips, so
+`integrity_check` runs on the source instead of the copy.
+
+The store alone, release build, 500,000 messages of 300 origins, old and new alternately on four cores shared with builds:
+
+| | Without checksums | With checksums |
+|---|---|---|
+| Size, MB | 59.0 | 59.6 |
+| Bulk insert, s | 7.0, 8.0, 6.6 | 14.7, 7.3, 7.0 |
+| Median commit of one message, µs | 343, 313, 269 | 259, 231, 294 |
+| Backup, s; the second includes the full integrity check | 1.57, 0.74, 0.72 | 1.93, 1.26, 1.46 |
+
+The noise exceeds any difference in the write times. With 10 million messages and 1.2 GB, the upgrade took 55 s in one
+run, and opening the store afterwards took 0.9, 0.7 and 4.7 ms.
+
+## The write-ahead log
+
+SQLite checkpoints when its last connection closes, but a read-only one cannot, so the driver checkpoints explicitly.
+
+After a crash, a valid commit frame after an invalid frame does not prove damage: power loss can keep the last sector of
+a transaction and lose an earlier one. A valid frame *after* that commit frame does, since it was written after the
+fsync. The scan itself syncs the log, because recovery also accepts a transaction that was killed before its fsync. The
+tests tear commits and checkpoints by sector; no real power cut was tried. Damage to the last transaction remains
+undetected. A commit counter in a second file (not built) would detect it, at a second fsync for each commit. The frame
+count in `thicket.db-shm` (not built) is free but does not survive power loss, and closing a second descriptor of that
+file releases the process's POSIX locks.
+
+## The database's owner
+
+A server's public key changes at a rotation, and its name repeats across federations. Its ID and the coalition key never
+change, so the `owner` table records those. Version 1 has no such record, but `sent_messages` holds only the server's
+own logs.
+
+## Stored state as input
+
+`run_on_edited_state` edits the integers of a running node's stored state and restarts it among its peers. All of its
+first 40 runs panicked, at three sites, on state that decoded: `shown_end` above `known_end`, or a joined room that was
+not created at run time. `Logs::load` now checks these bounds. Edited rows and edited version 1 files caused no panic in
+the store's queries.
+
 ## Full disk
 
 `RLIMIT_FSIZE` (not built) would also break the trace and the log, and a small file system needs root. The injected
