@@ -40,8 +40,11 @@ pub struct Attachment {
     pub(super) majority_loss_count: u32,
     /// The time of a live message, and the number of voluntary moves between it and the next one.
     idle_moves: (Option<Instant>, u32),
-    /// The links whose `Verify` is unanswered.
+    /// The links whose `Verify` is unanswered, oldest first.
     verifying_peers: LinkList,
+    /// How many of those asked before this node last sent a `Verify` toward the root. Its `Confirm` may have passed the
+    /// ancestors before they knew of the others' moves, so the others wait for the next one.
+    covered_count: usize,
     /// When this node sent an unanswered `Verify` on a link, and when a link answered with a `Confirm`.
     verifications: SmallVec<[(LinkId, Instant); 2]>,
     confirmations: SmallVec<[(LinkId, Instant); 2]>,
@@ -255,7 +258,8 @@ impl Forest {
             if let Some(old_parent) = tree.parent.filter(|_| tree.attachment.new_confirmations.contains(&link)) {
                 tree.attachment.record_verify(old_parent);
             }
-            (tree.parent, tree.previous_parent) = (Some(link), None);
+            tree.attachment.covered_count = tree.attachment.verifying_peers.len();
+            (tree.parent, tree.previous_parent, tree.planned_parent) = (Some(link), None, None);
             self.inherit_root(now, index);
         }
         true
@@ -266,13 +270,19 @@ impl Forest {
         let attachment = &mut tree.attachment;
         let new_confirmations = std::mem::take(&mut attachment.new_confirmations);
         let upstream = tree.planned_parent.map(|(link, _)| link).or(tree.parent);
+        if is_root {
+            attachment.covered_count = attachment.verifying_peers.len();
+        }
         if is_root || upstream.is_some_and(|link| new_confirmations.contains(&link)) {
-            for link in attachment.verifying_peers.drain(..).filter(|link| self.neighbors.contains_key(link)) {
+            let covered = attachment.verifying_peers.drain(..std::mem::take(&mut attachment.covered_count));
+            for link in covered.filter(|link| self.neighbors.contains_key(link)) {
                 links.enqueue_record(link, Record::Tree(index, TreeRecord::Confirm));
             }
-        } else if let Some(link) = upstream.filter(|&link| !attachment.awaits_confirm(link))
+        }
+        if let Some(link) = upstream.filter(|&link| !attachment.awaits_confirm(link))
             && (tree.planned_parent.is_some() || !attachment.verifying_peers.is_empty())
         {
+            attachment.covered_count = attachment.verifying_peers.len();
             attachment.verifications.push((link, now));
             links.enqueue_record(link, Record::Tree(index, TreeRecord::Verify));
         }
