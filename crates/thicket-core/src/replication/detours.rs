@@ -83,9 +83,6 @@ impl Replicator {
         for (link, Arrival { log, sequence, .. }) in self.detours.withheld.extract_if(.., is_expired) {
             let channel = self.channels.find_or_add(context, link, log);
             channel.in_flight.remove(sequence..sequence + 1);
-            if let Some(search) = channel.search.as_mut().filter(|search| !search.peer_seeks.contains(sequence)) {
-                search.peer_fetches.remove(sequence..sequence + 1);
-            }
             // A peer that has found another supplier may return before that one has reached the message.
             let is_fetched = channel.search.as_ref().is_some_and(|search| search.peer_fetches.contains(sequence));
             if !is_fetched && !channel.lanes[0].pending.contains(sequence) {

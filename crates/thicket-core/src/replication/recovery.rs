@@ -5,7 +5,7 @@
 //! each message then moves toward the top by `Fetch`, from one holder at a time. From there it spreads as usual.
 
 use super::Replicator;
-use super::channel::Search;
+use super::channel::{Channel, Search};
 use super::compression::FlowTarget;
 use super::send_queues::{LaneKey, ScanKind};
 use super::supply::Answer;
@@ -34,6 +34,18 @@ pub struct LogSearch {
     missing: RangeSet,
 }
 
+/// Replaces this node's `Seek` on `channel`, which withdraws its fetches outside `sequences`.
+fn send_seek(context: &mut Context, channel: &mut Channel, sequences: RangeSet) {
+    if let (Some(search), Some(name)) = (&mut channel.search, channel.name)
+        && search.sought != sequences
+    {
+        search.offered = search.offered.get_intersection(&sequences);
+        search.fetching = search.fetching.get_intersection(&sequences);
+        search.sought = sequences.clone();
+        context.send_record(channel.link, LogRecord::Seek { log: name, sequences });
+    }
+}
+
 impl Replicator {
     pub(super) fn record_supply(&mut self, context: &Context, log: LogIndex, has_supplier: bool) {
         if !has_supplier && log != context.logs.get_current() {
@@ -53,6 +65,10 @@ impl Replicator {
         self.name_log(context, link, log);
         let search = self.get_search(context, link, log);
         search.announced = search.announced.get_intersection(&sequences);
+        // A `Fetch` of this server's own messages may answer an `Offer`, which is not repeated.
+        if context.logs[log].id.origin != context.config.server {
+            search.peer_fetches = search.peer_fetches.get_intersection(&sequences);
+        }
         search.peer_seeks = sequences;
     }
 
@@ -128,6 +144,7 @@ impl Replicator {
             search.missing.union_with(&added);
             search.scope = scope;
 
+            self.withdraw_avoided_fetches(context, log, &search.missing);
             self.spread_search(context, log, &suppliers, &search.missing);
             self.fetch_offered(context, log, &search.missing);
             self.announce_stored(context, log);
@@ -147,21 +164,31 @@ impl Replicator {
             sought.insert(range.start..missing.get_span().end);
         }
         for &link in &targets {
-            let name = self.name_log(context, link, log);
-            let search = self.get_search(context, link, log);
-            if !search.sought.is_superset(missing) {
-                search.sought = sought.clone();
-                context.send_record(link, LogRecord::Seek { log: name, sequences: sought.clone() });
+            self.name_log(context, link, log);
+            if !self.get_search(context, link, log).sought.is_superset(missing) {
+                send_seek(context, self.channels.find_or_add(context, link, log), sought.clone());
             }
         }
         for channel in self.channels.list_mut(log).iter_mut().filter(|channel| !targets.contains(&channel.link)) {
-            if let (Some(search), Some(name)) = (&mut channel.search, channel.name)
-                && !std::mem::take(&mut search.sought).is_empty()
-            {
-                (search.offered, search.fetching) = Default::default();
-                context.send_record(channel.link, LogRecord::Seek { log: name, sequences: RangeSet::default() });
-            }
+            send_seek(context, channel, RangeSet::default());
             channel.search.take_if(|search| search.peer_seeks.is_empty() && search.peer_fetches.is_empty());
+        }
+    }
+
+    /// Withdraws a `Fetch` that an avoided link may be withholding, if another link can serve it; see `detours`.
+    fn withdraw_avoided_fetches(&mut self, context: &mut Context, log: LogIndex, missing: &RangeSet) {
+        let channels =
+            self.channels.list_mut(log).iter_mut().filter(|channel| context.links.is_responsive(channel.link));
+        let (avoided, others): (Vec<_>, Vec<_>) = channels
+            .filter(|channel| channel.search.is_some())
+            .partition(|channel| context.forest.is_avoided(channel.link, context.get_tree(log, 0)));
+        for channel in avoided {
+            let unanswered =
+                channel.search.as_ref().map(|search| search.fetching.get_intersection(missing)).unwrap_or_default();
+            let mut alternatives = others.iter().flat_map(|other| &other.search);
+            if alternatives.any(|search| !search.offered.get_intersection(&unanswered).is_empty()) {
+                send_seek(context, channel, RangeSet::default());
+            }
         }
     }
 
@@ -170,6 +197,7 @@ impl Replicator {
             self.channels.list_mut(log).iter_mut().filter(|channel| context.links.is_responsive(channel.link));
         let mut searches: Vec<_> =
             channels.filter_map(|channel| Some((channel.link, channel.search.as_mut()?))).collect();
+        searches.sort_by_key(|(link, _)| context.forest.is_avoided(*link, context.get_tree(log, 0)));
         let (mut unassigned, mut assignments) = (missing.clone(), Vec::new());
         searches.iter().for_each(|(_, search)| unassigned.subtract(&search.fetching));
         for (link, search) in &mut searches {

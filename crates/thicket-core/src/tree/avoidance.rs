@@ -29,6 +29,10 @@ impl Neighbor {
 }
 
 impl Forest {
+    pub fn is_avoided(&self, link: LinkId, index: usize) -> bool {
+        self.neighbors.get(&link).is_some_and(|neighbor| neighbor.avoided_trees >> index & 1 == 1)
+    }
+
     /// Makes both ends avoid `link` in tree `index`.
     pub fn request_avoidance(&mut self, now: Instant, links: &mut Links, link: LinkId, index: usize) {
         let Some(neighbor) = self.neighbors.get_mut(&link) else { return };

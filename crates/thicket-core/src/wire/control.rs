@@ -186,7 +186,8 @@ pub enum LogRecord {
         sequence: u32,
         bytes: RangeSet,
     },
-    /// Asks which of `sequences` the receiver or the servers beyond it hold. It replaces the previous `Seek`.
+    /// Asks which of `sequences` the receiver or the servers beyond it hold. It replaces the previous `Seek`, and
+    /// withdraws the fetches outside `sequences`.
     Seek {
         log: LogName,
         sequences: RangeSet,
