@@ -37,6 +37,11 @@ const MAX_CONCURRENT_RESPONSES: usize = 4;
 /// In an open room with more local users, a user appears in a sync only after writing. `/members` lists all.
 const MAX_SYNCED_MEMBER_COUNT: usize = 50;
 const SNAPSHOT_CAPACITY: NonZeroUsize = NonZeroUsize::new(2048).unwrap();
+/// Keeps a sync token below 7.5 kB, since it is sent in a URL.
+const MAX_TOKEN_ROOM_COUNT: usize = 500;
+
+/// For each room that a client knows, whether it is joined rather than invited.
+type KnownRooms = BTreeMap<RoomId, bool>;
 
 /// A hash of the state of each room that a client knows.
 type Snapshot = BTreeMap<RoomId, u64>;
@@ -76,31 +81,46 @@ async fn get_filter(_: Client, Path((_, limit)): Path<(String, u64)>) -> Json<Va
     Json(json!({"room": {"timeline": {"limit": limit}}}))
 }
 
-/// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots.
-#[derive(Clone, Copy)]
+/// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots. `rooms` is written as
+/// its length and, for each room, twice its ID plus 1 if it is joined.
 struct SyncToken {
     position: FeedPosition,
     process_tag: u64,
     /// The hash of the session's access version when the snapshot was made.
     version_hash: u64,
     snapshot_hash: u64,
+    /// Unlike a snapshot, this outlasts the process and the disk. `None` above [`MAX_TOKEN_ROOM_COUNT`].
+    rooms: Option<KnownRooms>,
 }
 
 impl SyncToken {
     fn parse(text: &str) -> Result<Self> {
         let fields: Result<Vec<_>, _> = text.split('.').skip(1).map(|field| u64::from_str_radix(field, 16)).collect();
-        let Ok(&[notice_count, process_tag, version_hash, snapshot_hash]) = fields.as_deref() else {
-            return Err(Error::Invalid(format!("since is {text:?}, but must be a next_batch token")));
+        let describe_error = || Error::Invalid(format!("since is {text:?}, but must be a next_batch token"));
+        let Ok(&[notice_count, process_tag, version_hash, snapshot_hash, ref room_fields @ ..]) = fields.as_deref()
+        else {
+            return Err(describe_error());
+        };
+        let rooms = match room_fields {
+            [] => None,
+            [room_count, rooms @ ..] if *room_count == rooms.len() as u64 && rooms.len() <= MAX_TOKEN_ROOM_COUNT => {
+                Some(rooms.iter().map(|field| (RoomId(field >> 1), field & 1 == 1)).collect())
+            }
+            _ => return Err(describe_error()),
         };
         let position = FeedPosition { cursor: parse_token_cursor(text)?, notice_count };
-        Ok(Self { position, process_tag, version_hash, snapshot_hash })
+        Ok(Self { position, process_tag, version_hash, snapshot_hash, rooms })
     }
 }
 
 impl std::fmt::Display for SyncToken {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { position: FeedPosition { cursor, notice_count }, process_tag, version_hash, snapshot_hash } = self;
-        write!(formatter, "{cursor}.{notice_count:x}.{process_tag:x}.{version_hash:x}.{snapshot_hash:x}")
+        let Self { position: FeedPosition { cursor, notice_count }, process_tag, version_hash, snapshot_hash, rooms } =
+            self;
+        write!(formatter, "{cursor}.{notice_count:x}.{process_tag:x}.{version_hash:x}.{snapshot_hash:x}")?;
+        let Some(rooms) = rooms else { return Ok(()) };
+        write!(formatter, ".{:x}", rooms.len())?;
+        rooms.iter().try_for_each(|(room, &is_joined)| write!(formatter, ".{:x}", room.0 << 1 | u64::from(is_joined)))
     }
 }
 
@@ -130,9 +150,11 @@ async fn synchronize_client(
     if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
         service.report_activity(&session, status).await?;
     }
-    let mut increment = None;
+    let (mut increment, mut known_rooms) = (None, Some(KnownRooms::new()));
     if !parameters.since.is_empty() {
-        let since = SyncToken::parse(&parameters.since)?;
+        let mut since = SyncToken::parse(&parameters.since)?;
+        known_rooms =
+            since.rooms.take().or_else(|| lock_mutex(&state.snapshots).get(&since.snapshot_hash).map(list_known_rooms));
         let is_same_process = since.process_tag == state.process_tag;
         let is_current = is_same_process && since.version_hash == compute_hash(session.access_version);
         let mut position =
@@ -150,9 +172,13 @@ async fn synchronize_client(
         None => (None, service.open_feed(None).await?, Updates::default()),
     };
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
-    let builder = ResponseBuilder { service, session, since, position, updates, timeline_limit };
+    let builder = ResponseBuilder { service, session, since, known_rooms, position, updates, timeline_limit };
     // Boxed, so that a waiting request does not hold the memory of this future.
     Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
+}
+
+fn list_known_rooms(snapshot: &Snapshot) -> KnownRooms {
+    snapshot.iter().map(|(&room, &hash)| (room, hash != ResponseBuilder::INVITED)).collect()
 }
 
 /// Waits up to `timeout` for updates. Presence changes reach every client, so they are collected for a while.
@@ -183,6 +209,8 @@ struct ResponseBuilder {
     session: Session,
     /// `None` for an initial sync.
     since: Option<SyncToken>,
+    /// `None` if neither the client's token nor a snapshot lists them.
+    known_rooms: Option<KnownRooms>,
     position: FeedPosition,
     updates: Updates,
     timeline_limit: usize,
@@ -197,6 +225,8 @@ struct RoomChanges {
     left: Vec<RoomId>,
     /// The content of `m.direct`, if it was recomputed.
     direct_rooms: Option<BTreeMap<String, Vec<String>>>,
+    /// The client's rooms once it has applied the changes.
+    known_rooms: Option<KnownRooms>,
     snapshot_hash: u64,
 }
 
@@ -206,14 +236,20 @@ impl ResponseBuilder {
 
     async fn build_response(&self, state: &SyncState, is_full_state: bool) -> Result<SyncResponse> {
         let (process_tag, version_hash) = (state.process_tag, compute_hash(self.session.access_version));
-        let (_permit, changes) = match self.since {
+        let (_permit, mut changes) = match &self.since {
             Some(since) if !is_full_state && (since.process_tag, since.version_hash) == (process_tag, version_hash) => {
-                (None, RoomChanges { snapshot_hash: since.snapshot_hash, ..RoomChanges::default() })
+                let known_rooms = self.known_rooms.clone();
+                (None, RoomChanges { known_rooms, snapshot_hash: since.snapshot_hash, ..RoomChanges::default() })
             }
             _ => (state.response_permits.acquire().await.ok(), self.find_room_changes(state, is_full_state).await?),
         };
-        let token =
-            SyncToken { position: self.position, process_tag, version_hash, snapshot_hash: changes.snapshot_hash };
+        let token = SyncToken {
+            position: self.position,
+            process_tag,
+            version_hash,
+            snapshot_hash: changes.snapshot_hash,
+            rooms: changes.known_rooms.take().filter(|rooms| rooms.len() <= MAX_TOKEN_ROOM_COUNT),
+        };
         let mut rooms = Rooms::default();
         for &id in self.session.rooms.keys().filter(|id| changes.members.contains_key(id) || self.has_updates(**id)) {
             let Ok(room) = self.service.describe_room(&self.session, id) else { continue };
@@ -233,7 +269,7 @@ impl ResponseBuilder {
         Ok(SyncResponse {
             next_batch: token.to_string(),
             presence: EventList { events: self.format_presence_events(&rooms) },
-            account_data: EventList { events: self.format_account_data(changes).await? },
+            account_data: EventList { events: self.format_account_data(state, changes).await? },
             rooms,
             device_one_time_keys_count: KEY_COUNTS,
         })
@@ -247,10 +283,8 @@ impl ResponseBuilder {
     }
 
     async fn find_room_changes(&self, state: &SyncState, is_full_state: bool) -> Result<RoomChanges> {
-        let previous = match self.since {
-            Some(since) => lock_mutex(&state.snapshots).get(&since.snapshot_hash).cloned(),
-            None => Some(Snapshot::new()),
-        };
+        let find_snapshot = |since: &SyncToken| lock_mutex(&state.snapshots).get(&since.snapshot_hash).cloned();
+        let previous = self.since.as_ref().and_then(find_snapshot).unwrap_or_default();
         let own_address = self.service.get_own_address(&self.session)?;
         let (mut changes, mut snapshot) = (RoomChanges::default(), Snapshot::new());
         let direct_rooms = changes.direct_rooms.insert(BTreeMap::new());
@@ -264,16 +298,20 @@ impl ResponseBuilder {
                 direct_rooms.entry(format_address(&peer.address)).or_default().push(format_room_id(id));
             }
             let hash = if self.session.has_joined(id) { compute_hash(&members) } else { Self::INVITED };
-            let previous_hash = previous.as_ref().map(|previous| previous.get(&id).copied());
-            if matches!(previous_hash, Some(None | Some(Self::INVITED))) {
+            if self.since.is_none() || self.known_rooms.as_ref().and_then(|rooms| rooms.get(&id)) != Some(&true) {
                 changes.newly_joined.insert(id);
             }
-            if is_full_state || previous_hash.flatten() != Some(hash) {
+            if is_full_state || previous.get(&id) != Some(&hash) {
                 changes.members.insert(id, members);
             }
             snapshot.insert(id, hash);
         }
-        changes.left = previous.unwrap_or_default().into_keys().filter(|id| !snapshot.contains_key(id)).collect();
+        changes.left = match &self.known_rooms {
+            Some(rooms) => rooms.keys().copied().collect(),
+            None => self.service.list_disclosed_rooms(&self.session),
+        };
+        changes.left.retain(|id| !snapshot.contains_key(id));
+        changes.known_rooms = Some(list_known_rooms(&snapshot));
         changes.snapshot_hash = compute_hash(&snapshot);
         lock_mutex(&state.snapshots).put(changes.snapshot_hash, snapshot);
         Ok(changes)
@@ -286,7 +324,7 @@ impl ResponseBuilder {
         is_new: bool,
     ) -> Result<JoinedRoom> {
         let Self { service, session, .. } = self;
-        let (entries, previous_cursor): (Vec<_>, _) = match self.since.filter(|_| !is_new) {
+        let (entries, previous_cursor): (Vec<_>, _) = match self.since.as_ref().filter(|_| !is_new) {
             Some(since) => {
                 let entries = self.updates.entries.iter().filter(|entry| service.is_entry_in_room(entry, room.id));
                 (entries.cloned().collect(), since.position.cursor)
@@ -332,9 +370,11 @@ impl ResponseBuilder {
         self.updates.notices.iter().filter_map(format_notice).collect()
     }
 
-    async fn format_account_data(&self, changes: RoomChanges) -> Result<Vec<Value>> {
+    async fn format_account_data(&self, state: &SyncState, changes: RoomChanges) -> Result<Vec<Value>> {
+        // The notices of an earlier process are lost.
+        let is_same_process = self.since.as_ref().is_some_and(|since| since.process_tag == state.process_tag);
         let has_changed = self.updates.notices.iter().any(|notice| matches!(notice, Notice::AccountData { .. }));
-        let mut contents = if has_changed || self.since.is_none() {
+        let mut contents = if has_changed || !is_same_process {
             self.service.list_account_data(&self.session).await?
         } else {
             BTreeMap::new()

@@ -77,6 +77,17 @@ impl Service {
         configured.chain(created).filter_map(|room| self.find_room_view(session, room)).collect()
     }
 
+    /// Lists the rooms that `session` may ever have been in: those that it can see, and the private ones that it left.
+    pub fn list_disclosed_rooms(&self, session: &Session) -> Vec<RoomId> {
+        let mut rooms: BTreeSet<_> = self.list_rooms(session).iter().map(|room| room.id).collect();
+        if let Some(name) = session.user.clone() {
+            let user = UserId { server: self.context.server_id, name };
+            let directory = &lock_mutex(&self.directory).directory;
+            rooms.extend(directory.list_rooms().filter_map(|(id, room)| room.get_membership(&user).map(|_| id)));
+        }
+        rooms.into_iter().collect()
+    }
+
     /// A private room is reported as unknown to those who are not in it.
     pub fn describe_room(&self, session: &Session, room: RoomId) -> Result<RoomView> {
         let describe_error = || Error::NotFound(format!("room {:?} is unknown on this server", self.format_room(room)));

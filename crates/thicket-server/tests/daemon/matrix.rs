@@ -112,3 +112,61 @@ async fn unsupported_feature_gets_a_matrix_error() {
         assert_contains(&reply["error"], &["not supported"]);
     }
 }
+
+#[tokio::test]
+async fn sync_reports_changes_that_precede_a_restart() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| add_matrix_user(&server, name));
+    let create_room = async |settings| get_string(&amina.call_api("POST /createRoom", settings).await, "room_id");
+    let joined = create_room(json!({"name": "joined", "invite": ["@jean:hq"]})).await;
+    let left_private = create_room(json!({"name": "left private", "invite": ["@jean:hq"]})).await;
+    let left_open = create_room(json!({"name": "left open", "preset": "public_chat"})).await;
+    create_room(json!({"name": "unrelated open", "preset": "public_chat"})).await;
+    create_room(json!({"name": "unrelated private"})).await;
+    send_event(&amina, &joined, "t1", "earlier").await;
+    for room in [&left_private, &left_open] {
+        jean.call_api(&format!("POST /rooms/{room}/join"), json!({})).await;
+    }
+    let token = get_string(&jean.fetch_json("/sync").await, "next_batch");
+    for (room, action) in [(&joined, "join"), (&left_private, "leave"), (&left_open, "leave")] {
+        jean.call_api(&format!("POST /rooms/{room}/{action}"), json!({})).await;
+    }
+    jean.call_api("PUT /user/@jean:hq/account_data/theme", json!({"dark": true})).await;
+    server.stop().await.unwrap();
+
+    let server = deployment.start_server("hq").await;
+    let token_without_rooms = token.split('.').take(5).collect::<Vec<_>>().join(".");
+    for (since, lists_rooms) in [(token, true), (token_without_rooms, false)] {
+        let response = fetch_sync(&server, &jean, &since).await;
+        let (join, leave) = (&response["rooms"]["join"], &response["rooms"]["leave"]);
+        assert_eq!(list_strings(&join[&joined]["timeline"]["events"], "/content/body"), ["earlier"]);
+        assert_eq!(join[&joined]["timeline"]["limited"], true);
+        assert_eq!(join[OPERATIONS]["timeline"]["limited"], !lists_rooms);
+        assert!(leave[&left_private].is_object() && leave[&left_open].is_object(), "{leave}");
+        assert_eq!(leave.as_object().unwrap().len(), if lists_rooms { 2 } else { 3 });
+        assert!(list_strings(&response["account_data"]["events"], "/type").contains(&"theme"));
+    }
+}
+
+/// Syncs with the access token of `client`, whose server has been replaced by `server`.
+async fn fetch_sync(server: &Server, client: &Client, since: &str) -> Value {
+    Client::new(server, &client.token).fetch_json(&format!("/_matrix/client/v3/sync?since={since}")).await
+}
+
+#[tokio::test]
+async fn sync_with_stale_cursor_replaces_timelines_and_reports_a_leave() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = add_matrix_user(&server, "amina");
+    send_event(&amina, OPERATIONS, "t1", "lost").await;
+    let since = get_string(&amina.fetch_json("/sync").await, "next_batch");
+    server.stop().await.unwrap();
+    std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
+
+    let server = deployment.start_server("hq").await;
+    let amina = add_matrix_user(&server, "amina");
+    assert_eq!(fetch_sync(&server, &amina, &since).await["rooms"]["join"][OPERATIONS]["timeline"]["limited"], true);
+    amina.call_api(&format!("POST /rooms/{OPERATIONS}/leave"), json!({})).await;
+    assert!(fetch_sync(&server, &amina, &since).await["rooms"]["leave"][OPERATIONS].is_object());
+}
