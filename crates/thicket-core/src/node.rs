@@ -35,6 +35,7 @@ pub struct Transmit {
 pub(crate) struct Failure {
     error: StorageError,
     restart_at: Instant,
+    status: Box<Status>,
 }
 
 /// One server's protocol state.
@@ -193,7 +194,7 @@ impl<S: Storage + 'static> Node<S> {
         if self.get_status(now).is_shedding {
             self.events.push_back(Event::Shedding(false));
         }
-        self.engine = Err(roll_back(now, &mut self.store, error.clone()));
+        self.engine = Err(roll_back(now, &self.config, &mut self.store, error.clone()));
         Err(error)
     }
 
@@ -220,6 +221,7 @@ impl<S: Storage + 'static> Node<S> {
     }
 
     /// Returns up to `limit` messages of this server's rooms that wait for earlier messages of their origin.
+    /// The result is valid only if the next [`Self::commit`] succeeds.
     pub fn list_held_messages(&mut self, limit: usize) -> Vec<Arc<Message>> {
         self.apply_input(|engine, store| engine.logs.list_held_messages(store, limit)).unwrap_or_default()
     }
@@ -249,7 +251,7 @@ impl<S: Storage + 'static> Node<S> {
     pub fn get_status(&self, now: Instant) -> Status {
         match &self.engine {
             Ok(engine) => engine.get_status(now),
-            Err(failure) => Status { storage_error: Some(failure.error.to_string()), ..Status::default() },
+            Err(failure) => Status::clone(&failure.status),
         }
     }
 
@@ -291,7 +293,7 @@ impl<S: Storage + 'static> Node<S> {
 
     /// Returns [`Status::is_catching_up`] without the cost of a whole status.
     pub fn is_catching_up(&self) -> bool {
-        self.engine.as_ref().is_ok_and(|engine| engine.is_catching_up())
+        self.engine.as_ref().ok().is_none_or(|engine| engine.is_catching_up())
     }
 
     pub fn get_storage(&self) -> &S {
@@ -323,13 +325,14 @@ fn start_engine(
         store.run_operation(|storage| storage.commit());
         store.error.take().map_or(Ok(Box::new(engine)), Err)
     });
-    engine.map_err(|error| roll_back(now, store, error))
+    engine.map_err(|error| roll_back(now, config, store, error))
 }
 
-fn roll_back(now: Instant, store: &mut Store, error: StorageError) -> Failure {
+fn roll_back(now: Instant, config: &Config, store: &mut Store, error: StorageError) -> Failure {
     store.storage.roll_back();
     store.error = None;
-    Failure { error, restart_at: now.add_seconds(RESTART_INTERVAL_S) }
+    let status = Box::new(Status::load_stopped(now, config, store, &error));
+    Failure { error, restart_at: now.add_seconds(RESTART_INTERVAL_S), status }
 }
 
 fn validate_draft(Draft { kind, user, payload, .. }: &Draft) -> Result<(), String> {

@@ -146,16 +146,16 @@ pub struct Status {
     /// In the order of [`Config::links`](crate::Config::links).
     pub links: Vec<LinkStatus>,
     pub trees: Vec<TreeStatus>,
-    /// Set from the start until history has stopped arriving, and while `missing_count` is large.
+    /// Set from the start until history has stopped arriving, and while `missing_count` is large or storage fails.
     pub is_catching_up: bool,
     /// Sequence numbers that are known to exist and are not yet shown or known to be for other rooms.
     pub missing_count: u64,
     /// The estimated time until `missing_count` is 0, if it is falling.
     pub catch_up_remaining_s: Option<f64>,
-    /// This node's own messages that wait for a neighbour.
-    pub unsent_count: u64,
+    /// This node's own messages that wait for a neighbour. `None` if storage cannot be read.
+    pub unsent_count: Option<u64>,
     pub is_shedding: bool,
-    /// Set while the node is stopped by a storage failure.
+    /// Set while the node is stopped by a storage failure. `links`, `trees` and `counters` are then empty.
     pub storage_error: Option<String>,
     pub counters: NodeCounters,
 }

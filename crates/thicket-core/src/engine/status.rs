@@ -1,9 +1,34 @@
 //! Collects a node's [`Status`] from the parts of the protocol.
 
 use super::Engine;
+use crate::admission::Admission;
+use crate::config::Config;
+use crate::log::Logs;
 use crate::message::LinkId;
 use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
+use crate::storage::{StorageError, Store};
 use crate::time::Instant;
+
+impl Status {
+    /// Returns the status of a node that `error` has stopped. The counts are read from `store`, which is rolled back,
+    /// because the engine's memory includes the failed transaction.
+    pub(crate) fn load_stopped(now: Instant, config: &Config, store: &mut Store, error: &StorageError) -> Self {
+        // The latched error makes `store` skip the writes with which `Logs::load` starts a log.
+        store.error = Some(error.clone());
+        let mut incarnations = 0..;
+        let logs = Logs::load(now, config, store, || incarnations.next().unwrap_or_default()).ok();
+        store.error = None;
+        let unsent_count = logs.as_ref().map(|logs| Admission::load(now, config, logs, store).backlog.count_messages());
+        let is_readable = store.error.take().is_none();
+        Self {
+            is_catching_up: true,
+            missing_count: logs.map_or(0, |logs| logs.count_missing()),
+            unsent_count: unsent_count.filter(|_| is_readable),
+            storage_error: Some(error.to_string()),
+            ..Self::default()
+        }
+    }
+}
 
 impl Engine {
     pub fn is_catching_up(&self) -> bool {
@@ -19,7 +44,7 @@ impl Engine {
             is_catching_up: self.is_catching_up(),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
-            unsent_count: self.admission.backlog.count_messages(),
+            unsent_count: Some(self.admission.backlog.count_messages()),
             is_shedding: self.hints.is_shedding,
             storage_error: None,
             counters: NodeCounters {

@@ -37,15 +37,17 @@ fn build_labels<const N: usize>(labels: [(&'static str, &str); N]) -> Labels {
 impl Metrics<'_> {
     fn add_node_metrics(&mut self) {
         let StatusReport { node, uptime_s, database_bytes, warnings, .. } = self.report;
+        let missing_count = if node.storage_error.is_some() { f64::NAN } else { node.missing_count as f64 };
+        let unsent_count = node.unsent_count.map_or(f64::NAN, |count| count as f64);
         for (name, help, value) in [
             ("uptime_seconds", "Time since the protocol started", *uptime_s),
             ("storage_failing", "1 while writes fail", node.storage_error.is_some().into()),
             ("database_bytes", "Size without free pages", database_bytes.map_or(f64::NAN, |bytes| bytes as f64)),
             ("warnings", "Number of warnings in the status report", warnings.len() as f64),
-            ("catching_up", "1 while history is being fetched", node.is_catching_up.into()),
+            ("catching_up", "1 while the history may be incomplete", node.is_catching_up.into()),
             ("catch_up_remaining_seconds", "Estimate, or NaN", node.catch_up_remaining_s.unwrap_or(f64::NAN)),
-            ("missing_messages", "Upper bound of the messages not yet received", node.missing_count as f64),
-            ("unsent_messages", "Own messages that wait for a neighbour", node.unsent_count as f64),
+            ("missing_messages", "Upper bound of the messages not yet received, or NaN", missing_count),
+            ("unsent_messages", "Own messages that wait for a neighbour, or NaN", unsent_count),
             ("shedding", "1 while overload drops all hints", node.is_shedding.into()),
         ] {
             self.add_gauges(name, help, [(Labels::new(), value)]);

@@ -31,19 +31,27 @@ impl StatusReport {
     fn list_summary_fields(&self) -> [(&'static str, String); 7] {
         let counters = &self.node.counters;
         let load = if self.node.is_shedding { "overloaded, so sends may be refused" } else { "normal" };
+        let unsent = self.node.unsent_count.map(|count| format!("{count} messages wait for a neighbour"));
+        let format_if_running = |text: String| format_optional(self.node.storage_error.is_none().then_some(text));
         let (server_count, retired_count) = (self.server_names.len(), self.retired_servers.len());
         [
             ("Server", format!("{}, Thicket {}, up {}", self.name, self.version, format_seconds(self.uptime_s))),
             ("Roster", format!("{} active, {retired_count} retired", server_count.saturating_sub(retired_count))),
             ("Catch-up", describe_catch_up(&self.node)),
-            ("Unsent", format!("{} messages wait for a neighbour", self.node.unsent_count)),
+            ("Unsent", unsent.unwrap_or_else(|| "unknown, because the database cannot be read".to_owned())),
             (
                 "Load",
-                format!("{load}; {} sends refused, {} hints dropped", counters.refused_sends, counters.dropped_hints),
+                format_if_running(format!(
+                    "{load}; {} sends refused, {} hints dropped",
+                    counters.refused_sends, counters.dropped_hints
+                )),
             ),
             (
                 "Parents",
-                format!("{} replaced after a failure, {} changed for balance", counters.repairs, counters.moves),
+                format_if_running(format!(
+                    "{} replaced after a failure, {} changed for balance",
+                    counters.repairs, counters.moves
+                )),
             ),
             ("Database", format_optional(self.database_bytes.map(|bytes| format!("{:.1} MB", bytes as f64 / 1e6)))),
         ]
@@ -199,6 +207,7 @@ impl fmt::Display for Table {
 
 fn describe_catch_up(status: &Status) -> String {
     match (status.is_catching_up, status.missing_count, status.catch_up_remaining_s) {
+        _ if status.storage_error.is_some() => "nothing is received until storage recovers".to_owned(),
         (false, 0, _) => "no message is known to be missing".to_owned(),
         (false, count, _) => format!("up to {count} messages in transit"),
         (true, 0, _) => "checking with the other servers for missed messages".to_owned(),

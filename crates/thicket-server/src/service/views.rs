@@ -130,8 +130,8 @@ pub struct StatusView {
     /// An upper bound of the messages that are known to be missing.
     pub missing_count: u64,
     pub catch_up_remaining_s: Option<f64>,
-    /// This server's messages that wait for a neighbour.
-    pub unsent_count: u64,
+    /// This server's messages that wait for a neighbour. Null if the database cannot be read.
+    pub unsent_count: Option<u64>,
     /// Whether overload makes the server drop typing and presence. Sends may then be refused.
     pub shedding: bool,
     pub storage_error: Option<String>,

@@ -1,5 +1,11 @@
 //! The operator's listener.
 
+use serde_json::json;
+use thicket_server::testing::InjectedFaults;
+use thicket_store::client::open_shared_connection;
+
+use crate::client::Client;
+use crate::federation::build_chain;
 use crate::support::*;
 
 #[tokio::test]
@@ -38,4 +44,51 @@ async fn update_signed_by_another_coalition_is_rejected() {
     assert_eq!(status, 400);
     assert_contains(body, &["line 2", "not signed by coalition_key"]);
     assert_eq!(get_report(&server).await.server_names, ["hq"]);
+}
+
+#[tokio::test]
+async fn full_disk_reports_unsent_messages_and_incomplete_history() {
+    let deployment = Deployment::new(&build_chain(""));
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    amina.send_text("operations", "unsent").await;
+    inject_faults(&server, InjectedFaults { disk_full: true, ..InjectedFaults::default() }).await;
+    assert!(send_text(&server, "refused").await.is_err());
+
+    let status = amina.fetch_json("/v1/status").await;
+    assert_eq!(json!([status["unsent_count"], status["catching_up"]]), json!([1, true]));
+    assert_contains(get_report(&server).await, &["1 messages wait", "nothing is received"]);
+    assert_contains(
+        request_operator(&server, "localhost", "GET /metrics", "").await.1,
+        &["thicket_unsent_messages 1.0", "thicket_catching_up 1.0", "thicket_missing_messages NaN"],
+    );
+    assert_eq!(amina.fetch_status_code("GET /v1/held").await, 503);
+}
+
+#[tokio::test]
+async fn server_that_starts_on_full_disk_reports_unsent_messages() {
+    let deployment = Deployment::new(&build_chain(""));
+    let server = deployment.start_server("hq").await;
+    send_text(&server, "unsent").await.unwrap();
+    server.stop().await.unwrap();
+    let data_directory = deployment.load_config("hq").data_directory;
+    let sql = "CREATE TRIGGER reject_write BEFORE INSERT ON state BEGIN SELECT RAISE(ABORT, 'full'); END";
+    open_shared_connection(&data_directory, &deployment.load_identity("hq")).unwrap().execute_batch(sql).unwrap();
+
+    let status = get_report(&deployment.start_server("hq").await).await.node;
+    assert_eq!((status.storage_error.is_some(), status.is_catching_up, status.unsent_count), (true, true, Some(1)));
+}
+
+#[tokio::test]
+async fn unsent_count_is_unknown_while_messages_cannot_be_read() {
+    let deployment = Deployment::new(&build_chain(""));
+    let server = deployment.start_server("hq").await;
+    send_text(&server, "unsent").await.unwrap();
+    let damage_messages = server.get_context().node.call(|node, _| {
+        node.get_storage_mut().write(|connection| connection.execute_batch("UPDATE messages SET checksum = 0"))
+    });
+    damage_messages.await.unwrap().unwrap();
+    inject_faults(&server, InjectedFaults { disk_full: true, ..InjectedFaults::default() }).await;
+    assert!(send_text(&server, "refused").await.is_err());
+    assert_contains(get_report(&server).await, &["unknown, because the database cannot be read"]);
 }

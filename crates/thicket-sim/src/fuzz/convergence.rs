@@ -148,7 +148,7 @@ fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
         let status = simulator.get_status(index).unwrap_or_default();
         for (field, value) in [
             ("missing_count", status.missing_count),
-            ("unsent_count", status.unsent_count),
+            ("unsent_count", status.unsent_count.unwrap_or_default()),
             ("is_catching_up", status.is_catching_up.into()),
             ("is_shedding", status.is_shedding.into()),
             ("storage_error", status.storage_error.is_some().into()),

@@ -52,7 +52,7 @@ fn message_is_unsent_until_neighbor_stores_it() {
         run_until_second(&mut simulator, time_s);
         let status = simulator.get_status(0).unwrap();
         let sent_count: u64 = status.links.iter().map(|link| link.counters.sent_messages).sum();
-        assert_eq!((status.unsent_count, sent_count), (expected_count, 1 - expected_count));
+        assert_eq!((status.unsent_count, sent_count), (Some(expected_count), 1 - expected_count));
     }
 }
 

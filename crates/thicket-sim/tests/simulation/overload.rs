@@ -137,7 +137,7 @@ fn cut_off_server_accepts_up_to_byte_limit_across_restart() {
     run_until_second(&mut simulator, START_S + 500.0);
 
     let status = simulator.get_status(0).unwrap();
-    assert_eq!((status.unsent_count, status.is_shedding), (32, true));
+    assert_eq!((status.unsent_count, status.is_shedding), (Some(32), true));
     let draft = build_draft("amina", 20);
     assert_eq!(find_busy_reason(&mut simulator, 0, draft.clone()), Some(BusyReason::OriginBacklog));
     assert_eq!(find_busy_reason(&mut simulator, 0, Draft { priority: thicket_core::Priority::Urgent, ..draft }), None);
@@ -145,5 +145,5 @@ fn cut_off_server_accepts_up_to_byte_limit_across_restart() {
 
     run_until_second(&mut simulator, START_S + 4000.0);
     let status = simulator.get_status(0).unwrap();
-    assert_eq!((status.unsent_count, status.is_shedding), (0, false));
+    assert_eq!((status.unsent_count, status.is_shedding), (Some(0), false));
 }

@@ -7,12 +7,13 @@ import { createMessageRow } from "./timeline.js";
 
 async function listWarnings() {
   const status = await callApi("GET", "status");
+  if (status.storage_error)
+    return ["The server cannot save messages. Tell your administrator.", "Messages from other camps may be missing."];
   const missing = status.missing_count > 0 ? `up to ${formatCount(status.missing_count, "message")}` : "messages";
   const remaining = status.catch_up_remaining_s
     ? ` About ${Math.ceil(status.catch_up_remaining_s / 60)} min left.`
     : "";
   return [
-    status.storage_error && "The server cannot save messages. Tell your administrator.",
     !status.connected && "No link to other camps. Your messages are saved here and leave when a link returns.",
     status.catching_up && `Catching up: ${missing} may still be missing.${remaining}`,
     status.shedding && "The links are overloaded. Typing and presence are paused, and messages may be refused.",
