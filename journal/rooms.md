@@ -36,6 +36,55 @@ kept `unsent_count=13`; the cause was not found.
 **Open.** History is fetched by origin, not by room, so a first private room with a server also fetches that server's older
 messages in shared open rooms. Each private room is in the trees' subscriptions; thousands of them are unmeasured.
 
+## A join or leave after a restore
+
+An audit found that an acknowledged leave was undone: its version followed the backup's, and a lost join with a greater
+version returned. Reading the code showed the same for a server's leave of an open room and after a wipe, and a fourth case:
+a join by a user whom the backup shows as joined wrote no record, so a lost leave overrode it. Only the last option was built.
+
+| Option | Decision |
+|---|---|
+| A wall clock in the version | Rejected: clocks step |
+| Raise the version by a large step at each start | Rejected: the lost logs took the same steps from the same backup |
+| Refuse changes until the server has its own logs | Rejected: a server cannot tell a restore from a restart, so no cut-off server could change a room |
+| Store each user's last request, and repeat it when it is overridden | Rejected: a backup's stale request would override a later leave |
+| Every server orders declarations by lineage | Rejected: after a restart, the lost log and the new one can have no order, and only the origin's disk can break that tie |
+| The origin orders its declarations by lineage, and sends a correction with a greater version | Built. Other servers keep "the greatest wins", and it costs no airtime without a conflict |
+
+A correction has a flag, in a bit that earlier builds ignore, so that it never counts as a user's request: a later request that
+turns up afterwards still wins. It waits until the own logs are complete, unless the request is in the current log, since a
+wiped server would otherwise correct every intermediate state of its replay. The origin applies the order before it sends
+the correction. A repeated join of a private room now costs one record for each user and start.
+
+**Open.** Two logs with no lineage between them are ordered by which the disk had first. That is wrong if an operator
+restores a backup from the older of two such branches, or if a second loss destroys the disk before it has sent its correction.
+
+## Sync tokens across a restart
+
+The snapshot of a client's rooms was only in memory, so after a restart `/sync` reported no join and no leave.
+
+| Option | Decision |
+|---|---|
+| Store the snapshots | Rejected: a sync would need a write, which fails on a full disk, and a restore loses them |
+| Derive the old rooms from the timeline at the token's cursor | Rejected: a user's membership of an open room is not in the timeline |
+| Mark every room `limited`, and list every other known room under `leave` | Only for a token without rooms: every client would reload its history at each restart |
+| List the rooms in the token, at 10 to 14 characters for a created room | Built, for up to 500 rooms, since the token is in a URL |
+
+A change of account data before a restart was lost in the same way, so the first sync of a process repeats that data.
+
+A mistake: the first version took a room in a stale token as known, so after a lost disk its timeline was not `limited`. The Rust
+tests passed, and `run_audit.py --seed 6004` found it.
+
+## The status of a stopped node
+
+After a storage failure the status was `Status::default()`: nothing unsent, and up to date.
+
+| Option | Decision |
+|---|---|
+| Keep the engine's last status | Rejected: it counts the send that failed, and a node that starts on a full disk has none |
+| Report the counts as unknown | Only if reads fail too. An operator needs the count most when the disk is full |
+| Read the counts from the rolled-back store | Built. As after a restart, it counts from the first unsent message, so it can be too high |
+
 ## Delivery status
 
 Acknowledging every urgent message would cost airtime whether or not anybody looks, so a query runs on demand. Simulator,

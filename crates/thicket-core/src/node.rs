@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use crate::config::{Config, ConfigError};
+use crate::directory::Lineage;
 use crate::engine::Engine;
 use crate::event::{Event, SendError};
 use crate::message::{
@@ -294,6 +295,11 @@ impl<S: Storage + 'static> Node<S> {
     /// Returns [`Status::is_catching_up`] without the cost of a whole status.
     pub fn is_catching_up(&self) -> bool {
         self.engine.as_ref().ok().is_none_or(|engine| engine.is_catching_up())
+    }
+
+    /// Returns the known order of this server's logs, or `None` while the node is stopped.
+    pub fn get_lineage(&self) -> Option<Lineage> {
+        Some(self.engine.as_ref().ok()?.logs.get_lineage())
     }
 
     pub fn get_storage(&self) -> &S {

@@ -1,6 +1,6 @@
 //! Turns a user's request into records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::record::{Declaration, Record};
@@ -98,8 +98,9 @@ impl Directory {
         let member = self.get_room(room).and_then(|room| room.users.get(&author));
         let undeclared = member.filter(|member| is_joined && !member.declaration.is_joined);
         // The version stays the same, so that a concurrent `Change::Leave` wins.
-        let record =
-            undeclared.map(|member| Record::DeclareUser(Declaration { is_joined: true, ..member.declaration }));
+        let record = undeclared.map(|member| {
+            Record::DeclareUser(Declaration { is_joined: true, is_correction: false, ..member.declaration })
+        });
         Plan::new(room, user, priority, record)
     }
 
@@ -163,33 +164,75 @@ impl Directory {
 
     fn plan_declaration(&self, id: RoomId, author: &UserId, is_joined: bool) -> Result<Vec<Record>, ChangeError> {
         let (room, access) = self.find_described_room(id)?;
-        let build_declaration = |member: Option<&Member>, max_answered_count: usize| Declaration {
-            version: member.map_or(0, |member| member.declaration.version).saturating_add(1),
-            is_joined,
-            answered_count: member.map_or(0, |member| member.invitations.len().min(max_answered_count) as u32),
-        };
-        let declare_server = |max_answered_count| Record::DeclareServer {
-            room: id,
-            is_open: access == Access::Open,
-            declaration: build_declaration(room.servers.get(&self.server), max_answered_count),
-        };
         if access == Access::Open {
-            return Ok(Vec::from_iter((self.is_subscribed(id) != is_joined).then(|| declare_server(0))));
+            let declaration = build_declaration(room.servers.get(&self.server), is_joined, 0);
+            let record = Record::DeclareServer { room: id, is_open: true, declaration };
+            return Ok(Vec::from_iter((self.is_subscribed(id) != is_joined).then_some(record)));
         }
+        // A join in an earlier log is repeated, because a leave that this disk lacks may have followed it.
+        let history = self.own_declarations.get(&id).and_then(|histories| histories.get(&Some(author.name.clone())));
+        let is_current = history.is_some_and(|history| history.has_current_request(&self.lineage));
         match (self.get_local_membership(id, &author.name), is_joined) {
-            (Membership::Joined, true) | (Membership::Left, false) => return Ok(Vec::new()),
+            (Membership::Joined, true) if is_current => return Ok(Vec::new()),
+            (Membership::Left, false) => return Ok(Vec::new()),
             (Membership::Left, true) => return Err(ChangeError::NotInvited(author.name.clone())),
             _ => {}
         }
-        let mut records = vec![Record::DeclareUser(build_declaration(room.users.get(author), usize::MAX))];
-        let local_users = room.users.iter().filter(|(user, _)| user.server == self.server);
-        if !is_joined
-            && local_users.clone().all(|(user, member)| user == author || member.get_membership() == Membership::Left)
-        {
-            // An `InviteServer` whose `InviteUser` has not arrived stays unanswered, and so keeps the server subscribed.
-            let invitations = local_users.flat_map(|(_, member)| &member.invitations);
-            records.push(declare_server(invitations.filter(|id| id.log.origin != self.server).count()));
+        let mut records = vec![Record::DeclareUser(build_declaration(room.users.get(author), is_joined, usize::MAX))];
+        if !is_joined && let Some(declaration) = self.build_server_leave(room, Some(author)) {
+            records.push(Record::DeclareServer { room: id, is_open: false, declaration });
         }
         Ok(records)
+    }
+
+    /// Returns `None` if this server has a user other than `leaving_user` in the private room `room`.
+    fn build_server_leave(&self, room: &Room, leaving_user: Option<&UserId>) -> Option<Declaration> {
+        let local_users = room.users.iter().filter(|(user, _)| user.server == self.server);
+        let have_all_left = local_users
+            .clone()
+            .all(|(user, member)| Some(user) == leaving_user || member.get_membership() == Membership::Left);
+        // An `InviteServer` whose `InviteUser` has not arrived stays unanswered, and so keeps the server subscribed.
+        let invitations = local_users.flat_map(|(_, member)| &member.invitations);
+        let answered_count = invitations.filter(|id| id.log.origin != self.server).count();
+        have_all_left.then(|| build_declaration(room.servers.get(&self.server), false, answered_count))
+    }
+
+    /// Returns the records that make the other servers follow the latest joins and leaves of this server and its users
+    /// in room `id`. There are none unless older ones have been recovered.
+    pub fn plan_corrections(&self, id: RoomId) -> Option<Plan> {
+        let room = self.get_room(id)?;
+        let mut corrections: BTreeMap<_, _> = (self.own_declarations.get(&id)?.iter())
+            .filter_map(|(user, history)| Some((user.clone(), history.build_correction(&self.lineage)?)))
+            .collect();
+        // A recovered join may have answered an invitation that the server's own leave did not.
+        if !room.is_open
+            && !corrections.is_empty()
+            && let Some(declaration) = self.build_server_leave(room, None)
+            && declaration.answered_count > room.servers.get(&self.server)?.declaration.answered_count
+        {
+            corrections.insert(None, declaration);
+        }
+        let build_drafts = |(user, declaration): (Option<Arc<str>>, _)| {
+            let record = match user {
+                Some(_) => Record::DeclareUser(declaration),
+                None => Record::DeclareServer { room: id, is_open: room.is_open, declaration },
+            };
+            Plan::new(id, &user.unwrap_or_default(), Priority::Normal, [record]).drafts
+        };
+        (!corrections.is_empty())
+            .then(|| Plan { room: id, drafts: corrections.into_iter().flat_map(build_drafts).collect() })
+    }
+}
+
+/// Returns the successor of the declaration of `member`, which answers up to `max_answered_count` known invitations.
+fn build_declaration(member: Option<&Member>, is_joined: bool, max_answered_count: usize) -> Declaration {
+    let previous = member.map(|member| member.declaration).unwrap_or_default();
+    let invitation_count = member.map_or(0, |member| member.invitations.len().min(max_answered_count) as u32);
+    Declaration {
+        version: previous.version.saturating_add(1),
+        is_joined,
+        // After a disk loss, an answer may return before its invitation.
+        answered_count: invitation_count.max(previous.answered_count),
+        is_correction: false,
     }
 }

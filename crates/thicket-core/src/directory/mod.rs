@@ -1,18 +1,21 @@
 //! The rooms created at run time and their members.
 //!
 //! The state is a function of the set of records applied, whatever their order and however often each is applied.
+//! The exception is a server's own membership and that of its users, until it has sent a correction; see `recovery`.
 //! Every server knows the open rooms and their servers, but not their users, so a user joins an open room that its
 //! server is in at no cost. The name and the users of a private room travel only inside it.
 //!
 //! A server's own log declares each of its joins before the first message that it sends in the room. After a disk loss that
 //! log returns first, so the server and its users are in their rooms before any message of those rooms is shown.
 //!
-//! The application passes every shown or held message to [`Directory::apply_message`], again after a restart, and calls
-//! [`Subscription::update_node`] for each room that this returns. It makes a change with
+//! The application passes every shown or held message to [`Directory::apply_message`], again in the order of storage after
+//! a restart, and keeps [`Directory::set_lineage`] current. For each room that these return, it sends
+//! [`Directory::plan_corrections`] and calls [`Subscription::update_node`]. It makes a change with
 //! [`Directory::plan_change`] and [`Plan::send_records`], and sends [`Directory::plan_implicit_join`] before a user's text.
 
 mod change;
 mod record;
+mod recovery;
 mod subscription;
 #[cfg(test)]
 mod tests;
@@ -22,6 +25,8 @@ use std::sync::Arc;
 
 pub use change::{Change, ChangeError, Plan};
 use record::{Declaration, Record};
+pub use recovery::Lineage;
+use recovery::RoomHistories;
 use serde::{Deserialize, Serialize};
 pub use subscription::{HistoryScope, Subscription};
 
@@ -101,7 +106,7 @@ struct Member {
 }
 
 impl Member {
-    const CREATOR: Declaration = Declaration { version: 0, is_joined: true, answered_count: 0 };
+    const CREATOR: Declaration = Declaration { version: 0, is_joined: true, answered_count: 0, is_correction: false };
 
     fn merge_declaration(&mut self, declaration: Declaration) {
         self.declaration = self.declaration.max(declaration);
@@ -171,11 +176,13 @@ impl Room {
 pub struct Directory {
     server: ServerId,
     rooms: BTreeMap<RoomId, Room>,
+    own_declarations: BTreeMap<RoomId, RoomHistories>,
+    lineage: Lineage,
 }
 
 impl Directory {
     pub fn new(server: ServerId) -> Self {
-        Self { server, rooms: BTreeMap::new() }
+        Self { server, rooms: BTreeMap::new(), own_declarations: BTreeMap::new(), lineage: Lineage::default() }
     }
 
     pub fn get_room(&self, room: RoomId) -> Option<&Room> {
@@ -213,6 +220,11 @@ impl Directory {
             return None;
         }
 
+        let declared = match record {
+            Record::DeclareServer { declaration, .. } => Some((None, declaration)),
+            Record::DeclareUser(declaration) => Some((Some(message.user.clone()), declaration)),
+            _ => None,
+        };
         let room = self.rooms.entry(id).or_default();
         room.servers.entry(get_creator(id)).or_default().merge_declaration(Member::CREATOR);
         let origin_member = room.servers.entry(origin).or_default();
@@ -238,6 +250,11 @@ impl Directory {
                 room.users.entry(user).or_default().invitations.insert(message.id);
             }
             Record::DeclareUser(declaration) => room.users.entry(author).or_default().merge_declaration(declaration),
+        }
+        if let Some((user, declaration)) = declared.filter(|_| origin == self.server) {
+            let history = self.own_declarations.entry(id).or_default().entry(user).or_default();
+            history.add_declaration(message.id.log.incarnation, declaration);
+            self.resolve_own_declarations(id);
         }
         Some(id)
     }

@@ -15,6 +15,8 @@ pub(super) struct Declaration {
     pub is_joined: bool,
     /// The number of invitations that this declaration answers.
     pub answered_count: u32,
+    /// Whether it repeats an earlier declaration in order to override a recovered one. Only its origin uses this.
+    pub is_correction: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -45,47 +47,48 @@ impl Record {
             Self::Announce { nonce, name, is_urgent } => {
                 bytes.extend(nonce.to_be_bytes());
                 bytes.extend(name.bytes());
-                (0, [*is_urgent, false])
+                (0, [*is_urgent, false, false])
             }
             Self::DeclareServer { room, is_open, declaration } => {
                 write_room(&mut bytes, *room);
                 write_declaration(&mut bytes, declaration);
-                (1, [declaration.is_joined, *is_open])
+                (1, [declaration.is_joined, *is_open, declaration.is_correction])
             }
             Self::InviteServer { room, server } => {
                 write_room(&mut bytes, *room);
                 write_integer(&mut bytes, server.0.into());
-                (2, [false, false])
+                (2, [false; 3])
             }
             Self::Describe(description) => {
                 let is_direct = description.access == Access::Direct;
                 bytes.extend(description.name.bytes().filter(|_| !is_direct));
-                (3, [description.is_urgent, is_direct])
+                (3, [description.is_urgent, is_direct, false])
             }
             Self::InviteUser(user) => {
                 write_integer(&mut bytes, user.server.0.into());
                 bytes.extend(user.name.bytes());
-                (4, [false, false])
+                (4, [false; 3])
             }
             Self::DeclareUser(declaration) => {
                 write_declaration(&mut bytes, declaration);
-                (5, [declaration.is_joined, false])
+                (5, [declaration.is_joined, false, declaration.is_correction])
             }
         };
-        bytes[0] = FORMAT_VERSION << 6 | record_type << 3 | u8::from(flags[1]) << 1 | u8::from(flags[0]);
+        let flags = flags.map(u8::from);
+        bytes[0] = FORMAT_VERSION << 6 | record_type << 3 | flags[2] << 2 | flags[1] << 1 | flags[0];
         bytes
     }
 
     /// Returns `None` for a malformed payload, and for an unknown version or type.
     pub fn decode(payload: &[u8]) -> Option<Self> {
         let (&header, rest) = payload.split_first().filter(|(header, _)| **header >> 6 == FORMAT_VERSION)?;
-        let (mut reader, flags) = (Reader(rest), [header & 1 != 0, header & 2 != 0]);
+        let (mut reader, flags) = (Reader(rest), [header & 1 != 0, header & 2 != 0, header & 4 != 0]);
         let record = match header >> 3 & 7 {
             0 => Self::Announce { nonce: reader.read_nonce()?, name: reader.read_name()?, is_urgent: flags[0] },
             1 => Self::DeclareServer {
                 room: reader.read_room()?,
                 is_open: flags[1],
-                declaration: reader.read_declaration(flags[0])?,
+                declaration: reader.read_declaration(flags)?,
             },
             2 => Self::InviteServer { room: reader.read_room()?, server: reader.read_server()? },
             3 if flags[1] => {
@@ -97,7 +100,7 @@ impl Record {
                 is_urgent: flags[0],
             }),
             4 => Self::InviteUser(UserId { server: reader.read_server()?, name: reader.read_name()?.into() }),
-            5 => Self::DeclareUser(reader.read_declaration(flags[0])?),
+            5 => Self::DeclareUser(reader.read_declaration(flags)?),
             _ => return None,
         };
         reader.0.is_empty().then_some(record)
@@ -145,10 +148,10 @@ impl Reader<'_> {
         Some(RoomId::from_creator(self.read_server()?, self.read_nonce()?))
     }
 
-    fn read_declaration(&mut self, is_joined: bool) -> Option<Declaration> {
+    fn read_declaration(&mut self, [is_joined, _, is_correction]: [bool; 3]) -> Option<Declaration> {
         let version = self.read_integer()?;
         let answered_count = if self.0.is_empty() { 0 } else { self.read_integer()? };
-        Some(Declaration { version, is_joined, answered_count })
+        Some(Declaration { version, is_joined, answered_count, is_correction })
     }
 
     fn read_name(&mut self) -> Option<String> {

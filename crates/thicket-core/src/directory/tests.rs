@@ -35,7 +35,8 @@ impl Servers {
     }
 
     fn send_draft(&mut self, server: usize, draft: Draft) {
-        let log = LogId { origin: ServerId(server as u16), incarnation: 0 };
+        let incarnation = self.directories[server].lineage.current.unwrap_or(0);
+        let log = LogId { origin: ServerId(server as u16), incarnation };
         let record = draft.into_message(MessageId { log, sequence: self.records.len() as u32 }, 0, 0);
         self.directories[server].apply_message(&record);
         self.records.push(record);
@@ -138,6 +139,58 @@ fn leave_overrides_concurrent_implicit_join() {
     servers.apply_change(1, "a", Change::Leave).unwrap();
     plan.drafts.into_iter().for_each(|draft| servers.send_draft(1, draft));
     assert!(!servers.directories[1].is_subscribed(ROOM));
+}
+
+/// Returns the lineage of a server that runs log `current`. `edges` lists each log with a predecessor.
+fn build_lineage(current: u32, edges: &[(u32, u32)]) -> Lineage {
+    let list_predecessors = |log| edges.iter().filter(|edge| edge.0 == log).map(|edge| edge.1).collect();
+    let predecessors = (0..=current).map(|log| (log, list_predecessors(log))).collect();
+    Lineage { current: Some(current), predecessors, is_complete: true }
+}
+
+#[test]
+fn change_after_wipe_overrides_recovered_changes_and_survives_another_wipe() {
+    for (access, is_joined) in
+        [(Access::Open, true), (Access::Open, false), (Access::InviteOnly, true), (Access::InviteOnly, false)]
+    {
+        let mut servers = Servers::with_room(access);
+        let without_own_records = servers.directories[1].clone();
+        for is_join in [true, false, true, false, true].into_iter().take(5 - usize::from(is_joined)) {
+            servers.apply_change(0, "a", Change::Invite(build_user(1, "a"))).ok();
+            servers.synchronize_all();
+            servers.apply_change(1, "a", if is_join { Change::Join } else { Change::Leave }).unwrap();
+            servers.synchronize_all();
+        }
+        servers.directories[1] = without_own_records;
+        servers.directories[1].set_lineage(build_lineage(1, &[]));
+        for change in [Change::Join, Change::Leave].into_iter().take(2 - usize::from(is_joined)) {
+            servers.apply_change(1, "a", change).unwrap();
+        }
+        let has_server =
+            |directory: &Directory| directory.get_room(ROOM).unwrap().list_servers().contains(&ServerId(1));
+
+        // Log 0 turns up after a restart, so it has no known order with log 1.
+        servers.directories[1].set_lineage(build_lineage(2, &[(2, 1), (2, 0)]));
+        servers.synchronize_all();
+        assert_eq!(has_server(&servers.directories[1]), is_joined);
+        let plan = servers.directories[1].plan_corrections(ROOM).unwrap();
+        plan.drafts.into_iter().for_each(|draft| servers.send_draft(1, draft));
+        servers.synchronize_all();
+
+        let mut wiped = Directory::new(ServerId(1));
+        let lineage = build_lineage(3, &[(3, 2), (2, 1), (2, 0)]);
+        wiped.set_lineage(Lineage { is_complete: false, ..lineage.clone() });
+        for record in &servers.records {
+            wiped.apply_message(record);
+            assert!(wiped.plan_corrections(ROOM).is_none());
+        }
+        wiped.set_lineage(lineage);
+        assert_eq!(has_server(&servers.directories[0]), is_joined);
+        for directory in [&servers.directories[1], &wiped] {
+            assert_eq!((has_server(directory), directory.is_subscribed(ROOM)), (is_joined, is_joined));
+            assert!(directory.plan_corrections(ROOM).is_none());
+        }
+    }
 }
 
 proptest! {

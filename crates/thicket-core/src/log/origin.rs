@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use super::{Log, LogIndex, Logs};
+use crate::directory::Lineage;
 use crate::message::{Draft, LogId, Message, MessageId};
 use crate::range_set::RangeSet;
 use crate::storage::Store;
@@ -67,6 +68,15 @@ impl Logs {
     fn list_earlier_logs(&self, successor: LogIndex) -> impl Iterator<Item = &Log> {
         let indexes = self.list_own_logs().iter();
         indexes.filter(move |&&index| index != successor && index != self.current).map(|&index| &self[index])
+    }
+
+    pub fn get_lineage(&self) -> Lineage {
+        let own_logs = self.list_own_logs().iter().map(|&index| &self[index]);
+        Lineage {
+            current: Some(self[self.current].id.incarnation),
+            predecessors: own_logs.map(|log| (log.id.incarnation, log.state.predecessors.to_vec())).collect(),
+            is_complete: self.list_earlier_logs(self.current).all(|log| log.state.shown_end == log.state.known_end),
+        }
     }
 
     fn list_undeclared_logs(&self, successor: LogIndex, is_final: bool) -> Vec<LineageEntry> {

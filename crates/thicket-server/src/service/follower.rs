@@ -111,6 +111,8 @@ impl Follower {
             self.service.feed.send_modify(|feed| feed.is_catching_up = is_catching_up);
             self.service.publish_notice(Notice::CatchingUp(is_catching_up));
         }
+        // No event reports a change of the lineage.
+        drop(self.service.lock_room_changes().await?);
         self.scan_unforwarded_messages().await
     }
 

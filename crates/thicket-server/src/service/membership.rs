@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use thicket_core::directory::{Access, Change, Description, Directory, HistoryScope, Membership, UserId};
+use thicket_core::directory::{
+    Access, Change, Description, Directory, HistoryScope, Lineage, Membership, Plan, UserId,
+};
 use thicket_core::{Instant, Message, RoomId, SendError, ServerId, StorageError};
 use thicket_store::client::rooms;
 
@@ -26,9 +28,19 @@ impl DirectoryState {
 
     pub fn apply_message(&mut self, message: &Message) {
         if let Some(room) = self.directory.apply_message(message) {
-            self.version += 1;
-            self.changed_rooms.insert(room, self.version);
+            self.mark_changed(room);
         }
+    }
+
+    /// `lineage` is `None` while the node is stopped.
+    fn set_lineage(&mut self, lineage: Option<Lineage>) {
+        let rooms = lineage.map(|lineage| self.directory.set_lineage(lineage));
+        rooms.into_iter().flatten().for_each(|room| self.mark_changed(room));
+    }
+
+    fn mark_changed(&mut self, room: RoomId) {
+        self.version += 1;
+        self.changed_rooms.insert(room, self.version);
     }
 }
 
@@ -42,7 +54,16 @@ impl Service {
             let apply_message = |message| lock_mutex(&service.directory).apply_message(&message);
             rooms::scan_directory_records(connection, service.context.server_id, apply_message)
         })
-        .await
+        .await?;
+        self.lock_room_changes().await.map(drop)
+    }
+
+    /// Takes `room_change_lock`, and gives the directory the node's current lineage.
+    pub(super) async fn lock_room_changes(&self) -> Result<tokio::sync::MutexGuard<'_, ()>> {
+        let guard = self.room_change_lock.lock().await;
+        let lineage = self.context.node.inspect(|node, _| node.get_lineage()).await?;
+        lock_mutex(&self.directory).set_lineage(lineage);
+        Ok(guard)
     }
 
     /// For a direct room, returns the existing room of the two users if there is one.
@@ -84,7 +105,7 @@ impl Service {
         // A task of its own, so that a client that disconnects cannot release the lock in the middle of the change.
         let (service, user) = (self.clone(), session.get_user()?.clone());
         tokio::spawn(async move {
-            let _guard = service.room_change_lock.lock().await;
+            let _guard = service.lock_room_changes().await?;
             let result = service.commit_change(room, user, change, access == Access::Open).await;
             service.update_subscription(room, HistoryScope::Recent).await?;
             service.publish_timeline().await?;
@@ -101,9 +122,7 @@ impl Service {
             .is_created()
             .then(|| lock_mutex(&self.directory).directory.plan_change(room, &user, change))
             .transpose()?;
-        let operation = move |node: &mut SqliteNode,
-                              now|
-              -> Result<(Vec<Message>, Result<(), SendError>), StorageError> {
+        self.commit_records(move |node, now| {
             let local_users = node.get_storage_mut().read(|connection| rooms::list_room_users(connection, room))?;
             let keeps_server = is_leaving && local_users.iter().any(|name| **name != *user);
             let (records, result) =
@@ -112,24 +131,36 @@ impl Service {
                 node.get_storage_mut().write(|connection| rooms::set_member(connection, &user, room, !is_leaving))?;
             }
             Ok((records, result))
-        };
-        let (records, result) = self.context.node.call(operation).await??;
+        })
+        .await
+    }
+
+    /// Applies the records that `send_records` has sent, once they are durable. Its result is that of [`Plan::send_records`].
+    async fn commit_records<F>(&self, send_records: F) -> Result<()>
+    where
+        F: FnOnce(&mut SqliteNode, Instant) -> Result<(Vec<Message>, Result<(), SendError>), StorageError>
+            + Send
+            + 'static,
+    {
+        let (lineage, outcome) =
+            self.context.node.call(|node, now| (node.get_lineage(), send_records(node, now))).await?;
+        let (records, result) = outcome?;
+        lock_mutex(&self.directory).set_lineage(lineage);
         records.iter().for_each(|record| lock_mutex(&self.directory).apply_message(record));
         result.map_err(|error| self.convert_send_error(error))
     }
 
     /// Makes the node follow the records that have arrived. After an error, the next call resumes.
     pub(super) async fn update_changed_subscriptions(&self) -> Result<()> {
-        let _guard = self.room_change_lock.lock().await;
+        if lock_mutex(&self.directory).changed_rooms.is_empty() {
+            return Ok(());
+        }
+        let _guard = self.lock_room_changes().await?;
         let changed_rooms = lock_mutex(&self.directory).changed_rooms.clone();
         for (room, version) in changed_rooms {
-            // After a lost disk, a recovered record of leaving may override a newer join. Local users then join again.
-            if self.update_subscription(room, HistoryScope::Full).await? {
-                match self.commit_change(room, Arc::default(), Change::Join, false).await {
-                    Err(Error::Busy { .. }) => continue,
-                    result => result?,
-                }
-                self.update_subscription(room, HistoryScope::Full).await?;
+            match self.reconcile_room(room).await {
+                Err(Error::Busy { .. }) => continue,
+                result => result?,
             }
             // A concurrent `publish_timeline` may have applied another record of the room.
             let changed_rooms = &mut lock_mutex(&self.directory).changed_rooms;
@@ -138,6 +169,21 @@ impl Service {
             }
         }
         Ok(())
+    }
+
+    /// Sends the records that recovered ones have made necessary, and updates the node's subscription to `room`.
+    async fn reconcile_room(&self, room: RoomId) -> Result<()> {
+        let corrections: Option<Plan> = lock_mutex(&self.directory).directory.plan_corrections(room);
+        let result = match corrections {
+            Some(plan) => self.commit_records(|node, now| Ok(plan.send_records(node, now))).await,
+            None => Ok(()),
+        };
+        // A backup may list local users of an open room that the server left afterwards. It then joins again.
+        if self.update_subscription(room, HistoryScope::Full).await? {
+            self.commit_change(room, Arc::default(), Change::Join, false).await?;
+            self.update_subscription(room, HistoryScope::Full).await?;
+        }
+        result
     }
 
     /// Returns whether `room` has rows in `room_members` although the server has left it.

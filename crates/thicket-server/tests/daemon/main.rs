@@ -10,6 +10,7 @@ mod matrix;
 mod messages;
 mod operator;
 mod provisioning;
+mod restored_rooms;
 mod rooms;
 mod storage;
 mod support;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use thicket_core::directory::{Access, Change, Description, Directory, HistoryScope, Room, UserId};
+use thicket_core::directory::{Access, Change, Description, Directory, HistoryScope, Membership, Plan, Room, UserId};
 use thicket_core::{
     Delivery, Draft, Instant, Message, MessageId, MessageKind, Node, Priority, RoomId, ServerId, TimelineEntry,
 };
@@ -38,12 +38,17 @@ impl Application {
     }
 }
 
+/// A node, a room and, if the room is private, a user.
+type MemberKey = (usize, RoomId, Option<Arc<str>>);
+
 struct RoomDriver<'a, 'b> {
     simulator: &'a mut Simulator<'b>,
     applications: Vec<Application>,
     rooms: Vec<RoomId>,
     /// Every record and text that this driver has saved.
     saved_messages: BTreeMap<MessageId, Message>,
+    /// The record of each member's last join or leave, and whether it is a join.
+    last_changes: BTreeMap<MemberKey, (MessageId, bool)>,
     last_progress_us: u64,
 }
 
@@ -51,8 +56,14 @@ struct RoomDriver<'a, 'b> {
 pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(), FuzzFailure> {
     let (scenario, rng) = (simulator.get_scenario(), &mut FuzzRng::seed_from_u64(!seed));
     let applications = (0..scenario.nodes.len()).map(Application::new).collect();
-    let mut driver =
-        RoomDriver { simulator, applications, rooms: Vec::new(), saved_messages: BTreeMap::new(), last_progress_us: 0 };
+    let mut driver = RoomDriver {
+        simulator,
+        applications,
+        rooms: Vec::new(),
+        saved_messages: BTreeMap::new(),
+        last_changes: BTreeMap::new(),
+        last_progress_us: 0,
+    };
     let actors = [(); ACTOR_COUNT].map(|()| rng.random_range(0..scenario.nodes.len()));
     for _ in 0..ACTION_COUNT {
         driver.advance_time(MIN_ACTION_INTERVAL_US.max(scenario.get_duration_us() / ACTION_COUNT))?;
@@ -115,15 +126,33 @@ impl RoomDriver<'_, '_> {
                 application.changed_rooms.extend(application.directory.apply_message(message));
             }
         }
+        if let Some(lineage) = self.simulator.get_node(node).and_then(Node::get_lineage) {
+            application.changed_rooms.extend(application.directory.set_lineage(lineage));
+        }
         for room in application.changed_rooms.clone() {
+            if let Some(plan) = self.applications[node].directory.plan_corrections(room) {
+                self.send_plan(node, plan)?;
+            }
             let subscription = self.applications[node].directory.get_subscription(room, HistoryScope::Full);
             let mut origins = self.applications[node].fetched_origins.get(&room).cloned().unwrap_or_default();
             if self.commit_operation(node, |core, now| subscription.update_node(core, now, &mut origins))?.is_some() {
                 self.applications[node].fetched_origins.insert(room, origins);
-                self.applications[node].changed_rooms.remove(&room);
+                if self.applications[node].directory.plan_corrections(room).is_none() {
+                    self.applications[node].changed_rooms.remove(&room);
+                }
             }
         }
         Ok(())
+    }
+
+    /// Returns the ID of the first record of `plan`, if that was saved.
+    fn send_plan(&mut self, node: usize, plan: Plan) -> Result<Option<MessageId>, SimulationError> {
+        let records = self.commit_operation(node, |core, now| plan.send_records(core, now).0)?.unwrap_or_default();
+        for record in &records {
+            self.applications[node].directory.apply_message(record);
+            self.saved_messages.insert(record.id, record.clone());
+        }
+        Ok(records.first().map(|record| record.id))
     }
 
     fn perform_action(&mut self, rng: &mut FuzzRng, actors: &[usize]) -> Result<(), SimulationError> {
@@ -152,10 +181,10 @@ impl RoomDriver<'_, '_> {
             (4, Some(room)) => (room, Change::Leave),
             (_, Some(room)) => return self.send_text(node, room, user, rng.random_range(1..80)),
         };
-        let Ok(plan) = directory.plan_change(room, &user, change) else { return Ok(()) };
-        for record in self.commit_operation(node, |core, now| plan.send_records(core, now).0)?.unwrap_or_default() {
-            self.applications[node].directory.apply_message(&record);
-            self.saved_messages.insert(record.id, record);
+        let Ok(plan) = directory.plan_change(room, &user, change.clone()) else { return Ok(()) };
+        if let (Some(id), Change::Join | Change::Leave) = (self.send_plan(node, plan)?, &change) {
+            let user = (self.saved_messages[&id].room == room).then_some(user);
+            self.last_changes.insert((node, room, user), (id, change == Change::Join));
         }
         self.applications[node].changed_rooms.insert(room);
         self.update_application(node)
@@ -206,6 +235,18 @@ impl RoomDriver<'_, '_> {
             }
         }
         let shown_ids: BTreeSet<_> = self.list_shown_messages(node).map(|(id, _)| id).collect();
+        for ((_, room, user), (id, is_join)) in self.last_changes.iter().filter(|(key, _)| key.0 == node) {
+            let is_joined = match user {
+                Some(user) => actual.get_local_membership(*room, user) == Membership::Joined,
+                None => actual.is_subscribed(*room),
+            };
+            // An invitation to a direct room joins its user again.
+            let description = actual.get_room(*room).and_then(Room::get_description);
+            let is_direct = description.is_some_and(|description| description.access == Access::Direct);
+            if shown_ids.contains(id) && is_joined != *is_join && !(is_joined && is_direct) {
+                return Err(format!("node={name} room={:x} user={user:?} has undone its last change, {id}", room.0));
+            }
+        }
         let is_due = |message: &Message| {
             let is_origin_known = |room: &Room| room.list_servers().contains(&message.id.log.origin);
             message.room == RoomId::FEDERATION
