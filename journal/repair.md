@@ -106,4 +106,17 @@ count by arrival then found nothing. The detour saves no airtime, and delays one
 On `chaos` seed 14 at full rate, a restored node's detour was a 300 bps link, and it returned to its old parent before that link had reached
 the message. A renewed request now starts another detour. A run of 50 real processes before that change had one such crossing,
 with a 150 bps detour. One run after it, at 8 times real speed, had none.
+On `chaos` seed 13, a wiped root had assigned its `Fetch` to the withholding child, although three others held the message, and waited out the
+timeout. It now withdraws that `Fetch` and asks another child.
 A node with one link has no detour, so there the two promises conflict, and the message returns after 240 s.
+
+## A root's only copy
+
+A parent requests all of a child's messages, but a root's children request only their rooms. So a root's message to members that were all
+unreachable had one copy for as long as that lasted, while `unsent_count` was 0. Closing the camp as documented then lost it.
+
+| Option | Decision |
+|---|---|
+| Count such messages as unsent | Rejected alone: still one copy, and the backlog fills while a member is down |
+| Give one child an unfiltered flow | Rejected: it copies what other children have, and leaves holes when that child changes |
+| Offer what nobody requests to one neighbour | Built. The reply also confirms a message whose acknowledgement was lost in a restart, which replaced a table in memory |

@@ -125,6 +125,28 @@ At 10 messages/s, 30 minutes give 119/542 and 108/624.
 On `relay-death` seeds 1 and 2, the bystanders' p99 is 52 and 92 s. With the linear curve and the earlier tree estimate it is 52 and 89 s, and
 at 9723eae it was 51 and 98 s. Seed 2 refuses 286, 189 and 2 sends in these three, nearly all in two regional rooms.
 
+## Moves without loops
+
+A healthy-path failure ([fault-testing.md](fault-testing.md#loops-silence-and-a-long-pause)) came from a node that moved below its own descendant.
+We had assumed that such loops were rare. A temporary counter, which followed the parents after each change, found 7 to 67 in each run of
+300 nodes. Simulator, seeds 1 to 5. `relay-death` gives the worst window of bystanders, and the others the p99, in seconds.
+
+| Rule for a voluntary move | Loops in `peak9` | `peak` | `peak9` | `relay-death` |
+|---|---|---|---|---|
+| At once (8a29bbd) | 131 | 38.0 / 38.7 / 40.7 / 39.2 / 41.9 | 58 / 56 / 69 / 60 / 112 | 144 / 162 / 96 / 190 / 124 |
+| After a `Confirm` through the new parent | 4 on four seeds | 38.1 / 39.6 / 43.6 / 40.6 / 43.0 | 110 / 102 / 180 / 134 | 93 / 705 / 111 / 421 / 188 |
+| The same, if the move is still useful then | 2 | 37.7 / 39.4 / 41.0 / 40.5 / 41.0 | 59 / 59 / 74 / 62 / 144 | 100 / 258 / 108 / 81 / 168 |
+| The third row, but at once if the new parent is nearer the root | 22 | 38.2 / 40.2 / 42.2 / 40.4 / 41.1 | 57 / 58 / 64 / 61 / 104 | |
+| The third row, planned at 0.7 of the required gain | 1 | | 59 / 59 / 69 / 70 / 170 | |
+| The third row, started at 1.25 of it | 0 | | 58 / 60 / 68 / 68 / 730 | |
+| The third row, with the hold restarted by the move | 1 | | 58 / 56 / 68 / 65 / 146 | |
+| That, and a `Confirm` answers only earlier `Verify` records (kept) | 0 | 37.9 / 39.0 / 41.9 / 39.2 / 40.9 | 60 / 59 / 71 / 75 / 329 | 151 / 191 / 102 / 125 / 135 |
+
+Without the second evaluation, capacity falls, probably because a node plans several trees onto one link before any of them loads it. The last row closes a
+race that remained in about 1 of 2,000 healthy fuzz seeds: a `Confirm` on its way down answered the `Verify` of a node that it had already passed.
+The kept rule had no loop in its 15 runs. It slows balancing by a round trip to the root, which shows only near capacity. The fourth row avoids that cost, but
+keeps a sixth of the loops, and a loop breaks a promise. The other rows differ from the kept one by a condition or a factor in `tree/moves.rs`.
+
 ## Which tree an origin uses
 
 With `origin mod 16`, the trees carry 0.5 to 2 times the mean. Before building a protocol for anything else, the simulator was given
