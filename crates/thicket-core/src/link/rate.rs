@@ -148,3 +148,33 @@ impl RateEstimator {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Records a late round trip for each value of `has_receive_queue`. The second one drains the link.
+    fn drain_link(has_receive_queue: [bool; 2]) -> RateEstimator {
+        let mut estimator = RateEstimator::new(1200.0);
+        for (has_receive_queue, is_drained) in has_receive_queue.into_iter().zip([false, true]) {
+            assert_eq!(estimator.is_paused(), is_drained);
+            let sample = RoundTrip { round_trip_s: 60.0, nominal_timeout_s: 10.0, has_receive_queue, is_drained };
+            estimator.record_round_trip(estimator.sampled_at.add_seconds(60.0), sample);
+        }
+        estimator
+    }
+
+    #[test]
+    fn resumes_without_measurement_after_receive_queue_drains() {
+        let estimator = drain_link([true, true]);
+        assert!(!estimator.is_paused());
+        assert_eq!((estimator.bps, estimator.extra_delay_s), (1200.0, 0.0));
+    }
+
+    #[test]
+    fn measures_after_late_round_trip_without_receive_queue() {
+        for has_receive_queue in [[false, true], [true, false], [false, false]] {
+            assert!(matches!(drain_link(has_receive_queue).phase, Phase::Measuring { .. }), "{has_receive_queue:?}");
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! Empty and restored disks.
 
-use thicket_core::{Event, TimelineEntry};
+use thicket_core::{Event, LinkId, TimelineEntry};
 use thicket_sim::scenario::{NodeFault, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::Simulator;
 
@@ -116,6 +116,29 @@ fn message_in_flight_at_disk_loss_returns_over_another_link() {
 #[test]
 fn message_in_flight_at_disk_loss_returns_over_only_link() {
     assert_eq!(count_crossings_around_disk_loss(build_chain(3, 1200)), [2]);
+}
+
+#[test]
+fn detour_is_renewed_when_withdrawn_request_is_renewed() {
+    // Node 0 relays from node 3 to node 1. Its detour through node 2 needs over 640 s for the message.
+    let mut scenario = build_network(2000, [(0, 1), (0, 2), (0, 3), (1, 2), (1, 4), (1, 5), (1, 6)]);
+    scenario.links[1].bps = 100;
+    let body = "x".repeat(8000);
+    scenario.add_message(START_S, 3, &body);
+    let wipe_s = run_scenario(&scenario).1.find_shown_time_s(1, &body).unwrap() - 0.5;
+    scenario.add_node_fault(wipe_s, Some(10.0), 0, NodeFault::Wipe);
+    scenario.add_cut(wipe_s, 7200.0, 2);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, wipe_s + 11.0);
+    // In the tree of node 3, node 0 returns to node 1 when `Avoid` expires, which is after the first detour has expired.
+    for (step, link) in [0, 1, 0, 1].into_iter().enumerate() {
+        let has_parent =
+            |simulator: &mut Simulator| simulator.get_node(0).unwrap().list_trees()[3].parent == Some(LinkId(link));
+        let is_reached = simulator.run_until(convert_seconds_to_us(wipe_s + 600.0), has_parent).unwrap();
+        assert!(is_reached, "link {link} did not become the parent in step {step}");
+    }
+    assert_eq!(get_link_status(&simulator, 1, 0).counters.sent_messages, 0);
+    assert_convergence(simulator);
 }
 
 /// Wipes `node` 900 s after the start of the load.
