@@ -60,12 +60,13 @@ satisfies both counts wherever the node has a second link; see [repair.md](repai
 
 | Target | Inputs | Target | Inputs |
 |---|---|---|---|
-| `wire` | 780,184 | `run_files` | 75,666 |
-| `hostile_peer` | 1,946 | `client_api` | 124,411 |
-| `text_codec` | 1,312 | `tunnel` | 3,164 |
-| `directory` | 1,786,708 | `link_command` | 11,698,862 |
-| `kiss` | 4,608,561 | `host_log` | 1,664,510 |
-| `operator_input` | 219,308 | | |
+| `wire` | 780,184 | `model_sections` | 29,462 |
+| `hostile_peer` | 1,946 | `ax25` | 4,131,721 |
+| `text_codec` | 1,312 | `run_files` | 75,666 |
+| `directory` | 1,786,708 | `client_api` | 124,411 |
+| `kiss` | 4,608,561 | `tunnel` | 3,164 |
+| `operator_input` | 219,308 | `link_command` | 11,698,862 |
+| `roster_update` | 136,099 | `host_log` | 1,664,510 |
 
 Before that, the property test of host logs found three panics in `cluster merge`: a link index out of range, a node that is not
 an end of its link, and an overflow from a huge `time_scale`. Records are now checked against the scenario.

@@ -86,16 +86,24 @@ impl<'a> Sections<'a> {
     }
 
     pub(crate) fn build_file(self) -> Vec<u8> {
-        let sections = [self.vocabulary, self.network, self.mixer_weights.as_flattened(), self.table.as_flattened()];
-        let mut file = SIGNATURE.to_vec();
-        file.resize(HASH_END, 0);
-        file.extend(sections.iter().flat_map(|section| (section.len() as u32).to_le_bytes()));
-        file.resize(HEADER_BYTES, 0);
-        sections.iter().for_each(|section| file.extend_from_slice(section));
-        let hash = blake3::hash(&file[HASH_END..]);
-        file[SIGNATURE.len()..HASH_END].copy_from_slice(hash.as_bytes());
-        file
+        build_file_from_sections([
+            self.vocabulary,
+            self.network,
+            self.mixer_weights.as_flattened(),
+            self.table.as_flattened(),
+        ])
     }
+}
+
+pub(crate) fn build_file_from_sections(sections: [&[u8]; 4]) -> Vec<u8> {
+    let mut file = SIGNATURE.to_vec();
+    file.resize(HASH_END, 0);
+    file.extend(sections.iter().flat_map(|section| (section.len() as u32).to_le_bytes()));
+    file.resize(HEADER_BYTES, 0);
+    sections.iter().for_each(|section| file.extend_from_slice(section));
+    let hash = blake3::hash(&file[HASH_END..]);
+    file[SIGNATURE.len()..HASH_END].copy_from_slice(hash.as_bytes());
+    file
 }
 
 #[cfg(test)]

@@ -15,6 +15,8 @@ mod counts;
 mod error;
 mod file_format;
 mod fixed_point;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod kernel;
 mod length_code;
 mod mixer;

@@ -12,7 +12,7 @@ use crate::fixed_point::{FRACTION_BITS, ONE, compute_negative_exp2, compute_sigm
 use crate::kernel::{BLOCK_ROWS, MAX_COLUMNS, multiply_block};
 use crate::vocabulary::{Token, VOCABULARY_SIZE};
 
-const HEADER_BYTES: usize = 64;
+pub(crate) const HEADER_BYTES: usize = 64;
 const MAX_PAIR_COUNT: usize = 1 << 20;
 const ACTIVATION_LIMIT: i32 = 16 * ONE;
 const OUTPUT_LIMIT: i32 = 1 << 20;

@@ -20,4 +20,6 @@ pub mod testing;
 pub mod text;
 mod web;
 
+#[cfg(fuzzing)]
+pub use links::kiss::fuzzing::check_ax25_header;
 pub use server::{Server, ServerContext};

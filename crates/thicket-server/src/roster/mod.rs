@@ -1,5 +1,7 @@
 //! The roster: the servers, configured rooms and settings that the whole federation shares.
 
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod update;
 
 use std::collections::{HashMap, HashSet};

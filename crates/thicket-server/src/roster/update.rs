@@ -25,9 +25,7 @@ impl RosterUpdate {
     pub fn sign_payload(&self, key: &CoalitionKey) -> Vec<u8> {
         let RosterServer { name, public_key, version, retired } = &self.entry;
         let (server, version) = (self.server.0.to_be_bytes(), version.to_be_bytes());
-        let mut payload = [&server[..], &version, &[u8::from(*retired)], &public_key.0, name.as_bytes()].concat();
-        payload.extend(key.0.sign(&[SIGNATURE_CONTEXT, &payload].concat()).to_bytes());
-        payload
+        sign_body(&[&server[..], &version, &[u8::from(*retired)], &public_key.0, name.as_bytes()].concat(), key)
     }
 
     fn parse_body(body: &[u8]) -> Option<Self> {
@@ -43,6 +41,11 @@ impl RosterUpdate {
         };
         Some(Self { server: ServerId(u16::from_be_bytes(*server)), entry })
     }
+}
+
+/// Returns `body` followed by its signature.
+pub(super) fn sign_body(body: &[u8], key: &CoalitionKey) -> Vec<u8> {
+    [body, &key.0.sign(&[SIGNATURE_CONTEXT, body].concat()).to_bytes()].concat()
 }
 
 impl RosterServer {

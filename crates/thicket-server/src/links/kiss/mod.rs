@@ -1,6 +1,8 @@
 //! Links through a KISS TNC, over TCP or a serial port.
 
 mod framing;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod route;
 #[cfg(test)]
 mod tests;
