@@ -1,5 +1,6 @@
 //! Tracks when each node's tree links and rooms last changed, which decides whether a path counts as healthy.
 
+use std::iter;
 use std::sync::Arc;
 
 use thicket_core::{Federation, LinkId, MAX_TREE_COUNT, MessageId, Node};
@@ -20,6 +21,7 @@ struct TreeNode {
     parent_link: Option<usize>,
     children: Vec<LinkId>,
     links_changed_us: u64,
+    parent_changed_us: u64,
     /// From when paths through the node are healthy, unless its links change again.
     settled_us: u64,
     /// Whether control records are unacknowledged on a link of the tree.
@@ -71,6 +73,32 @@ impl<'a> TreeHistory<'a> {
         self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
     }
 
+    /// Returns whether one of the trees that carry message `id` joins all consecutive nodes of `path`.
+    pub(super) fn is_in_one_tree(&self, id: MessageId, path: &[usize]) -> bool {
+        let has_path = |tree: usize| {
+            let is_parent = |child: usize, parent| {
+                self.tree_nodes[child][tree]
+                    .parent_link
+                    .is_some_and(|link| self.scenario.links[link].get_peer(child) == parent)
+            };
+            path.windows(2).all(|ends| is_parent(ends[0], ends[1]) || is_parent(ends[1], ends[0]))
+        };
+        self.redundancy == 1
+            || (0..self.redundancy).any(|replica| has_path(self.federation.get_tree(id.log.origin, replica)))
+    }
+
+    /// Returns whether an ancestor of the origin has changed its parent since the settling time before `sent_us`.
+    /// That reverses the direction in which links of that tree carry the origin's log.
+    pub(super) fn has_origin_moved(&self, id: MessageId, sent_us: u64) -> bool {
+        (0..self.redundancy).any(|replica| {
+            let tree = self.federation.get_tree(id.log.origin, replica);
+            let get_parent =
+                |&node: &usize| Some(self.scenario.links[self.tree_nodes[node][tree].parent_link?].get_peer(node));
+            let mut ancestors = iter::successors(Some(id.log.origin.0.into()), get_parent).take(self.tree_nodes.len());
+            ancestors.any(|node| self.tree_nodes[node][tree].parent_changed_us + SETTLING_TIME_US > sent_us)
+        })
+    }
+
     /// Returns the bit set of the replicas whose silence has to arrive with the message: those whose tree has the link
     /// of `arrival`, unless the rooms of that edge have changed. The sender then has to request the silence first.
     pub(super) fn find_ordered_replicas(&self, id: MessageId, sent_us: u64, arrival: &Arrival) -> u32 {
@@ -108,6 +136,9 @@ impl<'a> TreeHistory<'a> {
             let observed = &mut self.tree_nodes[node][index];
             let has_new_child = tree.children.iter().any(|child| !observed.children.contains(child));
             let parent_link = tree.parent.map(|link| host.link_indexes[link.0]);
+            if parent_link != observed.parent_link {
+                observed.parent_changed_us = now_us;
+            }
             if parent_link != observed.parent_link || tree.children != observed.children {
                 (observed.parent_link, observed.children) = (parent_link, tree.children);
                 (observed.links_changed_us, observed.settled_us) = (now_us, now_us + SETTLING_TIME_US);
