@@ -63,7 +63,19 @@ impl Roster {
         let verification = VerifyingKey::from_bytes(&key.0)
             .and_then(|key| key.verify_strict(&[SIGNATURE_CONTEXT, body].concat(), &Signature::from_bytes(signature)));
         ensure!(verification.is_ok(), "the update is altered, or is not signed by coalition_key {key}");
-        RosterUpdate::parse_body(body).context("the update is signed but malformed")
+        let update = RosterUpdate::parse_body(body).context("the update is signed but malformed")?;
+        // Rooms list their servers by name, so no server could start with such a roster.
+        if let Some(RosterServer { name, .. }) =
+            self.get_server(update.server).filter(|old| old.name != update.entry.name)
+        {
+            let is_listed = self.rooms.iter().any(|room| room.servers.contains(name));
+            ensure!(
+                !is_listed,
+                "the update renames {name:?}, which is in a configured room, to {:?}",
+                update.entry.name
+            );
+        }
+        Ok(update)
     }
 
     /// Applies the valid updates among `payloads`. One that adds a server has no effect while a lower index is missing.
@@ -109,6 +121,7 @@ pub fn parse_update_file(text: &str, roster: &Roster) -> Result<Vec<(RosterUpdat
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::roster::RosterRoom;
 
     fn create_roster(key: &CoalitionKey) -> Roster {
         let servers = vec![RosterServer::new("camp-0", PublicKey([0; 32]))];
@@ -149,6 +162,16 @@ mod tests {
         roster.apply_updates(&[sign_entry(&key, 2, 1, false), sign_entry(&key, 0, 1, true)]);
         assert_eq!(roster.servers.len(), 1);
         assert!(roster.servers[0].retired);
+    }
+
+    #[test]
+    fn rejects_rename_of_configured_room_member() {
+        let key = CoalitionKey::generate();
+        let mut roster = create_roster(&key);
+        roster.servers[0].name = "hq".to_owned();
+        roster.rooms.push(RosterRoom { servers: vec!["hq".to_owned()], ..RosterRoom::default() });
+        let error = roster.verify_update(&sign_entry(&key, 0, 1, false)).unwrap_err();
+        assert!(error.to_string().contains(r#"renames "hq""#), "{error}");
     }
 
     #[test]
