@@ -19,39 +19,38 @@ timing. Each run first shows that its 14 checks detect 23 defects inserted into 
 
 ## Promises and results
 
-| Promise | Check | Result at 03517f6 |
+| Promise | Check | Result at 7cb5dda |
 |---|---|---|
-| A saved message with a surviving copy reaches every member, wiped ones too | `check_delivery` | Held |
+| A saved message with a surviving copy reaches every member, wiped ones too | `check_delivery`, `run_cases.py` | Failed for a server that joins or rejoins after a gap: [defect 1](#defects-at-7cb5dda) |
 | A key gives one message | `check_idempotency` | Held across restarts and for keys in a backup; see finding 3 |
 | No ID is reused, and no field changes | `check_content` | Held |
 | Each message is shown once | `check_duplicates` | Held |
-| Send order, across rooms | `check_order` | Held; finding 1 is fixed |
+| Send order, across rooms | `check_order` | Held |
 | A destroyed message is a visible gap, and nothing else is | `check_gaps` | Held |
 | Servers outside a room never show it | `check_isolation` | Held |
-| Pages in both directions and the resumed stream agree | `check_paging` | Held; finding 2 is fixed |
-| A server that lost its disk reports `catching_up` until its history is back | `check_catch_up` | Held |
-| A refused send leaves no trace | `check_refusals` | Held for 403, 404 and `busy` |
+| Pages in both directions and the resumed stream agree | `check_paging` | Held |
+| A server that lost its disk reports `catching_up` until its history is back | `check_catch_up` | Held, also on a full disk |
+| A refused send leaves no trace | `check_refusals` | Held for 403, 404, 503 and `busy` |
 | `busy` has a retry time, and urgent sends are refused last | `overload.py` | Held |
 | Line rates and budgets, also in a crash loop | `check_budgets` | Held |
 | Servers converge and do not crash | `check_status` | Held |
-| `status` counts the messages that no neighbour has stored, and `restore` refuses to drop them | Through the CLI | Failed at 03517f6 if a neighbour did not need the room, and since changed: [defect 1](#defects-at-03517f6) |
-| `restore` works once `status` shows none unsent | Through the CLI | Failed at 03517f6 for about a minute, and since changed: [defect 2](#defects-at-03517f6) |
-| `serve` and `user add` can create the database at the same time | Through the CLI | Held |
-
-| Promise | Check | Result at 8a29bbd |
-|---|---|---|
-| On a full disk sends get 503, none is acknowledged, and the server resumes by itself | `check_full_disks`, `check_refusals` | Held, but the status is wrong meanwhile: [defect 1](#defects-at-8a29bbd) |
-| A chain of `/sync` tokens gives the paged timeline | `check_sync`, `run_cases.py` | Held, except for defect 5 |
-| Joins and leaves take effect, and a server that rejoins gets the history | `membership.py`, `run_cases.py` | Held, except for defect 6 |
-| A damaged database is reported | `run_cases.py` | Failed: defects 2 and 3 |
-| `restore` refuses to drop the server's own messages | `run_cases.py` | Held, but see defect 4 |
+| Every message gets a second copy, and is counted as unsent until then | Through the CLI | Held, except for defects 3 and 4 |
+| `forwarded` is true only once a neighbour has the message, and stays true | Through the API | Held across SIGKILL; see defect 4 |
+| On a full disk sends get 503, none is acknowledged, and the server resumes by itself | `check_full_disks`, `run_cases.py` | Held |
+| A chain of `/sync` tokens gives the paged timeline | `check_sync`, `run_cases.py` | Held |
+| Joins and leaves take effect, and a server that rejoins gets the history | `membership.py`, `run_cases.py` | Failed: defects 1 and 5 |
+| A damaged database is reported | `run_cases.py` | Held, within the documented limits |
+| `restore` installs a working database | `run_cases.py` | Failed after a kill at one point of a first start: defect 2 |
+| `restore` refuses another server's backup, and to drop the server's own messages | `run_cases.py` | Held |
+| An interrupted upgrade leaves the database intact | Through the CLI | Held |
 | A second process on a data directory is refused | `run_cases.py` | Held |
+| `serve` and `user add` can create the database at the same time | Through the CLI | Held at 03517f6, and not repeated |
 
 Not audited: crossings, since frames are encrypted; the healthy-path bound; that hints are dropped (only the `shedding` flag is read);
 memory under overload; `catching_up` before a server's last disk loss or in a long partition; delivery queries; retention; and power loss, since SIGKILL keeps
 unsynced writes.
 
-Each section below describes the build that it audited. The [last](#the-audit-of-8a29bbd) is the latest.
+Each section below describes the build that it audited. The [last](#the-audit-of-7cb5dda) is the latest.
 
 ## The first audit
 
@@ -356,3 +355,64 @@ at 8 times real speed. The Rust tests were read, not run.
 | Public bug reports | No test has two different messages under one ID (a forked feed), or measures the heap over a long run (two reports of leaks). The test with a peer down for days measures stored state |
 | Broken nodes and histories | The simulator's checker cannot detect a false `catching_up`, and has no idempotency keys. Only this audit has inserted defects for those |
 | Parsers | No property test or fuzz target reaches the stored protocol state, the database's rows, `RosterUpdate::parse_body` (behind the signature), a model's sections (behind its hash), or the AX.25 header |
+
+## The audit of 7cb5dda
+
+The eight earlier cases of `run_cases.py` pass. Each seed ran once with `--load-seconds 70`, five at a time on six busy cores.
+
+| Seed | `--faults` | Acknowledged | Destroyed with every copy | Result |
+|---|---|---|---|---|
+| 6004 | `wipe_disk fill_disk` | 1,483 | 9 | `check_delivery` failed: two servers lacked one message (defect 1) |
+| 7101 to 7105 | All | 9,734 | 5 | Passed |
+| 7106 | `wipe_disk restore_backup cut_links kill_server` | 2,105 | 0 | Passed |
+| 7107 | `kill_server run_crash_loop fill_disk` | 1,868 | 0 | Passed |
+| 7110 | `--overload --time-scale 30` | 327 | 0 | Passed |
+
+These experiments ran on three servers at 20 times real speed, and were not kept. The old build is 8a29bbd.
+
+| Experiment | Result |
+|---|---|
+| A root posts 300 messages to a stopped member, and is killed five times | No poll had a `forwarded` flag or an `unsent_count` ahead of the other neighbour's database, and no flag reverted. After a wipe of the root, all 300 reached the member |
+| The origin stops for good once it shows 0 unsent | The member got all 20 messages from the neighbour |
+| 130 single bits are flipped in the database, at least three in each page | 52 starts were refused, 48 runs had an error reply, and 30 had unchanged answers |
+| 159 single bits are flipped in the write-ahead log after SIGKILL | 150 starts were refused. The other 9 were in the last transaction, which was dropped, as documented |
+| 100 kills under load, twice | No report of damage. One run had all 1,284 acknowledged messages. The other could not read its pages for the comparison, probably because of the 3 s timeout: one page of long messages later took 2.4 s |
+| A tmpfs is filled 25 times under load, with kills and 13 starts while it is full | No report of damage. All 183 acknowledged messages were shown, and none of 2,611 refused ones |
+| The upgrade of an old database is killed 60 times | Each next start had all 1,500 messages. The old build then refused the database |
+| Another server's old backup is restored | Refused if its clients had sent a message, and otherwise accepted, as documented |
+| `/sync` after joins, leaves, a declined invitation and SIGKILL | Correct with a token of either build. The old token makes every timeline `limited` |
+| A join or leave after a restore: open or private, joined in the backup or not, with or without a further kill | Correct in 14 of 16 cases. The others are defect 5 |
+
+### Defects at 7cb5dda
+
+Defects 1, 2 and 5 each have a case in `run_cases.py` that fails at this commit.
+
+1. **A server that joins a room never shows the history that follows a gap in the same log.** `advance_backfill` stops at the first sequence number
+   without coverage, and a declared gap never gets any. On seed 6004 both servers had stored message 128, with `backfill` at 120..131 and a gap at 120..126.
+   They reported `catching_up=false` and nothing missing or held. The case also fails at 8a29bbd. It passes with a trial patch that steps over gaps.
+2. **`restore` leaves a hot rollback journal, which then corrupts the restored database.** The first start of a database uses `thicket.db-journal` while it
+   enables the write-ahead log. After a kill at that point, `backup` and `restore` fail with "attempt to write a readonly database". With `--discard-unsent`
+   the restore succeeds, and the next start rolls the old journal into the new file: 3 of 3 trials. The case passes if `list_database_files` includes the journal.
+3. **An offered copy is not renewed after its holder loses its disk.** A root posts 20 messages to a stopped member, and the other neighbour stores them and
+   is then wiped. After 15 minutes, and after a restart of the root, that neighbour had none, and the root showed 0 unsent. The documented closure of a camp would lose them.
+4. **An upgrade keeps the old build's wrong `forwarded_end`.** Ten messages that a root of 8a29bbd posted to a stopped member still had no second copy 15 minutes
+   after the upgrade, with 0 unsent and `forwarded=true`.
+5. **A leave of an open room after a restore writes no record if the backup precedes the join.** The lost join then returns, and the other servers
+   list the server in the room. Its user stays out. `plan_declaration` compares the request only with the restored state.
+
+### Changed tests from 8a29bbd to 7cb5dda
+
+The counts are from the simulator, with temporary counters: `thicket sim fuzz --healthy --seed 7200000 --count 800` passes, with about 547,000 checks.
+Neither new exemption decided any of them. The other changes were read, not run.
+
+| Change | As strict as the promise? |
+|---|---|
+| b463c21: an earlier record that arrives during a hold exempts the timeline | Order requires the wait, and it is documented. **Too loose** after that record has arrived: the rest of the hold has no bound. Seed 729115 no longer reaches the exemption |
+| 7cb5dda: a path between trees is exempt after a move above the origin | The design states the bound along one tree, but the guarantee was narrowed after a failure. **Too loose:** even the arrival has no bound, and a move in either tree counts. On seed 1011610 it exempts all 9 deliveries on such paths, each about 30 s late, and no other of these seeds checks such a path |
+| 2cf8f83: `flipped_payload_bit_is_an_error` expects the page's error | Yes. `changed_payload_in_valid_page_is_an_error` keeps the old assertion |
+| 5f7c82c: the second message under one ID is planted at a leaf, and idleness is measured from hour 6 | Yes: no promise covers a planted row, and 6 hours is the idle check's limit. It does not test a conflict at a relay, or two different lineage records, which the protocol can produce |
+| 44baea9: arbitrary codes are decoded only in the property test | Yes: no promise bounds the decoding time of a degenerate model. That path has no coverage guidance, and only codes of 4 bytes |
+| 9468fb8: the room fuzzer sends corrections and checks each member's last change | Stricter. It ignores a change that wrote no record, and so cannot detect defect 5 |
+| 39f0637: an unknown `unsent_count` counts as 0 in the convergence check | Yes: `storage_error` then fails the same check |
+| b50c799: the tree history compares revisions itself | Yes: the observations are the same |
+| The other changed lines | Yes: new signatures, imports, a shared constant, private token files, and more lints in CI |

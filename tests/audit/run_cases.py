@@ -4,7 +4,9 @@ The server under test is f, whose only link is `links[-1]`, to e.
 """
 
 import contextlib
+import random
 import resource
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -16,6 +18,7 @@ from federation import USER, build_parser, run_federation, wait_until
 from matrix import MATRIX_PREFIX, find_matrix_room_id
 
 BODIES = [f"Send 100 litres to camp {index}." for index in range(20)]
+JOURNAL_MAGIC = bytes.fromhex("d9d505f920a163d7")
 
 
 def get_status(server):
@@ -42,6 +45,12 @@ def change_room(server, room, action, body=None):
 
 def wait_for_catch_up(server):
     wait_until(lambda: (status := get_status(server)).get("connected") and not status["catching_up"], "catch-up", 180)
+
+
+def has_hot_journal(data_directory):
+    with contextlib.suppress(FileNotFoundError):
+        return (data_directory / "thicket.db-journal").read_bytes().startswith(JOURNAL_MAGIC)
+    return False
 
 
 def assert_refusal(server, *arguments):
@@ -147,6 +156,73 @@ def test_leave_after_restore_overrides_older_join(servers, links):
     links[-1].cut_count = 0
     wait_for_catch_up(server)
     assert list_bodies(server, room) is None, "the user is in the room again"
+
+
+def test_leave_of_open_room_after_restore_overrides_older_join(servers, links):
+    creator, server = servers["e"], servers["f"]
+    room = creator.send_request("POST", "/rooms", {"name": "public", "access": "open"})[1]["room"]
+
+    def is_listed():
+        return "f" in creator.send_request("GET", f"/rooms/{room}")[1]["servers"]
+
+    wait_until(lambda: server.send_request("GET", f"/rooms/{room}/messages")[0] == 403, "announcement")
+    path = server.create_backup()
+    change_room(server, room, "join")
+    wait_until(is_listed, "join at e")
+    server.kill_process()
+    links[-1].cut_count = 1
+    server.run_command("restore", "--discard-unsent", path)
+    server.start_process()
+    change_room(server, room, "leave")
+    links[-1].cut_count = 0
+    wait_for_catch_up(server)
+    wait_until(lambda: not is_listed(), "leave at e")
+
+
+def test_restore_succeeds_after_kill_during_first_start(servers, _links):
+    server, data_directory = servers["f"], servers["f"].directory / "data"
+    old_path = server.create_backup().rename(server.directory / "old.db")
+    for index in range(200):  # The two backups then differ in their page count.
+        server.send_request("POST", "/rooms/operations/messages", {"body": f"{index} {BODIES[0] * 8}"})
+    post_bodies(server)
+    new_path = server.create_backup()
+    server.kill_process()
+    for _ in range(20):
+        server.run_command("restore", "--discard-unsent", old_path)
+        server.start_process()
+        # SQLite uses a rollback journal for about one fsync, while it enables the write-ahead log.
+        while server.process.poll() is None and not (data_directory / "thicket.db-wal").exists():
+            if has_hot_journal(data_directory):
+                break
+        server.kill_process()
+        if has_hot_journal(data_directory):
+            break
+    server.run_command("restore", "--discard-unsent", new_path)
+    server.start_process()
+    wait_until(lambda: get_status(server), "restart")
+    assert list_bodies(server) == BODIES, get_status(server)
+
+
+def test_new_member_gets_history_after_gap(servers, links):
+    inviter, origin, invitee = (servers[name] for name in "efd")
+    room = create_room(inviter, "private")
+    change_room(origin, room, "join")
+    wait_for_catch_up(origin)
+    wait_until(lambda: get_status(origin)["unsent_count"] == 0, "forwarding of the join")
+    links[-1].cut_count = 1
+    for index in range(3):  # The urgent message overtakes these, and the wipe destroys them.
+        origin.send_request("POST", "/rooms/operations/messages", {"body": random.Random(index).randbytes(4000).hex()})
+    origin.send_request("POST", f"/rooms/{room}/messages", {"body": "after the gap", "priority": "urgent"})
+    links[-1].cut_count = 0
+    wait_until(lambda: "after the gap" in str(inviter.send_request("GET", "/held")[1]), "held message at e")
+    origin.kill_process()
+    shutil.rmtree(origin.directory / "data")
+    origin.start_process()
+    wait_until(lambda: list_bodies(inviter, room) == ["after the gap"], "delivery at e", 300)
+    wait_until(lambda: invitee.send_request("GET", "/rooms/operations/messages")[1].get("gaps"), "gap at d")
+    change_room(inviter, room, "invite", {"user": f"{USER}@d"})
+    change_room(invitee, room, "join")
+    wait_until(lambda: list_bodies(invitee, room) == ["after the gap"], "history at d")
 
 
 def main():
