@@ -153,14 +153,17 @@ impl Logs {
         !store.find_unstored(self[index].id, &missing).is_empty()
     }
 
+    /// If the origin has declared `start` lost, returns the end of that gap, or the next stored message within it.
+    fn find_gap_end(&self, store: &mut Store, index: LogIndex, start: u32) -> Option<u32> {
+        let declared_end = self[index].state.gaps.iter().find(|gap| gap.contains(&start))?.end;
+        let stored = store.read_messages(self[index].id, start + 1..declared_end, 1);
+        Some(stored.first().map_or(declared_end, |message| message.id.sequence))
+    }
+
     /// If the origin has declared the next sequence number lost, shows the gap and returns its end.
     fn pass_gap(&mut self, store: &mut Store, index: LogIndex) -> Option<u32> {
         let (log, start) = (&self[index], self[index].state.shown_end);
-        let declared_end = log.state.gaps.iter().find(|gap| gap.contains(&start))?.end;
-        let end = store
-            .read_messages(log.id, start + 1..declared_end, 1)
-            .first()
-            .map_or(declared_end, |message| message.id.sequence);
+        let end = self.find_gap_end(store, index, start)?;
         // Sequence 0 is a lineage record, whose loss does not concern users.
         let gap = Gap { log: log.id, start: start.max(1), end };
         if gap.start < gap.end {
@@ -196,9 +199,8 @@ impl Logs {
     fn advance_backfill(&mut self, store: &mut Store, index: LogIndex) {
         while !self[index].state.backfill.is_empty() {
             let (mut messages, end) = self.read_complete_run(store, index, self[index].state.backfill.clone());
-            if end == self[index].state.backfill.start {
-                break;
-            }
+            let is_blocked = end == self[index].state.backfill.start;
+            let Some(end) = (if is_blocked { self.find_gap_end(store, index, end) } else { Some(end) }) else { break };
             messages.retain(|message| self.is_visible(message));
             messages.iter().for_each(|message| self.append_to_timeline(store, index, message, Delivery::History));
             self.edit_state(index).backfill.start = end;

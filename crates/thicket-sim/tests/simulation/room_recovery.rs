@@ -63,3 +63,30 @@ fn wiped_server_shows_its_own_join_before_the_messages_of_a_private_room() {
         );
     }
 }
+
+#[test]
+fn server_that_joins_gets_history_beyond_gap() {
+    let mut scenario = build_chain(2, 1200);
+    // The first message is lost, and its origin is wiped before it learns that.
+    scenario.add_cut(START_S, 0.5, 0);
+    scenario.add_node_fault(START_S + 2.0, Some(60.0), 0, NodeFault::Wipe);
+    scenario.add_message(START_S, 0, "destroyed");
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S - 100.0);
+    (0..2).for_each(|node| simulator.call_node(node, |core, now| core.join_room(now, ROOM)).unwrap().unwrap());
+    run_until_second(&mut simulator, START_S + 1.0);
+    let (kind, priority, payload) = (MessageKind::Text, Priority::Normal, b"private".to_vec().into());
+    let draft = Draft { room: ROOM, kind, priority, user: USER.into(), payload };
+    let id = simulator.call_node(0, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+    simulator.call_node(1, |core, now| core.leave_room(now, ROOM)).unwrap();
+
+    run_until_second(&mut simulator, START_S + 3600.0);
+    assert_eq!(list_gaps(&simulator, 1).len(), 1);
+    simulator.call_node(1, |core, now| core.join_room(now, ROOM)).unwrap();
+    simulator.call_node(1, |core, now| core.fetch_history(now, ServerId(0), u32::MAX)).unwrap();
+    run_until_second(&mut simulator, START_S + 3700.0);
+    assert_eq!(
+        simulator.get_disk(1).contents.get_timeline().last(),
+        Some(&TimelineEntry::Message(id, Delivery::History))
+    );
+}
