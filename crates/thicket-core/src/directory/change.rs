@@ -164,16 +164,19 @@ impl Directory {
 
     fn plan_declaration(&self, id: RoomId, author: &UserId, is_joined: bool) -> Result<Vec<Record>, ChangeError> {
         let (room, access) = self.find_described_room(id)?;
+        // A declaration in an earlier log is repeated, because one that this disk lacks may have followed it.
+        let is_current = |user| {
+            let history = self.own_declarations.get(&id).and_then(|histories| histories.get(&user));
+            history.is_some_and(|history| history.has_current_request(&self.lineage))
+        };
         if access == Access::Open {
+            let is_needed = self.is_subscribed(id) != is_joined || !is_joined && !is_current(None);
             let declaration = build_declaration(room.servers.get(&self.server), is_joined, 0);
             let record = Record::DeclareServer { room: id, is_open: true, declaration };
-            return Ok(Vec::from_iter((self.is_subscribed(id) != is_joined).then_some(record)));
+            return Ok(Vec::from_iter(is_needed.then_some(record)));
         }
-        // A join in an earlier log is repeated, because a leave that this disk lacks may have followed it.
-        let history = self.own_declarations.get(&id).and_then(|histories| histories.get(&Some(author.name.clone())));
-        let is_current = history.is_some_and(|history| history.has_current_request(&self.lineage));
         match (self.get_local_membership(id, &author.name), is_joined) {
-            (Membership::Joined, true) if is_current => return Ok(Vec::new()),
+            (Membership::Joined, true) if is_current(Some(author.name.clone())) => return Ok(Vec::new()),
             (Membership::Left, false) => return Ok(Vec::new()),
             (Membership::Left, true) => return Err(ChangeError::NotInvited(author.name.clone())),
             _ => {}

@@ -141,6 +141,15 @@ fn leave_overrides_concurrent_implicit_join() {
     assert!(!servers.directories[1].is_subscribed(ROOM));
 }
 
+#[test]
+fn leave_of_open_room_without_known_join_writes_one_record_in_each_log() {
+    let mut servers = Servers::with_room(Access::Open);
+    let initial_count = servers.records.len();
+    servers.directories[1].set_lineage(build_lineage(1, &[(1, 0)]));
+    (0..2).for_each(|_| servers.apply_change(1, "a", Change::Leave).unwrap());
+    assert_eq!(servers.records.len(), initial_count + 1);
+}
+
 /// Returns the lineage of a server that runs log `current`. `edges` lists each log with a predecessor.
 fn build_lineage(current: u32, edges: &[(u32, u32)]) -> Lineage {
     let list_predecessors = |log| edges.iter().filter(|edge| edge.0 == log).map(|edge| edge.1).collect();
