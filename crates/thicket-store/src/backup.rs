@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use rusqlite::{Connection, OpenFlags};
 use thicket_core::{LogId, MessageKind, ServerId};
 
-use crate::directory::{DATABASE_FILE_NAME, create_temporary_file, list_database_files, lock_directory, persist_file};
+use crate::directory::{
+    DATABASE_FILE_NAME, create_temporary_file, enable_write_ahead_log, list_database_files, lock_directory,
+    persist_file,
+};
 use crate::identity::claim_database;
 use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
 use crate::reader::open_read_only;
@@ -69,6 +72,7 @@ pub fn restore_backup(
             Err(cause) => return Err(OpenError::ComparisonFailed { cause: cause.into() }),
         }
     }
+    enable_write_ahead_log(copy.path())?;
     let replaced_directory = move_database(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?;
     persist_file(copy, &path)?;
     Ok(RestoreSummary { message_count, replaced_directory })

@@ -46,10 +46,10 @@ pub(crate) fn lock_directory(data_directory: &Path) -> Result<File, OpenError> {
     }
 }
 
-/// Returns the names of those that exist of the database, its write-ahead log and the log's index.
+/// Returns the names of those that exist of the database, its write-ahead log, the log's index and a rollback journal.
 pub(crate) fn list_database_files(data_directory: &Path) -> io::Result<Vec<String>> {
     let mut file_names = Vec::new();
-    for name in ["", "-wal", "-shm"].map(|suffix| format!("{DATABASE_FILE_NAME}{suffix}")) {
+    for name in ["", "-wal", "-shm", "-journal"].map(|suffix| format!("{DATABASE_FILE_NAME}{suffix}")) {
         if data_directory.join(&name).try_exists()? {
             file_names.push(name);
         }
@@ -101,7 +101,16 @@ fn create_database(path: &Path) -> Result<(), OpenError> {
             schema::upgrade_schema(&connection, 0)
         })
         .map_err(|cause| OpenError::from_sqlite(path, cause))?;
+    enable_write_ahead_log(file.path())?;
     persist_file(file, path)
+}
+
+/// Prepares a database before it gets its final name. The change of mode uses a rollback journal, and after a crash no
+/// read-only connection could open the database.
+pub(crate) fn enable_write_ahead_log(path: &Path) -> Result<(), OpenError> {
+    open_connection(path, OpenFlags::SQLITE_OPEN_READ_WRITE)
+        .and_then(|connection| connection.execute_batch("PRAGMA journal_mode = WAL"))
+        .map_err(|cause| OpenError::from_sqlite(path, cause))
 }
 
 /// Atomically replaces the database at `path`, which `connection` has open, by a verified copy in the current format.
@@ -118,6 +127,7 @@ fn rewrite_database(connection: Connection, path: &Path) -> Result<(), OpenError
     let copy = tempfile::Builder::new().prefix(UPGRADE_FILE_NAME).rand_bytes(0).tempfile_in(directory);
     let copy = copy.map_err(convert_error)?;
     copy_database(path, copy.path())?;
+    enable_write_ahead_log(copy.path())?;
     // The exclusive lock lasts until `connection` closes, and is refused while another one has the log open.
     connection
         .execute_batch("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT")

@@ -33,6 +33,17 @@ fn online_backup_restores_committed_state_and_keeps_replaced_database() {
 }
 
 #[test]
+fn restored_database_neither_inherits_nor_needs_rollback_journal() {
+    let (directory, backup_path) = create_directory_with_backup();
+    let journal_path = directory.path().join(format!("{DATABASE_FILE_NAME}-journal"));
+    fs::write(&journal_path, "pages of the previous database").unwrap();
+    restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Discard).unwrap();
+    assert!(!journal_path.exists());
+    // These two bytes of the header are 2 in WAL mode.
+    assert_eq!(fs::read(directory.path().join(DATABASE_FILE_NAME)).unwrap()[18..20], [2, 2]);
+}
+
+#[test]
 fn damaged_source_is_neither_backed_up_nor_restored() {
     let damaged = create_damaged_directory(|bytes| flip_payload_bit(bytes));
     let backup_path = damaged.path().join("backup.db");
