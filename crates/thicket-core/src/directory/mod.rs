@@ -139,6 +139,11 @@ impl Room {
         self.description.as_ref()
     }
 
+    /// Returns `false` until a record says that the room is open.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
     /// Returns `None` if `user` was never in this room, and for every user of an open room. Until the description has
     /// arrived, it also does so for a user who has not declared a join.
     pub fn get_membership(&self, user: &UserId) -> Option<Membership> {

@@ -1,12 +1,12 @@
 //! Changes rooms, and keeps the node's subscriptions equal to the directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use thicket_core::directory::{
     Access, Change, Description, Directory, HistoryScope, Lineage, Membership, Plan, UserId,
 };
-use thicket_core::{Instant, Message, RoomId, SendError, ServerId, StorageError};
+use thicket_core::{Instant, Message, MessageKind, RoomId, SendError, ServerId, StorageError};
 use thicket_store::client::rooms;
 
 use super::session::AccessVersion;
@@ -19,17 +19,61 @@ pub(super) struct DirectoryState {
     /// The rooms whose subscription may differ from `directory`, each with the version of its last change.
     changed_rooms: BTreeMap<RoomId, u64>,
     version: u64,
+    server: ServerId,
+    /// The local users whose text was shown in a room that has no record of them, because a lost disk had their join.
+    undeclared_authors: BTreeSet<(RoomId, Arc<str>)>,
 }
 
 impl DirectoryState {
     pub fn new(server: ServerId) -> Self {
-        Self { directory: Directory::new(server), changed_rooms: BTreeMap::new(), version: 0 }
+        Self {
+            directory: Directory::new(server),
+            changed_rooms: BTreeMap::new(),
+            version: 0,
+            server,
+            undeclared_authors: BTreeSet::new(),
+        }
     }
 
     pub fn apply_message(&mut self, message: &Message) {
         if let Some(room) = self.directory.apply_message(message) {
             self.mark_changed(room);
+        } else if message.kind == MessageKind::Text && message.id.log.origin == self.server && message.room.is_created()
+        {
+            self.record_author(message.room, message.user.clone());
         }
+    }
+
+    fn record_author(&mut self, room: RoomId, name: Arc<str>) {
+        if self.is_undeclared(room, &name) && self.undeclared_authors.insert((room, name)) {
+            self.version += 1;
+        }
+    }
+
+    fn is_undeclared(&self, room: RoomId, name: &Arc<str>) -> bool {
+        let user = UserId { server: self.server, name: name.clone() };
+        self.directory.get_room(room).is_none_or(|room| !room.is_open() && room.get_membership(&user).is_none())
+    }
+
+    /// Returns whether `room` may be private, and has no record of any local user.
+    fn lacks_local_users(&self, room: RoomId) -> bool {
+        let room = self.directory.get_room(room);
+        room.is_none_or(|room| !room.is_open() && room.list_users().all(|(user, _)| user.server != self.server))
+    }
+
+    /// Lists the private rooms that the local user `name` has joined or is invited to.
+    ///
+    /// An undeclared author counts as joined until the invitation returns. A server shows its own messages before those of
+    /// others, so the user's stream would otherwise skip them.
+    pub fn list_private_rooms(&self, name: &Arc<str>) -> impl Iterator<Item = (RoomId, Membership)> {
+        let declared = self.directory.list_rooms().map(|(id, _)| (id, self.directory.get_local_membership(id, name)));
+        let authored = self
+            .undeclared_authors
+            .iter()
+            .filter(move |(room, author)| author == name && self.is_undeclared(*room, name));
+        declared
+            .filter(|(_, membership)| *membership != Membership::Left)
+            .chain(authored.map(|&(room, _)| (room, Membership::Joined)))
     }
 
     /// `lineage` is `None` while the node is stopped.
@@ -52,7 +96,15 @@ impl Service {
     pub(super) async fn load_directory(self: &Arc<Self>) -> Result<()> {
         self.read_database(|service, connection| {
             let apply_message = |message| lock_mutex(&service.directory).apply_message(&message);
-            rooms::scan_directory_records(connection, service.context.server_id, apply_message)
+            rooms::scan_directory_records(connection, service.context.server_id, apply_message)?;
+            let mut state = lock_mutex(&service.directory);
+            for room in rooms::list_created_timeline_rooms(connection)? {
+                if state.lacks_local_users(room) {
+                    let names = rooms::list_authors(connection, state.server, room)?;
+                    names.into_iter().for_each(|name| state.record_author(room, name.into()));
+                }
+            }
+            Ok(())
         })
         .await?;
         self.lock_room_changes().await.map(drop)

@@ -64,10 +64,8 @@ impl Service {
 
     /// `open_rooms` are the user's configured and open rooms.
     pub(super) fn list_user_rooms(&self, user: &Arc<str>, open_rooms: Vec<RoomId>) -> BTreeMap<RoomId, Membership> {
-        let directory = &lock_mutex(&self.directory).directory;
-        let private_rooms = directory.list_rooms().map(|(id, _)| (id, directory.get_local_membership(id, user)));
         let open_rooms = open_rooms.into_iter().map(|room| (room, Membership::Joined));
-        private_rooms.filter(|(_, membership)| *membership != Membership::Left).chain(open_rooms).collect()
+        lock_mutex(&self.directory).list_private_rooms(user).chain(open_rooms).collect()
     }
 
     /// Lists the rooms that `session` has joined, is invited to, or can join.

@@ -122,6 +122,16 @@ async fn append_to_timeline(server: &Server, message: Message) {
 /// Replays a recovery in its worst order: the server's own log, another member's, and the creator's last.
 #[tokio::test]
 async fn stream_has_every_private_message_when_recovery_is_interrupted_by_restarts() {
+    assert_stream_is_complete_after_wipe(false).await;
+}
+
+#[tokio::test]
+async fn stream_has_own_direct_messages_whose_join_was_destroyed() {
+    assert_stream_is_complete_after_wipe(true).await;
+}
+
+/// Returns the messages of a wiped server one at a time, its own first, with a restart after each.
+async fn assert_stream_is_complete_after_wipe(is_direct_join_destroyed: bool) {
     let deployment = Deployment::new(&build_chain(""));
     let (servers, [amina, kofi, jean]) = start_camps(&deployment).await;
     let medical = create_room(&amina, json!({"name": "medical", "invite": ["kofi@relay", "jean@field"]})).await;
@@ -144,6 +154,10 @@ async fn stream_has_every_private_message_when_recovery_is_interrupted_by_restar
     let mut messages = list_shown_messages(&servers[2]);
     let marker = messages.pop().unwrap();
     messages.sort_by_key(|message| std::cmp::Reverse(message.id.log.origin));
+    if is_direct_join_destroyed {
+        let text_index = messages.iter().position(|message| message.id.to_string() == expected_ids[0]).unwrap();
+        assert_eq!(messages.remove(text_index - 1).kind, MessageKind::Directory);
+    }
     for server in servers {
         server.stop().await.unwrap();
     }
