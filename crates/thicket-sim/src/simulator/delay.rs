@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::iter;
 
-use rustc_hash::FxHashMap;
-use thicket_core::MessageId;
+use rustc_hash::{FxHashMap, FxHashSet};
+use thicket_core::{LogId, MessageId};
 
 use super::healthy_path::{HealthyDelivery, HealthyPathChecker};
 use super::tree_history::{SETTLING_TIME_US, TreeHistory};
@@ -73,8 +73,6 @@ struct Holder {
     /// `TreeHistory::find_ordered_replicas` of every hop, intersected.
     ordered_replicas: u32,
     can_show_log: bool,
-    /// How many of [`DelayTracer::list_earlier_records`] the node had when the message arrived.
-    record_count: usize,
 }
 
 struct Trace {
@@ -103,8 +101,10 @@ pub(super) struct DelayTracer {
     last_sends: Vec<(u64, u32)>,
     /// By origin and sequence number: when any node last sent that message.
     last_offers_us: Vec<Vec<u64>>,
-    /// By origin, in ascending order: the sequence numbers that are not messages of the workload.
-    record_sequences: Vec<Vec<u32>>,
+    /// The directory records that each node holds.
+    held_records: FxHashSet<(usize, MessageId)>,
+    /// The time at which a node last showed, on its arrival, a directory record of a log.
+    record_arrivals_us: FxHashMap<(usize, LogId), u64>,
     pub(super) all_deliveries: DelaySum,
     /// At most `slow_capacity` of the slowest deliveries.
     slow_deliveries: BinaryHeap<Reverse<SlowDelivery>>,
@@ -122,7 +122,8 @@ impl DelayTracer {
             traces: FxHashMap::default(),
             last_sends: vec![(0, 0); scenario.nodes.len()],
             last_offers_us: vec![Vec::new(); scenario.nodes.len()],
-            record_sequences: vec![Vec::new(); scenario.nodes.len()],
+            held_records: FxHashSet::default(),
+            record_arrivals_us: FxHashMap::default(),
             all_deliveries: DelaySum::default(),
             slow_deliveries: BinaryHeap::new(),
             slow_capacity: pair_counts.sum::<usize>().div_ceil(100),
@@ -132,7 +133,6 @@ impl DelayTracer {
     pub(super) fn record_send(&mut self, id: MessageId, sent_us: u64, saved_us: u64, member_count: usize) {
         let origin = usize::from(id.log.origin.0);
         let (previous_us, previous_sequence) = std::mem::replace(&mut self.last_sends[origin], (sent_us, id.sequence));
-        self.record_sequences[origin].extend(previous_sequence + 1..id.sequence);
         let has_recent_predecessor = previous_us + SETTLING_TIME_US > sent_us;
         if member_count > 1 {
             let holder = Holder {
@@ -141,7 +141,6 @@ impl DelayTracer {
                 bound_us: Some(0),
                 ordered_replicas: u32::MAX,
                 can_show_log: true,
-                record_count: 0,
             };
             let holders = [(origin, (holder, true))].into_iter().collect();
             let waiting_member_count = member_count - 1;
@@ -177,14 +176,6 @@ impl DelayTracer {
         iter::once(0).chain(start..id.sequence).map(move |sequence| MessageId { sequence, ..id })
     }
 
-    /// Lists the records between the start of its log and message `id`.
-    pub(super) fn list_earlier_records(&self, id: MessageId) -> impl Iterator<Item = MessageId> {
-        let sequences = self.record_sequences[usize::from(id.log.origin.0)].iter();
-        sequences
-            .take_while(move |&&sequence| sequence < id.sequence)
-            .map(move |&sequence| MessageId { sequence, ..id })
-    }
-
     /// `can_show_log` is whether the receiver has its own history, and all of [`Self::list_preceding_records`].
     pub(super) fn record_arrival(
         &mut self,
@@ -192,7 +183,6 @@ impl DelayTracer {
         id: MessageId,
         arrival: &Arrival,
         can_show_log: bool,
-        record_count: usize,
         paths: &HealthyPathChecker,
     ) {
         let Some(trace) = self.traces.get_mut(&id) else { return };
@@ -202,12 +192,8 @@ impl DelayTracer {
         };
         let available_us = trace.sent_us + sender.path_delay.get_total_us();
         let delay = split_hop_delay(available_us, now_us, &attempts, arrival);
-        let mut holder = Holder {
-            hop: Some(Hop { link: arrival.link, from: arrival.from, delay }),
-            can_show_log,
-            record_count,
-            ..sender
-        };
+        let mut holder =
+            Holder { hop: Some(Hop { link: arrival.link, from: arrival.from, delay }), can_show_log, ..sender };
         holder.path_delay.add_delay(&delay);
         holder.bound_us = sender
             .bound_us
@@ -218,8 +204,15 @@ impl DelayTracer {
         trace.holders.insert(arrival.to, (holder, false));
     }
 
+    pub(super) fn record_held_change(&mut self, node: usize, record: MessageId) {
+        self.held_records.insert((node, record));
+    }
+
     /// Records that `node` showed a directory record, which can be in the frame that has just brought a message.
-    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize, trees: &TreeHistory) {
+    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize, record: MessageId, trees: &TreeHistory) {
+        if !self.held_records.remove(&(node, record)) {
+            self.record_arrivals_us.insert((node, record.log), now_us);
+        }
         for (&id, trace) in &mut self.traces {
             if let Some((holder, _)) = trace.holders.get_mut(&node)
                 && trace.sent_us + holder.path_delay.get_total_us() == now_us
@@ -230,18 +223,11 @@ impl DelayTracer {
         }
     }
 
-    pub(super) fn record_delivery(
-        &mut self,
-        now_us: u64,
-        id: MessageId,
-        node: usize,
-        record_count: usize,
-    ) -> Option<HealthyDelivery> {
+    pub(super) fn record_delivery(&mut self, now_us: u64, id: MessageId, node: usize) -> Option<HealthyDelivery> {
         let trace = self.traces.get_mut(&id)?;
         let (holder, is_shown) = trace.holders.get_mut(&node).filter(|(_, is_shown)| !is_shown)?;
         *is_shown = true;
-        let has_awaited_record = record_count > holder.record_count;
-        let (Holder { hop: last_hop, path_delay: mut delay, bound_us, ordered_replicas, can_show_log, .. }, total_us) =
+        let (Holder { hop: last_hop, path_delay: mut delay, bound_us, ordered_replicas, can_show_log }, total_us) =
             (*holder, now_us - trace.sent_us);
         let iter_path = || iter::successors(last_hop, |hop| trace.holders[&hop.from].0.hop);
         let healthy_delivery = bound_us.map(|bound_us| {
@@ -250,7 +236,7 @@ impl DelayTracer {
                 self.last_offers_us[usize::from(id.log.origin.0)].iter().take(id.sequence as usize);
             let may_be_held = trace.has_recent_predecessor
                 || !can_show_log
-                || has_awaited_record
+                || self.record_arrivals_us.get(&(node, id.log)) == Some(&now_us)
                 || ordered_replicas == 0
                 || total_us > bound_us && earlier_offers_us.any(|&offer_us| offer_us > trace.sent_us);
             let elapsed_us = if may_be_held { delay.get_total_us() } else { total_us };

@@ -68,18 +68,11 @@ impl Simulator<'_> {
             let can_show_log = self.now_us < self.healthy_paths.end_us
                 && !self.get_node(arrival.to).is_some_and(Node::is_holding_other_origins)
                 && self.delays.list_preceding_records(id).all(|id| self.get_disk(arrival.to).contents.has_message(id));
-            let record_count = self.count_earlier_records(arrival.to, id);
-            self.delays.record_arrival(self.now_us, id, arrival, can_show_log, record_count, &self.healthy_paths);
+            self.delays.record_arrival(self.now_us, id, arrival, can_show_log, &self.healthy_paths);
         }
         let messages: SmallVec<[&str; 16]> = ids.iter().map(|id| &*self.id_strings[id]).collect();
         let event = FrameEvent::Arrive { to: arrival.to, messages: &messages, offered_us: Some(arrival.offered_us) };
         self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link: arrival.link, event });
-    }
-
-    /// Counts the records before message `id` that `node` has stored, while healthy paths are checked.
-    fn count_earlier_records(&self, node: usize, id: MessageId) -> usize {
-        let records = self.delays.list_earlier_records(id).take_while(|_| self.now_us < self.healthy_paths.end_us);
-        records.filter(|&id| self.get_disk(node).contents.has_message(id)).count()
     }
 
     pub(super) fn process_timer(&mut self) -> Result<(), SimulationError> {
@@ -232,8 +225,11 @@ impl Simulator<'_> {
             Event::Shown(message, _) if message.kind == MessageKind::Directory => {
                 self.healthy_paths.trees.record_room_change(self.now_us, node);
                 if self.now_us < self.healthy_paths.end_us {
-                    self.delays.record_room_change(self.now_us, node, &self.healthy_paths.trees);
+                    self.delays.record_room_change(self.now_us, node, message.id, &self.healthy_paths.trees);
                 }
+            }
+            Event::Held(message) if message.kind == MessageKind::Directory => {
+                self.delays.record_held_change(node, message.id)
             }
             // The history has only the scenario's rooms. `fuzz::rooms` checks those created at run time.
             Event::Shown(message, _) | Event::Held(message) if message.room.is_created() => {}
@@ -256,8 +252,7 @@ impl Simulator<'_> {
     }
 
     fn record_delivery(&mut self, node: usize, message: &Message, delivery: Delivery) {
-        let record_count = self.count_earlier_records(node, message.id);
-        if let Some(healthy_delivery) = self.delays.record_delivery(self.now_us, message.id, node, record_count) {
+        if let Some(healthy_delivery) = self.delays.record_delivery(self.now_us, message.id, node) {
             self.check_healthy_delivery(message.id, healthy_delivery);
         }
         let delivery = history::Delivery {

@@ -256,10 +256,8 @@ impl Simulator<'_> {
         if self.now_us >= checker.end_us || !path.iter().all(|&node| checker.trees.is_settled(node, id, sent_us)) {
             return;
         }
-        // A path that changes trees may exist only because the origin has moved in the later one.
-        if !checker.trees.is_in_one_tree(id, &path) && checker.trees.has_origin_moved(id, sent_us) {
-            return;
-        }
+        let bound_us =
+            bound_us + checker.trees.find_reversal_end_us(id, &path).map_or(0, |end_us| end_us.saturating_sub(sent_us));
         checker.check_count += 1;
         if elapsed_us > bound_us {
             let names: Vec<_> = path.iter().rev().map(|&node| self.scenario.nodes[node].name.as_str()).collect();

@@ -73,30 +73,27 @@ impl<'a> TreeHistory<'a> {
         self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
     }
 
-    /// Returns whether one of the trees that carry message `id` joins all consecutive nodes of `path`.
-    pub(super) fn is_in_one_tree(&self, id: MessageId, path: &[usize]) -> bool {
-        let has_path = |tree: usize| {
-            let is_parent = |child: usize, parent| {
-                self.tree_nodes[child][tree]
-                    .parent_link
-                    .is_some_and(|link| self.scenario.links[link].get_peer(child) == parent)
-            };
-            path.windows(2).all(|ends| is_parent(ends[0], ends[1]) || is_parent(ends[1], ends[0]))
-        };
-        self.redundancy == 1
-            || (0..self.redundancy).any(|replica| has_path(self.federation.get_tree(id.log.origin, replica)))
+    fn get_parent(&self, node: usize, tree: usize) -> Option<usize> {
+        Some(self.scenario.links[self.tree_nodes[node][tree].parent_link?].get_peer(node))
     }
 
-    /// Returns whether an ancestor of the origin has changed its parent since the settling time before `sent_us`.
-    /// That reverses the direction in which links of that tree carry the origin's log.
-    pub(super) fn has_origin_moved(&self, id: MessageId, sent_us: u64) -> bool {
-        (0..self.redundancy).any(|replica| {
-            let tree = self.federation.get_tree(id.log.origin, replica);
-            let get_parent =
-                |&node: &usize| Some(self.scenario.links[self.tree_nodes[node][tree].parent_link?].get_peer(node));
-            let mut ancestors = iter::successors(Some(id.log.origin.0.into()), get_parent).take(self.tree_nodes.len());
-            ancestors.any(|node| self.tree_nodes[node][tree].parent_changed_us + SETTLING_TIME_US > sent_us)
-        })
+    /// If `path`, from the receiver to the origin, lies in no single tree, returns when the tree of its last hop settled
+    /// after a move of an ancestor of the origin. Such a move reverses the direction in which links carry the origin's log.
+    pub(super) fn find_reversal_end_us(&self, id: MessageId, path: &[usize]) -> Option<u64> {
+        let has_path = |tree, path: &[usize]| {
+            let is_parent = |child, parent| self.get_parent(child, tree) == Some(parent);
+            path.windows(2).all(|ends| is_parent(ends[0], ends[1]) || is_parent(ends[1], ends[0]))
+        };
+        let mut trees = (0..self.redundancy).map(|replica| self.federation.get_tree(id.log.origin, replica));
+        if self.redundancy == 1 || trees.clone().any(|tree| has_path(tree, path)) {
+            return None;
+        }
+        let tree = trees.find(|&tree| has_path(tree, &path[..2]))?;
+        let ancestors = iter::successors(Some(id.log.origin.0.into()), |&node| self.get_parent(node, tree));
+        ancestors
+            .take(self.tree_nodes.len())
+            .map(|node| self.tree_nodes[node][tree].parent_changed_us + SETTLING_TIME_US)
+            .max()
     }
 
     /// Returns the bit set of the replicas whose silence has to arrive with the message: those whose tree has the link
