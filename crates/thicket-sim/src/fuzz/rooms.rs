@@ -117,6 +117,7 @@ impl RoomDriver<'_, '_> {
 
     fn update_application(&mut self, node: usize) -> Result<(), SimulationError> {
         let application = &mut self.applications[node];
+        let is_starting = application.timeline_length == 0;
         for entry in self.simulator.get_disk(node).contents.get_timeline().iter().skip(application.timeline_length) {
             (application.timeline_length, self.last_progress_us) =
                 (application.timeline_length + 1, self.simulator.get_time_us());
@@ -125,6 +126,14 @@ impl RoomDriver<'_, '_> {
             {
                 application.changed_rooms.extend(application.directory.apply_message(message));
             }
+        }
+        // At its start, a server also reads its own held records.
+        let is_own_stored = |message: &&Message| {
+            usize::from(message.id.log.origin.0) == node
+                && self.simulator.get_disk(node).contents.has_message(message.id)
+        };
+        for message in self.saved_messages.values().take_while(|_| is_starting).filter(is_own_stored) {
+            application.changed_rooms.extend(application.directory.apply_message(message));
         }
         if let Some(lineage) = self.simulator.get_node(node).and_then(Node::get_lineage) {
             application.changed_rooms.extend(application.directory.set_lineage(lineage));
@@ -243,7 +252,9 @@ impl RoomDriver<'_, '_> {
             // An invitation to a direct room joins its user again.
             let description = actual.get_room(*room).and_then(Room::get_description);
             let is_direct = description.is_some_and(|description| description.access == Access::Direct);
-            if shown_ids.contains(id) && is_joined != *is_join && !(is_joined && is_direct) {
+            // The order of a recovered record is unknown.
+            let is_ordered = self.list_shown_messages(node).any(|shown| shown == (*id, Delivery::InOrder));
+            if is_ordered && is_joined != *is_join && !(is_joined && is_direct) {
                 return Err(format!("node={name} room={:x} user={user:?} has undone its last change, {id}", room.0));
             }
         }
