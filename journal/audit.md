@@ -19,30 +19,31 @@ timing. Each run first shows that its 14 checks detect 23 defects inserted into 
 
 ## Promises and results
 
-| Promise | Check | Result at 7cb5dda |
+| Promise | Check | Result at d459f8d |
 |---|---|---|
-| A saved message with a surviving copy reaches every member, wiped ones too | `check_delivery`, `run_cases.py` | Failed for a server that joins or rejoins after a gap: [defect 1](#defects-at-7cb5dda) |
+| A saved message with a surviving copy reaches every member, wiped ones too | `check_delivery`, `run_cases.py` | Held |
 | A key gives one message | `check_idempotency` | Held across restarts and for keys in a backup; see finding 3 |
 | No ID is reused, and no field changes | `check_content` | Held |
 | Each message is shown once | `check_duplicates` | Held |
 | Send order, across rooms | `check_order` | Held |
 | A destroyed message is a visible gap, and nothing else is | `check_gaps` | Held |
 | Servers outside a room never show it | `check_isolation` | Held |
+| Users read only the rooms that they have joined | `run_cases.py` | Failed for a former member: [defect 1](#defects-at-d459f8d) |
 | Pages in both directions and the resumed stream agree | `check_paging` | Held |
 | A server that lost its disk reports `catching_up` until its history is back | `check_catch_up` | Held, also on a full disk |
 | A refused send leaves no trace | `check_refusals` | Held for 403, 404, 503 and `busy` |
 | `busy` has a retry time, and urgent sends are refused last | `overload.py` | Held |
 | Line rates and budgets, also in a crash loop | `check_budgets` | Held |
 | Servers converge and do not crash | `check_status` | Held |
-| Every message gets a second copy, and is counted as unsent until then | Through the CLI | Held, except for defects 3 and 4 |
-| `forwarded` is true only once a neighbour has the message, and stays true | Through the API | Held across SIGKILL; see defect 4 |
+| Every message gets a second copy, and is counted as unsent until then | Through the CLI | Not repeated. [Defects 3 and 4 of 7cb5dda](#defects-at-7cb5dda) are documented, and not fixed |
+| `forwarded` is true only once a neighbour has the message, and stays true | Through the API | Held at 7cb5dda, except for its defect 4, and not repeated |
 | On a full disk sends get 503, none is acknowledged, and the server resumes by itself | `check_full_disks`, `run_cases.py` | Held |
 | A chain of `/sync` tokens gives the paged timeline | `check_sync`, `run_cases.py` | Held |
-| Joins and leaves take effect, and a server that rejoins gets the history | `membership.py`, `run_cases.py` | Failed: defects 1 and 5 |
+| Joins and leaves take effect, and a server that rejoins gets the history | `membership.py`, `run_cases.py` | Held on real processes. Failed in the simulator after three disk losses: defect 2 |
 | A damaged database is reported | `run_cases.py` | Held, within the documented limits |
-| `restore` installs a working database | `run_cases.py` | Failed after a kill at one point of a first start: defect 2 |
+| `restore` installs a working database | `run_cases.py` | Held |
 | `restore` refuses another server's backup, and to drop the server's own messages | `run_cases.py` | Held |
-| An interrupted upgrade leaves the database intact | Through the CLI | Held |
+| An interrupted upgrade leaves the database intact | Through the CLI | Held at 7cb5dda, and not repeated |
 | A second process on a data directory is refused | `run_cases.py` | Held |
 | `serve` and `user add` can create the database at the same time | Through the CLI | Held at 03517f6, and not repeated |
 
@@ -50,7 +51,7 @@ Not audited: crossings, since frames are encrypted; the healthy-path bound; that
 memory under overload; `catching_up` before a server's last disk loss or in a long partition; delivery queries; retention; and power loss, since SIGKILL keeps
 unsynced writes.
 
-Each section below describes the build that it audited. The [last](#the-audit-of-7cb5dda) is the latest.
+Each section below describes the build that it audited. The [last](#the-audit-of-d459f8d) is the latest.
 
 ## The first audit
 
@@ -416,3 +417,44 @@ Neither new exemption decided any of them. The other changes were read, not run.
 | 39f0637: an unknown `unsent_count` counts as 0 in the convergence check | Yes: `storage_error` then fails the same check |
 | b50c799: the tree history compares revisions itself | Yes: the observations are the same |
 | The other changed lines | Yes: new signatures, imports, a shared constant, private token files, and more lints in CI |
+
+## The audit of d459f8d
+
+The eleven earlier cases of `run_cases.py` pass. Each run had `--load-seconds 70`, up to six at a time on six busy cores. All passed.
+
+| Seed | `--faults` | Acknowledged | Destroyed with every copy |
+|---|---|---|---|
+| 6004, three times | `wipe_disk fill_disk` | 1,081, 1,110 and 1,064 | 0 |
+| 8101 to 8105 | All | 8,175 | 2 |
+| 8106 | `wipe_disk fill_disk` | 1,476 | 12 |
+| 8107 | `wipe_disk restore_backup cut_links kill_server` | 1,899 | 2 |
+| 8110 | `--overload --time-scale 30` | 203 | 0 |
+
+Seed 8103 took 165 s of the 180 s allowed for convergence. Seed 6004 destroyed no acknowledged message this time, so these runs do not
+confirm that a destroyed join caused its one failure of `check_paging`, to which 44cbe58 responds. A scripted case for that fix was not kept, since it
+passed on the earlier build too, or failed to destroy the join.
+
+### Defects at d459f8d
+
+1. **After a wipe and a restart, a user who left a private room gets its messages in the event stream.** The user must have written in the room, and the
+   restart must follow the return of the server's own log but precede that of the room's description. Without a description, `Room::get_membership`
+   returns `None` for a user who has left, so `is_undeclared` of 44cbe58 counts that user as joined. The stream had messages that a local and a remote
+   user wrote after the leave. The access outlasted the catch-up and a second restart, and ended when another local user was invited. Pages and sends got 404, and a
+   user who was never in the room got nothing. `test_former_member_gets_no_message_after_wipe_and_restart` fails in 5 of 5 runs. It passes
+   on two earlier builds, and in 2 of 2 runs with a trial patch that excludes every user who has a declaration.
+2. **A correction undoes a server's last leave** (simulator, `thicket sim fuzz --seed 44031`). After two restores and a wipe, the join (version 1) and the leave
+   (version 2) return in logs that no lineage record orders. `find_override` takes the log that was applied first, and sends the join again as version 3.
+   The versions alone give the right answer. Since 8bb1ae2 the fuzzer does not report this, and since d459f8d the guarantee excludes it.
+
+### Changed tests from e4ad8ae to d459f8d
+
+The two parts of 8bb1ae2 were reverted separately in the simulator. The other changes were read, not run.
+
+| Change | As strict as the promise? |
+|---|---|
+| 8bb1ae2: a restarted directory reads the node's own held records | Yes: `scan_directory_records` does the same. This part alone makes seed 51563 pass |
+| 8bb1ae2: only a last change that is shown `InOrder` must stay in force | **Too loose.** This part alone makes seed 44031 pass. The guarantee exempts a second disk loss, but the check exempts every `Recovered` record, even after one loss. It exempted none of 463 shown last changes in a partial run from seed 8200000 |
+| 348ff45: the timeline is exempt only at the moment at which a room change of the log arrives | Yes, and it resolves the earlier verdict. The check does not test that the change precedes the message |
+| 348ff45: a path between trees is bounded from 300 s after the move | Yes, as documented, and it resolves the earlier verdict. Healthy seeds 611505, 729115 and 1011610 pass |
+| 44cbe58: the recovery test gains a case without the join | Yes: the old case is unchanged. No test checks who must not get access, so none detects defect 1 |
+| 40d30bc, 6f13c37, 5d8a837 | Additions. A first start no longer uses a rollback journal, so only the store's test now checks that `restore` moves one |

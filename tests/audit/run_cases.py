@@ -4,6 +4,8 @@ The server under test is f, whose only link is `links[-1]`, to e.
 """
 
 import contextlib
+import copy
+import itertools
 import random
 import resource
 import shutil
@@ -45,6 +47,27 @@ def change_room(server, room, action, body=None):
 
 def wait_for_catch_up(server):
     wait_until(lambda: (status := get_status(server)).get("connected") and not status["catching_up"], "catch-up", 180)
+
+
+def wipe_server(server):
+    server.kill_process()
+    shutil.rmtree(server.directory / "data")
+    server.create_account()
+    server.start_process()
+
+
+def create_client(server, user):
+    """Returns a copy of `server` that sends its requests as the new account `user`."""
+    server.run_command("user", "add", user)
+    client = copy.copy(server)
+    client.token = server.run_command("user", "token", user)
+    return client
+
+
+def read_stream(server):
+    """Returns the text of the event stream, from its start to the last of `BODIES`."""
+    with server.open_request("GET", "/events", headers={"Last-Event-ID": "0"}) as response:
+        return "".join(itertools.takewhile(lambda line: BODIES[-1] not in line, map(bytes.decode, response)))
 
 
 def has_hot_journal(data_directory):
@@ -223,6 +246,27 @@ def test_new_member_gets_history_after_gap(servers, links):
     change_room(inviter, room, "invite", {"user": f"{USER}@d"})
     change_room(invitee, room, "join")
     wait_until(lambda: list_bodies(invitee, room) == ["after the gap"], "history at d")
+
+
+def test_former_member_gets_no_message_after_wipe_and_restart(servers, links):
+    inviter, server, room = servers["e"], servers["f"], create_room(servers["e"], "private")
+    other_client = create_client(server, "kofi")
+    change_room(inviter, room, "invite", {"user": "kofi@f"})
+    for client, body in [(server, "before the leave"), (other_client, "after the leave")]:
+        change_room(client, room, "join")
+        assert client.send_request("POST", f"/rooms/{room}/messages", {"body": body})[0] == 201
+        change_room(client, room, "leave")
+    post_bodies(server)
+    wait_until(lambda: list_bodies(servers["a"]) == BODIES, "delivery at a")
+    assert "after the leave" not in read_stream(server), "streamed before the wipe"
+    wipe_server(server)
+    wait_until(lambda: list_bodies(server) == BODIES, "return of the server's own log")
+    links[-1].cut_count = 1  # The room's description, in the log of e, has not been shown yet.
+    assert "after the leave" not in read_stream(server), "streamed before the restart"
+    server.kill_process()
+    server.start_process()
+    wait_until(lambda: get_status(server), "restart")
+    assert "after the leave" not in read_stream(server), "streamed after the restart"
 
 
 def main():
