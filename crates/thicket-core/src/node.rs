@@ -277,6 +277,11 @@ impl<S: Storage + 'static> Node<S> {
         session.is_some_and(|session| session.control.has_pending_records())
     }
 
+    /// Returns whether this node takes `server` for itself or a descendant in tree `index`.
+    pub fn is_in_subtree(&self, index: usize, server: ServerId) -> bool {
+        self.engine.as_ref().is_ok_and(|engine| engine.forest.is_in_subtree(index, server))
+    }
+
     /// Counts the rooms of this node and its descendants in tree `index`.
     pub fn count_subtree_rooms(&self, index: usize) -> usize {
         self.engine.as_ref().map_or(0, |engine| engine.forest.get_subtree_rooms(index).iter().count())

@@ -219,12 +219,16 @@ impl Forest {
     pub fn find_suppliers(&self, index: usize, origin: ServerId) -> (LinkList, bool) {
         if origin == self.server {
             (LinkList::new(), true)
-        } else if self.trees[index].interest.contains_server(origin) {
+        } else if self.is_in_subtree(index, origin) {
             let holders = self.list_children(index).filter(|(_, child)| child.interest.contains_server(origin));
             (holders.map(|(link, _)| link).collect(), true)
         } else {
             (self.get_supplying_parent(index).into_iter().collect(), false)
         }
+    }
+
+    pub fn is_in_subtree(&self, index: usize, server: ServerId) -> bool {
+        self.trees[index].interest.contains_server(server)
     }
 
     pub fn get_parent(&self, index: usize) -> Option<LinkId> {

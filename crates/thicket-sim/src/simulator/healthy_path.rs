@@ -256,8 +256,9 @@ impl Simulator<'_> {
         if self.now_us >= checker.end_us || !path.iter().all(|&node| checker.trees.is_settled(node, id, sent_us)) {
             return;
         }
-        let bound_us =
-            bound_us + checker.trees.find_reversal_end_us(id, &path).map_or(0, |end_us| end_us.saturating_sub(sent_us));
+        let start_us =
+            checker.trees.find_reversal_end_us(id, &path).max(checker.trees.find_departure_end_us(id, &path));
+        let bound_us = bound_us + start_us.map_or(0, |start_us| start_us.saturating_sub(sent_us));
         checker.check_count += 1;
         if elapsed_us > bound_us {
             let names: Vec<_> = path.iter().rev().map(|&node| self.scenario.nodes[node].name.as_str()).collect();

@@ -3,7 +3,8 @@
 use std::iter;
 use std::sync::Arc;
 
-use thicket_core::{Federation, LinkId, MAX_TREE_COUNT, MessageId, Node};
+use rustc_hash::FxHashMap;
+use thicket_core::{Federation, LinkId, MAX_TREE_COUNT, MessageId, Node, ServerId};
 
 use super::{Disk, Host};
 use crate::link_model::Arrival;
@@ -31,6 +32,8 @@ struct TreeNode {
     /// When a node of the subtree last gained a child.
     child_added_us: u64,
     room_count: usize,
+    /// For each origin of the tree that has been in the node's subtree: when the node learned that it left, if it has.
+    departures_us: FxHashMap<ServerId, Option<u64>>,
 }
 
 pub(super) struct TreeHistory<'a> {
@@ -71,6 +74,20 @@ impl<'a> TreeHistory<'a> {
 
     pub(super) fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
         self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
+    }
+
+    /// Returns when `path` settled, if a parent change on it took the origin out of the subtree of one of its nodes. That
+    /// node learns of it over the origin's old branch, which is not on the path.
+    pub(super) fn find_departure_end_us(&self, id: MessageId, path: &[usize]) -> Option<u64> {
+        let find_end_us = |replica| {
+            let tree_nodes =
+                path.iter().map(|&node| &self.tree_nodes[node][self.federation.get_tree(id.log.origin, replica)]);
+            let limit_us =
+                tree_nodes.clone().map(|tree_node| tree_node.parent_changed_us).max()? + MAX_SETTLING_TIME_US;
+            let departures_us = tree_nodes.filter_map(|tree_node| *tree_node.departures_us.get(&id.log.origin)?);
+            departures_us.max().map(|departure_us| limit_us.min(departure_us + SETTLING_TIME_US))
+        };
+        (0..self.redundancy).filter_map(find_end_us).max()
     }
 
     fn get_parent(&self, node: usize, tree: usize) -> Option<usize> {
@@ -139,6 +156,16 @@ impl<'a> TreeHistory<'a> {
             if parent_link != observed.parent_link || tree.children != observed.children {
                 (observed.parent_link, observed.children) = (parent_link, tree.children);
                 (observed.links_changed_us, observed.settled_us) = (now_us, now_us + SETTLING_TIME_US);
+            }
+            let is_origin = |&server: &ServerId| {
+                (0..self.redundancy).any(|replica| self.federation.get_tree(server, replica) == index)
+            };
+            for origin in (0..self.scenario.nodes.len() as u16).map(ServerId).filter(is_origin) {
+                if core.is_in_subtree(index, origin) {
+                    observed.departures_us.insert(origin, None);
+                } else if let Some(departure_us) = observed.departures_us.get_mut(&origin) {
+                    departure_us.get_or_insert(now_us);
+                }
             }
             if has_new_child {
                 self.set_ancestor_times(now_us, node, index, |observed| &mut observed.child_added_us);
