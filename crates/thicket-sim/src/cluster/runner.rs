@@ -15,17 +15,22 @@ use super::record::{Event, HostEvent, Record, RecordQueue, ShownMessage, Totals}
 use super::setup::Setup;
 use super::{ClusterFigures, ClusterOptions};
 use crate::emulator::{Emulator, EmulatorOptions, LagHistogram, Offer, ReachabilityChange, ScenarioClock, Tunnel};
-use crate::fault_schedule::{FaultPhase, FaultSchedule, FaultStep};
+use crate::fault_schedule::{FaultPhase, FaultSchedule, FaultStep, NodeCondition};
 use crate::history::compute_body_crc32;
 use crate::progress::create_progress_bar;
 use crate::scenario::{
-    ActionKind, FaultKind, MICROSECONDS_PER_SECOND, NodeFault, Scenario, ScenarioNames, convert_us_to_seconds,
+    ActionKind, FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, Scenario, ScenarioNames,
+    convert_us_to_seconds,
 };
 
 /// The real time between two reads of the nodes' traces. A record is released one interval after its time.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(250);
 /// Each process is sampled, and the totals are recorded, once in this many collections.
 const COLLECTIONS_PER_SAMPLE: usize = 20;
+
+/// The real time by which a process is paused before it loses its disk. A timer is always late, and a frame that the old
+/// process received meanwhile would count as a crossing to the new one.
+const DISK_LOSS_LEAD: Duration = Duration::from_millis(100);
 
 /// The destination of a host's records.
 pub(super) trait RecordSink {
@@ -62,6 +67,8 @@ pub(super) struct Runner<'a> {
     emulator: Emulator,
     faults: FaultSchedule<'a>,
     started_faults: BTreeSet<usize>,
+    /// The time and the node of each disk loss whose process is not paused yet.
+    disk_losses: BTreeSet<(u64, usize)>,
     remaining_lines: Range<usize>,
     queue: RecordQueue,
     client_lag: LagHistogram,
@@ -82,6 +89,12 @@ impl<'a> Runner<'a> {
         let emulator_options =
             EmulatorOptions { seed: options.settings.seed, clock, proxies, tunnel, is_recording: true };
         let actions = scenario.get_actions();
+        let disk_losses = scenario.faults.iter().filter_map(|fault| match fault.kind {
+            FaultKind::Node { node: NodeSelector::Index(node), fault: NodeFault::Wipe | NodeFault::Restore { .. } } => {
+                Some((fault.get_start_us(), node))
+            }
+            _ => None,
+        });
         Ok(Self {
             scenario,
             names: ScenarioNames::new(scenario),
@@ -92,6 +105,7 @@ impl<'a> Runner<'a> {
             emulator: Emulator::start(scenario, emulator_options)?,
             faults: FaultSchedule::new(scenario),
             started_faults: resume.started_faults,
+            disk_losses: disk_losses.collect(),
             remaining_lines: actions.partition_point(|action| action.at_us < resume.start_us)..actions.len(),
             queue: RecordQueue::default(),
             client_lag: LagHistogram::default(),
@@ -128,8 +142,8 @@ impl<'a> Runner<'a> {
         let (mut next_collection_us, mut collection_count) = (0, 0);
         loop {
             let next_action_us = self.remaining_lines.clone().next().map(|line| self.scenario.workload[line].at_us);
-            let wake_us =
-                next_action_us.into_iter().chain(self.faults.poll_timeout()).fold(next_collection_us, u64::min);
+            let timeouts_us = [next_action_us, self.faults.poll_timeout(), self.pause_before_disk_losses()?];
+            let wake_us = timeouts_us.into_iter().flatten().fold(next_collection_us, u64::min);
             let client_event =
                 tokio::time::timeout(self.clock.get_real_delay(wake_us), self.client_events.recv()).await;
 
@@ -190,6 +204,18 @@ impl<'a> Runner<'a> {
             }
         }
         Ok(changed_nodes)
+    }
+
+    /// Pauses the processes that lose their disk within [`DISK_LOSS_LEAD`], and returns when the next one is due.
+    fn pause_before_disk_losses(&mut self) -> Result<Option<u64>> {
+        let (now_us, lead_us) = (self.clock.get_now_us(), self.clock.scale_duration(DISK_LOSS_LEAD));
+        let later_losses = self.disk_losses.split_off(&(now_us + lead_us + 1, 0));
+        for (loss_us, index) in std::mem::replace(&mut self.disk_losses, later_losses) {
+            if let Some(node) = self.nodes.get_mut(&index).filter(|node| now_us < loss_us && node.is_running()) {
+                node.apply_condition(NodeCondition { is_paused: true, ..self.faults.get_condition(index) }, now_us)?;
+            }
+        }
+        Ok(self.disk_losses.first().map(|(loss_us, _)| loss_us - lead_us))
     }
 
     /// Kills the target even if the fault's end is due as well.
