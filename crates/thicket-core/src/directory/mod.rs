@@ -144,6 +144,11 @@ impl Room {
         self.is_open
     }
 
+    /// Returns whether any record names `user`, even before the description has arrived.
+    pub fn has_user(&self, user: &UserId) -> bool {
+        self.users.contains_key(user)
+    }
+
     /// Returns `None` if `user` was never in this room, and for every user of an open room. Until the description has
     /// arrived, it also does so for a user who has not declared a join.
     pub fn get_membership(&self, user: &UserId) -> Option<Membership> {

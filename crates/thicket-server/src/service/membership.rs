@@ -52,7 +52,7 @@ impl DirectoryState {
 
     fn is_undeclared(&self, room: RoomId, name: &Arc<str>) -> bool {
         let user = UserId { server: self.server, name: name.clone() };
-        self.directory.get_room(room).is_none_or(|room| !room.is_open() && room.get_membership(&user).is_none())
+        self.directory.get_room(room).is_none_or(|room| !room.is_open() && !room.has_user(&user))
     }
 
     /// Returns whether `room` may be private, and has no record of any local user.
@@ -253,5 +253,35 @@ impl Service {
             Ok(origins.is_empty() && !storage.read(|connection| rooms::list_room_users(connection, room))?.is_empty())
         };
         Ok(self.context.node.call(operation).await??)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thicket_core::{LogId, MessageId, Priority};
+
+    use super::*;
+
+    #[test]
+    fn undeclared_author_loses_access_with_recovered_leave() {
+        let (server, room, name) = (ServerId(1), RoomId::from_creator(ServerId(0), 7), Arc::<str>::from("amina"));
+        let text = Message {
+            id: MessageId { log: LogId { origin: server, incarnation: 0 }, sequence: 1 },
+            room,
+            kind: MessageKind::Text,
+            priority: Priority::Normal,
+            user: name.clone(),
+            sent_minute: 0,
+            text_model: 0,
+            payload: Vec::new().into(),
+        };
+        // A `DeclareUser` of version 1 that is not a join.
+        let leave = Message { kind: MessageKind::Directory, payload: vec![0x28, 1].into(), ..text.clone() };
+        let mut state = DirectoryState::new(server);
+        for (message, expected_count) in [(&text, 1), (&leave, 0), (&text, 0)] {
+            state.apply_message(message);
+            assert_eq!(state.list_private_rooms(&name).count(), expected_count);
+            assert_eq!(state.list_private_rooms(&"kofi".into()).count(), 0);
+        }
     }
 }
