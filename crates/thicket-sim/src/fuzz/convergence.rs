@@ -167,7 +167,7 @@ fn check_gaps(simulator: &Simulator) -> Result<(), FuzzFailure> {
     for (index, node) in scenario.nodes.iter().enumerate() {
         for entry in simulator.get_disk(index).contents.get_timeline() {
             if let TimelineEntry::Gap(gap) = entry
-                && !has_disk_loss(scenario, gap.log.origin.0.into())
+                && count_disk_losses(scenario, gap.log.origin.0.into()) == 0
             {
                 return Err(FuzzFailure::NotSettled(format!("node={} shows {gap:?} without a disk loss", node.name)));
             }
@@ -176,11 +176,12 @@ fn check_gaps(simulator: &Simulator) -> Result<(), FuzzFailure> {
     Ok(())
 }
 
-pub(super) fn has_disk_loss(scenario: &Scenario, origin: usize) -> bool {
-    scenario.faults.iter().any(|fault| {
+pub(super) fn count_disk_losses(scenario: &Scenario, origin: usize) -> usize {
+    let losses = scenario.faults.iter().filter(|fault| {
         matches!(fault.kind, FaultKind::Node { node, fault: NodeFault::Wipe | NodeFault::Restore { .. } }
             if [NodeSelector::Index(origin), NodeSelector::BusiestRelay].contains(&node))
-    })
+    });
+    losses.count()
 }
 
 pub(super) fn has_permanent_outage(simulator: &Simulator) -> bool {

@@ -11,7 +11,7 @@ use thicket_core::{
 };
 
 use super::FuzzFailure;
-use super::convergence::{POLL_INTERVAL_US, PROGRESS_TIMEOUT_US, has_disk_loss, has_permanent_outage};
+use super::convergence::{POLL_INTERVAL_US, PROGRESS_TIMEOUT_US, count_disk_losses, has_permanent_outage};
 use super::random::{FuzzRng, choose_value};
 use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeSelector};
 use crate::simulator::{Disk, SimulationError, Simulator};
@@ -231,7 +231,7 @@ impl RoomDriver<'_, '_> {
     /// Compares a node with a directory that has every record. What an origin saved before it lost a disk is optional.
     fn check_convergence(&self, node: usize) -> Result<(), String> {
         let scenario = self.simulator.get_scenario();
-        let may_be_lost = |message: &Message| has_disk_loss(scenario, message.id.log.origin.0.into());
+        let may_be_lost = |message: &Message| count_disk_losses(scenario, message.id.log.origin.0.into()) > 0;
         let (actual, mut expected) = (&self.applications[node].directory, Directory::new(ServerId(node as u16)));
         let apply_message = |message| expected.apply_message(message).filter(|_| may_be_lost(message));
         let uncertain_rooms: BTreeSet<_> = self.saved_messages.values().filter_map(apply_message).collect();
@@ -252,8 +252,10 @@ impl RoomDriver<'_, '_> {
             // An invitation to a direct room joins its user again.
             let description = actual.get_room(*room).and_then(Room::get_description);
             let is_direct = description.is_some_and(|description| description.access == Access::Direct);
-            // The order of a recovered record is unknown.
-            let is_ordered = self.list_shown_messages(node).any(|shown| shown == (*id, Delivery::InOrder));
+            // A second disk loss can destroy the order of a recovered record.
+            let is_ordered = self.list_shown_messages(node).any(|(shown_id, delivery)| {
+                shown_id == *id && (delivery == Delivery::InOrder || count_disk_losses(scenario, node) < 2)
+            });
             if is_ordered && is_joined != *is_join && !(is_joined && is_direct) {
                 return Err(format!("node={name} room={:x} user={user:?} has undone its last change, {id}", room.0));
             }
