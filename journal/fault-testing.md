@@ -134,7 +134,7 @@ fix passes only its own seed.
 | 68477 | An idle hub kept announcing small changes of its costs | Announcements stop when idle moves do, after 2 hours |
 | 77401 | A lost frame withheld a later one's acknowledgement for 130 s. That was taken for a queue in the modem, whose links all paused for 65 s | An acknowledgement that reports a loss does not pause the modem. Our first guess, a lost request, changed nothing |
 
-At 03517f6, seeds 0 to 99,999 pass. Of the 30,000 healthy seeds from 600000, 611505 fails and is not fixed. Three moves in 45 s put an
+At 03517f6, seeds 0 to 99,999 pass. Of the 30,000 healthy seeds from 600000, 611505 fails. Three moves in 45 s put an
 origin into the interest of its own descendant, which cancelled its request and renewed it 38 s later. That is a loop in the protocol, so the
 check was not changed.
 
@@ -179,3 +179,38 @@ fallback pause was afterwards restricted to round trips above 45 s, which was no
 | On a descending hop, a new descendant that adds a room, or a room change in the frame of the message, counts like an earlier room change | Exempts more, timeline only | The edge's rooms have changed |
 | A preceding record exempts the timeline only if the receiver lacks it; a path outside the tree only above a redundancy of 1 | Stricter | The audit, which also asked for the limit of 900 s |
 | A delivery within the bound counts as checked even if its tree changed | Only the count | A message can itself trigger a move |
+
+## Loops, silence and a long pause
+
+At 8a29bbd, the 60,000 healthy seeds from 700000 had four more failures. A protocol change alters every seed, so that a failing one
+then passes by chance. Each fix therefore has a test that fails without it.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 611505 | A node moved below its own descendant | A move needs a `Confirm` first; see [tree-balance.md](tree-balance.md#moves-without-loops) |
+| 734904 | Silence ended one frame and the fragments began the next. It arrived last, and missed the message on the next hop | They share a frame |
+| 756030 | Silence for an overtaken number waited 33 minutes behind transfers, while a later message was held for it | A message takes such silence along |
+| 717427 | After a hub's receive queue had drained, its sender measured the path for another minute | It resumes at once. The pause before that can still exceed the bound; the guarantee says so, and the check does not allow for it |
+
+The first version of the third fix wrote that silence on the flow of a `Fetch`, where it holds for all rooms, and so lost a message.
+Seed 800299 found that before it was committed.
+
+Three failures were errors of the check, or of the stated promise. An auditor found our first exemptions for the first two too loose, and they were bounded.
+
+| Seed | Cause | Change to the check |
+|---|---|---|
+| 729115, healthy | The message waited for earlier room changes of its origin, which the check could not see | It may be shown when the last of those arrives |
+| 1011610, healthy | A copy waited in one tree until a move in the other made a neighbour request it | The bound of a path between trees starts 300 s after that move |
+| 96063 | In a cold start, the news that an origin had moved took over 300 s up its old branch of about 35 hops | The bound starts 300 s after that news, and at most 900 s after the move |
+
+The new check that a join or leave stays in force failed on two of about 75,000 seeds. On 51563 the fuzzer's restart did not read the node's
+held records, as a server does. On 44031 a correction overrode the right answer, because the newer log's lineage record was destroyed.
+
+A run of 50 real processes reported 8 second crossings. The runner had killed a node 0.9 ms late, so the old process received a frame
+after the time of its restore. The runner now pauses such a process 100 ms early.
+
+## Power loss
+
+Real processes at 7cb5dda, after page checksums were added. Two virtual machines each ran three servers and six clients, at about
+100 messages/s, and together lost power 38 times. Every start succeeded, without a false report of damage. Each of the 56,719 acknowledged
+messages was then shown once on its three servers, in its client's order, and `backup` verified all six databases.

@@ -147,3 +147,13 @@ benchmark without the native phase showed no gain from any setting, with a first
 The eight tests took 6.5 minutes in sequence, nearly all of it waiting for links. With one worker and one federation for each they
 take 204 and 221 s on 2 cores. One of the first three parallel runs failed: on a new federation a server had not sealed its log, and so
 held its own user's messages. In sequence, earlier tests had hidden that. The fixture now waits until no server is catching up.
+
+## A destroyed join
+
+One audit run streamed 23 of the 31 messages of a direct room at a wiped server. Its record was not kept, and no later run of that seed
+repeated it, so the cause is inferred: the run destroyed three messages, and a user's own texts are shown before the invitation returns.
+If the implicit join was among the three, the stream skipped those texts. A daemon test now has that sequence.
+
+A user whose own text is shown in a room that has no record of them now counts as joined until one arrives. Repeating the implicit join in each
+log was rejected, since it can be destroyed in any. The first version took a recovered leave for no record while the description was missing,
+and so gave a former member later messages. The next audit found that.
