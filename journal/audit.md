@@ -19,7 +19,7 @@ timing. Each run first shows that its 14 checks detect 23 defects inserted into 
 
 ## Promises and results
 
-| Promise | Check | Result at d459f8d |
+| Promise | Check | Result at a2f622c |
 |---|---|---|
 | A saved message with a surviving copy reaches every member, wiped ones too | `check_delivery`, `run_cases.py` | Held |
 | A key gives one message | `check_idempotency` | Held across restarts and for keys in a backup; see finding 3 |
@@ -28,7 +28,7 @@ timing. Each run first shows that its 14 checks detect 23 defects inserted into 
 | Send order, across rooms | `check_order` | Held |
 | A destroyed message is a visible gap, and nothing else is | `check_gaps` | Held |
 | Servers outside a room never show it | `check_isolation` | Held |
-| Users read only the rooms that they have joined | `run_cases.py` | Failed for a former member: [defect 1](#defects-at-d459f8d) |
+| Users read only the rooms that they have joined | `run_cases.py` | Held |
 | Pages in both directions and the resumed stream agree | `check_paging` | Held |
 | A server that lost its disk reports `catching_up` until its history is back | `check_catch_up` | Held, also on a full disk |
 | A refused send leaves no trace | `check_refusals` | Held for 403, 404, 503 and `busy` |
@@ -39,11 +39,11 @@ timing. Each run first shows that its 14 checks detect 23 defects inserted into 
 | `forwarded` is true only once a neighbour has the message, and stays true | Through the API | Held at 7cb5dda, except for its defect 4, and not repeated |
 | On a full disk sends get 503, none is acknowledged, and the server resumes by itself | `check_full_disks`, `run_cases.py` | Held |
 | A chain of `/sync` tokens gives the paged timeline | `check_sync`, `run_cases.py` | Held |
-| Joins and leaves take effect, and a server that rejoins gets the history | `membership.py`, `run_cases.py` | Held on real processes. Failed in the simulator after three disk losses: defect 2 |
+| Joins and leaves take effect, and a server that rejoins gets the history | `membership.py`, `run_cases.py` | Failed after one restore: [the defect](#defect-at-a2f622c) |
 | A damaged database is reported | `run_cases.py` | Held, within the documented limits |
 | `restore` installs a working database | `run_cases.py` | Held |
 | `restore` refuses another server's backup, and to drop the server's own messages | `run_cases.py` | Held |
-| An interrupted upgrade leaves the database intact | Through the CLI | Held at 7cb5dda, and not repeated |
+| An interrupted upgrade leaves the database intact | Through the CLI | Held |
 | A second process on a data directory is refused | `run_cases.py` | Held |
 | `serve` and `user add` can create the database at the same time | Through the CLI | Held at 03517f6, and not repeated |
 
@@ -51,7 +51,7 @@ Not audited: crossings, since frames are encrypted; the healthy-path bound; that
 memory under overload; `catching_up` before a server's last disk loss or in a long partition; delivery queries; retention; and power loss, since SIGKILL keeps
 unsynced writes.
 
-Each section below describes the build that it audited. The [last](#the-audit-of-d459f8d) is the latest.
+Each section below describes the build that it audited. The [last](#the-audit-of-a2f622c) is the latest.
 
 ## The first audit
 
@@ -458,3 +458,36 @@ The two parts of 8bb1ae2 were reverted separately in the simulator. The other ch
 | 348ff45: a path between trees is bounded from 300 s after the move | Yes, as documented, and it resolves the earlier verdict. Healthy seeds 611505, 729115 and 1011610 pass |
 | 44cbe58: the recovery test gains a case without the join | Yes: the old case is unchanged. No test checks who must not get access, so none detects defect 1 |
 | 40d30bc, 6f13c37, 5d8a837 | Additions. A first start no longer uses a rollback journal, so only the store's test now checks that `restore` moves one |
+
+## The audit of a2f622c
+
+The twelve earlier cases of `run_cases.py` pass with `--time-scale 30`, and so does the simulator's seed 44031. Both defects of d459f8d are
+therefore fixed. Each seed ran once with `--load-seconds 70`, three at a time on six busy cores. All passed, and converged within 52 s.
+
+| Seed | `--faults` | Acknowledged | Destroyed with every copy |
+|---|---|---|---|
+| 6004 | `wipe_disk fill_disk` | 1,469 | 1 |
+| 9101 to 9104 | All | 7,093 | 1 |
+| 9105 | `wipe_disk restore_backup cut_links kill_server` | 1,700 | 0 |
+
+Sixty upgrades of a database of 8a29bbd were killed 107 times, 74 of them before the copy replaced the database. Each next start had all 300
+messages, accepted a send and left no temporary file. `backup` succeeded after the kill in 20 of 20 trials. This experiment was not kept.
+
+### Defect at a2f622c
+
+**After a single restore, an older join undoes an acknowledged leave.** a2f622c introduced this. A server restarts after its backup, and the frame with the new
+log's lineage record is lost. A leave (version 2) and a join (version 3) reach the neighbour. The server is restored during a cut, leaves
+(version 2) and restarts. `get_lineage` now omits the log that returns, so `find_override` lets version 3 win and sends no correction. The leave was
+written on this disk, so here the order of application was right. The guarantee exempts only a second disk loss.
+
+`test_leave_after_restore_overrides_join_in_log_without_lineage_record` failed in all 6 runs that reached its precondition, and passed in 4 of 4 on an earlier build.
+In the simulator, 21 of 180 timings of the lost frame fail, and none with the filter in `get_lineage` disabled. The fuzzer passes 600 seeds from 9300000.
+
+### Changed tests from a92da1c to a2f622c
+
+| Change | As strict as the promise? |
+|---|---|
+| 9b2fb5f: the healthy-path bound starts 300 s after a node learns that the origin has left its subtree | **Too loose.** It follows the guarantee, but that was narrowed after the failure. On seed 96063 (simulator) three deliveries were 23 to 27 s late, and the bound grows by 370 s. Starting it when the node learns would add 70 s, and suffice. The check also takes that time from the node under test, and does not test that the parent change caused the departure. It extended none of 311,618 bounds in 500 healthy seeds from 9200000 |
+| 374ac5f: a process is paused 100 ms before it loses its disk | Yes. The harness was wrong: both checkers restart the count at the scheduled time, and neither changed. The cluster no longer destroys a disk within 100 ms of a process's last activity; `run_audit.py` does not pause. A runner that is over 100 ms late can still cause the false failure. Eight processes with eight disk losses passed both checkers |
+| a2f622c: a `Recovered` last change is exempt only after two disk losses | Stricter, and it resolves the earlier verdict. It counts all of a node's losses, so two that precede the change also exempt it |
+| fd71e83: a unit test of who must not get access | An addition |

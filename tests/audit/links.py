@@ -7,6 +7,7 @@ import socket
 import struct
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 LOOPBACK = "127.0.0.1"
@@ -25,6 +26,7 @@ class Link:
     budget_bytes: int | None
     cut_count: int = 0
     cut_senders: list[str] = field(default_factory=list)
+    drop_filter: Callable[[str, bytes], bool] | None = None  # Replaces random loss. Takes sender and datagram.
     sockets: dict[str, socket.socket] = field(default_factory=dict)
 
 
@@ -54,7 +56,9 @@ class LinkProxy(threading.Thread):
                 datagram, ancillary, _, _ = key.fileobj.recvmsg(65536, 64)
                 seconds, nanoseconds = struct.unpack("ll", ancillary[0][2])
                 frames.append((seconds + nanoseconds / 1e9, len(datagram) + FRAME_OVERHEAD_BYTES))
-                if not link.cut_count and sender not in link.cut_senders and self.random.random() >= LOSS:
+                drop_filter = link.drop_filter
+                is_lost = drop_filter(sender, datagram) if drop_filter else self.random.random() < LOSS
+                if not link.cut_count and sender not in link.cut_senders and not is_lost:
                     delay_s = link.latency_ms / 1000 * self.random.uniform(1 - JITTER, 1 + JITTER)
                     delay_s += frames[-1][1] * 8 / link.bps
                     heapq.heappush(queue, (time.monotonic() + delay_s / self.time_scale, datagram, receiver, link))

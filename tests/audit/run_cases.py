@@ -13,6 +13,7 @@ import sqlite3
 import subprocess
 import sys
 import tempfile
+import threading
 from pathlib import Path
 
 from clients import submit_http_message
@@ -198,6 +199,49 @@ def test_leave_of_open_room_after_restore_overrides_older_join(servers, links):
     server.start_process()
     change_room(server, room, "leave")
     links[-1].cut_count = 0
+    wait_for_catch_up(server)
+    wait_until(lambda: not is_listed(), "leave at e")
+
+
+def test_leave_after_restore_overrides_join_in_log_without_lineage_record(servers, links):
+    creator, server, link = servers["e"], servers["f"], links[-1]
+    room = creator.send_request("POST", "/rooms", {"name": "public", "access": "open"})[1]["room"]
+    reported, dropped = threading.Event(), threading.Event()
+
+    def is_listed():
+        return "f" in creator.send_request("GET", f"/rooms/{room}")[1]["servers"]
+
+    def drop_lineage_record(sender, datagram):
+        """Drops the first frame with a payload after f's tree reports, and then e's frames, which prevents a repair."""
+        if dropped.is_set() or sender == "e":
+            return dropped.is_set() and sender == "e"
+        if len(datagram) > 100:
+            reported.set()
+        elif reported.is_set() and len(datagram) > 20:
+            dropped.set()
+        return dropped.is_set()
+
+    change_room(server, room, "join")
+    wait_until(is_listed, "join at e")
+    wait_for_catch_up(server)
+    path = server.create_backup()
+    server.kill_process()
+    link.drop_filter = drop_lineage_record
+    server.start_process()
+    assert dropped.wait(30), "precondition: no frame was dropped"
+    for action in ("leave", "join"):
+        change_room(server, room, action)
+    server.send_request("POST", "/rooms/operations/messages", {"body": "after the join"})
+    wait_until(lambda: "after the join" in str(creator.send_request("GET", "/held")[1]), "precondition", 10)
+    server.kill_process()
+    link.cut_count, link.drop_filter = 1, None
+    server.run_command("restore", "--discard-unsent", path)
+    server.start_process()
+    change_room(server, room, "leave")
+    server.kill_process()
+    server.start_process()
+    link.cut_count = 0
+    wait_until(lambda: "after the join" in list_bodies(creator, "operations"), "gap at e", 300)
     wait_for_catch_up(server)
     wait_until(lambda: not is_listed(), "leave at e")
 
