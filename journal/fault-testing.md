@@ -204,7 +204,8 @@ Three failures were errors of the check, or of the stated promise. An auditor fo
 | 96063 | In a cold start, the news that an origin had moved took over 300 s up its old branch of about 35 hops | The bound starts 300 s after that news, and at most 900 s after the move |
 
 The new check that a join or leave stays in force failed on two of about 75,000 seeds. On 51563 the fuzzer's restart did not read the node's
-held records, as a server does. On 44031 a correction overrode the right answer, because the newer log's lineage record was destroyed.
+held records, as a server does. On 44031 further disk losses had destroyed the newer log's lineage record, and a correction restored the
+older change. Letting versions decide there (a2f622c) broke the case of a single restore, so that was reverted. It is a stated limit, which the check exempts.
 
 A run of 50 real processes reported 8 second crossings. The runner had killed a node 0.9 ms late, so the old process received a frame
 after the time of its restore. The runner now pauses such a process 100 ms early.

@@ -16,7 +16,7 @@ use crate::message::RoomId;
 pub struct Lineage {
     /// Follows every other log.
     pub(crate) current: Option<u32>,
-    /// For each log, the earlier logs that its lineage records name. Omits a log if those were destroyed.
+    /// For each log, the earlier logs that its lineage records name.
     pub(crate) predecessors: BTreeMap<u32, Vec<u32>>,
     /// Whether every known message of the earlier logs is shown or declared lost.
     pub(crate) is_complete: bool,

@@ -72,9 +72,6 @@ impl Logs {
 
     pub fn get_lineage(&self) -> Lineage {
         let own_logs = self.list_own_logs().iter().map(|&index| &self[index]);
-        // A log whose first record was destroyed may follow any other.
-        let own_logs = own_logs
-            .filter(|log| !log.state.gaps.iter().any(|gap| gap.contains(&0)) || !log.state.predecessors.is_empty());
         Lineage {
             current: Some(self[self.current].id.incarnation),
             predecessors: own_logs.map(|log| (log.id.incarnation, log.state.predecessors.to_vec())).collect(),
