@@ -201,7 +201,7 @@ Three failures were errors of the check, or of the stated promise. An auditor fo
 |---|---|---|
 | 729115, healthy | The message waited for earlier room changes of its origin, which the check could not see | It may be shown when the last of those arrives |
 | 1011610, healthy | A copy waited in one tree until a move in the other made a neighbour request it | The bound of a path between trees starts 300 s after that move |
-| 96063 | In a cold start, the news that an origin had moved took over 300 s up its old branch of about 35 hops | The bound starts 300 s after that news, and at most 900 s after the move |
+| 96063 | In a cold start, the news that an origin had moved took over 300 s up its old branch of about 35 hops | The bound starts with that news, and at most 900 s after the move |
 
 The new check that a join or leave stays in force failed on two of about 75,000 seeds. On 51563 the fuzzer's restart did not read the node's
 held records, as a server does. On 44031 further disk losses had destroyed the newer log's lineage record, and a correction restored the

@@ -85,7 +85,7 @@ impl<'a> TreeHistory<'a> {
             let limit_us =
                 tree_nodes.clone().map(|tree_node| tree_node.parent_changed_us).max()? + MAX_SETTLING_TIME_US;
             let departures_us = tree_nodes.filter_map(|tree_node| *tree_node.departures_us.get(&id.log.origin)?);
-            departures_us.max().map(|departure_us| limit_us.min(departure_us + SETTLING_TIME_US))
+            departures_us.max().map(|departure_us| limit_us.min(departure_us))
         };
         (0..self.redundancy).filter_map(find_end_us).max()
     }
