@@ -147,6 +147,20 @@ race that remained in about 1 of 2,000 healthy fuzz seeds: a `Confirm` on its wa
 The kept rule had no loop in its 15 runs. It slows balancing by a round trip to the root, which shows only near capacity. The fourth row avoids that cost, but
 keeps a sixth of the loops, and a loop breaks a promise. The other rows differ from the kept one by a condition or a factor in `tree/moves.rs`.
 
+On `radio` the round trip is far more expensive, which we noticed only in the final acceptance runs. Each cell is the p99 and the sends refused.
+
+| Move onto a half-duplex link | Seeds 1 to 3 | Seeds 12 to 14 |
+|---|---|---|
+| At once (8a29bbd) | 956 / 258 / 396; 34 / 0 / 1 | 482 / 608 / 323; 0 / 5 / 0 |
+| Verified | 1,335 / 922 / 913; 470 / 16 / 48 | Over 1,000 refused on 12 and 13 |
+| Verified, with all trees held from the plan | 1,143 / 536 / 1,031; 174 / 9 / 3 | |
+| The same, but at once if nearer the root | 1,203 / 285 / 650; 48 / 0 / 0 | |
+| Verified only if the candidate is deeper | | 2,088 / 1,694 / 1,768; 409 / 302 / 9 |
+| At once (kept) | 1,127 / 252 / 343; 30 / 0 / 2 | 927 / 597 / 266; 0 / 4 / 0 |
+
+Radios can therefore still form loops. The fifth row was rejected on the reporting seeds. A rule that needs no round trip, such as a
+feasibility condition on depth with sequence numbers from the root, was not tried.
+
 ## Which tree an origin uses
 
 With `origin mod 16`, the trees carry 0.5 to 2 times the mean. Before building a protocol for anything else, the simulator was given

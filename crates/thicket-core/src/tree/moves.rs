@@ -1,4 +1,4 @@
-//! Carries out a voluntary change of parent without forming a loop.
+//! Carries out a voluntary change of parent, after checking that it forms no loop.
 //!
 //! An interest lags behind the moves below it, so a candidate can be a descendant without the node knowing. The node
 //! therefore sends a `Verify` through the candidate first, and meanwhile answers its own subtree's `Verify` records only
@@ -26,7 +26,10 @@ impl Forest {
         tree.hold_until = now.add_seconds(HOLD_S);
         tree.attachment.record_move(self.traffic.last_message_at);
         self.stale_trees |= 1 << index;
-        if tree.root.is_some_and(|root| root.server == self.neighbors[&link].server) {
+        // Among radios the round trip multiplies the delay under load; see journal/tree-balance.md.
+        if tree.root.is_some_and(|root| root.server == self.neighbors[&link].server)
+            || links[link].path.is_half_duplex()
+        {
             self.start_move(now, links, index, link);
         } else {
             tree.planned_parent = Some((link, now.add_seconds(CONFIRMATION_TIMEOUT_PER_HOP_S * hop_count)));
