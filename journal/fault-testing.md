@@ -215,3 +215,8 @@ after the time of its restore. The runner now pauses such a process 100 ms early
 Real processes at 7cb5dda, after page checksums were added. Two virtual machines each ran three servers and six clients, at about
 100 messages/s, and together lost power 38 times. Every start succeeded, without a false report of damage. Each of the 56,719 acknowledged
 messages was then shown once on its three servers, in its client's order, and `backup` verified all six databases.
+
+## The runs at 3549e13
+
+Of seeds 0 to 99,999, only 89911 fails: a server's last change of an open room is undone. It is not traced. The 10,000 healthy seeds from
+2000000 pass. At a2f622c the outside checker counted two second crossings on `chaos` seed 12 at its full rate, and ours none; they are not traced either.
