@@ -48,17 +48,6 @@ pub struct Plan {
 }
 
 impl Plan {
-    fn new(room: RoomId, user: &Arc<str>, priority: Priority, records: impl IntoIterator<Item = Record>) -> Self {
-        let build_draft = |record: Record| Draft {
-            room: if record.is_global() { RoomId::FEDERATION } else { room },
-            kind: MessageKind::Directory,
-            priority,
-            user: if record.is_global() { Arc::default() } else { user.clone() },
-            payload: record.encode().into(),
-        };
-        Self { room, drafts: records.into_iter().map(build_draft).collect() }
-    }
-
     /// Sends the records up to the first that is refused. Returns those sent, to be applied once they are committed,
     /// and the refusal. Call [`Subscription::update_node`](super::Subscription::update_node) afterwards in either case.
     pub fn send_records<S: Storage + 'static>(
@@ -87,7 +76,7 @@ impl Directory {
             Change::Join => self.plan_declaration(room, &author, true)?,
             Change::Leave => self.plan_declaration(room, &author, false)?,
         };
-        Ok(Plan::new(room, user, Priority::Normal, records))
+        Ok(self.build_plan(room, user, Priority::Normal, records))
     }
 
     /// Returns the record that must precede a text of `priority` from `user`, if the user is in the direct room `room`
@@ -101,7 +90,32 @@ impl Directory {
         let record = undeclared.map(|member| {
             Record::DeclareUser(Declaration { is_joined: true, is_correction: false, ..member.declaration })
         });
-        Plan::new(room, user, priority, record)
+        self.build_plan(room, user, priority, record)
+    }
+
+    fn build_plan(
+        &self,
+        room: RoomId,
+        user: &Arc<str>,
+        priority: Priority,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Plan {
+        let build_draft = |mut record: Record| {
+            let author = (!record.is_global()).then_some(user);
+            if let Record::DeclareServer { declaration, .. } | Record::DeclareUser(declaration) = &mut record {
+                let history = self.find_history(room, author);
+                declaration.earlier_logs =
+                    history.map(|history| history.list_earlier_logs(&self.lineage)).unwrap_or_default();
+            }
+            Draft {
+                room: if record.is_global() { RoomId::FEDERATION } else { room },
+                kind: MessageKind::Directory,
+                priority,
+                user: author.cloned().unwrap_or_default(),
+                payload: record.encode().into(),
+            }
+        };
+        Plan { room, drafts: records.into_iter().map(build_draft).collect() }
     }
 
     fn find_described_room(&self, id: RoomId) -> Result<(&Room, Access), ChangeError> {
@@ -165,10 +179,8 @@ impl Directory {
     fn plan_declaration(&self, id: RoomId, author: &UserId, is_joined: bool) -> Result<Vec<Record>, ChangeError> {
         let (room, access) = self.find_described_room(id)?;
         // A declaration in an earlier log is repeated, because one that this disk lacks may have followed it.
-        let is_current = |user| {
-            let history = self.own_declarations.get(&id).and_then(|histories| histories.get(&user));
-            history.is_some_and(|history| history.has_current_request(&self.lineage))
-        };
+        let is_current =
+            |user| self.find_history(id, user).is_some_and(|history| history.has_current_request(&self.lineage));
         if access == Access::Open {
             let is_needed = self.is_subscribed(id) != is_joined || !is_joined && !is_current(None);
             let declaration = build_declaration(room.servers.get(&self.server), is_joined, 0);
@@ -176,7 +188,7 @@ impl Directory {
             return Ok(Vec::from_iter(is_needed.then_some(record)));
         }
         match (self.get_local_membership(id, &author.name), is_joined) {
-            (Membership::Joined, true) if is_current(Some(author.name.clone())) => return Ok(Vec::new()),
+            (Membership::Joined, true) if is_current(Some(&author.name)) => return Ok(Vec::new()),
             (Membership::Left, false) => return Ok(Vec::new()),
             (Membership::Left, true) => return Err(ChangeError::NotInvited(author.name.clone())),
             _ => {}
@@ -220,7 +232,7 @@ impl Directory {
                 Some(_) => Record::DeclareUser(declaration),
                 None => Record::DeclareServer { room: id, is_open: room.is_open, declaration },
             };
-            Plan::new(id, &user.unwrap_or_default(), Priority::Normal, [record]).drafts
+            self.build_plan(id, &user.unwrap_or_default(), Priority::Normal, [record]).drafts
         };
         (!corrections.is_empty())
             .then(|| Plan { room: id, drafts: corrections.into_iter().flat_map(build_drafts).collect() })
@@ -236,6 +248,6 @@ fn build_declaration(member: Option<&Member>, is_joined: bool, max_answered_coun
         is_joined,
         // After a disk loss, an answer may return before its invitation.
         answered_count: invitation_count.max(previous.answered_count),
-        is_correction: false,
+        ..Declaration::default()
     }
 }

@@ -106,7 +106,8 @@ struct Member {
 }
 
 impl Member {
-    const CREATOR: Declaration = Declaration { version: 0, is_joined: true, answered_count: 0, is_correction: false };
+    const CREATOR: Declaration =
+        Declaration { version: 0, is_joined: true, answered_count: 0, is_correction: false, earlier_logs: [None; _] };
 
     fn merge_declaration(&mut self, declaration: Declaration) {
         self.declaration = self.declaration.max(declaration);

@@ -2,11 +2,18 @@
 //!
 //! The first byte holds the format version (2 bits), the record type (3 bits) and flags (3 bits). Integers are LEB128.
 //! A room is its creator's index and a 4-byte nonce. A name is the rest of the payload.
+//! A declaration is its version, its answered count and the 4-byte incarnation of each earlier log. A count of 0 at the end
+//! of the payload is omitted.
 
 use super::{Access, Description, UserId, is_valid_name};
 use crate::message::{RoomId, ServerId};
 
 const FORMAT_VERSION: u8 = 0;
+/// The declarations in these logs name the older ones in turn.
+const MAX_EARLIER_LOGS: usize = 4;
+
+/// Incarnations, followed by `None` for each unused element.
+pub(super) type EarlierLogs = [Option<u32>; MAX_EARLIER_LOGS];
 
 /// What a server or a user last declared about its own membership. The greatest value wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,6 +24,8 @@ pub(super) struct Declaration {
     pub answered_count: u32,
     /// Whether it repeats an earlier declaration in order to override a recovered one. Only its origin uses this.
     pub is_correction: bool,
+    /// The other logs in which the origin had a request of this member when it wrote this. Only the origin uses them.
+    pub earlier_logs: EarlierLogs,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -84,7 +93,7 @@ impl Record {
         let (&header, rest) = payload.split_first().filter(|(header, _)| **header >> 6 == FORMAT_VERSION)?;
         let (mut reader, flags) = (Reader(rest), [header & 1 != 0, header & 2 != 0, header & 4 != 0]);
         let record = match header >> 3 & 7 {
-            0 => Self::Announce { nonce: reader.read_nonce()?, name: reader.read_name()?, is_urgent: flags[0] },
+            0 => Self::Announce { nonce: reader.read_u32()?, name: reader.read_name()?, is_urgent: flags[0] },
             1 => Self::DeclareServer {
                 room: reader.read_room()?,
                 is_open: flags[1],
@@ -122,9 +131,10 @@ fn write_room(bytes: &mut Vec<u8>, room: RoomId) {
 
 fn write_declaration(bytes: &mut Vec<u8>, declaration: &Declaration) {
     write_integer(bytes, declaration.version);
-    if declaration.answered_count > 0 {
+    if declaration.answered_count > 0 || declaration.earlier_logs[0].is_some() {
         write_integer(bytes, declaration.answered_count);
     }
+    bytes.extend(declaration.earlier_logs.into_iter().flatten().flat_map(u32::to_be_bytes));
 }
 
 struct Reader<'a>(&'a [u8]);
@@ -136,7 +146,7 @@ impl Reader<'_> {
         bytes.iter().rfold(0, |value, byte| value << 7 | u64::from(byte & 0x7f)).try_into().ok()
     }
 
-    fn read_nonce(&mut self) -> Option<u32> {
+    fn read_u32(&mut self) -> Option<u32> {
         Some(u32::from_be_bytes(self.0.split_off(..4)?.try_into().ok()?))
     }
 
@@ -145,13 +155,14 @@ impl Reader<'_> {
     }
 
     fn read_room(&mut self) -> Option<RoomId> {
-        Some(RoomId::from_creator(self.read_server()?, self.read_nonce()?))
+        Some(RoomId::from_creator(self.read_server()?, self.read_u32()?))
     }
 
     fn read_declaration(&mut self, [is_joined, _, is_correction]: [bool; 3]) -> Option<Declaration> {
         let version = self.read_integer()?;
         let answered_count = if self.0.is_empty() { 0 } else { self.read_integer()? };
-        Some(Declaration { version, is_joined, answered_count, is_correction })
+        let earlier_logs = std::array::from_fn(|_| self.read_u32());
+        Some(Declaration { version, is_joined, answered_count, is_correction, earlier_logs })
     }
 
     fn read_name(&mut self) -> Option<String> {

@@ -1,13 +1,16 @@
 //! Keeps a join or leave in force when older ones return after a restore or a disk loss.
 //!
 //! A declaration's version follows those on its server's disk, so a recovered older declaration can have a greater one.
-//! The server therefore orders its own declarations by the [`Lineage`] of their logs. Where the versions disagree with
-//! that order, it sends a *correction*: the latest declaration again, with a version above all that it knows.
+//! The server therefore orders its own declarations by the [`Lineage`] of their logs. A disk loss can destroy a lineage
+//! record while a declaration of the same log survives, so each declaration also names the logs of those that it replaces.
+//! Where the versions disagree with that order, the server sends a *correction*: the latest declaration again, with a version
+//! above all that it knows.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::record::Declaration;
+use super::record::{Declaration, EarlierLogs};
 use super::{Directory, UserId};
 use crate::message::RoomId;
 
@@ -22,12 +25,19 @@ pub struct Lineage {
     pub(crate) is_complete: bool,
 }
 
-impl Lineage {
+/// The order of the logs that have one member's declarations.
+struct LogOrder<'a> {
+    lineage: &'a Lineage,
+    declared_predecessors: &'a BTreeMap<u32, BTreeSet<u32>>,
+}
+
+impl LogOrder<'_> {
     /// Returns the logs that precede any of `incarnations`.
     fn find_ancestors(&self, incarnations: impl IntoIterator<Item = u32>) -> BTreeSet<u32> {
         let (mut ancestors, mut frontier) = (BTreeSet::new(), Vec::from_iter(incarnations));
         while let Some(successor) = frontier.pop() {
-            let predecessors = self.predecessors.get(&successor).into_iter().flatten();
+            let declared = self.declared_predecessors.get(&successor).into_iter().flatten();
+            let predecessors = self.lineage.predecessors.get(&successor).into_iter().flatten().chain(declared);
             frontier.extend(predecessors.filter(|&&incarnation| ancestors.insert(incarnation)));
         }
         ancestors
@@ -35,7 +45,7 @@ impl Lineage {
 
     /// Returns the elements of `entries` whose log is not known to precede that of another.
     fn select_latest(&self, entries: &[Entry]) -> Vec<Entry> {
-        if let Some(&entry) = entries.iter().find(|entry| Some(entry.incarnation) == self.current) {
+        if let Some(&entry) = entries.iter().find(|entry| Some(entry.incarnation) == self.lineage.current) {
             return vec![entry];
         }
         let ancestors = self.find_ancestors(entries.iter().map(|entry| entry.incarnation));
@@ -44,7 +54,7 @@ impl Lineage {
 
     fn follows_entries(&self, incarnation: u32, entries: &[Entry]) -> bool {
         let ancestors = self.find_ancestors([incarnation]);
-        Some(incarnation) == self.current
+        Some(incarnation) == self.lineage.current
             || entries.iter().all(|entry| entry.incarnation == incarnation || ancestors.contains(&entry.incarnation))
     }
 }
@@ -62,6 +72,8 @@ pub(super) struct DeclarationHistory {
     /// The declarations that are not corrections, in the order in which their logs were first applied.
     requests: Vec<Entry>,
     corrections: Vec<Entry>,
+    /// For each log, the earlier logs that its declarations name.
+    declared_predecessors: BTreeMap<u32, BTreeSet<u32>>,
     /// The declaration that other servers apply.
     greatest: Declaration,
     max_answered_count: u32,
@@ -71,6 +83,9 @@ impl DeclarationHistory {
     pub fn add_declaration(&mut self, incarnation: u32, declaration: Declaration) {
         self.greatest = self.greatest.max(declaration);
         self.max_answered_count = self.max_answered_count.max(declaration.answered_count);
+        for predecessor in declaration.earlier_logs.into_iter().flatten().filter(|&other| other != incarnation) {
+            self.declared_predecessors.entry(incarnation).or_default().insert(predecessor);
+        }
         let entries = if declaration.is_correction { &mut self.corrections } else { &mut self.requests };
         match entries.iter_mut().find(|entry| entry.incarnation == incarnation) {
             Some(entry) => entry.declaration = entry.declaration.max(declaration),
@@ -83,7 +98,8 @@ impl DeclarationHistory {
         if self.requests.len() < 2 {
             return None;
         }
-        let latest = lineage.select_latest(&self.requests);
+        let order = LogOrder { lineage, declared_predecessors: &self.declared_predecessors };
+        let latest = order.select_latest(&self.requests);
         // Of two logs without a known order, a disk has the one that was written on it before the one that it recovered.
         let mut is_joined = latest.first()?.declaration.is_joined;
         let mut is_order_recorded = latest.iter().all(|entry| entry.declaration.is_joined == is_joined);
@@ -93,14 +109,21 @@ impl DeclarationHistory {
                 return None;
             }
             // That order does not survive another disk loss, so a correction records it.
-            let corrections =
-                self.corrections.iter().filter(|entry| lineage.follows_entries(entry.incarnation, &latest));
+            let corrections = self.corrections.iter().filter(|entry| order.follows_entries(entry.incarnation, &latest));
             if let Some(correction) = corrections.map(|entry| entry.declaration).max() {
                 (is_joined, is_order_recorded) = (correction.is_joined, true);
             }
         }
         let declaration = Declaration { is_joined, answered_count: self.max_answered_count, ..self.greatest };
         (declaration != self.greatest || !is_order_recorded).then_some(declaration)
+    }
+
+    /// Returns the logs for a new declaration to name: those whose requests have the greatest versions.
+    pub fn list_earlier_logs(&self, lineage: &Lineage) -> EarlierLogs {
+        let mut entries: Vec<_> =
+            self.requests.iter().filter(|entry| Some(entry.incarnation) != lineage.current).collect();
+        entries.sort_by_key(|entry| Reverse(entry.declaration.version));
+        std::array::from_fn(|index| entries.get(index).map(|entry| entry.incarnation))
     }
 
     pub fn has_current_request(&self, lineage: &Lineage) -> bool {
@@ -132,6 +155,11 @@ impl Directory {
         let rooms: Vec<_> = affected.map(|(&room, _)| room).collect();
         rooms.iter().for_each(|&room| self.resolve_own_declarations(room));
         rooms
+    }
+
+    /// Returns the history of this server's user `user` in `room`, or for `None` that of the server.
+    pub(super) fn find_history(&self, room: RoomId, user: Option<&Arc<str>>) -> Option<&DeclarationHistory> {
+        self.own_declarations.get(&room)?.get(&user.cloned())
     }
 
     /// Puts the latest declarations of this server and its users in force here, before any correction is sent.

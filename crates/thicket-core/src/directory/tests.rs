@@ -202,6 +202,32 @@ fn change_after_wipe_overrides_recovered_changes_and_survives_another_wipe() {
     }
 }
 
+#[test]
+fn last_change_stays_in_force_without_lineage_records_between_its_logs() {
+    for (log_count, is_reversed, has_middle_logs) in
+        [(2, false, true), (2, true, true), (4, false, false), (10, false, true)]
+    {
+        let mut servers = Servers::with_room(Access::Open);
+        let mut restored = servers.directories[1].clone();
+        servers.records.clear();
+        for log in 0..log_count {
+            servers.directories[1].set_lineage(build_lineage(log, &[]));
+            servers.apply_change(1, "a", if log % 2 == 0 { Change::Join } else { Change::Leave }).unwrap();
+        }
+        servers.records.retain(|record| has_middle_logs || [0, log_count - 1].contains(&record.id.log.incarnation));
+        if is_reversed {
+            servers.records.reverse();
+        }
+
+        restored.set_lineage(build_lineage(log_count, &Vec::from_iter((0..log_count).map(|log| (log_count, log)))));
+        for record in &servers.records {
+            restored.apply_message(record);
+        }
+        assert!(!restored.is_subscribed(ROOM), "log_count={log_count} is_reversed={is_reversed}");
+        assert!(restored.plan_corrections(ROOM).is_none());
+    }
+}
+
 proptest! {
     #[test]
     fn servers_converge_whatever_the_order_of_records(
@@ -236,7 +262,7 @@ proptest! {
     }
 
     #[test]
-    fn arbitrary_payload_is_ignored_or_round_trips(header in 0..64u8, rest in prop::collection::vec(any::<u8>(), 0..12), is_global: bool) {
+    fn arbitrary_payload_is_ignored_or_round_trips(header in 0..64u8, rest in prop::collection::vec(any::<u8>(), 0..28), is_global: bool) {
         let payload = [vec![header], rest].concat();
         if let Some(record) = Record::decode(&payload) {
             prop_assert_eq!(Record::decode(&record.encode()), Some(record));

@@ -41,14 +41,22 @@ impl Application {
 /// A node, a room and, if the room is private, a user.
 type MemberKey = (usize, RoomId, Option<Arc<str>>);
 
+/// One member's joins and leaves.
+#[derive(Default)]
+struct ChangeHistory {
+    /// Each record in the order of writing, and whether it is a join.
+    records: Vec<(MessageId, bool)>,
+    /// Whether the disk lacked an earlier record when the last one was written.
+    is_forked: bool,
+}
+
 struct RoomDriver<'a, 'b> {
     simulator: &'a mut Simulator<'b>,
     applications: Vec<Application>,
     rooms: Vec<RoomId>,
     /// Every record and text that this driver has saved.
     saved_messages: BTreeMap<MessageId, Message>,
-    /// The record of each member's last join or leave, and whether it is a join.
-    last_changes: BTreeMap<MemberKey, (MessageId, bool)>,
+    changes: BTreeMap<MemberKey, ChangeHistory>,
     last_progress_us: u64,
 }
 
@@ -61,7 +69,7 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(
         applications,
         rooms: Vec::new(),
         saved_messages: BTreeMap::new(),
-        last_changes: BTreeMap::new(),
+        changes: BTreeMap::new(),
         last_progress_us: 0,
     };
     let actors = [(); ACTOR_COUNT].map(|()| rng.random_range(0..scenario.nodes.len()));
@@ -193,7 +201,10 @@ impl RoomDriver<'_, '_> {
         let Ok(plan) = directory.plan_change(room, &user, change.clone()) else { return Ok(()) };
         if let (Some(id), Change::Join | Change::Leave) = (self.send_plan(node, plan)?, &change) {
             let user = (self.saved_messages[&id].room == room).then_some(user);
-            self.last_changes.insert((node, room, user), (id, change == Change::Join));
+            let history = self.changes.entry((node, room, user)).or_default();
+            let disk = &self.simulator.get_disk(node).contents;
+            history.is_forked = history.records.iter().any(|&(earlier_id, _)| !disk.has_message(earlier_id));
+            history.records.push((id, change == Change::Join));
         }
         self.applications[node].changed_rooms.insert(room);
         self.update_application(node)
@@ -244,7 +255,8 @@ impl RoomDriver<'_, '_> {
             }
         }
         let shown_ids: BTreeSet<_> = self.list_shown_messages(node).map(|(id, _)| id).collect();
-        for ((_, room, user), (id, is_join)) in self.last_changes.iter().filter(|(key, _)| key.0 == node) {
+        for ((_, room, user), history) in self.changes.iter().filter(|(key, _)| key.0 == node) {
+            let Some((id, is_join)) = history.records.last() else { continue };
             let is_joined = match user {
                 Some(user) => actual.get_local_membership(*room, user) == Membership::Joined,
                 None => actual.is_subscribed(*room),
@@ -252,10 +264,11 @@ impl RoomDriver<'_, '_> {
             // An invitation to a direct room joins its user again.
             let description = actual.get_room(*room).and_then(Room::get_description);
             let is_direct = description.is_some_and(|description| description.access == Access::Direct);
-            // A second disk loss can destroy the order of a recovered record.
-            let is_ordered = self.list_shown_messages(node).any(|(shown_id, delivery)| {
-                shown_id == *id && (delivery == Delivery::InOrder || count_disk_losses(scenario, node) < 2)
-            });
+            // Only the disk orders the branches of a fork, so a second loss can destroy that order.
+            let may_be_unordered = history.is_forked && count_disk_losses(scenario, node) > 1;
+            let is_ordered = self
+                .list_shown_messages(node)
+                .any(|(shown_id, delivery)| shown_id == *id && (delivery == Delivery::InOrder || !may_be_unordered));
             if is_ordered && is_joined != *is_join && !(is_joined && is_direct) {
                 return Err(format!("node={name} room={:x} user={user:?} has undone its last change, {id}", room.0));
             }
