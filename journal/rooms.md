@@ -56,8 +56,26 @@ turns up afterwards still wins. It waits until the own logs are complete, unless
 wiped server would otherwise correct every intermediate state of its replay. The origin applies the order before it sends
 the correction. A repeated join of a private room now costs one record for each user and start.
 
-**Open.** Two logs with no lineage between them are ordered by which the disk had first. That is wrong if an operator
-restores a backup from the older of two such branches, or if a second loss destroys the disk before it has sent its correction.
+### A destroyed lineage record
+
+Fuzz seeds 89911 and 44031 undid a last leave. In 89911 the server joined (version 3), restarted several times, and left (version 4).
+The leave reached the neighbour, but its log's lineage record did not before a restore. The two logs then looked like the branches of
+a fork, the one that the disk had first won, and a correction repeated the join. I had blamed 44031 on its second disk loss and
+exempted it. That was wrong: the cause is the same, and one loss is enough.
+
+| Option | Decision |
+|---|---|
+| Versions decide if a log has no lineage record (a2f622c) | Reverted: a real fork can lack that record too, and the audit found such a case |
+| Store which logs this disk wrote, and prefer those | Not built, though it was the plan: in 89911 the disk had written the older log |
+| Send no record before its log's lineage record | Rejected: that record names only the previous log, whose own record may be destroyed |
+| Each declaration names the logs of the requests that it replaces | Built. The order then survives exactly if the declaration does. It costs 5 to 17 bytes, and nothing for a member's changes in its first log |
+
+The fuzzer's exemption now also requires a real fork, so it checks 44031 again. Room changes ran on a quarter of the seeds and
+mostly on nodes without faults, so I added `sim fuzz --rooms`. With the fix disabled it fails 1 of 10,000 seeds (265), which take 19 CPU minutes.
+The general mode failed 2 of 100,000, which take 13 CPU hours.
+
+**Open.** The branches of a real fork are ordered by which the disk had first. That is wrong if the disk is lost again, or replaced by a
+backup of the older branch, before it has recorded the order. Only a wall clock could then decide.
 
 ## Sync tokens across a restart
 

@@ -2,6 +2,7 @@
 
 use rand::RngExt;
 
+use super::FuzzMode;
 use super::random::{FuzzRng, choose_value, draw_log_uniform};
 use crate::scenario::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector, Scenario};
 
@@ -46,6 +47,17 @@ const PATTERN_PROBABILITIES: [(Pattern, f64); 16] = [
     (Pattern::PermanentKill, 0.15),
 ];
 
+/// The same for [`FuzzMode::Rooms`]: the faults that fork a server's history, or destroy a part of it.
+const ROOM_PATTERN_PROBABILITIES: [(Pattern, f64); 7] = [
+    (Pattern::Partition, 0.8),
+    (Pattern::FlappingLink, 0.5),
+    (Pattern::CrashLoop, 0.8),
+    (Pattern::DiskFull, 0.2),
+    (Pattern::DiskLoss, 1.0),
+    (Pattern::RepeatedDiskLoss, 0.3),
+    (Pattern::DiskLossAtBothEnds, 0.3),
+];
+
 struct FaultGenerator<'a> {
     rng: &'a mut FuzzRng,
     scenario: &'a Scenario,
@@ -53,8 +65,9 @@ struct FaultGenerator<'a> {
 }
 
 /// Returns faults in order of their start. The first fault of each pattern starts before `period_s`.
-pub(super) fn draw_faults(rng: &mut FuzzRng, scenario: &Scenario, period_s: f64) -> Vec<Fault> {
-    let enabled_patterns = PATTERN_PROBABILITIES.iter().filter(|(_, probability)| rng.random_bool(*probability));
+pub(super) fn draw_faults(rng: &mut FuzzRng, scenario: &Scenario, period_s: f64, mode: FuzzMode) -> Vec<Fault> {
+    let probabilities = if mode == FuzzMode::Rooms { &ROOM_PATTERN_PROBABILITIES[..] } else { &PATTERN_PROBABILITIES };
+    let enabled_patterns = probabilities.iter().filter(|(_, probability)| rng.random_bool(*probability));
     let enabled_patterns: Vec<_> = enabled_patterns.map(|&(pattern, _)| pattern).collect();
     let pattern_count = if enabled_patterns.is_empty() { 0 } else { draw_log_uniform(rng, 1.0, 20.0) as usize };
     let mut generator = FaultGenerator { rng, scenario, faults: Vec::new() };

@@ -24,6 +24,8 @@ pub use convergence::run_to_convergence;
 use random::{FuzzRng, choose_value};
 
 const MAX_NODE_COUNT: usize = 60;
+/// In [`FuzzMode::Rooms`], few enough nodes that most faults affect one that changes rooms.
+const MAX_ROOM_MODE_NODE_COUNT: usize = 4;
 /// One in this many seeds also changes rooms at run time.
 const ROOM_CHANGE_PERIOD: u64 = 4;
 /// In [`FuzzMode::Healthy`] the workload starts this late, since no path is healthy before its trees have settled.
@@ -57,6 +59,8 @@ pub enum FuzzMode {
     /// The same topology and workload without faults, loss or budgets, and without the idle phase. Many more deliveries
     /// are then subject to the healthy-path bound.
     Healthy,
+    /// Room changes on every seed, among a few nodes that restart, lose disks and are cut off, without the idle phase.
+    Rooms,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -69,12 +73,13 @@ pub struct FuzzCase {
 impl FuzzCase {
     pub fn from_seed(seed: u64, mode: FuzzMode) -> Self {
         let rng = &mut FuzzRng::seed_from_u64(seed);
-        let (nodes, links) = topology::draw_topology(rng, MAX_NODE_COUNT);
+        let max_node_count = if mode == FuzzMode::Rooms { MAX_ROOM_MODE_NODE_COUNT } else { MAX_NODE_COUNT };
+        let (nodes, links) = topology::draw_topology(rng, max_node_count);
         let rooms = workload::draw_rooms(rng, nodes.len());
         let name = format!("fuzz-{seed}");
         let mut scenario = Scenario { name, drain_s: DRAIN_S, nodes, links, rooms, ..Scenario::default() };
         let period_s = choose_value(rng, &[200.0, 600.0, 1500.0, 4000.0]);
-        scenario.faults = faults::draw_faults(rng, &scenario, period_s);
+        scenario.faults = faults::draw_faults(rng, &scenario, period_s, mode);
         scenario.workload = workload::draw_workload(rng, &scenario, period_s);
         if mode == FuzzMode::Healthy {
             remove_impairments(&mut scenario);
@@ -99,12 +104,12 @@ impl FuzzCase {
             if let Some(directory) = output_directory {
                 simulator.create_files(directory, true).map_err(SimulationError::from)?;
             }
-            if self.options.seed % ROOM_CHANGE_PERIOD == ROOM_CHANGE_PERIOD - 1 {
+            if self.mode == FuzzMode::Rooms || self.options.seed % ROOM_CHANGE_PERIOD == ROOM_CHANGE_PERIOD - 1 {
                 rooms::run_room_changes(&mut simulator, self.options.seed)?;
             }
             match self.mode {
                 FuzzMode::Faults => run_to_convergence(simulator).map(drop),
-                FuzzMode::Healthy => convergence::run_to_delivery(simulator).map(drop),
+                FuzzMode::Healthy | FuzzMode::Rooms => convergence::run_to_delivery(simulator).map(drop),
             }
         };
         panic::catch_unwind(AssertUnwindSafe(run_simulator)).unwrap_or_else(|payload| {

@@ -2,9 +2,8 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::time::Duration;
 
-use thicket_sim::fuzz::{FuzzMode, run_seeds};
+use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::generator::{GeneratorOptions, Preset, generate_scenario};
 use thicket_sim::report::Report;
 use thicket_sim::scenario::{Priority, Scenario, convert_seconds_to_us};
@@ -109,9 +108,5 @@ fn tail_delay_is_attributed_to_lossy_link() {
 
 #[test]
 fn fixed_fuzz_seeds_pass() {
-    let mut failures = Vec::new();
-    let record_result =
-        |seed, result: Result<(), _>| failures.extend(result.err().map(|error| format!("seed {seed}: {error}")));
-    run_seeds(0..300, FuzzMode::Faults, 2, Duration::MAX, record_result).unwrap();
-    assert!(failures.is_empty(), "{failures:#?}");
+    assert_seeds_pass(0..300, FuzzMode::Faults);
 }

@@ -1,9 +1,7 @@
 //! Links and replicas without faults, on which an estimate or a timeout could wrongly delay messages.
 
-use std::time::Duration;
-
 use thicket_core::LinkState;
-use thicket_sim::fuzz::{FuzzCase, FuzzMode, run_seeds};
+use thicket_sim::fuzz::{FuzzCase, FuzzMode};
 use thicket_sim::scenario::{HalfDuplex, Link, Modem, Priority, Room, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -187,9 +185,5 @@ fn moves_in_overloaded_ring_form_no_loop() {
 
 #[test]
 fn fixed_healthy_fuzz_seeds_pass() {
-    let mut failures = Vec::new();
-    let record_result =
-        |seed, result: Result<(), _>| failures.extend(result.err().map(|error| format!("seed {seed}: {error}")));
-    run_seeds(0..100, FuzzMode::Healthy, 2, Duration::MAX, record_result).unwrap();
-    assert!(failures.is_empty(), "{failures:#?}");
+    assert_seeds_pass(0..100, FuzzMode::Healthy);
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use thicket_core::directory::{Access, Change, Description, Directory, UserId};
 use thicket_core::{Delivery, Draft, Message, MessageKind, Priority, RoomId, ServerId, TimelineEntry};
+use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::NodeFault;
 use thicket_sim::simulator::Simulator;
 
@@ -89,4 +90,16 @@ fn server_that_joins_gets_history_beyond_gap() {
         simulator.get_disk(1).contents.get_timeline().last(),
         Some(&TimelineEntry::Message(id, Delivery::History))
     );
+}
+
+#[test]
+fn fixed_room_fuzz_seeds_pass() {
+    assert_seeds_pass(0..100, FuzzMode::Rooms);
+}
+
+#[test]
+fn leave_stays_in_force_when_restore_destroys_its_lineage_record() {
+    for seed in [44_031, 89_911] {
+        assert_seeds_pass(seed..seed + 1, FuzzMode::Faults);
+    }
 }

@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use thicket_core::{Event, Gap, LinkStatus, MessageId, TimelineEntry};
 use thicket_sim::checker::CheckResult;
-use thicket_sim::fuzz::run_to_convergence;
+use thicket_sim::fuzz::{FuzzMode, run_seeds, run_to_convergence};
 use thicket_sim::scenario::{
     Action, ActionKind, Fault, FaultKind, Link, Node, NodeFault, NodeSelector, Priority, Room, Scenario,
     convert_seconds_to_us, convert_us_to_seconds,
@@ -191,4 +192,12 @@ impl EventLog {
             |event| matches!(event, Event::Held(message) if message.payload.bytes == body.as_bytes()),
         )
     }
+}
+
+pub fn assert_seeds_pass(seeds: Range<u64>, mode: FuzzMode) {
+    let mut failures = Vec::new();
+    let record_result =
+        |seed, result: Result<(), _>| failures.extend(result.err().map(|error| format!("seed {seed}: {error}")));
+    run_seeds(seeds, mode, 2, Duration::MAX, record_result).unwrap();
+    assert!(failures.is_empty(), "{failures:#?}");
 }

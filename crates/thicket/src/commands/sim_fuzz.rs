@@ -25,6 +25,9 @@ pub struct FuzzArguments {
     /// Remove faults, loss and budgets from each scenario, to check the healthy-path bound on more deliveries
     #[arg(long)]
     healthy: bool,
+    /// Change rooms in each scenario, among at most 4 nodes that restart, lose disks and are cut off
+    #[arg(long, conflicts_with = "healthy")]
+    rooms: bool,
     /// The number of threads [default: the number of cores]
     #[arg(long = "jobs", value_name = "N")]
     thread_count: Option<NonZero<usize>>,
@@ -47,8 +50,13 @@ impl FuzzArguments {
         }
     }
 
-    fn get_mode(&self) -> FuzzMode {
-        if self.healthy { FuzzMode::Healthy } else { FuzzMode::Faults }
+    /// Returns the mode, and the text that selects it in a command line.
+    fn get_mode(&self) -> (FuzzMode, &'static str) {
+        match (self.healthy, self.rooms) {
+            (true, _) => (FuzzMode::Healthy, " --healthy"),
+            (_, true) => (FuzzMode::Rooms, " --rooms"),
+            _ => (FuzzMode::Faults, ""),
+        }
     }
 
     fn run_campaign(&self) -> anyhow::Result<()> {
@@ -59,16 +67,16 @@ impl FuzzArguments {
         let thread_count = self.thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
         let progress = create_progress_bar(seed_count, "seeds");
         let mut failure_count = 0;
+        let (mode, mode_option) = self.get_mode();
         run_seeds(
             first_seed..end_seed,
-            self.get_mode(),
+            mode,
             thread_count.get(),
             Duration::from_secs(self.timeout_s),
             |seed, result| {
                 progress.inc(1);
                 if let Err(failure) = result {
                     failure_count += 1;
-                    let mode_option = if self.healthy { " --healthy" } else { "" };
                     let replay_command = format!("thicket sim fuzz{mode_option} --seed {seed} --out fuzz-{seed}");
                     progress.suspend(|| {
                         // This callback cannot stop `run_seeds`.
@@ -86,7 +94,7 @@ impl FuzzArguments {
     }
 
     fn replay_seed(&self, output_directory: &Path) -> anyhow::Result<()> {
-        let mut case = FuzzCase::from_seed(self.first_seed, self.get_mode());
+        let mut case = FuzzCase::from_seed(self.first_seed, self.get_mode().0);
         if self.shrink
             && let Err(failure) = case.run_case(None)
         {
