@@ -57,6 +57,17 @@ def wipe_server(server):
     server.start_process()
 
 
+def restore_and_leave_during_cut(server, link, backup_path, room):
+    """Restores `backup_path` and leaves `room` while `link` is cut. Returns once `server` has caught up afterwards."""
+    server.kill_process()
+    link.cut_count = 1
+    server.run_command("restore", "--discard-unsent", backup_path)
+    server.start_process()
+    change_room(server, room, "leave")
+    link.cut_count = 0
+    wait_for_catch_up(server)
+
+
 def create_client(server, user):
     """Returns a copy of `server` that sends its requests as the new account `user`."""
     server.run_command("user", "add", user)
@@ -172,13 +183,7 @@ def test_leave_after_restore_overrides_older_join(servers, links):
     change_room(server, room, "join")
     post_bodies(server, room)
     wait_until(lambda: list_bodies(inviter, room) == BODIES, "delivery")
-    server.kill_process()
-    links[-1].cut_count = 1
-    server.run_command("restore", "--discard-unsent", path)
-    server.start_process()
-    change_room(server, room, "leave")
-    links[-1].cut_count = 0
-    wait_for_catch_up(server)
+    restore_and_leave_during_cut(server, links[-1], path, room)
     assert list_bodies(server, room) is None, "the user is in the room again"
 
 
@@ -193,13 +198,7 @@ def test_leave_of_open_room_after_restore_overrides_older_join(servers, links):
     path = server.create_backup()
     change_room(server, room, "join")
     wait_until(is_listed, "join at e")
-    server.kill_process()
-    links[-1].cut_count = 1
-    server.run_command("restore", "--discard-unsent", path)
-    server.start_process()
-    change_room(server, room, "leave")
-    links[-1].cut_count = 0
-    wait_for_catch_up(server)
+    restore_and_leave_during_cut(server, links[-1], path, room)
     wait_until(lambda: not is_listed(), "leave at e")
 
 

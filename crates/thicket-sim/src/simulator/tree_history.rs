@@ -137,9 +137,9 @@ impl<'a> TreeHistory<'a> {
     fn set_ancestor_times(&mut self, now_us: u64, node: usize, tree: usize, get_field: fn(&mut TreeNode) -> &mut u64) {
         let mut ancestor = node;
         while std::mem::replace(get_field(&mut self.tree_nodes[ancestor][tree]), now_us) != now_us
-            && let Some(link) = self.tree_nodes[ancestor][tree].parent_link
+            && let Some(parent) = self.get_parent(ancestor, tree)
         {
-            ancestor = self.scenario.links[link].get_peer(ancestor);
+            ancestor = parent;
         }
     }
 
