@@ -15,7 +15,7 @@ use crate::message::{
     RoomId, ServerId,
 };
 use crate::receipts::Receipts;
-use crate::status::{Status, TreeStatus};
+use crate::status::{PreviousCounters, Status, TreeStatus};
 use crate::storage::{Storage, StorageError, Store};
 use crate::time::Instant;
 
@@ -57,6 +57,7 @@ pub struct Node<S> {
     committed_at: Instant,
     has_uncommitted_input: bool,
     events: VecDeque<Event>,
+    previous_counters: PreviousCounters,
     store: Store<S>,
 }
 
@@ -80,8 +81,30 @@ impl<S: Storage + 'static> Node<S> {
             committed_at: now,
             has_uncommitted_input: true,
             events: VecDeque::new(),
+            previous_counters: PreviousCounters::default(),
             store,
         })
+    }
+
+    /// Discards the uncommitted writes, and restarts the protocol with `config`. The counters continue: `previous_links`
+    /// has, for each of `config.links`, its ID before the restart, or `None` if it is new.
+    pub fn restart_with_config(
+        &mut self,
+        now: Instant,
+        config: Config,
+        previous_links: &[Option<LinkId>],
+    ) -> Result<(), ConfigError> {
+        config.validate()?;
+        self.record_engine_stop(now);
+        let find_counters = |link: Option<LinkId>| self.previous_counters.links.get(link?.0).copied();
+        self.previous_counters.links =
+            previous_links.iter().map(|&link| find_counters(link).unwrap_or_default()).collect();
+        self.store.storage.roll_back();
+        self.store.error = None;
+        self.config = Arc::new(config);
+        self.engine = start_engine(now, &self.config, &mut self.store, &mut self.rng);
+        (self.committed_at, self.has_uncommitted_input) = (now, true);
+        Ok(())
     }
 
     /// Reports that the wall clock reads `unix_time_s` at `now`. It is needed only after a clock step.
@@ -192,11 +215,18 @@ impl<S: Storage + 'static> Node<S> {
     /// Stops the engine if a storage operation has failed, because its memory may then be ahead of the disk.
     fn check_store(&mut self, now: Instant) -> Result<(), StorageError> {
         let Some(error) = self.store.error.take() else { return Ok(()) };
-        if self.get_status(now).is_shedding {
-            self.events.push_back(Event::Shedding(false));
-        }
+        self.record_engine_stop(now);
         self.engine = Err(roll_back(now, &self.config, &mut self.store, error.clone()));
         Err(error)
+    }
+
+    /// Keeps the counters of a running engine that is about to be replaced, and reports the end of its shedding.
+    fn record_engine_stop(&mut self, now: Instant) {
+        if self.engine.is_ok() {
+            let status = self.get_status(now);
+            self.events.extend(status.is_shedding.then_some(Event::Shedding(false)));
+            self.previous_counters = PreviousCounters::from_status(&status);
+        }
     }
 
     /// Builds the next datagram that a link can take at `now`.
@@ -250,10 +280,10 @@ impl<S: Storage + 'static> Node<S> {
     }
 
     pub fn get_status(&self, now: Instant) -> Status {
-        match &self.engine {
+        self.previous_counters.add_to_status(match &self.engine {
             Ok(engine) => engine.get_status(now),
             Err(failure) => Status::clone(&failure.status),
-        }
+        })
     }
 
     /// Returns a number that changes whenever the result of [`Self::list_trees`] may have.

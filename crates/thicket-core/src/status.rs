@@ -89,6 +89,21 @@ pub struct LinkCounters {
     pub established_sessions: u64,
 }
 
+impl LinkCounters {
+    fn add_counters(&mut self, other: &Self) {
+        self.sent_bits.add_counts(&other.sent_bits);
+        self.sent_frames += other.sent_frames;
+        self.sent_messages += other.sent_messages;
+        self.resent_messages += other.resent_messages;
+        self.lost_frames += other.lost_frames;
+        self.received_frames += other.received_frames;
+        self.unauthenticated_datagrams += other.unauthenticated_datagrams;
+        self.replayed_datagrams += other.replayed_datagrams;
+        self.malformed_frames += other.malformed_frames;
+        self.established_sessions += other.established_sessions;
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LinkState {
@@ -141,6 +156,36 @@ pub struct NodeCounters {
     pub duplicate_messages: u64,
 }
 
+impl NodeCounters {
+    fn add_counters(&mut self, other: &Self) {
+        self.repairs += other.repairs;
+        self.moves += other.moves;
+        self.refused_sends += other.refused_sends;
+        self.dropped_hints += other.dropped_hints;
+        self.duplicate_messages += other.duplicate_messages;
+    }
+}
+
+/// The counters of the engines that a node has stopped.
+#[derive(Default)]
+pub(crate) struct PreviousCounters {
+    node: NodeCounters,
+    /// By [`LinkId`]; empty until an engine has stopped.
+    pub links: Vec<LinkCounters>,
+}
+
+impl PreviousCounters {
+    pub fn from_status(status: &Status) -> Self {
+        Self { node: status.counters, links: status.links.iter().map(|link| link.counters).collect() }
+    }
+
+    pub fn add_to_status(&self, mut status: Status) -> Status {
+        status.counters.add_counters(&self.node);
+        status.links.iter_mut().zip(&self.links).for_each(|(link, counters)| link.counters.add_counters(counters));
+        status
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// In the order of [`Config::links`](crate::Config::links).
@@ -155,7 +200,7 @@ pub struct Status {
     /// This node's own messages that wait for a neighbour. `None` if storage cannot be read.
     pub unsent_count: Option<u64>,
     pub is_shedding: bool,
-    /// Set while the node is stopped by a storage failure. `links`, `trees` and `counters` are then empty.
+    /// Set while the node is stopped by a storage failure. `links` and `trees` are then empty.
     pub storage_error: Option<String>,
     pub counters: NodeCounters,
 }

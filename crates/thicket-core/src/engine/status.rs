@@ -52,7 +52,7 @@ impl Engine {
                 moves: self.forest.move_count,
                 duplicate_messages: self.replicator.duplicate_count,
                 dropped_hints: self.hints.dropped_count,
-                ..NodeCounters::default()
+                refused_sends: self.admission.refused_count,
             },
         }
     }

@@ -33,7 +33,7 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Driver {
     node: SqliteNode,
-    /// When `node` was created, which a roster update may repeat.
+    /// When `node` was created.
     node_start: Instant,
     files: LoadedFiles,
     resolved: ResolvedConfig,
@@ -94,7 +94,7 @@ impl Driver {
                 return Ok(());
             }
             if self.is_roster_stale {
-                self = self.refresh_roster()?;
+                self.refresh_roster()?;
             }
             let idle_interval = (self.node.poll_timeout() - self.clock.get_now()).min(MAX_IDLE_INTERVAL);
             timeout = self.clock.convert_to_real(idle_interval);

@@ -6,18 +6,17 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use thicket_core::{Draft, MessageKind, Node, Priority, RoomId, SendError, ServerId};
+use thicket_core::{Draft, LinkId, MessageKind, Priority, RoomId, SendError, ServerId};
 use thicket_store::list_roster_payloads;
 
 use super::{Driver, NodeHandle};
 use crate::config::ResolvedConfig;
-use crate::keys::generate_secret;
 
 impl Driver {
     /// Recomputes the roster, and restarts the protocol if a neighbour changed. No transaction may be open.
-    pub(super) fn refresh_roster(mut self) -> Result<Self> {
+    pub(super) fn refresh_roster(&mut self) -> Result<()> {
         // After a read error the roster stays marked as stale, so the next iteration retries.
-        let Ok(payloads) = self.node.get_storage_mut().read(list_roster_payloads) else { return Ok(self) };
+        let Ok(payloads) = self.node.get_storage_mut().read(list_roster_payloads) else { return Ok(()) };
         let roster = self.files.build_roster(&payloads);
         let previous_roster = self.roster.borrow().clone();
         for (index, entry) in roster.servers.iter().enumerate() {
@@ -27,10 +26,9 @@ impl Driver {
         }
         let resolved = ResolvedConfig::new(&self.files, &roster)?;
         if resolved.core.links != self.resolved.core.links {
-            let (now, unix_time_s) = (self.clock.get_now(), self.clock.get_unix_time_ms() / 1000);
-            self.node =
-                Node::new(resolved.core.clone(), self.node.into_storage(), generate_secret(), now, unix_time_s)?;
-            self.node_start = now;
+            let find_previous_link = |index| self.resolved.link_indexes.binary_search(index).ok().map(LinkId);
+            let previous_links: Vec<_> = resolved.link_indexes.iter().map(find_previous_link).collect();
+            self.node.restart_with_config(self.clock.get_now(), resolved.core.clone(), &previous_links)?;
             self.resolved = resolved;
         }
         for (_, index) in roster.servers.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.retired) {
@@ -39,7 +37,7 @@ impl Driver {
         self.is_roster_stale = self.node.commit(self.clock.get_now()).is_err();
         self.publish_events();
         self.roster.send_replace(Arc::new(roster));
-        Ok(self)
+        Ok(())
     }
 }
 

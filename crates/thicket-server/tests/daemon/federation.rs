@@ -24,19 +24,23 @@ pub fn build_chain(field_link_adapters: &str) -> String {
     )
 }
 
-/// Starts the chain, and returns once the message `first` has crossed it.
-async fn start_chain(deployment: &Deployment) -> [Server; 3] {
-    let servers = [
+pub async fn start_chain_servers(deployment: &Deployment) -> [Server; 3] {
+    [
         deployment.start_server("hq").await,
         deployment.start_server("relay").await,
         deployment.start_server("field").await,
-    ];
+    ]
+}
+
+/// Starts the chain, and returns once the message `first` has crossed it.
+pub async fn start_chain(deployment: &Deployment) -> [Server; 3] {
+    let servers = start_chain_servers(deployment).await;
     send_text(&servers[0], "first").await.unwrap();
     wait_for_texts(&servers[2], &["first"]).await;
     servers
 }
 
-async fn apply_updates(deployment: &Deployment, server: &Server) -> String {
+pub async fn apply_updates(deployment: &Deployment, server: &Server) -> String {
     request_operator(server, "localhost", "POST /roster", &deployment.read_file("roster-updates.txt")).await.1
 }
 

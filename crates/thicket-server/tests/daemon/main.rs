@@ -3,6 +3,7 @@
 mod accounts;
 mod client;
 mod configuration;
+mod counters;
 mod federation;
 mod fixture;
 mod forwarded;

@@ -154,4 +154,6 @@ async fn full_backlog_is_reported_as_busy_by_both_apis() {
         json!([status, reply["errcode"], reply["retry_after_ms"].is_u64()]),
         json!([429, "M_LIMIT_EXCEEDED", true])
     );
+    // Two while the backlog was filled, and one for each API.
+    assert_eq!(get_report(&server).await.node.counters.refused_sends, 4);
 }

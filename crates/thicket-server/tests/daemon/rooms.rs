@@ -8,16 +8,12 @@ use thicket_server::Server;
 use thicket_store::timeline::{TimelineItem, TimelineQuery, read_rows};
 
 use crate::client::*;
-use crate::federation::build_chain;
+use crate::federation::{build_chain, start_chain_servers};
 use crate::support::*;
 
 /// Returns the servers `hq`, `relay` and `field`, and their users `amina`, `kofi` and `jean`.
 async fn start_camps(deployment: &Deployment) -> ([Server; 3], [Client; 3]) {
-    let servers = [
-        deployment.start_server("hq").await,
-        deployment.start_server("relay").await,
-        deployment.start_server("field").await,
-    ];
+    let servers = start_chain_servers(deployment).await;
     let clients = std::array::from_fn(|index| Client::add_user(&servers[index], ["amina", "kofi", "jean"][index]));
     (servers, clients)
 }
