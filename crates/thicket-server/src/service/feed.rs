@@ -1,14 +1,15 @@
 //! The recent end of the timeline and recent notices, from which all waiting clients are served without a query.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use thicket_core::{MessageId, RoomId};
 use thicket_store::client::accounts::get_access_version;
+use thicket_store::client::messages::SentMessage;
 use thicket_store::timeline::Cursor;
 
 use super::session::AccessVersion;
-use super::{Entry, Item, PageQuery, PresenceView, Result, Service, Session};
+use super::{Entry, Item, MessageView, PageQuery, PresenceView, Result, Service, Session};
 
 const ENTRY_CAPACITY: usize = 256;
 const NOTICE_CAPACITY: usize = 1024;
@@ -56,6 +57,8 @@ pub(super) struct Feed {
     start: Cursor,
     pub end: Cursor,
     pub entries: VecDeque<Arc<Entry>>,
+    /// The messages whose `forwarded` flag may be set in the database and not yet in `entries`.
+    stale_flag_ids: BTreeSet<MessageId>,
     notices: VecDeque<Notice>,
     /// The number of notices ever published.
     notice_count: u64,
@@ -65,16 +68,44 @@ pub(super) struct Feed {
 
 impl Feed {
     pub fn new(end: Cursor) -> Self {
-        let (entries, notices, access_version) = Default::default();
-        Self { start: end, end, entries, notices, notice_count: 0, access_version, is_catching_up: true }
+        let (entries, stale_flag_ids, notices, access_version) = Default::default();
+        Self {
+            start: end,
+            end,
+            entries,
+            stale_flag_ids,
+            notices,
+            notice_count: 0,
+            access_version,
+            is_catching_up: true,
+        }
     }
 
-    /// Returns `None` unless `cursor` is known to be valid and recent.
+    /// Returns `None` unless `cursor` is known to be valid and recent, and the entries after it are current.
     fn list_entries_after(&self, cursor: Cursor) -> Option<Vec<Arc<Entry>>> {
         let index = self.entries.partition_point(|entry| entry.cursor.position <= cursor.position);
         let previous = index.checked_sub(1).map_or(self.start, |index| self.entries[index].cursor);
-        (cursor == previous || cursor == self.end).then(|| self.entries.range(index..).cloned().collect())
+        let entries = self.entries.range(index..);
+        let is_usable = (cursor == previous || cursor == self.end)
+            && !entries.clone().any(|entry| find_sent_message(entry, &self.stale_flag_ids).is_some());
+        is_usable.then(|| entries.cloned().collect())
     }
+
+    fn update_stale_flags(&mut self) {
+        let ids = std::mem::take(&mut self.stale_flag_ids);
+        for entry in &mut self.entries {
+            let Some(message) = find_sent_message(entry, &ids) else { continue };
+            let sent_message = message.sent_message.clone().map(|sent| SentMessage { is_forwarded: true, ..sent });
+            let message = MessageView { forwarded: Some(true), sent_message, ..message.clone() };
+            *entry = Arc::new(Entry { cursor: entry.cursor, item: Item::Message(Box::new(message)) });
+        }
+    }
+}
+
+/// Returns the message of `entry` if a client of this server sent it and its ID is in `ids`.
+fn find_sent_message<'a>(entry: &'a Entry, ids: &BTreeSet<MessageId>) -> Option<&'a MessageView> {
+    let Item::Message(message) = &entry.item else { return None };
+    ids.contains(&message.sent_message.as_ref()?.id).then_some(message)
 }
 
 /// What a client has read.
@@ -111,6 +142,26 @@ impl Service {
             feed.notices.push_back(notice);
             feed.notice_count += 1;
         });
+    }
+
+    /// Call this before the `forwarded` flags of `ids` are written. Clients then read these messages from the database,
+    /// until [`Self::publish_forwarded_flags`].
+    pub(super) fn invalidate_forwarded_flags(&self, ids: BTreeSet<MessageId>) {
+        self.feed.send_if_modified(|feed| {
+            feed.stale_flag_ids = ids;
+            false
+        });
+    }
+
+    /// Sets the invalidated flags, which must be durable, and publishes a notice for each of `messages`.
+    pub(super) async fn publish_forwarded_flags(&self, messages: impl Iterator<Item = SentMessage>) {
+        // A concurrent `publish_timeline` may be about to add entries from a snapshot that precedes the write.
+        let _guard = self.publishing_lock.lock().await;
+        self.feed.send_if_modified(|feed| {
+            feed.update_stale_flags();
+            false
+        });
+        messages.for_each(|sent| self.publish_notice(Notice::Forwarded { id: sent.id, user: sent.user.into() }));
     }
 
     /// Brings the feed up to date with the database.

@@ -150,6 +150,7 @@ impl Follower {
         }
         self.cached_position = entries.first().map_or(self.cached_position, |entry| entry.cursor.position);
         let forwarded_ids = self.forwarded_ids.clone();
+        self.service.invalidate_forwarded_flags(forwarded_ids.clone());
         let forwarded = self.service.write_database(move |connection| {
             for entry in entries.iter().rev() {
                 if let Item::Message(message) = &entry.item
@@ -161,9 +162,7 @@ impl Follower {
             let mark_message = |id| messages::mark_forwarded(connection, id).and(messages::find_by_id(connection, id));
             forwarded_ids.into_iter().map(mark_message).collect::<Result<Vec<_>, _>>()
         });
-        for sent in forwarded.await?.into_iter().flatten() {
-            self.service.publish_notice(Notice::Forwarded { id: sent.id, user: sent.user.into() });
-        }
+        self.service.publish_forwarded_flags(forwarded.await?.into_iter().flatten()).await;
         self.forwarded_ids.clear();
         Ok(())
     }

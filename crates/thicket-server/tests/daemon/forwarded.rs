@@ -84,3 +84,15 @@ async fn flag_is_set_if_event_receiver_lags() {
     });
     wait_until_forwarded(&hq, &token).await;
 }
+
+#[tokio::test]
+async fn replayed_event_has_current_flag() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (hq, token, _) = send_in_isolation(&deployment).await;
+    let client = Client::new(&hq, &token);
+    let replay_message = async || client.open_stream("", "0").await.read_event("message").await.unwrap().1;
+    assert_eq!(replay_message().await["forwarded"], false);
+    let _relay = deployment.start_server("relay").await;
+    wait_until_forwarded(&hq, &token).await;
+    assert_eq!(replay_message().await["forwarded"], true);
+}
