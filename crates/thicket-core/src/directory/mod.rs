@@ -13,6 +13,7 @@
 //! [`Directory::plan_corrections`] and calls [`Subscription::update_node`]. It makes a change with
 //! [`Directory::plan_change`] and [`Plan::send_records`], and sends [`Directory::plan_implicit_join`] before a user's text.
 
+mod authors;
 mod change;
 mod record;
 mod recovery;
@@ -145,11 +146,6 @@ impl Room {
         self.is_open
     }
 
-    /// Returns whether any record names `user`, even before the description has arrived.
-    pub fn has_user(&self, user: &UserId) -> bool {
-        self.users.contains_key(user)
-    }
-
     /// Returns `None` if `user` was never in this room, and for every user of an open room. Until the description has
     /// arrived, it also does so for a user who has not declared a join.
     pub fn get_membership(&self, user: &UserId) -> Option<Membership> {
@@ -189,11 +185,14 @@ pub struct Directory {
     rooms: BTreeMap<RoomId, Room>,
     own_declarations: BTreeMap<RoomId, RoomHistories>,
     lineage: Lineage,
+    /// See `authors`.
+    undeclared_authors: BTreeSet<(RoomId, Arc<str>)>,
 }
 
 impl Directory {
     pub fn new(server: ServerId) -> Self {
-        Self { server, rooms: BTreeMap::new(), own_declarations: BTreeMap::new(), lineage: Lineage::default() }
+        let (rooms, own_declarations, lineage, undeclared_authors) = Default::default();
+        Self { server, rooms, own_declarations, lineage, undeclared_authors }
     }
 
     pub fn get_room(&self, room: RoomId) -> Option<&Room> {

@@ -1,12 +1,12 @@
 //! Changes rooms, and keeps the node's subscriptions equal to the directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use thicket_core::directory::{
     Access, Change, Description, Directory, HistoryScope, Lineage, Membership, Plan, UserId,
 };
-use thicket_core::{Instant, Message, MessageKind, RoomId, SendError, ServerId, StorageError};
+use thicket_core::{Instant, Message, RoomId, SendError, ServerId, StorageError};
 use thicket_store::client::rooms;
 
 use super::session::AccessVersion;
@@ -19,61 +19,19 @@ pub(super) struct DirectoryState {
     /// The rooms whose subscription may differ from `directory`, each with the version of its last change.
     changed_rooms: BTreeMap<RoomId, u64>,
     version: u64,
-    server: ServerId,
-    /// The local users whose text was shown in a room that has no record of them, because a lost disk had their join.
-    undeclared_authors: BTreeSet<(RoomId, Arc<str>)>,
 }
 
 impl DirectoryState {
     pub fn new(server: ServerId) -> Self {
-        Self {
-            directory: Directory::new(server),
-            changed_rooms: BTreeMap::new(),
-            version: 0,
-            server,
-            undeclared_authors: BTreeSet::new(),
-        }
+        Self { directory: Directory::new(server), changed_rooms: BTreeMap::new(), version: 0 }
     }
 
     pub fn apply_message(&mut self, message: &Message) {
         if let Some(room) = self.directory.apply_message(message) {
             self.mark_changed(room);
-        } else if message.kind == MessageKind::Text && message.id.log.origin == self.server && message.room.is_created()
-        {
-            self.record_author(message.room, message.user.clone());
-        }
-    }
-
-    fn record_author(&mut self, room: RoomId, name: Arc<str>) {
-        if self.is_undeclared(room, &name) && self.undeclared_authors.insert((room, name)) {
+        } else if self.directory.apply_own_text(message) {
             self.version += 1;
         }
-    }
-
-    fn is_undeclared(&self, room: RoomId, name: &Arc<str>) -> bool {
-        let user = UserId { server: self.server, name: name.clone() };
-        self.directory.get_room(room).is_none_or(|room| !room.is_open() && !room.has_user(&user))
-    }
-
-    /// Returns whether `room` may be private, and has no record of any local user.
-    fn lacks_local_users(&self, room: RoomId) -> bool {
-        let room = self.directory.get_room(room);
-        room.is_none_or(|room| !room.is_open() && room.list_users().all(|(user, _)| user.server != self.server))
-    }
-
-    /// Lists the private rooms that the local user `name` has joined or is invited to.
-    ///
-    /// An undeclared author counts as joined until the invitation returns. A server shows its own messages before those of
-    /// others, so the user's stream would otherwise skip them.
-    pub fn list_private_rooms(&self, name: &Arc<str>) -> impl Iterator<Item = (RoomId, Membership)> {
-        let declared = self.directory.list_rooms().map(|(id, _)| (id, self.directory.get_local_membership(id, name)));
-        let authored = self
-            .undeclared_authors
-            .iter()
-            .filter(move |(room, author)| author == name && self.is_undeclared(*room, name));
-        declared
-            .filter(|(_, membership)| *membership != Membership::Left)
-            .chain(authored.map(|&(room, _)| (room, Membership::Joined)))
     }
 
     /// `lineage` is `None` while the node is stopped.
@@ -97,11 +55,12 @@ impl Service {
         self.read_database(|service, connection| {
             let apply_message = |message| lock_mutex(&service.directory).apply_message(&message);
             rooms::scan_directory_records(connection, service.context.server_id, apply_message)?;
-            let mut state = lock_mutex(&service.directory);
+            let directory = &mut lock_mutex(&service.directory).directory;
             for room in rooms::list_created_timeline_rooms(connection)? {
-                if state.lacks_local_users(room) {
-                    let names = rooms::list_authors(connection, state.server, room)?;
-                    names.into_iter().for_each(|name| state.record_author(room, name.into()));
+                if directory.lacks_local_users(room) {
+                    for name in rooms::list_authors(connection, service.context.server_id, room)? {
+                        directory.record_author(room, name.into());
+                    }
                 }
             }
             Ok(())
@@ -253,35 +212,5 @@ impl Service {
             Ok(origins.is_empty() && !storage.read(|connection| rooms::list_room_users(connection, room))?.is_empty())
         };
         Ok(self.context.node.call(operation).await??)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use thicket_core::{LogId, MessageId, Priority};
-
-    use super::*;
-
-    #[test]
-    fn undeclared_author_loses_access_with_recovered_leave() {
-        let (server, room, name) = (ServerId(1), RoomId::from_creator(ServerId(0), 7), Arc::<str>::from("amina"));
-        let text = Message {
-            id: MessageId { log: LogId { origin: server, incarnation: 0 }, sequence: 1 },
-            room,
-            kind: MessageKind::Text,
-            priority: Priority::Normal,
-            user: name.clone(),
-            sent_minute: 0,
-            text_model: 0,
-            payload: Vec::new().into(),
-        };
-        // A `DeclareUser` of version 1 that is not a join.
-        let leave = Message { kind: MessageKind::Directory, payload: vec![0x28, 1].into(), ..text.clone() };
-        let mut state = DirectoryState::new(server);
-        for (message, expected_count) in [(&text, 1), (&leave, 0), (&text, 0)] {
-            state.apply_message(message);
-            assert_eq!(state.list_private_rooms(&name).count(), expected_count);
-            assert_eq!(state.list_private_rooms(&"kofi".into()).count(), 0);
-        }
     }
 }

@@ -65,7 +65,7 @@ impl Service {
     /// `open_rooms` are the user's configured and open rooms.
     pub(super) fn list_user_rooms(&self, user: &Arc<str>, open_rooms: Vec<RoomId>) -> BTreeMap<RoomId, Membership> {
         let open_rooms = open_rooms.into_iter().map(|room| (room, Membership::Joined));
-        lock_mutex(&self.directory).list_private_rooms(user).chain(open_rooms).collect()
+        lock_mutex(&self.directory).directory.list_private_rooms(user).chain(open_rooms).collect()
     }
 
     /// Lists the rooms that `session` has joined, is invited to, or can join.
