@@ -20,6 +20,8 @@ pub enum Event {
     Gap(Gap),
     /// A neighbour has stored this message of ours. A restart can repeat the report.
     Forwarded(MessageId),
+    /// A message arrived that differs from the stored one with this ID, and was discarded.
+    Conflict(MessageId),
     /// A hint from another server.
     Hint(Hint),
     /// This many hints were dropped.

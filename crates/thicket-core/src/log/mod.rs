@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::event::Event;
-use crate::message::{LogId, Message, MessageKind, RoomId, ServerId};
+use crate::message::{LogId, Message, MessageId, MessageKind, RoomId, ServerId};
 use crate::prefetch::prefetch_value;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
@@ -201,9 +201,10 @@ impl Logs {
         self.mark_changed(index);
     }
 
-    /// Returns `false` if the message was stored already.
+    /// Returns `false` if a message with this ID was stored already.
     pub fn store_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> bool {
         if !store.run_operation(|storage| storage.insert_message(message)) {
+            self.events.extend(conflicts_with_stored(store, message).then_some(Event::Conflict(message.id)));
             return false;
         }
         if message.kind == MessageKind::Directory {
@@ -287,5 +288,34 @@ impl Index<LogIndex> for Logs {
 
     fn index(&self, index: LogIndex) -> &Log {
         &self.logs[index]
+    }
+}
+
+/// Returns whether the stored message with the ID of `message` differs from it. Sequence 0 may; see [`Logs::seal_log`].
+#[cold]
+fn conflicts_with_stored(store: &mut Store, message: &Arc<Message>) -> bool {
+    let MessageId { log, sequence } = message.id;
+    if sequence == 0 || store.error.is_some() {
+        return false;
+    }
+    // A failure of this read is not latched, because the protocol does not need its result.
+    let stored = store.storage.read_messages(log, sequence..sequence + 1, 1).unwrap_or_default();
+    stored.first().is_some_and(|stored| stored != message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Draft, MemoryStorage, Storage};
+
+    #[test]
+    fn only_different_content_after_sequence_zero_is_a_conflict() {
+        for (sequence, received_byte, expected) in [(1, 7, false), (1, 8, true), (0, 8, false)] {
+            let id = MessageId { log: LogId { origin: ServerId(0), incarnation: 0 }, sequence };
+            let build_message = |byte| Arc::new(Draft::from_lineage(vec![byte].into()).into_message(id, 0, 0));
+            let mut store = Store { error: None, storage: MemoryStorage::default() };
+            store.storage.insert_message(&build_message(7)).unwrap();
+            assert_eq!(conflicts_with_stored(&mut store, &build_message(received_byte)), expected);
+        }
     }
 }

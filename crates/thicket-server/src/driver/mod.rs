@@ -16,7 +16,7 @@ pub use clock::Clock;
 use handle::Input;
 pub use handle::{CallError, NodeHandle};
 use inputs::{InputReceiver, create_input_channel};
-use thicket_core::{Event, Instant, LinkId, MessageKind, Node, StorageError};
+use thicket_core::{Event, Instant, LinkId, MessageId, MessageKind, Node, StorageError};
 use thicket_store::SqliteStorage;
 use tokio::sync::{broadcast, watch};
 
@@ -44,6 +44,9 @@ pub(crate) struct Driver {
     roster: watch::Sender<Arc<Roster>>,
     /// The last model that a stored message named and that is not loaded.
     unknown_text_model: Option<u32>,
+    /// The number of [`Event::Conflict`] events, and the ID in the last one.
+    conflict_count: u64,
+    last_conflict_id: Option<MessageId>,
     /// Set while `roster`, or the retirements that `node` knows, may lack a stored update.
     is_roster_stale: bool,
     trace: Option<TraceWriter>,
@@ -71,6 +74,8 @@ impl Driver {
             events: broadcast::Sender::new(EVENT_CAPACITY),
             roster: watch::Sender::new(Arc::new(roster)),
             unknown_text_model: None,
+            conflict_count: 0,
+            last_conflict_id: None,
             is_roster_stale: true,
             trace: trace.context("cannot open testing.trace_file")?,
             faults: InjectedFaults::default(),
@@ -166,6 +171,10 @@ impl Driver {
                 if self.files.codec.find_model(message.text_model).is_none() {
                     self.unknown_text_model = Some(message.text_model);
                 }
+            }
+            if let Event::Conflict(id) = event {
+                tracing::warn!(message_id = %id, "received a message that differs from the stored one with its ID");
+                (self.conflict_count, self.last_conflict_id) = (self.conflict_count + 1, Some(id));
             }
             // Dropped hints are frequent and only counted, so they do not wake the subscribers.
             if !matches!(event, Event::HintsDropped(_)) {

@@ -29,6 +29,10 @@ impl Driver {
         warnings.extend(self.unknown_text_model.map(|model| {
             format!("messages arrive in text model {model:08x}; add its file to text.additional_models to read them")
         }));
+        warnings.extend(self.last_conflict_id.map(|id| {
+            let count = self.conflict_count;
+            format!("{count} received messages differed from the stored one with the same ID, most recently {id}")
+        }));
         StatusReport {
             name: config.name.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -40,6 +44,7 @@ impl Driver {
             modems: config.modems.clone(),
             adapters: adapters_by_name.into_values().collect(),
             database_bytes,
+            conflicting_messages: self.conflict_count,
             node: self.node.get_status(now),
         }
     }

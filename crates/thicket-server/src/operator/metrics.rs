@@ -40,7 +40,7 @@ impl Metrics<'_> {
         let missing_count = if node.storage_error.is_some() { f64::NAN } else { node.missing_count as f64 };
         let unsent_count = node.unsent_count.map_or(f64::NAN, |count| count as f64);
         for (name, help, value) in [
-            ("uptime_seconds", "Time since the protocol started", *uptime_s),
+            ("uptime_seconds", "Time since the server started", *uptime_s),
             ("storage_failing", "1 while writes fail", node.storage_error.is_some().into()),
             ("database_bytes", "Size without free pages", database_bytes.map_or(f64::NAN, |bytes| bytes as f64)),
             ("warnings", "Number of warnings in the status report", warnings.len() as f64),
@@ -56,6 +56,7 @@ impl Metrics<'_> {
             ("refused_sends", "Sends answered with busy", node.counters.refused_sends),
             ("dropped_hints", "Typing and presence hints dropped", node.counters.dropped_hints),
             ("duplicate_messages", "Messages received again", node.counters.duplicate_messages),
+            ("conflicting_messages", "Different messages under a stored ID", self.report.conflicting_messages),
             ("tree_repairs", "Parents lost to a failure", node.counters.repairs),
             ("tree_moves", "Parents changed for balance", node.counters.moves),
         ] {

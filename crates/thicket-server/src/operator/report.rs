@@ -12,9 +12,9 @@ pub struct StatusReport {
     pub name: String,
     /// The release of Thicket.
     pub version: String,
-    /// The time since the protocol started, which is the period of the counters in `node`.
+    /// The time since the server started, which is the period of the counters in `node`.
     pub uptime_s: f64,
-    /// Conflicts with the roster, a missing text model or an exceeded size limit.
+    /// Conflicts with the roster, a missing text model, an exceeded size limit or conflicting messages.
     pub warnings: Vec<String>,
     /// The name of each server in the roster, by server ID.
     pub server_names: Vec<String>,
@@ -25,6 +25,9 @@ pub struct StatusReport {
     pub adapters: Vec<AdapterStatus>,
     /// The size of the database without its free pages; `None` if it cannot be read.
     pub database_bytes: Option<u64>,
+    /// Received messages that differed from the stored one with the same ID.
+    #[serde(default)]
+    pub conflicting_messages: u64,
     pub node: Status,
 }
 

@@ -1,5 +1,8 @@
 //! The counters of the operator's status.
 
+use std::sync::Arc;
+
+use thicket_core::{Message, MessageId, Storage};
 use thicket_server::Server;
 use thicket_server::testing::InjectedFaults;
 
@@ -53,4 +56,26 @@ async fn counters_of_remaining_link_continue_after_retirement_of_neighbour() {
     apply_updates(&deployment, &relay).await;
     wait_until("the update", async || get_report(&relay).await.links.len() == 1).await;
     assert_no_counter_decreased(&relay, &counters).await;
+}
+
+#[tokio::test]
+async fn second_message_under_one_id_is_reported_once() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = start_chain(&deployment).await;
+    let MessageId { log, sequence } = send_text(&hq, "second").await.unwrap();
+    wait_for_texts(&field, &["first", "second"]).await;
+    // An origin never reuses the ID of a text, so a copy of its last message is stored under its next ID.
+    let id = MessageId { log, sequence: sequence + 1 };
+    let insert_copy = field.get_context().node.call(move |node, _| {
+        let stored = node.get_storage_mut().read_messages(log, sequence..sequence + 1, 1)?.remove(0);
+        node.get_storage_mut().insert_message(&Arc::new(Message { id, ..Message::clone(&stored) }))
+    });
+    assert!(insert_copy.await.unwrap().unwrap());
+    assert_eq!(send_text(&hq, "third").await.unwrap(), id);
+    send_text(&hq, "fourth").await.unwrap();
+
+    wait_for_texts(&field, &["first", "second", "second", "fourth"]).await;
+    assert_contains(fetch_metrics(&field).await, &["thicket_conflicting_messages_total 1\n", "thicket_warnings 1"]);
+    assert_contains(get_report(&field).await, &[&format!("most recently {id}")]);
+    assert!(get_report(&relay).await.warnings.is_empty());
 }
