@@ -273,9 +273,7 @@ impl<S: Storage + 'static> Node<S> {
     pub fn is_forwarded(&self, id: MessageId) -> bool {
         let Ok(Engine { logs, admission, .. }) = self.engine.as_deref() else { return false };
         logs.list_own_logs().iter().find(|&&log| logs[log].id == id.log).is_some_and(|&log| {
-            let end =
-                if self.config.links.is_empty() { logs[log].state.forwarded_end } else { logs[log].state.known_end };
-            id.sequence < end && !admission.backlog.contains_message(log, id.sequence)
+            id.sequence < logs[log].state.known_end && !admission.backlog.contains_message(log, id.sequence)
         })
     }
 

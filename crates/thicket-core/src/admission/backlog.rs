@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use crate::config::Config;
 use crate::event::Event;
 use crate::log::{LogIndex, Logs};
 use crate::message::{Draft, Message, MessageId, MessageKind, Priority, RoomId};
@@ -27,23 +28,30 @@ struct UnsentMessage {
 pub struct Backlog {
     /// By log and sequence number.
     messages: BTreeMap<(LogIndex, u32), UnsentMessage>,
-    /// What earlier runs of this node may have left unsent, and that is not in `messages` yet.
+    /// What may be unsent and is not in `messages`, such as the messages of earlier runs of this node.
     unread: BTreeMap<LogIndex, Range<u32>>,
+    /// Set if the server has no links. Nothing could drain `messages`, so all stays in `unread`, which has no limit.
+    is_standalone: bool,
     bits_by_user: FxHashMap<Arc<str>, usize>,
     bit_count: usize,
 }
 
 impl Backlog {
-    pub fn load(logs: &Logs, store: &mut Store) -> Self {
+    pub fn load(config: &Config, logs: &Logs, store: &mut Store) -> Self {
         let get_unread = |&log: &LogIndex| (log, logs[log].state.forwarded_end..logs[log].state.known_end);
-        let mut backlog = Self { unread: logs.list_own_logs().iter().map(get_unread).collect(), ..Self::default() };
+        let mut backlog = Self {
+            unread: logs.list_own_logs().iter().map(get_unread).collect(),
+            is_standalone: config.links.is_empty(),
+            ..Self::default()
+        };
         backlog.read_messages(logs, store);
         backlog
     }
 
     /// Moves messages from `unread` to `messages`, up to a limit on memory.
     pub fn read_messages(&mut self, logs: &Logs, store: &mut Store) {
-        while self.bit_count < 2 * MAX_BACKLOG_BITS
+        while !self.is_standalone
+            && self.bit_count < 2 * MAX_BACKLOG_BITS
             && let Some((log, sequences)) = self.unread.pop_first()
         {
             let messages = store.read_messages(logs[log].id, sequences.clone(), READ_BATCH);
@@ -54,7 +62,9 @@ impl Backlog {
 
     pub fn add_message(&mut self, log: LogIndex, message: &Message) {
         let &Message { id, kind, room, ref user, .. } = message;
-        if kind != MessageKind::Lineage {
+        if self.is_standalone {
+            self.unread.entry(log).or_default().end = id.sequence + 1;
+        } else if kind != MessageKind::Lineage {
             let bit_count = message.payload.estimate_item_bits();
             self.bit_count += bit_count;
             *self.bits_by_user.entry(user.clone()).or_default() += bit_count;
@@ -90,7 +100,8 @@ impl Backlog {
         }
     }
 
-    /// Removes the text that retention has deleted, and passes over the messages that neighbours have returned.
+    /// Removes the text that retention has deleted, and passes over the messages that neighbours have returned after a
+    /// disk loss. [`Self::remove_forwarded`] sees neither. An unchanged position is not written.
     pub fn update_positions(&mut self, logs: &mut Logs) {
         for log in logs.list_own_logs().to_vec() {
             self.remove_messages(log, 0..logs[log].state.expired_end, |unsent| unsent.kind == MessageKind::Text);

@@ -45,7 +45,7 @@ pub struct Admission {
 impl Admission {
     pub fn load(now: Instant, config: &Config, logs: &Logs, store: &mut Store) -> Self {
         Self {
-            backlog: if config.links.is_empty() { Backlog::default() } else { Backlog::load(logs, store) },
+            backlog: Backlog::load(config, logs, store),
             signal: Signal::new(config.federation.tree_count),
             prices: Prices::default(),
             limiter: RateLimiter::default(),
@@ -63,21 +63,15 @@ impl Admission {
 
     /// Called periodically.
     pub fn maintain_backlog(&mut self, context: &mut Context, replicator: &mut Replicator) {
-        if !context.config.links.is_empty() {
-            self.backlog.read_messages(context.logs, context.store);
-            self.backlog.update_positions(context.logs);
-            replicator.offer_messages(context, self.backlog.list_messages());
-        }
+        self.backlog.read_messages(context.logs, context.store);
+        self.backlog.update_positions(context.logs);
+        replicator.offer_messages(context, self.backlog.list_messages());
     }
 
     pub fn apply_changes(&mut self, context: &mut Context, replicator: &mut Replicator) {
         let now = context.now;
         for (log, sequences) in replicator.take_forwarded() {
             self.backlog.remove_forwarded(context.logs, log, sequences);
-        }
-        if context.config.links.is_empty() {
-            // Nothing could ever drain the backlog of a standalone server.
-            self.backlog = Backlog::default();
         }
         let interval_s = if self.has_new_levels { FORWARDING_INTERVAL_S } else { UPDATE_INTERVAL_S };
         if now.get_seconds_since(self.updated_at) >= interval_s {

@@ -99,3 +99,15 @@ fn root_forwards_more_messages_than_one_offer_lists() {
     // Convergence requires an `unsent_count` of 0.
     assert_eq!(run_scenario(&scenario).0.replies.busy, 0);
 }
+
+#[test]
+fn messages_that_returned_after_disk_loss_are_not_unsent_after_restart() {
+    let mut scenario = build_chain(2, 1200);
+    scenario.add_load(START_S..START_S + 100.0, 10.0, 0..1);
+    scenario.add_node_fault(START_S + 200.0, Some(10.0), 0, NodeFault::Wipe);
+    scenario.add_cut(START_S + 600.0, 600.0, 0);
+    scenario.add_node_fault(START_S + 700.0, Some(10.0), 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 800.0);
+    assert_eq!(simulator.get_status(0).unwrap().unsent_count, Some(0));
+}
