@@ -118,6 +118,8 @@ pub struct Replicator {
     reassemblers: FxHashMap<LinkId, Reassembler>,
     /// This server's own messages that a neighbour has stored, until `admission` takes them.
     forwarded: Vec<(LogIndex, Range<u32>)>,
+    /// The link of the last `Offer` of each message, until another link's peer stores it. Outlives sessions.
+    offer_links: BTreeMap<(LogIndex, u32), LinkId>,
     searches: BTreeMap<LogIndex, recovery::LogSearch>,
     detours: detours::Detours,
     all_rooms: Arc<RoomSet>,
@@ -135,6 +137,7 @@ impl Replicator {
             channels: Channels::default(),
             reassemblers: FxHashMap::default(),
             forwarded: Vec::new(),
+            offer_links: BTreeMap::new(),
             searches: BTreeMap::new(),
             detours: detours::Detours::default(),
             all_rooms: Arc::new(RoomSet::new_universal()),

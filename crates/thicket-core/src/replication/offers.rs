@@ -3,6 +3,8 @@
 //! A parent requests all messages, but the children of a root request only their rooms. A root's message to servers that
 //! are all unreachable would thus die with its disk. So the origin sends one neighbour an `Offer` of what nobody
 //! requests. The reply also settles the messages whose acknowledgement was lost with a session or in a restart.
+//!
+//! That neighbour would not request such a message after a disk loss, so each new session repeats the `Offer`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,7 +18,7 @@ use crate::range_set::{OPEN_END, RangeSet};
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::LogRecord;
 
-/// The limit on the messages that are offered and not yet stored.
+/// The limit on the messages that are offered and not yet stored, and on those that a new session offers again.
 const MAX_OFFERED_MESSAGES: usize = 256;
 
 impl Replicator {
@@ -24,8 +26,15 @@ impl Replicator {
     pub(super) fn record_holdings(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
         self.channels.find_or_add(context, link, log).peer_holds.union_with(sequences);
         if context.logs[log].id.origin == context.config.server {
-            self.forwarded.extend(sequences.iter().map(|range| (log, range)));
+            sequences.iter().for_each(|range| self.record_forwarded(link, log, range));
         }
+    }
+
+    /// Records that the peer on `link` has stored `sequences` of this server's `log`.
+    pub(super) fn record_forwarded(&mut self, link: LinkId, log: LogIndex, sequences: Range<u32>) {
+        let keys = (log, sequences.start)..(log, sequences.end);
+        self.offer_links.extract_if(keys, |_, offer_link| *offer_link != link).for_each(drop);
+        self.forwarded.push((log, sequences));
     }
 
     pub fn take_forwarded(&mut self) -> Vec<(LogIndex, Range<u32>)> {
@@ -38,11 +47,29 @@ impl Replicator {
         let unrequested = unsent.filter(|&(log, sequence, room)| !self.is_requested(context, log, sequence, room));
         let offered: BTreeSet<_> =
             unrequested.map(|(log, sequence, _)| (log, sequence)).take(MAX_OFFERED_MESSAGES).collect();
-        let (peer, mut offers) = (self.peers.get_mut(link), BTreeMap::<_, RangeSet>::new());
-        for &(log, sequence) in offered.difference(&peer.offered) {
+        let peer = self.peers.get_mut(link);
+        let added: Vec<_> = offered.difference(&peer.offered).copied().collect();
+        peer.offered = offered;
+        self.offer_links.extend(added.iter().map(|&key| (key, link)));
+        while self.offer_links.len() > MAX_OFFERED_MESSAGES {
+            self.offer_links.pop_first();
+        }
+        self.send_offers(context, link, &added);
+    }
+
+    /// Repeats in a new session the offers of the messages that no other neighbour has stored since.
+    pub(super) fn repeat_offers(&mut self, context: &mut Context, link: LinkId) {
+        self.offer_links.retain(|&(log, sequence), _| sequence >= context.logs[log].state.expired_end);
+        let entries = self.offer_links.iter().filter(|(_, offer_link)| **offer_link == link);
+        let messages: Vec<_> = entries.map(|(&key, _)| key).collect();
+        self.send_offers(context, link, &messages);
+    }
+
+    fn send_offers(&mut self, context: &mut Context, link: LinkId, messages: &[(LogIndex, u32)]) {
+        let mut offers = BTreeMap::<_, RangeSet>::new();
+        for &(log, sequence) in messages {
             offers.entry(log).or_default().insert(sequence..sequence + 1);
         }
-        peer.offered = offered;
         for (log, sequences) in offers {
             let name = self.name_log(context, link, log);
             context.send_record(link, LogRecord::Offer { log: name, sequences });

@@ -36,6 +36,7 @@ impl Replicator {
             }
         }
         context.send_record(link, LogRecord::Ready);
+        self.repeat_offers(context, link);
     }
 
     /// Returns the name of `log` in this session, after sending a `Name` if it has none.

@@ -326,7 +326,7 @@ impl Replicator {
             context.logs.mark_changed(log);
         }
         if message.id.log.origin == context.config.server {
-            self.forwarded.push((log, message.id.sequence..message.id.sequence + 1));
+            self.record_forwarded(link, log, message.id.sequence..message.id.sequence + 1);
         }
     }
 

@@ -36,6 +36,16 @@ fn message_that_no_reachable_server_needs_survives_its_root() {
 }
 
 #[test]
+fn message_is_offered_again_after_its_holder_loses_its_disk() {
+    for fault in [NodeFault::Wipe, NodeFault::Restore { snapshot_at_s: SEND_S - 10.0 }] {
+        let mut scenario = build_root_with_unreachable_members("order");
+        [1, 3].into_iter().for_each(|node| scenario.add_node_fault(SEND_S + 120.0, Some(10.0), node, fault));
+        scenario.add_node_fault(SEND_S + 600.0, None, 0, NodeFault::Kill);
+        assert!(run_scenario(&scenario).1.find_shown_time_s(2, "order").is_some());
+    }
+}
+
+#[test]
 fn offered_message_does_not_hide_earlier_message_of_another_room() {
     let mut scenario = build_root_with_unreachable_members("offered");
     scenario.rooms.push(Room { name: "other".to_owned(), nodes: vec![0, 1, 4] });
