@@ -66,8 +66,8 @@ impl Engine {
         let is_audit_due = now >= self.next_audit_at;
         let (Services { replicator, start_recovery, admission, .. }, mut context) = self.split_services(now, store);
         start_recovery.update_progress(&context, replicator, is_connected);
+        replicator.advance_detours(&mut context);
         replicator.advance_searches(&mut context);
-        replicator.expire_detours(&mut context);
         admission.maintain_backlog(&mut context, replicator);
         if is_audit_due {
             replicator.request_deferred_answers(&mut context);

@@ -1,10 +1,10 @@
 //! Keeps a message from returning over the link on which it was in flight when its sender lost its disk.
 //!
 //! A lost disk restarts the count of a link's crossings, so such a message has used its crossing by arriving after the
-//! loss. The receiver withholds it and both ends avoid the link in its tree, so that the sender fetches it elsewhere. If
-//! that fails, the message is sent after a timeout, since the peer must get its history back.
+//! loss. Its receiver answers a request for it with `Withheld`. The requester then seeks it on all its links, and later
+//! also avoids the link in the message's tree. If both fail, it sends `Resume`, since it must get its history back.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
@@ -13,12 +13,16 @@ use super::send_queues::{LaneKey, ScanKind};
 use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::LinkId;
-use crate::range_set::RangeSet;
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::time::Instant;
+use crate::wire::bits::{DecodeResult, check_below};
+use crate::wire::control::LogRecord;
 
-/// A message is withheld for this long, in which the peer's other sessions start and a parent changes.
-const DETOUR_TIMEOUT_S: f64 = 240.0;
-/// The limit on the arrivals that are remembered from the ended sessions of a link.
+/// A detour that has stalled for this long changes the tree, which can move a large subtree onto a slow link.
+const AVOIDANCE_DELAY_S: f64 = 60.0;
+/// A detour that has stalled for this long is abandoned.
+const DETOUR_TIMEOUT_S: f64 = 300.0;
+/// The limit on the arrivals that are remembered from the ended sessions of a link, and so on those withheld from it.
 const MAX_FINAL_ARRIVALS: usize = 256;
 
 struct Arrival {
@@ -41,59 +45,154 @@ impl RecentArrivals {
     }
 }
 
+/// This node's attempt to get one message over a link that does not withhold it.
+struct Detour {
+    withholding_links: BTreeSet<LinkId>,
+    /// The total time, up to `updated_at`, for which the message was blocked and no `Fetch` for it was in progress.
+    stalled_s: f64,
+    updated_at: Instant,
+}
+
 #[derive(Default)]
 pub struct Detours {
-    /// The messages that may have been in flight when the peer stopped.
-    final_arrivals: FxHashMap<LinkId, Vec<Arrival>>,
-    /// The messages that are withheld, each with the time of the first request for it.
-    withheld: Vec<(LinkId, Arrival)>,
+    /// The messages that may have been in flight when the peer stopped, by log and sequence number.
+    final_arrivals: FxHashMap<LinkId, Vec<(LogIndex, u32)>>,
+    /// The messages that this node withholds until a `Resume`.
+    withheld: BTreeSet<(LinkId, LogIndex, u32)>,
+    /// The messages that peers withhold from this node.
+    active: BTreeMap<(LogIndex, u32), Detour>,
 }
 
 impl Detours {
     pub fn end_session(&mut self, link: LinkId, recent: RecentArrivals) {
         let arrivals = self.final_arrivals.entry(link).or_default();
-        arrivals.extend(self.withheld.extract_if(.., |(other, _)| *other == link).map(|(_, arrival)| arrival));
-        arrivals.extend(recent.0);
+        let withheld = self.withheld.extract_if(.., |&(other, ..)| other == link);
+        arrivals.extend(withheld.map(|(_, log, sequence)| (log, sequence)));
+        arrivals.extend(recent.0.iter().map(|arrival| (arrival.log, arrival.sequence)));
         arrivals.drain(..arrivals.len().saturating_sub(MAX_FINAL_ARRIVALS));
+        self.active.retain(|_, detour| {
+            detour.withholding_links.remove(&link);
+            !detour.withholding_links.is_empty()
+        });
+    }
+
+    pub fn find_withheld(&self, link: LinkId, log: LogIndex) -> RangeSet {
+        self.withheld.range((link, log, 0)..(link, log, OPEN_END)).map(|&(.., sequence)| sequence).collect()
+    }
+
+    pub fn find_withheld_by_peer(&self, link: LinkId, log: LogIndex) -> RangeSet {
+        self.find_active(log, |_, detour| detour.withholding_links.contains(&link))
+    }
+
+    fn find_active(&self, log: LogIndex, predicate: impl Fn(u32, &Detour) -> bool) -> RangeSet {
+        let detours = self.active.range((log, 0)..(log, OPEN_END));
+        detours.filter_map(|(&(_, sequence), detour)| predicate(sequence, detour).then_some(sequence)).collect()
     }
 }
 
 impl Replicator {
     /// Withholds those of `missing` that were among the last to arrive from the peer, which has thus lost its disk.
-    pub(super) fn start_detours(&mut self, context: &mut Context, link: LinkId, log: LogIndex, missing: &RangeSet) {
-        let Detours { final_arrivals, withheld } = &mut self.detours;
+    pub(super) fn withhold_final_arrivals(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        log: LogIndex,
+        missing: &RangeSet,
+    ) {
         // With a higher redundancy, a second crossing is permitted.
-        let Some(arrivals) = final_arrivals.get_mut(&link).filter(|_| context.config.federation.redundancy == 1) else {
+        let Some(arrivals) =
+            self.detours.final_arrivals.get_mut(&link).filter(|_| context.config.federation.redundancy == 1)
+        else {
             return;
         };
-        for arrival in arrivals.extract_if(.., |arrival| arrival.log == log && missing.contains(arrival.sequence)) {
+        let requested: Vec<_> =
+            arrivals.extract_if(.., |(other, sequence)| *other == log && missing.contains(*sequence)).collect();
+        for (_, sequence) in requested {
             let channel = self.channels.find_or_add(context, link, log);
-            if channel.is_unsent(arrival.sequence) {
-                channel.in_flight.insert(arrival.sequence..arrival.sequence + 1);
-                withheld.push((link, Arrival { time: context.now, ..arrival }));
-                context.forest.request_avoidance(context.now, context.links, link, context.get_tree(log, 0));
+            if channel.is_unsent(sequence) {
+                channel.in_flight.insert(sequence..sequence + 1);
+                self.detours.withheld.insert((link, log, sequence));
+                let name = self.name_log(context, link, log);
+                context.send_record(link, LogRecord::Withheld { log: name, sequence });
             }
         }
     }
 
-    /// Releases the messages that have been withheld for [`DETOUR_TIMEOUT_S`]. Called periodically.
-    pub fn expire_detours(&mut self, context: &mut Context) {
-        let now = context.now;
-        let is_expired = |(_, arrival): &mut (LinkId, Arrival)| now.get_seconds_since(arrival.time) >= DETOUR_TIMEOUT_S;
-        for (link, Arrival { log, sequence, .. }) in self.detours.withheld.extract_if(.., is_expired) {
-            let channel = self.channels.find_or_add(context, link, log);
+    pub(super) fn handle_resume(&mut self, context: &Context, link: LinkId, log: LogIndex, sequence: u32) {
+        if self.detours.withheld.remove(&(link, log, sequence)) {
+            let (channel, lane) = (self.channels.find_or_add(context, link, log), LaneKey { log, replica: 0 });
             channel.in_flight.remove(sequence..sequence + 1);
-            // A peer that has found another supplier may return before that one has reached the message.
-            let is_fetched = channel.search.as_ref().is_some_and(|search| search.peer_fetches.contains(sequence));
-            if !is_fetched && !channel.lanes[0].pending.contains(sequence) {
-                self.detours.final_arrivals.entry(link).or_default().push(Arrival { time: now, log, sequence });
+            self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, ScanKind::Repair);
+        }
+    }
+
+    pub(super) fn handle_withheld(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        log: LogIndex,
+        sequence: u32,
+    ) -> DecodeResult<()> {
+        check_below("withheld sequence", sequence, OPEN_END as usize)?;
+        let detours = self.detours.active.values().filter(|detour| detour.withholding_links.contains(&link));
+        check_below("withheld message count", detours.count() as u64, MAX_FINAL_ARRIVALS)?;
+        let new_detour = Detour { withholding_links: BTreeSet::new(), stalled_s: 0.0, updated_at: context.now };
+        self.detours.active.entry((log, sequence)).or_insert(new_detour).withholding_links.insert(link);
+        // The peer keeps a `Want` for the message, but drops a `Fetch`.
+        if let Some(search) = &mut self.channels.find_or_add(context, link, log).search {
+            search.fetching.remove(sequence..sequence + 1);
+        }
+        Ok(())
+    }
+
+    /// Returns the messages of `log` that a peer would send if it did not withhold them.
+    pub(super) fn find_blocked(&self, log: LogIndex) -> RangeSet {
+        self.detours
+            .find_active(log, |sequence, detour| self.list_blocking_links(log, sequence, detour).next().is_some())
+    }
+
+    /// Returns the withholding links on which this node has a `Want` for the message, or whose `Have` a search needs.
+    fn list_blocking_links(&self, log: LogIndex, sequence: u32, detour: &Detour) -> impl Iterator<Item = LinkId> {
+        let is_sought = self.searches.get(&log).is_some_and(|search| search.missing.contains(sequence));
+        let channels = detour.withholding_links.iter().filter_map(move |&link| self.find_channel(log, link));
+        channels.filter_map(move |channel| {
+            let is_offered = channel.search.as_ref().is_some_and(|search| search.offered.contains(sequence));
+            (is_sought && is_offered || channel.lanes[0].requested.contains(sequence)).then_some(channel.link)
+        })
+    }
+
+    fn is_fetching(&self, context: &Context, log: LogIndex, sequence: u32) -> bool {
+        let mut searches = self.list_responsive_channels(context, log).flat_map(|channel| &channel.search);
+        searches.any(|search| search.fetching.contains(sequence))
+    }
+
+    /// Called periodically, before [`Self::advance_searches`], which seeks and fetches the blocked messages.
+    pub fn advance_detours(&mut self, context: &mut Context) {
+        for ((log, sequence), mut detour) in std::mem::take(&mut self.detours.active) {
+            let blocking_links: Vec<_> = self.list_blocking_links(log, sequence, &detour).collect();
+            let is_stalled = !blocking_links.is_empty() && !self.is_fetching(context, log, sequence);
+            if is_stalled {
+                detour.stalled_s += context.now.get_seconds_since(detour.updated_at);
+                self.searches.entry(log).or_default();
             }
-            self.peers.get_mut(link).queues.schedule_lane(
-                context,
-                channel,
-                LaneKey { log, replica: 0 },
-                ScanKind::Repair,
-            );
+            detour.updated_at = context.now;
+            let sequences = RangeSet::from(sequence..sequence + 1);
+            let is_stored = context.store.find_unstored(context.logs[log].id, &sequences).is_empty();
+            let has_other_link = detour.withholding_links.len() < context.config.links.len();
+            if is_stored || !has_other_link || detour.stalled_s >= DETOUR_TIMEOUT_S {
+                for link in detour.withholding_links {
+                    let name = self.name_log(context, link, log);
+                    if is_stored {
+                        context.send_record(link, LogRecord::Have { log: name, sequences: sequences.clone() });
+                    }
+                    context.send_record(link, LogRecord::Resume { log: name, sequence });
+                }
+                continue;
+            }
+            for link in blocking_links.into_iter().filter(|_| is_stalled && detour.stalled_s >= AVOIDANCE_DELAY_S) {
+                context.forest.request_avoidance(context.now, context.links, link, context.get_tree(log, 0));
+            }
+            self.detours.active.insert((log, sequence), detour);
         }
     }
 }

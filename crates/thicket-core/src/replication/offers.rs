@@ -84,7 +84,7 @@ impl Replicator {
         links.max_by_key(|link| context.config.links[link.0].bps.to_bits())
     }
 
-    fn list_responsive_channels(&self, context: &Context, log: LogIndex) -> impl Iterator<Item = &Channel> {
+    pub(super) fn list_responsive_channels(&self, context: &Context, log: LogIndex) -> impl Iterator<Item = &Channel> {
         self.list_channels(log).iter().filter(|channel| context.links.is_responsive(channel.link))
     }
 

@@ -4,6 +4,8 @@
 //! node floods a `Seek` against the direction of the requests. Holders answer with the lazy announcement `Have`, and
 //! each message then moves toward the top by `Fetch`, from one holder at a time. From there it spreads as usual.
 
+use std::collections::BTreeMap;
+
 use super::Replicator;
 use super::channel::{Channel, Search};
 use super::compression::FlowTarget;
@@ -31,7 +33,7 @@ pub struct LogSearch {
     is_top: bool,
     /// What is searched for, and the part of it that is not stored.
     scope: RangeSet,
-    missing: RangeSet,
+    pub missing: RangeSet,
 }
 
 /// Replaces this node's `Seek` on `channel`, which withdraws its fetches outside `sequences`.
@@ -125,6 +127,7 @@ impl Replicator {
         // After a partition hundreds of origins are absent at once, so their searches start one at a time.
         let mut may_start = true;
         for log in self.searches.keys().copied().collect::<Vec<_>>() {
+            let blocked = self.find_blocked(log);
             let mut search = self.searches.remove(&log).unwrap_or_default();
             let origin = context.logs[log].id.origin;
             let needs = search.unsupplied_since.map(|_| self.find_needs(context, log)).unwrap_or_default();
@@ -144,9 +147,9 @@ impl Replicator {
             search.missing.union_with(&added);
             search.scope = scope;
 
-            self.withdraw_avoided_fetches(context, log, &search.missing);
-            self.spread_search(context, log, &suppliers, &search.missing);
+            self.spread_search(context, log, &suppliers, &search.missing, &blocked);
             self.fetch_offered(context, log, &search.missing);
+            self.fetch_offered(context, log, &blocked);
             self.announce_stored(context, log);
             if needs.is_empty() && self.channels.list_mut(log).iter().all(|channel| channel.search.is_none()) {
                 self.searches.remove(&log);
@@ -156,39 +159,36 @@ impl Replicator {
         }
     }
 
-    fn spread_search(&mut self, context: &mut Context, log: LogIndex, suppliers: &[LinkId], missing: &RangeSet) {
-        let mut targets = context.forest.list_tree_links(context.get_tree(log, 0));
-        targets.retain(|link| !missing.is_empty() && !suppliers.contains(link));
-        let mut sought = missing.clone();
-        if let Some(range) = missing.iter().nth(MAX_SOUGHT_RANGES) {
-            sought.insert(range.start..missing.get_span().end);
-        }
-        for &link in &targets {
-            self.name_log(context, link, log);
-            if !self.get_search(context, link, log).sought.is_superset(missing) {
-                send_seek(context, self.channels.find_or_add(context, link, log), sought.clone());
+    /// Seeks `missing` on the tree links other than `suppliers`, and `blocked` on every responsive link.
+    fn spread_search(
+        &mut self,
+        context: &mut Context,
+        log: LogIndex,
+        suppliers: &[LinkId],
+        missing: &RangeSet,
+        blocked: &RangeSet,
+    ) {
+        let mut tree_links = context.forest.list_tree_links(context.get_tree(log, 0));
+        tree_links.retain(|link| !missing.is_empty() && !suppliers.contains(link));
+        let mut targets: BTreeMap<_, _> = tree_links.into_iter().map(|link| (link, missing.clone())).collect();
+        for &link in context.links.get_active().iter().take_while(|_| !blocked.is_empty()) {
+            if context.links.is_responsive(link) && self.is_peer_ready(link) {
+                targets.entry(link).or_default().union_with(blocked);
             }
         }
-        for channel in self.channels.list_mut(log).iter_mut().filter(|channel| !targets.contains(&channel.link)) {
+        for (&link, sequences) in &targets {
+            self.name_log(context, link, log);
+            if !self.get_search(context, link, log).sought.is_superset(sequences) {
+                let mut sought = sequences.clone();
+                if let Some(range) = sequences.iter().nth(MAX_SOUGHT_RANGES) {
+                    sought.insert(range.start..sequences.get_span().end);
+                }
+                send_seek(context, self.channels.find_or_add(context, link, log), sought);
+            }
+        }
+        for channel in self.channels.list_mut(log).iter_mut().filter(|channel| !targets.contains_key(&channel.link)) {
             send_seek(context, channel, RangeSet::default());
             channel.search.take_if(|search| search.peer_seeks.is_empty() && search.peer_fetches.is_empty());
-        }
-    }
-
-    /// Withdraws a `Fetch` that an avoided link may be withholding, if another link can serve it; see `detours`.
-    fn withdraw_avoided_fetches(&mut self, context: &mut Context, log: LogIndex, missing: &RangeSet) {
-        let channels =
-            self.channels.list_mut(log).iter_mut().filter(|channel| context.links.is_responsive(channel.link));
-        let (avoided, others): (Vec<_>, Vec<_>) = channels
-            .filter(|channel| channel.search.is_some())
-            .partition(|channel| context.forest.is_avoided(channel.link, context.get_tree(log, 0)));
-        for channel in avoided {
-            let unanswered =
-                channel.search.as_ref().map(|search| search.fetching.get_intersection(missing)).unwrap_or_default();
-            let mut alternatives = others.iter().flat_map(|other| &other.search);
-            if alternatives.any(|search| !search.offered.get_intersection(&unanswered).is_empty()) {
-                send_seek(context, channel, RangeSet::default());
-            }
         }
     }
 
@@ -201,7 +201,8 @@ impl Replicator {
         let (mut unassigned, mut assignments) = (missing.clone(), Vec::new());
         searches.iter().for_each(|(_, search)| unassigned.subtract(&search.fetching));
         for (link, search) in &mut searches {
-            let sequences = search.offered.get_intersection(&unassigned);
+            let mut sequences = search.offered.get_intersection(&unassigned);
+            sequences.subtract(&self.detours.find_withheld_by_peer(*link, log));
             let end = sequences.iter().nth(MAX_ANNOUNCED_MESSAGES).map_or(OPEN_END, |range| range.start);
             let sequences = sequences.get_intersection(&(0..end).into());
             unassigned.subtract(&sequences);

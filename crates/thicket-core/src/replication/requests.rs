@@ -263,7 +263,7 @@ impl Replicator {
             }
             LogRecord::Want { flow, missing, servers } => {
                 let target = peer.compressor.get_target(flow)?;
-                self.start_detours(context, link, target.log, &missing);
+                self.withhold_final_arrivals(context, link, target.log, &missing);
                 self.handle_want(context, link, flow, target, &missing);
                 self.set_pending_scope(context, link, target, missing.get_span(), servers)?;
             }
@@ -297,10 +297,19 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 self.handle_offer(context, link, log, &sequences)?;
             }
-            LogRecord::Fetch { flow, sequences } => {
+            LogRecord::Fetch { flow, mut sequences } => {
                 let log = peer.compressor.get_target(flow)?.log;
-                self.start_detours(context, link, log, &sequences);
+                self.withhold_final_arrivals(context, link, log, &sequences);
+                sequences.subtract(&self.detours.find_withheld(link, log));
                 self.handle_fetch(context, link, log, flow, &sequences);
+            }
+            LogRecord::Withheld { log, sequence } => {
+                let log = self.resolve_name(link, log)?;
+                self.handle_withheld(context, link, log, sequence)?;
+            }
+            LogRecord::Resume { log, sequence } => {
+                let log = self.resolve_name(link, log)?;
+                self.handle_resume(context, link, log, sequence);
             }
         }
         Ok(())

@@ -129,6 +129,10 @@ impl BatchCoder {
                 self.write_name(*log, writer);
                 write_ranges(sequences, writer);
             }
+            LogRecord::Withheld { log, sequence } | LogRecord::Resume { log, sequence } => {
+                self.write_name(*log, writer);
+                writer.write_golomb(*sequence, SEQUENCE_ORDER);
+            }
         }
     }
 
@@ -197,6 +201,12 @@ impl BatchCoder {
             type_code::SEEK => LogRecord::Seek { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             type_code::HAVE => LogRecord::Have { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             type_code::OFFER => LogRecord::Offer { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
+            type_code::WITHHELD => {
+                LogRecord::Withheld { log: self.read_name(reader)?, sequence: reader.read_golomb(SEQUENCE_ORDER)? }
+            }
+            type_code::RESUME => {
+                LogRecord::Resume { log: self.read_name(reader)?, sequence: reader.read_golomb(SEQUENCE_ORDER)? }
+            }
             type_code::FETCH => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
             type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
             type_code::LATE_FRAME => return Ok(Record::LateFrame),

@@ -201,6 +201,16 @@ pub enum LogRecord {
         log: LogName,
         sequences: RangeSet,
     },
+    /// The sender does not send this message until a `Resume`, since it may have crossed the link after a disk loss.
+    Withheld {
+        log: LogName,
+        sequence: u32,
+    },
+    /// Answers a `Withheld`, when the sender has the message or has found no other route for it.
+    Resume {
+        log: LogName,
+        sequence: u32,
+    },
     /// Requests messages that a `Have` or an `Offer` announced.
     Fetch {
         flow: u32,

@@ -33,6 +33,8 @@ pub const MODEM: u32 = 27;
 pub const CONGESTION: u32 = 28;
 pub const EXPIRED: u32 = 29;
 pub const OFFER: u32 = 30;
+pub const WITHHELD: u32 = 31;
+pub const RESUME: u32 = 32;
 pub const SKIPPED: u32 = 37;
 pub const FAILURE: u32 = 38;
 pub const AVOID: u32 = 39;
@@ -71,6 +73,8 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Have { .. }) => HAVE,
         Record::Log(LogRecord::Fetch { .. }) => FETCH,
         Record::Log(LogRecord::Offer { .. }) => OFFER,
+        Record::Log(LogRecord::Withheld { .. }) => WITHHELD,
+        Record::Log(LogRecord::Resume { .. }) => RESUME,
         Record::LateFrame => LATE_FRAME,
         Record::Release => RELEASE,
         Record::Receipt(..) => RECEIPT,

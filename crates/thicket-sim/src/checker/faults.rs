@@ -56,6 +56,27 @@ impl<'a> FaultTimeline<'a> {
         self.faults_by_node[node].iter().filter(move |(fault, _)| is_near(fault)).map(|&(_, kind)| kind)
     }
 
+    /// Returns whether a fault of `link`, or of its end `node`, is active at any time in `period_s`.
+    pub(super) fn has_fault_during(&self, link: usize, node: usize, period_s: &Range<f64>) -> bool {
+        let [a, b] = self.scenario.links[link].get_ends();
+        self.scenario.faults.iter().zip(&self.targets).any(|(fault, &target)| {
+            let is_affected = match fault.kind {
+                FaultKind::CutLink { link: other, .. } | FaultKind::DegradeLink { link: other, .. } => other == link,
+                FaultKind::Partition { ref nodes } => nodes.contains(&a) != nodes.contains(&b),
+                FaultKind::Node { fault: NodeFault::ClockJump { .. }, .. } => false,
+                FaultKind::Node { .. } => target == Some(node),
+            };
+            is_affected && is_active_during(fault, period_s)
+        })
+    }
+
+    /// Returns whether `node` loses its memory, but not its disk, at any time in `period_s`.
+    pub(super) fn has_restart_during(&self, node: usize, period_s: &Range<f64>) -> bool {
+        self.faults_by_node[node].iter().any(|(fault, kind)| {
+            matches!(kind, NodeFault::Kill | NodeFault::DiskFull) && is_active_during(fault, period_s)
+        })
+    }
+
     /// Returns whether a disk loss up to `time_s` destroyed the origin's own copy of `send`.
     pub(super) fn is_erased_at_origin(&self, send: &SentMessage, time_s: f64) -> bool {
         self.faults_by_node[send.content.origin].iter().any(|(fault, kind)| {
@@ -120,6 +141,10 @@ impl<'a> FaultTimeline<'a> {
         }
         network
     }
+}
+
+fn is_active_during(fault: &Fault, period_s: &Range<f64>) -> bool {
+    fault.at_s < period_s.end && period_s.start < fault.get_end_s()
 }
 
 fn find_congested_nodes(network: &Network, demand: &Demand) -> Vec<bool> {

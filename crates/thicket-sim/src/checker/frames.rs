@@ -1,7 +1,7 @@
 //! Checks what crossed the links: budgets, crossings, and that nothing is shown without having arrived.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
@@ -13,12 +13,17 @@ use crate::history::{FrameEvent, FrameRecord};
 use crate::link_model::OfferMeters;
 use crate::scenario::{FaultKind, NodeFault, convert_seconds_to_us, convert_us_to_seconds};
 
+/// A node that has lost its disk must try other links for this long before a message returns over a used one.
+const DETOUR_TIMEOUT_S: f64 = 300.0;
+
 #[derive(Default)]
 struct MessageTrace {
     /// The nodes at which the message has arrived.
     receivers: FixedBitSet,
     /// A unary count for each link, in the bits that `FrameChecker::crossing_bits` assigns.
     crossings: FixedBitSet,
+    /// Two bits for each link, for the directions in which the message has ever crossed it.
+    directions: FixedBitSet,
 }
 
 /// A message at a node at a time.
@@ -38,6 +43,9 @@ pub(super) struct FrameChecker {
     last_offer_us: Vec<[u64; 2]>,
     /// The time of each node's last disk loss that has restarted the counts.
     last_disk_loss_us: Vec<u64>,
+    /// By link and message, the crossings that were in flight when their sender lost its disk: that sender, and the
+    /// nodes at which the message had arrived by then.
+    crossings_in_flight: BTreeMap<(usize, usize), (usize, FixedBitSet)>,
     traces: Vec<MessageTrace>,
     /// Each link's `redundancy` bits. They are assigned at first use, since most links of a dense graph stay unused.
     crossing_bits: Vec<Option<Range<usize>>>,
@@ -70,6 +78,7 @@ impl FrameChecker {
             outstanding_frames: vec![[0; 2]; scenario.links.len()],
             last_offer_us: vec![[0; 2]; scenario.links.len()],
             last_disk_loss_us: vec![0; scenario.nodes.len()],
+            crossings_in_flight: BTreeMap::new(),
             traces: Vec::new(),
             crossing_bits: vec![None; scenario.links.len()],
             assigned_bit_count: 0,
@@ -167,10 +176,42 @@ impl FrameChecker {
     fn reset_crossings(&mut self, context: &Context, time_us: u64, fault_index: usize) {
         let Some(node) = context.faults.get_target(fault_index) else { return };
         self.last_disk_loss_us[node] = time_us;
+        self.crossings_in_flight.retain(|&(link, _), _| !context.scenario.links[link].get_ends().contains(&node));
         let links = context.scenario.links.iter().zip(&self.crossing_bits);
         let node_links = links.filter(|(link, _)| link.get_ends().contains(&node));
         let mask: FixedBitSet = node_links.filter_map(|(_, bits)| bits.clone()).flatten().collect();
         self.traces.iter_mut().for_each(|trace| trace.crossings.difference_with(&mask));
+    }
+
+    /// Returns whether `arrival` brings a message back over the link on which it was in flight at a disk loss, and the
+    /// node had no alternative. Counting that would contradict the promise that the node gets its history back.
+    fn is_permitted_return(&self, context: &Context, link: usize, arrival: Observation) -> bool {
+        let (Observation { time_us, node, message }, links) = (arrival, &context.scenario.links);
+        let Some((_, holders)) = self.crossings_in_flight.get(&(link, message)).filter(|(sender, _)| *sender == node)
+        else {
+            return false;
+        };
+        let period_s = convert_us_to_seconds(self.last_disk_loss_us[node])..convert_us_to_seconds(time_us);
+        let origin = context.messages.get_send(message).map(|send| send.content.origin);
+        // No server knows the time of the loss, so the message may have been in flight on any link on which it left.
+        let is_unused = |&other: &usize| {
+            let bit = self.find_direction_bit(other, links[other].get_direction(node));
+            bit.is_none_or(|bit| !self.traces[message].directions.contains(bit))
+        };
+        let node_links = (0..links.len()).filter(|&other| links[other].get_ends().contains(&node));
+        let unused_links: Vec<_> = node_links.filter(is_unused).collect();
+        let reaches_holder = |&other: &usize| {
+            let peer = links[other].get_peer(node);
+            (holders.contains(peer) || origin == Some(peer)) && !context.faults.has_fault_during(other, peer, &period_s)
+        };
+        // A peer that restarts forgets which messages were in flight.
+        context.faults.has_restart_during(links[link].get_peer(node), &period_s)
+            || unused_links.is_empty()
+            || period_s.end - period_s.start >= DETOUR_TIMEOUT_S && !unused_links.iter().any(reaches_holder)
+    }
+
+    fn find_direction_bit(&self, link: usize, direction: usize) -> Option<usize> {
+        self.crossing_bits[link].as_ref().map(|bits| bits.start / self.redundancy * 2 + direction)
     }
 
     fn count_crossing(&mut self, context: &mut Context, link: usize, offered_us: u64, arrival: Observation) {
@@ -180,19 +221,24 @@ impl FrameChecker {
             return;
         }
         self.crossing_count += 1;
-        // A frame that was in flight when its sender lost its disk precedes the restart of the count. Otherwise the
-        // sender could never get that message back.
         let sender = context.scenario.links[link].get_peer(node);
         if offered_us / 1000 < self.last_disk_loss_us[sender] / 1000 {
+            self.crossings_in_flight.insert((link, message), (sender, self.traces[message].receivers.clone()));
+        } else if self.is_permitted_return(context, link, arrival) {
+            self.crossings_in_flight.remove(&(link, message));
             return;
         }
-        let bits = self.crossing_bits[link].get_or_insert_with(|| {
-            self.assigned_bit_count += self.redundancy;
-            self.assigned_bit_count - self.redundancy..self.assigned_bit_count
-        });
-        let crossings = &mut self.traces[message].crossings;
+        let bits = self.crossing_bits[link]
+            .get_or_insert_with(|| {
+                self.assigned_bit_count += self.redundancy;
+                self.assigned_bit_count - self.redundancy..self.assigned_bit_count
+            })
+            .clone();
+        let direction_bit = self.find_direction_bit(link, context.scenario.links[link].get_direction(sender));
+        let MessageTrace { crossings, directions, .. } = &mut self.traces[message];
+        directions.extend(direction_bit);
         crossings.grow(self.assigned_bit_count);
-        match bits.clone().find(|&bit| !crossings.contains(bit)) {
+        match bits.into_iter().find(|&bit| !crossings.contains(bit)) {
             Some(free_bit) => crossings.insert(free_bit),
             None => context.violations.add_violation(ViolationKind::RedundancyExceeded, || {
                 let (link, to) = (&context.scenario.links[link].name, &context.scenario.nodes[node].name);

@@ -171,6 +171,23 @@ fn crossings_in_both_directions_count_against_redundancy() {
 }
 
 #[test]
+fn message_in_flight_at_disk_loss_may_return_once_and_only_without_alternative() {
+    let build_run = |return_s| {
+        let arrival = FrameEvent::Arrive { to: MEMBER, messages: &MESSAGE_IDS[1..], offered_us: None };
+        let run = Run::new_saved().add_transfer(30, 0).add_offer(39, ORIGIN, 20).add_fault(40, ORIGIN, NodeFault::Wipe);
+        let run = run.add_event(41, Event::Frame(arrival)).add_delivery(41, MEMBER, 1);
+        let run = run.add_crossing(60, ORIGIN, 0).add_delivery(60, ORIGIN, 0);
+        run.add_crossing(return_s, ORIGIN, 1).add_delivery(return_s, ORIGIN, 1)
+    };
+    build_run(400).assert_violations(&[]);
+    build_run(400).add_crossing(500, ORIGIN, 1).assert_violations(&[RedundancyExceeded]);
+    let mut early_run = build_run(70);
+    early_run.assert_violations(&[RedundancyExceeded]);
+    early_run.scenario.links.truncate(2);
+    early_run.assert_violations(&[]);
+}
+
+#[test]
 fn crash_excuses_only_frame_that_arrived_just_before_it() {
     let build_run =
         |kill_s| Run::new_delivered().add_fault(kill_s, MEMBER, NodeFault::Kill).add_crossing(60, MEMBER, 1);

@@ -1,7 +1,7 @@
 //! Empty and restored disks.
 
-use thicket_core::{Event, LinkId, TimelineEntry};
-use thicket_sim::scenario::{NodeFault, Scenario, convert_seconds_to_us};
+use thicket_core::{Event, TimelineEntry};
+use thicket_sim::scenario::{NodeFault, Priority, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -118,8 +118,43 @@ fn message_in_flight_at_disk_loss_returns_over_only_link() {
     assert_eq!(count_crossings_around_disk_loss(build_chain(3, 1200)), [2]);
 }
 
+/// Node 0 relays a message from node 1 to the root, node 2, and is wiped while it is in flight. The origin, node 3, is then
+/// cut off, so that node 0 requests the message from its only possible parent.
+fn build_wiped_relay_without_other_parent() -> Scenario {
+    let mut scenario = build_network(1200, [(3, 1), (1, 0), (0, 2)].into_iter().chain((4..9).map(|leaf| (2, leaf))));
+    scenario.add_message(START_S, 3, "in flight");
+    let wipe_s = run_scenario(&scenario).1.find_shown_time_s(2, "in flight").unwrap() - 0.5;
+    scenario.add_node_fault(wipe_s, Some(60.0), 0, NodeFault::Wipe);
+    scenario.add_cut(wipe_s, 7200.0, 0);
+    scenario
+}
+
+fn assert_relay_fetches_message_from_child(scenario: &Scenario) {
+    let mut simulator = start_simulator(scenario);
+    run_until_second(&mut simulator, START_S + 1200.0);
+    assert_eq!([1, 2].map(|peer| get_link_status(&simulator, peer, 0).counters.sent_messages), [2, 0]);
+    assert_convergence(simulator);
+}
+
 #[test]
-fn detour_is_renewed_when_withdrawn_request_is_renewed() {
+fn wiped_relay_without_other_parent_fetches_message_in_flight_from_child() {
+    assert_relay_fetches_message_from_child(&build_wiped_relay_without_other_parent());
+}
+
+#[test]
+fn wiped_origin_changes_parent_if_no_other_neighbor_holds_message_in_flight() {
+    let mut scenario = build_network(1200, [(0, 2), (0, 1), (1, 2), (2, 3), (2, 4), (2, 5)]);
+    scenario.links[1].bps = 300;
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "in flight");
+    scenario.add_node_fault(START_S + 1.0, Some(10.0), 0, NodeFault::Wipe);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 1200.0);
+    assert_eq!([1, 2].map(|peer| get_link_status(&simulator, peer, 0).counters.sent_messages), [1, 0]);
+    assert_convergence(simulator);
+}
+
+#[test]
+fn message_stays_withheld_while_its_detour_outlasts_timeout() {
     // Node 0 relays from node 3 to node 1. Its detour through node 2 needs over 640 s for the message.
     let mut scenario = build_network(2000, [(0, 1), (0, 2), (0, 3), (1, 2), (1, 4), (1, 5), (1, 6)]);
     scenario.links[1].bps = 100;
@@ -130,13 +165,9 @@ fn detour_is_renewed_when_withdrawn_request_is_renewed() {
     scenario.add_cut(wipe_s, 7200.0, 2);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, wipe_s + 11.0);
-    // In the tree of node 3, node 0 returns to node 1 when `Avoid` expires, which is after the first detour has expired.
-    for (step, link) in [0, 1, 0, 1].into_iter().enumerate() {
-        let has_parent =
-            |simulator: &mut Simulator| simulator.get_node(0).unwrap().list_trees()[3].parent == Some(LinkId(link));
-        let is_reached = simulator.run_until(convert_seconds_to_us(wipe_s + 600.0), has_parent).unwrap();
-        assert!(is_reached, "link {link} did not become the parent in step {step}");
-    }
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, wipe_s + 7000.0);
+    assert!(events.find_shown_time_s(0, &body) > Some(wipe_s + 640.0));
     assert_eq!(get_link_status(&simulator, 1, 0).counters.sent_messages, 0);
     assert_convergence(simulator);
 }
