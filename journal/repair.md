@@ -108,7 +108,42 @@ the message. A renewed request now starts another detour. A run of 50 real proce
 with a 150 bps detour. One run after it, at 8 times real speed, had none.
 On `chaos` seed 13, a wiped root had assigned its `Fetch` to the withholding child, although three others held the message, and waited out the
 timeout. It now withdraws that `Fetch` and asks another child.
-A node with one link has no detour, so there the two promises conflict, and the message returns after 240 s.
+A node with one link has no detour, so there the two promises conflict, and the message returned after 240 s.
+
+### Two causes that remained
+
+`check_run.py` still counted second crossings on `chaos` at full rate: one on seed 1, three on seed 3 and two on seed 12. Our
+checker saw none, because it did not count the arrival of a frame that was offered before the loss.
+
+For seed 12 we guessed a single detour that was too slow. The protocol log showed more. A hub was restored while one message
+was in flight on six of its links. It learned of each only by grafting there and receiving `Avoid`, and its third parent was a
+150 bps leaf, to which it took its whole subtree. It stayed there for over 240 s. The neighbours that had supplied the messages
+were never asked for a `Fetch`.
+
+| Option | Decision |
+|---|---|
+| A longer timeout | Not built: a node cannot move below its own child, and the subtree stays on the slow link for longer |
+| The upstream neighbour offers its last messages in each new session | Not built: it costs bytes at every restart |
+| The supplier sends `Withheld`, and the requester seeks the message on all its links | Built. `Avoid` follows only after 60 s without a `Fetch`, and `Resume` after 300 s, or at once if every link withholds |
+
+The test `detour_is_renewed_when_withdrawn_request_is_renewed` required the parent changes that no longer occur. Its replacement has the same
+scenario, and requires that the message arrives over the slow link and never over the used one. The old protocol fails it.
+
+On seeds 1 and 3 the receiver was killed while the sender was down, and so forgot its last arrivals. `Withheld` does not address that: seed 1 passes
+by chance, and seed 3 keeps its three. Saving each link's last arrivals with their messages removes them.
+
+Simulator, one run a seed, p99 of all deliveries in seconds:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 12 | 13 | 14 |
+|---|---|---|---|---|---|---|---|---|---|
+| `Avoid` alone | 1,149 | 814 | 1,006 | 829 | 978 | 854 | 846 | 868 | 1,068 |
+| `Withheld` | 1,104 | 809 | 1,024 | 835 | 979 | 845 | 823 | 880 | 1,097 |
+
+The nine runs refused 583 sends before and 695 after, with changes in both directions.
+
+Our checker now counts the arrival. It cannot forbid every return, since a node with one link must get its history back over it. It permits one
+if the node had sent the message on all its links; or after 300 s, if no other neighbour that held it was free of faults; or if the receiver
+has restarted. Its first version took a wiped origin for a holder, which fuzz seed 304530 showed.
 
 ## A root's only copy
 
@@ -120,3 +155,10 @@ unreachable had one copy for as long as that lasted, while `unsent_count` was 0.
 | Count such messages as unsent | Rejected alone: still one copy, and the backlog fills while a member is down |
 | Give one child an unfiltered flow | Rejected: it copies what other children have, and leaves holes when that child changes |
 | Offer what nobody requests to one neighbour | Built. The reply also confirms a message whose acknowledgement was lost in a restart, which replaced a table in memory |
+
+That neighbour does not request the message after its own disk loss. Each new session with it therefore repeats the `Offer` of the last 256
+messages that no other neighbour has stored since. The list is in memory. Holding `forwarded_end` back would make it survive the origin's
+restart, but a room with no other member would stop that position for ever, and every start would offer the whole log again.
+
+`Backlog::update_positions` looked like a duplicate of the save in `remove_forwarded`. Without it, a node that had got 10 messages back
+after a disk loss counted all 10 as unsent at its next start, so it stays.

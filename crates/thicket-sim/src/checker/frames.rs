@@ -20,6 +20,8 @@ const DETOUR_TIMEOUT_S: f64 = 300.0;
 struct MessageTrace {
     /// The nodes at which the message has arrived.
     receivers: FixedBitSet,
+    /// Those that have stored it since their last disk loss.
+    holders: FixedBitSet,
     /// A unary count for each link, in the bits that `FrameChecker::crossing_bits` assigns.
     crossings: FixedBitSet,
     /// Two bits for each link, for the directions in which the message has ever crossed it.
@@ -44,7 +46,7 @@ pub(super) struct FrameChecker {
     /// The time of each node's last disk loss that has restarted the counts.
     last_disk_loss_us: Vec<u64>,
     /// By link and message, the crossings that were in flight when their sender lost its disk: that sender, and the
-    /// nodes at which the message had arrived by then.
+    /// message's `holders` at that time.
     crossings_in_flight: BTreeMap<(usize, usize), (usize, FixedBitSet)>,
     traces: Vec<MessageTrace>,
     /// Each link's `redundancy` bits. They are assigned at first use, since most links of a dense graph stay unused.
@@ -180,7 +182,12 @@ impl FrameChecker {
         let links = context.scenario.links.iter().zip(&self.crossing_bits);
         let node_links = links.filter(|(link, _)| link.get_ends().contains(&node));
         let mask: FixedBitSet = node_links.filter_map(|(_, bits)| bits.clone()).flatten().collect();
-        self.traces.iter_mut().for_each(|trace| trace.crossings.difference_with(&mask));
+        for trace in &mut self.traces {
+            trace.crossings.difference_with(&mask);
+            if trace.holders.contains(node) {
+                trace.holders.remove(node);
+            }
+        }
     }
 
     /// Returns whether `arrival` brings a message back over the link on which it was in flight at a disk loss, and the
@@ -192,7 +199,9 @@ impl FrameChecker {
             return false;
         };
         let period_s = convert_us_to_seconds(self.last_disk_loss_us[node])..convert_us_to_seconds(time_us);
-        let origin = context.messages.get_send(message).map(|send| send.content.origin);
+        let send = context.messages.get_send(message);
+        let origin =
+            send.filter(|send| !context.faults.is_erased_at_origin(send, period_s.end)).map(|send| send.content.origin);
         // No server knows the time of the loss, so the message may have been in flight on any link on which it left.
         let is_unused = |&other: &usize| {
             let bit = self.find_direction_bit(other, links[other].get_direction(node));
@@ -221,9 +230,10 @@ impl FrameChecker {
             return;
         }
         self.crossing_count += 1;
+        self.traces[message].holders.grow_and_insert(node);
         let sender = context.scenario.links[link].get_peer(node);
         if offered_us / 1000 < self.last_disk_loss_us[sender] / 1000 {
-            self.crossings_in_flight.insert((link, message), (sender, self.traces[message].receivers.clone()));
+            self.crossings_in_flight.insert((link, message), (sender, self.traces[message].holders.clone()));
         } else if self.is_permitted_return(context, link, arrival) {
             self.crossings_in_flight.remove(&(link, message));
             return;
