@@ -129,8 +129,11 @@ were never asked for a `Fetch`.
 The test `detour_is_renewed_when_withdrawn_request_is_renewed` required the parent changes that no longer occur. Its replacement has the same
 scenario, and requires that the message arrives over the slow link and never over the used one. The old protocol fails it.
 
-On seeds 1 and 3 the receiver was killed while the sender was down, and so forgot its last arrivals. `Withheld` does not address that: seed 1 passes
-by chance, and seed 3 keeps its three. Saving each link's last arrivals with their messages removes them.
+On seeds 1 and 3 the receiver was killed while the sender was down, which erases its last arrivals. That is inferred from the fault schedules.
+`Withheld` does not address that: seed 1 passes
+by chance, and seed 3 keeps its three. A build that saves each link's last arrivals with their messages has none on seed 3.
+It has one on seed 2, where a wiped origin's own message returned after 509 s. Our checker permits that one, so probably no other neighbour
+held the message and the parent change did not supply it in time. It is not traced, and nothing suggests that saving caused it.
 
 Simulator, one run a seed, p99 of all deliveries in seconds:
 
