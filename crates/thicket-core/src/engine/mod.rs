@@ -195,7 +195,7 @@ impl Engine {
             if let Some(parent) = context.forest.get_new_parent(tree) {
                 replicator.prepare_graft(&mut context, tree, parent);
             }
-            context.forest.send_updates(now, context.links, tree);
+            context.forest.send_updates(context.links, tree);
         }
     }
 

@@ -203,7 +203,7 @@ mod tests {
     fn build_route(tree: usize, server: u16) -> Vec<Record> {
         let root = Root { server: ServerId(server), capacity_class: 0, has_majority: false };
         let summary = Summary { depth: server.into(), ..Summary::default() };
-        vec![Record::Tree(tree, TreeRecord::Root(Some(root))), Record::Tree(tree, TreeRecord::Summary(summary))]
+        vec![Record::Tree(tree, TreeRecord::Root(Some((root, 0)))), Record::Tree(tree, TreeRecord::Summary(summary))]
     }
 
     #[test]

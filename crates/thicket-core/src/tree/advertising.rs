@@ -64,12 +64,14 @@ impl Forest {
         }
         let summary = root
             .map(|_| self.build_summary(index, self.estimate_current_parent(links, &self.compute_loads(links), index)));
+        let label = self.trees[index].label;
         for link in outdated {
             let summary = summary.map(|summary| self.adapt_summary(summary, index, link));
-            self.neighbors
-                .entry(link)
-                .and_modify(|neighbor| neighbor.advertised_routes[index] = Route { root, summary });
-            for record in std::iter::once(TreeRecord::Root(root)).chain(summary.map(TreeRecord::Summary)) {
+            self.neighbors.entry(link).and_modify(|neighbor| {
+                neighbor.advertised_routes[index] = Route { root, summary, label, requested_label: 0 }
+            });
+            let root_record = TreeRecord::Root(root.map(|root| (root, label)));
+            for record in std::iter::once(root_record).chain(summary.map(TreeRecord::Summary)) {
                 links.enqueue_record(link, Record::Tree(index, record));
             }
         }

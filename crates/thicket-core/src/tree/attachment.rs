@@ -4,11 +4,10 @@
 //! subtree, so a loop is rare and short. A route to a root that the node has lost may be stale. It is used only if it
 //! is shorter than the lost one, or after the root has answered a `Verify` along it.
 
-use std::cmp::Ordering;
-
 use smallvec::SmallVec;
 
 use super::election::{compare_roots, compute_root_key};
+use super::labels::compute_initial_label;
 use super::{Forest, LinkList};
 use crate::link::Links;
 use crate::message::{LinkId, ServerId};
@@ -40,12 +39,10 @@ pub struct Attachment {
     pub(super) majority_loss_count: u32,
     /// The time of a live message, and the number of voluntary moves between it and the next one.
     idle_moves: (Option<Instant>, u32),
-    /// The links whose `Verify` is unanswered, oldest first.
+    /// The links whose `Verify` is unanswered, and the parent to which it was passed on.
     verifying_peers: LinkList,
-    /// How many of those asked before this node last sent a `Verify` toward the root. Its `Confirm` may have passed the
-    /// ancestors before they knew of the others' moves, so the others wait for the next one.
-    covered_count: usize,
-    /// When this node sent an unanswered `Verify` on a link, and when a link answered with a `Confirm`.
+    forwarded_to: Option<LinkId>,
+    /// When this node sent its own `Verify` on a link, and when a link answered with a `Confirm`.
     verifications: SmallVec<[(LinkId, Instant); 2]>,
     confirmations: SmallVec<[(LinkId, Instant); 2]>,
     /// The links that sent a `Confirm` since `answer_verifications` last ran, which may be at a later `now`.
@@ -55,14 +52,6 @@ pub struct Attachment {
 impl Attachment {
     pub fn new(now: Instant) -> Self {
         Self { detached_at: now, ..Self::default() }
-    }
-
-    pub fn is_newly_confirmed(&self, link: LinkId) -> bool {
-        self.new_confirmations.contains(&link)
-    }
-
-    pub fn awaits_confirm(&self, link: LinkId) -> bool {
-        self.verifications.iter().any(|(other, _)| *other == link)
     }
 
     /// `traffic_at` is when the node last saw a live message.
@@ -81,6 +70,7 @@ impl Attachment {
         self.confirmations.retain(|(other, _)| *other != link);
         self.confirmations.push((link, now));
         self.new_confirmations.push(link);
+        self.forwarded_to.take_if(|parent| *parent == link);
     }
 
     fn record_loss(&mut self, now: Instant, root: Option<Root>) {
@@ -106,6 +96,7 @@ impl Forest {
     pub(super) fn abandon_link(&mut self, now: Instant, index: usize, link: LinkId) {
         let tree = &mut self.trees[index];
         tree.previous_parent.take_if(|(previous, _)| *previous == link);
+        tree.attachment.forwarded_to.take_if(|parent| *parent == link);
         // The control stream is reliable, so a `Verify` is repeated only after its link has failed.
         tree.attachment.verifications.retain(|(other, _)| *other != link);
         if tree.parent == Some(link) {
@@ -119,8 +110,7 @@ impl Forest {
 
     pub(super) fn may_move(&self, now: Instant, index: usize) -> bool {
         let tree = &self.trees[index];
-        now >= tree.hold_until
-            && tree.planned_parent.or(tree.previous_parent).is_none()
+        tree.previous_parent.is_none()
             && tree.attachment.in_own_subtree_since.is_none()
             && tree.attachment.idle_moves != (self.get_traffic_time(), MAX_IDLE_MOVES)
             && self.is_active(now, index)
@@ -161,7 +151,7 @@ impl Forest {
         tree.attachment.confirmations.retain(|(_, time)| now.get_seconds_since(*time) < CONFIRMATION_LIFETIME_S);
 
         self.break_loop(now, index);
-        self.inherit_root(now, index);
+        self.inherit_root(now, links, index);
         let has_candidates = self.seek_better_root(now, links, index);
         let is_root = self.is_root(index);
         let tree = &mut self.trees[index];
@@ -173,15 +163,13 @@ impl Forest {
         if !awaits_deferred_route {
             self.run_election(now, index);
         }
-        self.advance_move(now, links, index);
 
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let is_stable =
             tree.root.is_some() && (is_root || tree.parent.is_some()) && tree.attachment.in_own_subtree_since.is_none();
         let interval_s = if is_stable { STABLE_CHECK_INTERVAL_S } else { CHECK_INTERVAL_S };
-        tree.attachment.check_at = now
-            .add_seconds(interval_s)
-            .min(tree.planned_parent.or(tree.previous_parent).map_or(Instant::NEVER, |(_, deadline)| deadline));
+        tree.attachment.check_at =
+            now.add_seconds(interval_s).min(tree.previous_parent.map_or(Instant::NEVER, |(_, deadline)| deadline));
     }
 
     fn break_loop(&mut self, now: Instant, index: usize) {
@@ -197,17 +185,21 @@ impl Forest {
         }
     }
 
-    fn inherit_root(&mut self, now: Instant, index: usize) {
+    fn inherit_root(&mut self, now: Instant, links: &Links, index: usize) {
         let tree = &mut self.trees[index];
         let Some(parent) = tree.parent else { return };
         let route = self.neighbors[&parent].routes[index];
         // A parent that is a child, or that leads to this node, is the start of a loop.
         if tree.children.contains_key(&parent) || route.root.is_some_and(|root| root.server == self.server) {
             self.abandon_link(now, index, parent);
-            return self.inherit_root(now, index);
+            return self.inherit_root(now, links, index);
         }
-        if compare_roots(route.root, tree.root, index) == Ordering::Less {
+        let root_order = compare_roots(route.root, tree.root, index);
+        if root_order.is_lt() {
             tree.attachment.record_loss(now, tree.root);
+        }
+        if root_order.is_ne() {
+            tree.label = compute_initial_label(links, parent, route.label);
         }
         tree.root = route.root;
         tree.depth = route.summary.map_or(tree.depth, |summary| summary.depth.saturating_add(1));
@@ -258,33 +250,25 @@ impl Forest {
             if let Some(old_parent) = tree.parent.filter(|_| tree.attachment.new_confirmations.contains(&link)) {
                 tree.attachment.record_verify(old_parent);
             }
-            tree.attachment.covered_count = tree.attachment.verifying_peers.len();
-            (tree.parent, tree.previous_parent, tree.planned_parent) = (Some(link), None, None);
-            self.inherit_root(now, index);
+            (tree.parent, tree.previous_parent) = (Some(link), None);
+            self.inherit_root(now, links, index);
         }
         true
     }
 
-    pub(super) fn answer_verifications(&mut self, now: Instant, links: &mut Links, index: usize) {
+    pub(super) fn answer_verifications(&mut self, links: &mut Links, index: usize) {
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let attachment = &mut tree.attachment;
         let new_confirmations = std::mem::take(&mut attachment.new_confirmations);
-        let upstream = tree.planned_parent.map(|(link, _)| link).or(tree.parent);
-        if is_root {
-            attachment.covered_count = attachment.verifying_peers.len();
-        }
-        if is_root || upstream.is_some_and(|link| new_confirmations.contains(&link)) {
-            let covered = attachment.verifying_peers.drain(..std::mem::take(&mut attachment.covered_count));
-            for link in covered.filter(|link| self.neighbors.contains_key(link)) {
+        if is_root || tree.parent.is_some_and(|parent| new_confirmations.contains(&parent)) {
+            attachment.forwarded_to = None;
+            for link in attachment.verifying_peers.drain(..).filter(|link| self.neighbors.contains_key(link)) {
                 links.enqueue_record(link, Record::Tree(index, TreeRecord::Confirm));
             }
-        }
-        if let Some(link) = upstream.filter(|&link| !attachment.awaits_confirm(link))
-            && (tree.planned_parent.is_some() || !attachment.verifying_peers.is_empty())
+        } else if let Some(parent) = tree.parent.filter(|_| !attachment.verifying_peers.is_empty())
+            && attachment.forwarded_to.replace(parent) != Some(parent)
         {
-            attachment.covered_count = attachment.verifying_peers.len();
-            attachment.verifications.push((link, now));
-            links.enqueue_record(link, Record::Tree(index, TreeRecord::Verify));
+            links.enqueue_record(parent, Record::Tree(index, TreeRecord::Verify));
         }
     }
 }

@@ -22,6 +22,8 @@ const OVERLOAD_GAIN: f64 = 3.0;
 const RADIO_OVERLOAD_GAIN: f64 = 0.6;
 /// The factor by which the memory of earlier moves fades at each call of `rebalance`.
 const MOVE_PENALTY_DECAY: f64 = 0.98;
+/// A target is asked for its label this long before a hold ends, so that the round trip does not delay the move.
+const LABEL_REQUEST_LEAD_S: f64 = 30.0;
 /// A link counts as congested when messages wait this long, plus the time that a full frame takes.
 const CONGESTED_QUEUE_S: f64 = 15.0;
 const FULL_FRAME_BITS: f64 = 2000.0;
@@ -71,8 +73,25 @@ impl Forest {
             (tree.delay_s, tree.move_penalty) = (delay_s, tree.move_penalty * MOVE_PENALTY_DECAY);
         }
         self.advertise_metrics(now, links, &loads, &estimates);
-        if let Some((index, link)) = self.find_best_move(now, links, &loads, &estimates) {
-            self.plan_move(now, links, index, link);
+        self.make_best_move(now, links, &loads, &estimates);
+    }
+
+    /// Starts the most useful move whose target is feasible, and asks the other trees' targets to become feasible.
+    fn make_best_move(&mut self, now: Instant, links: &mut Links, loads: &Loads, estimates: &[Option<ParentEstimate>]) {
+        let (mut best_gain, mut best_move) = (0.0, None);
+        for (index, estimate) in estimates.iter().enumerate() {
+            let hold_until = self.trees[index].hold_until;
+            let is_due = now.add_seconds(LABEL_REQUEST_LEAD_S) >= hold_until && self.may_move(now, index);
+            let Some(ParentEstimate { cost, .. }) = estimate.filter(|_| is_due) else { continue };
+            let Some((gain, link)) = self.find_best_move(links, loads, index, cost) else { continue };
+            if !self.is_feasible(index, link) {
+                self.request_feasibility(links, index, link);
+            } else if gain > best_gain && now >= hold_until {
+                (best_gain, best_move) = (gain, Some((index, link)));
+            }
+        }
+        if let Some((index, link)) = best_move {
+            self.start_move(now, links, index, link);
         }
     }
 
@@ -89,39 +108,13 @@ impl Forest {
         }
     }
 
-    fn find_best_move(
-        &self,
-        now: Instant,
-        links: &Links,
-        loads: &Loads,
-        estimates: &[Option<ParentEstimate>],
-    ) -> Option<(usize, LinkId)> {
-        let (mut best_gain, mut best_move) = (0.0, None);
-        for (index, estimate) in estimates.iter().enumerate().filter(|&(index, _)| self.may_move(now, index)) {
-            let Some(ParentEstimate { cost, .. }) = *estimate else { continue };
-            // The `Confirm` of an abandoned plan would be taken for that of the new one.
-            for link in self.list_move_targets(index).filter(|&link| !self.trees[index].attachment.awaits_confirm(link))
-            {
-                let gain = self.compute_move_gain(links, loads, index, cost, link);
-                if gain > best_gain {
-                    (best_gain, best_move) = (gain, Some((index, link)));
-                }
-            }
-        }
-        best_move
-    }
-
-    pub(super) fn list_move_targets(&self, index: usize) -> impl Iterator<Item = LinkId> {
-        let root = self.trees[index].root.filter(|_| self.trees[index].parent.is_some());
+    /// Returns the most useful move in tree `index` and its gain. `cost` is that of the present parent.
+    fn find_best_move(&self, links: &Links, loads: &Loads, index: usize, cost: f64) -> Option<(f64, LinkId)> {
         self.list_candidates(index)
-            .filter(move |candidate| Some(candidate.root) == root)
-            .map(|candidate| candidate.link)
-    }
-
-    pub(super) fn is_move_useful(&self, links: &Links, index: usize, link: LinkId) -> bool {
-        let loads = self.compute_loads(links);
-        self.estimate_current_parent(links, &loads, index)
-            .is_some_and(|current| self.compute_move_gain(links, &loads, index, current.cost, link) > 0.0)
+            .filter(|candidate| Some(candidate.root) == self.trees[index].root)
+            .map(|candidate| (self.compute_move_gain(links, loads, index, cost, candidate.link), candidate.link))
+            .filter(|&(gain, _)| gain > 0.0)
+            .min_by(|left, right| right.0.total_cmp(&left.0))
     }
 
     /// Returns what a move to `link` saves beyond the required gain. `cost` is that of the present parent.

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use super::Forest;
 use super::attachment::VERIFY_TIMEOUT_S;
+use super::labels::ROOT_LABEL;
 use crate::config::Config;
 use crate::time::Instant;
 use crate::wire::control::Root;
@@ -95,6 +96,9 @@ impl Forest {
                     return;
                 }
             }
+        }
+        if !is_root {
+            tree.label = ROOT_LABEL;
         }
         (tree.root, tree.parent, tree.previous_parent, tree.depth) = (Some(claim), None, None, 0);
     }

@@ -10,6 +10,7 @@ mod balance;
 mod cost;
 mod election;
 mod interest;
+mod labels;
 mod loads;
 mod metric;
 mod moves;
@@ -57,9 +58,9 @@ struct Child {
 struct Tree {
     root: Option<Root>,
     depth: u32,
+    /// No descendant has a greater label; see `labels`.
+    label: u32,
     parent: Option<LinkId>,
-    /// The target of a voluntary move, which waits for a `Confirm` until this time.
-    planned_parent: Option<(LinkId, Instant)>,
     /// The parent before a voluntary move, which keeps supplying until this time while the new path fills.
     previous_parent: Option<(LinkId, Instant)>,
     /// The stream position of the first `Graft` on the parent. The previous parent supplies until it is acknowledged, because
@@ -189,10 +190,11 @@ impl Forest {
         self.trees[index].parent.filter(|link| !self.trees[index].subscriptions.contains_key(link))
     }
 
-    pub fn send_updates(&mut self, now: Instant, links: &mut Links, index: usize) {
+    pub fn send_updates(&mut self, links: &mut Links, index: usize) {
         self.update_subscriptions(links, index);
         self.advertise_root(links, index);
-        self.answer_verifications(now, links, index);
+        self.update_label(links, index);
+        self.answer_verifications(links, index);
     }
 
     pub fn get_timeout(&self) -> Instant {

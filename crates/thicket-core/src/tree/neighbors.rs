@@ -20,6 +20,18 @@ const MAX_GRAFTED_ROOMS: usize = 1 << 18;
 pub(super) struct Route {
     pub root: Option<Root>,
     pub summary: Option<Summary>,
+    pub label: u32,
+    /// The label that the other end has asked for with an unanswered `Raise`, or 0. A `Root` or a first `Graft` cancels it.
+    pub requested_label: u32,
+}
+
+impl Route {
+    pub fn set_label(&mut self, label: u32) {
+        self.label = label;
+        if label >= self.requested_label {
+            self.requested_label = 0;
+        }
+    }
 }
 
 /// A peer with a compatible session.
@@ -125,7 +137,12 @@ impl Forest {
         let (Some(neighbor), tree) = (self.neighbors.get_mut(&link), &mut self.trees[index]) else { return Ok(()) };
         self.stale_trees |= 1 << index;
         match record {
-            TreeRecord::Root(root) => neighbor.routes[index] = Route { root, summary: None },
+            TreeRecord::Root(None) => neighbor.routes[index] = Route::default(),
+            TreeRecord::Root(Some((root, label))) => {
+                neighbor.routes[index] = Route { root: Some(root), label, ..Route::default() };
+            }
+            TreeRecord::Label(label) => neighbor.routes[index].set_label(label),
+            TreeRecord::Raise(label) => neighbor.advertised_routes[index].requested_label = label,
             TreeRecord::Summary(summary) => neighbor.routes[index].summary = Some(summary),
             TreeRecord::Graft { servers, rooms } => {
                 neighbor.peer_rooms.extend(&rooms);

@@ -24,6 +24,7 @@ const VERSION_ORDER: u32 = 1;
 const RATE_ORDER: u32 = 10;
 const LINK_COUNT_ORDER: u32 = 2;
 const DEPTH_ORDER: u32 = 2;
+const LABEL_ORDER: u32 = 8;
 const ROOM_COUNT_ORDER: u32 = 0;
 const SEQUENCE_ORDER: u32 = 4;
 const INDEX_ORDER: u32 = 6;
@@ -168,7 +169,7 @@ impl BatchCoder {
                 text_model: read_text_model(reader)?,
             },
             type_code::CANCEL => LogRecord::Cancel { flow: self.read_flow(reader)? },
-            type_code::SUMMARY..=type_code::CONFIRM | type_code::AVOID => {
+            type_code::SUMMARY..=type_code::CONFIRM | type_code::AVOID | type_code::RAISE | type_code::LABEL => {
                 let tree = reader.read_bounded(self.tree_count)? as usize;
                 return Ok(Record::Tree(tree, decode_tree_record(code, reader)?));
             }
@@ -245,10 +246,11 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
     match record {
         TreeRecord::Root(root) => {
             writer.write_flag(root.is_some());
-            if let Some(root) = root {
+            if let Some((root, label)) = root {
                 write_server(root.server, writer);
                 writer.write_bits(root.capacity_class, CAPACITY_CLASS_BITS);
                 writer.write_flag(root.has_majority);
+                writer.write_golomb(*label, LABEL_ORDER);
             }
         }
         TreeRecord::Summary(summary) => {
@@ -263,6 +265,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
             writer.write_golomb(rooms.len() as u32, ROOM_COUNT_ORDER);
             rooms.iter().for_each(|&room| write_created_room(room, writer));
         }
+        TreeRecord::Raise(label) | TreeRecord::Label(label) => writer.write_golomb(*label, LABEL_ORDER),
         TreeRecord::Prune | TreeRecord::Avoid | TreeRecord::Refuse | TreeRecord::Verify | TreeRecord::Confirm => {}
     }
 }
@@ -282,15 +285,20 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
                 .map(|_| read_created_room(reader))
                 .collect::<Result<_, _>>()?,
         },
-        type_code::ROOT if reader.read_flag()? => TreeRecord::Root(Some(Root {
-            server: read_server(reader)?,
-            capacity_class: reader.read_bits(CAPACITY_CLASS_BITS)? as u8,
-            has_majority: reader.read_flag()?,
-        })),
+        type_code::ROOT if reader.read_flag()? => {
+            let root = Root {
+                server: read_server(reader)?,
+                capacity_class: reader.read_bits(CAPACITY_CLASS_BITS)? as u8,
+                has_majority: reader.read_flag()?,
+            };
+            TreeRecord::Root(Some((root, reader.read_golomb(LABEL_ORDER)?)))
+        }
         type_code::ROOT => TreeRecord::Root(None),
         type_code::PRUNE => TreeRecord::Prune,
         type_code::REFUSE => TreeRecord::Refuse,
         type_code::AVOID => TreeRecord::Avoid,
+        type_code::RAISE => TreeRecord::Raise(reader.read_golomb(LABEL_ORDER)?),
+        type_code::LABEL => TreeRecord::Label(reader.read_golomb(LABEL_ORDER)?),
         type_code::VERIFY => TreeRecord::Verify,
         _ => TreeRecord::Confirm,
     })

@@ -52,8 +52,8 @@ pub struct ModemSharing {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum TreeRecord {
-    /// The sender's root has changed. A `Summary` follows unless it has none.
-    Root(Option<Root>),
+    /// The sender's root has changed. Unless it has none, the record also has its label, and a `Summary` follows.
+    Root(Option<(Root, u32)>),
     Summary(Summary),
     /// Makes the sender a child, and toggles servers and run-time rooms in the interest of its subtree.
     Graft {
@@ -69,6 +69,9 @@ pub enum TreeRecord {
     /// Asks for a `Confirm` from the root.
     Verify,
     Confirm,
+    /// Asks for a `Label` of at least this value; see `tree::labels`.
+    Raise(u32),
+    Label(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -171,16 +171,35 @@ fn count_nodes_in_loops(simulator: &Simulator) -> usize {
         .count()
 }
 
+/// Checks the healthy fuzz case of `seed` for loops after its cold start, and returns the number of voluntary moves.
+fn run_without_loops(seed: u64) -> u64 {
+    let FuzzCase { scenario, options, .. } = FuzzCase::from_seed(seed, FuzzMode::Healthy);
+    let mut simulator = Simulator::new(&scenario, options).unwrap();
+    for time_s in 400..2100 {
+        run_until_second(&mut simulator, time_s.into());
+        assert_eq!(count_nodes_in_loops(&simulator), 0, "seed={seed} time_s={time_s}");
+    }
+    simulator.compute_totals().moves
+}
+
 #[test]
 fn moves_in_overloaded_ring_form_no_loop() {
     // This seed draws a ring with queues of 11 minutes. Its load starts at 400 s.
-    let FuzzCase { scenario, options, .. } = FuzzCase::from_seed(611_505, FuzzMode::Healthy);
-    let mut simulator = Simulator::new(&scenario, options).unwrap();
-    for time_s in (400..1500).step_by(2) {
-        run_until_second(&mut simulator, time_s.into());
-        assert_eq!(count_nodes_in_loops(&simulator), 0, "time_s={time_s}");
+    assert!(run_without_loops(611_505) > 50);
+}
+
+#[test]
+fn neighbors_that_prefer_each_other_form_no_loop() {
+    for seed in [2_000_083, 2_000_259] {
+        assert!(run_without_loops(seed) > 0, "seed={seed}");
     }
-    assert!(simulator.compute_totals().moves > 50);
+}
+
+#[test]
+fn moves_onto_half_duplex_links_form_no_loop() {
+    for seed in [2_000_100, 2_000_342] {
+        assert!(run_without_loops(seed) > 0, "seed={seed}");
+    }
 }
 
 #[test]
