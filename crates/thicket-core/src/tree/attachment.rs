@@ -2,7 +2,8 @@
 //!
 //! A node never grafts onto a server of its own subtree, and it leaves its parent if it finds itself in a child's
 //! subtree, so a loop is rare and short. A route to a root that the node has lost may be stale. It is used only if it
-//! is shorter than the lost one, or after the root has answered a `Verify` along it.
+//! is shorter than the lost one, or after the root has answered a `Verify` along it. An orphan that still has that
+//! root also needs a feasible parent; see `labels`.
 
 use smallvec::SmallVec;
 
@@ -223,19 +224,24 @@ impl Forest {
             let cost = self.estimate_parent(links, &loads, index, candidate.link).cost;
             (std::cmp::Reverse(compute_root_key(candidate.root, index)), cost.to_bits())
         });
+        let has_same_root = |candidate: &Candidate| tree.root.is_some_and(|root| root.server == candidate.root.server);
+        let is_infeasible =
+            |candidate: &Candidate| has_same_root(candidate) && !self.is_feasible(index, candidate.link);
         let is_trusted = |candidate: &Candidate| {
-            let is_shorter = is_orphan
-                && tree.root.is_some_and(|root| root.server == candidate.root.server)
-                && candidate.depth < tree.depth;
-            is_shorter
+            is_orphan && has_same_root(candidate) && candidate.depth < tree.depth
                 || !tree.attachment.lost_roots.contains(&candidate.root.server)
                 || tree.attachment.confirmations.iter().any(|(link, _)| *link == candidate.link)
         };
-        let trusted_index = candidates.iter().position(is_trusted);
+        let trusted_index = candidates.iter().position(|candidate| is_trusted(candidate) && !is_infeasible(candidate));
+        let preferred = &candidates[..trusted_index.unwrap_or(candidates.len())];
+        let infeasible = preferred.iter().filter(|candidate| is_infeasible(candidate));
+        for link in infeasible.map(|candidate| candidate.link).collect::<LinkList>() {
+            self.request_feasibility(links, index, link);
+        }
 
         let tree = &mut self.trees[index];
         let mut is_waiting = false;
-        for candidate in candidates.iter().take(trusted_index.unwrap_or(candidates.len())) {
+        for candidate in preferred {
             let verifications = &mut tree.attachment.verifications;
             let sent_at = verifications.iter().find(|(link, _)| *link == candidate.link).map(|(_, time)| *time);
             if sent_at.is_none() {

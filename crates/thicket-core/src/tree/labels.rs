@@ -1,4 +1,4 @@
-//! Orders the nodes of a tree, so that a voluntary move cannot form a loop.
+//! Orders the nodes of a tree, so that a change of parent under the same root cannot form a loop.
 //!
 //! Each node has a label, which only rises while it keeps its root and never exceeds the label that a parent has
 //! advertised. No descendant thus has a greater label, and a neighbour that has advertised one is a *feasible* parent,
@@ -72,7 +72,7 @@ impl Forest {
                 links.enqueue_record(link, Record::Tree(index, TreeRecord::Label(tree.label)));
             }
         }
-        // This also restores the order after a repair, which may choose a parent with a lower label.
+        // This also restores the order if the parent's label has fallen because it lost and regained the root.
         if let Some(parent) = tree.parent {
             self.request_label(links, index, parent, required_label);
         }
