@@ -179,3 +179,58 @@ One hour at 2.5 messages/s, commit 9f7f6b6. At 9723eae, 40 minutes gave a p99 of
 Seed 1 needs more than its busiest radio has, even in the annealed layout. On the others the tail comes from one to three gateways
 that stay overloaded, where relief needs several camps to move together, and from messages held behind a backlog after a move. Preambles
 are the largest remaining cost.
+
+## Moves without loops
+
+Moves onto half-duplex links skipped the `Verify`, because it raised the p99 two to four times
+([tree-balance.md](tree-balance.md#moves-without-loops)). A temporary counter, which followed the parents after each change, found 30 to 44
+loops in each `radio` run. Of the 218 on seeds 1 to 6, 114 formed in the first 300 s, 86 in the rest of the warm-up and 18 later, and 77 had three
+or more nodes. Two of 400 healthy fuzz seeds had one, long after the cold start. They are now `moves_onto_half_duplex_links_form_no_loop`.
+
+These rules were rejected by argument, and not built:
+
+| Rule | Why not |
+| --- | --- |
+| Feasibility by depth, otherwise `Verify` | After a verified move to a deeper parent, the subtree still advertises its old depths, and a new ancestor can move below it at once. Verifying only the deeper moves had also been measured as too slow |
+| A node without children moves at once | Three such nodes can choose each other in a cycle, and a `Graft` can be in flight |
+| Graft at once, and switch requests after the `Confirm` | The tentative loop already corrupts the interests, which decide whom a node asks |
+| Sequence numbers from the root, as in Babel | Each move to a deeper parent still needs a round trip to the root |
+
+The kept rule gives each node a label that only rises and never exceeds its parent's; `docs/protocol.md` specifies it. A request climbs only to
+the first ancestor with a sufficient label, and the answer stays true. So a node keeps no plan, asks up to 30 s before its hold ends, and decides with
+current estimates. A `Confirm` had to be used at once, and a move in one tree cancelled the plans in the others. We did not measure which of
+these differences matters most. A `radio` run has about 3,400 requests to a candidate and 2,000 to a parent, for 1,800 moves.
+
+| `radio`, seeds 1 to 6 | p99 | Geometric mean | Refused | Loops |
+| --- | --- | --- | --- | --- |
+| Unchecked (e7b7c5c) | 887 / 300 / 358 / 284 / 1,622 / 716 | 562 | 50 | 218 |
+| Labels (kept) | 1,118 / 266 / 642 / 270 / 1,519 / 411 | 564 | 30 | 0 |
+| Labels, asking in only the most useful tree at a time | 1,036 / 263 / 527 / 298 / 1,847 / 592 | 600 | 36 | 0 |
+
+The last row sends 62% fewer requests and gains nothing by that. The constants of the labels are first guesses.
+
+The first version (40ccf3a) let an orphan ignore labels. Its repair then crossed the move of a neighbour that had chosen it, so the
+kept version compares labels in a repair too. We expected slower repairs, and could not see any. The `radio` rows above are of the first version.
+Each cell is the worst window of bystanders, and then the loops.
+
+| Rule | `relay-death`, seeds 1, 2, 4, 5, 6 | `chaos`, seeds 1 to 3 |
+| --- | --- | --- |
+| `Verify` | 151 / 191 / 125 / 135 / 234; 0 | 357 / 171 / 334; 2 |
+| Labels for moves | 137 / 170 / 266 / 136 / 122; 13 | 367 / 198 / 217; 8 |
+| Labels for moves and repairs (kept) | 164 / 158 / 284 / 140 / 118; 2 | 311 / 140 / 233; 5 |
+
+`relay-death` kills whichever relay is busiest, so the rows do not have the same faults. On seed 5 a relay that used to die for 360 s now dies
+for good, its region then queues on a 100 bps link, and the p99 of all deliveries is 10,640 s instead of 202 s. We did not trace the rise on seed 4.
+
+By the argument, a remaining loop needs a node that changed or dropped its root; the seven above were not traced. Of the first 1,800 healthy fuzz seeds from
+2000000, nine have loops, all of two nodes and none closed by a voluntary move. Six of the nine had loops before too.
+
+| Reporting seeds 12 to 14 | e7b7c5c | e803d26 |
+| --- | --- | --- |
+| `radio`, p99 | 927 / 597 / 266 | 325 / 690 / 270 |
+| `radio`, refused | 0 / 4 / 0 | 0 / 4 / 0 |
+| `relay-death`, worst window of bystanders | 119 / 164 / 185 | 130 / 145 / 149 |
+| `chaos`, p99 of bystanders | 178 / 86 / 127 | 153 / 79 / 115 |
+| `peak`, p99 | 40.2 / 42.4 / 40.7 | 40.3 / 43.1 / 40.5 |
+
+With the first version, the p99 of `peak9` on seeds 4 and 5 fell from 75 and 329 s to 63 and 95 s.

@@ -158,8 +158,8 @@ On `radio` the round trip is far more expensive, which we noticed only in the fi
 | Verified only if the candidate is deeper | | 2,088 / 1,694 / 1,768; 409 / 302 / 9 |
 | At once (kept) | 1,127 / 252 / 343; 30 / 0 / 2 | 927 / 597 / 266; 0 / 4 / 0 |
 
-Radios can therefore still form loops. The fifth row was rejected on the reporting seeds. A rule that needs no round trip, such as a
-feasibility condition on depth with sequence numbers from the root, was not tried.
+Radios could therefore still form loops. The fifth row was rejected on the reporting seeds. Labels have since replaced the `Verify` for moves
+on all links; see [radio.md](radio.md#moves-without-loops).
 
 ## Which tree an origin uses
 
