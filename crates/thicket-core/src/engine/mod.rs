@@ -79,8 +79,10 @@ impl Engine {
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
         links.select_peers(now, false, &mut rng);
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
+        let mut replicator = Replicator::new(config.links.len());
+        replicator.load_final_arrivals(&logs, store)?;
         Ok(Self {
-            replicator: Replicator::new(config.links.len()),
+            replicator,
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::default(),
             catch_up: CatchUp::default(),

@@ -14,7 +14,7 @@ use crate::storage::{StorageError, Store};
 use crate::time::Instant;
 
 /// The version of the keys and values in this file.
-const STATE_VERSION: u32 = 1;
+const STATE_VERSION: u32 = 2;
 
 /// Keys and values are encoded with postcard, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -24,6 +24,31 @@ enum StateKey {
     Log(LogId),
     RetiredServers,
     HasDirectoryRecords,
+    Arrivals(ArrivalsKey),
+}
+
+/// Identifies a list of the last messages that arrived on a link; see `replication::detours`.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct ArrivalsKey {
+    pub link_index: usize,
+    /// Set for the list of the ended sessions, which is longer than that of the current one and rarely changes.
+    pub is_final: bool,
+}
+
+type Arrivals = Vec<(LogId, u32)>;
+
+pub fn save_arrivals(store: &mut Store, key: ArrivalsKey, arrivals: &Arrivals) {
+    put_value(store, &StateKey::Arrivals(key), arrivals);
+}
+
+pub fn load_arrivals(store: &mut Store) -> Result<Vec<(ArrivalsKey, Arrivals)>, StorageError> {
+    let mut lists = Vec::new();
+    for (key, value) in store.storage.load_state()? {
+        if let StateKey::Arrivals(key) = postcard::from_bytes(&key).map_err(describe_error)? {
+            lists.push((key, postcard::from_bytes(&value).map_err(describe_error)?));
+        }
+    }
+    Ok(lists)
 }
 
 fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
@@ -93,6 +118,7 @@ impl Logs {
                     logs.retirement.servers = postcard::from_bytes(&value).map_err(describe_error)?
                 }
                 StateKey::HasDirectoryRecords => logs.has_directory_records = true,
+                StateKey::Arrivals(_) => {}
                 StateKey::Log(id) => logs.restore_log(id, decode_log_state(id, &value)?),
             }
         }

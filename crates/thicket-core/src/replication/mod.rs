@@ -196,6 +196,7 @@ impl Replicator {
             self.update_requests(context, log);
             self.schedule_due_silence(context, log);
         }
+        self.save_changed_arrivals(context);
     }
 
     /// Starts to forget which messages each peer holds, which bounds the memory of a long session. A request that was

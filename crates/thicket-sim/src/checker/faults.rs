@@ -70,13 +70,6 @@ impl<'a> FaultTimeline<'a> {
         })
     }
 
-    /// Returns whether `node` loses its memory, but not its disk, at any time in `period_s`.
-    pub(super) fn has_restart_during(&self, node: usize, period_s: &Range<f64>) -> bool {
-        self.faults_by_node[node].iter().any(|(fault, kind)| {
-            matches!(kind, NodeFault::Kill | NodeFault::DiskFull) && is_active_during(fault, period_s)
-        })
-    }
-
     /// Returns whether a disk loss up to `time_s` destroyed the origin's own copy of `send`.
     pub(super) fn is_erased_at_origin(&self, send: &SentMessage, time_s: f64) -> bool {
         self.faults_by_node[send.content.origin].iter().any(|(fault, kind)| {

@@ -213,9 +213,7 @@ impl FrameChecker {
             let peer = links[other].get_peer(node);
             (holders.contains(peer) || origin == Some(peer)) && !context.faults.has_fault_during(other, peer, &period_s)
         };
-        // A peer that restarts forgets which messages were in flight.
-        context.faults.has_restart_during(links[link].get_peer(node), &period_s)
-            || unused_links.is_empty()
+        unused_links.is_empty()
             || period_s.end - period_s.start >= DETOUR_TIMEOUT_S && !unused_links.iter().any(reaches_holder)
     }
 

@@ -142,6 +142,16 @@ fn wiped_relay_without_other_parent_fetches_message_in_flight_from_child() {
 }
 
 #[test]
+fn message_in_flight_at_disk_loss_is_withheld_after_its_receiver_restarts() {
+    let mut scenario = build_wiped_relay_without_other_parent();
+    let wipe_s = scenario.faults[0].at_s;
+    for delay_s in [7.0, 30.0] {
+        scenario.add_node_fault(wipe_s + delay_s, Some(5.0), 2, NodeFault::Kill);
+    }
+    assert_relay_fetches_message_from_child(&scenario);
+}
+
+#[test]
 fn wiped_origin_changes_parent_if_no_other_neighbor_holds_message_in_flight() {
     let mut scenario = build_network(1200, [(0, 2), (0, 1), (1, 2), (2, 3), (2, 4), (2, 5)]);
     scenario.links[1].bps = 300;
