@@ -124,16 +124,18 @@ were never asked for a `Fetch`.
 |---|---|
 | A longer timeout | Not built: a node cannot move below its own child, and the subtree stays on the slow link for longer |
 | The upstream neighbour offers its last messages in each new session | Not built: it costs bytes at every restart |
-| The supplier sends `Withheld`, and the requester seeks the message on all its links | Built. `Avoid` follows only after 60 s without a `Fetch`, and `Resume` after 300 s, or at once if every link withholds |
+| The supplier sends `Withheld`, and the requester seeks the message on all its links | Built. `Avoid` follows only after 60 s without a `Fetch`, and `Resume` after a timeout, at first 300 s, or at once if every link withholds |
 
 The test `detour_is_renewed_when_withdrawn_request_is_renewed` required the parent changes that no longer occur. Its replacement has the same
 scenario, and requires that the message arrives over the slow link and never over the used one. The old protocol fails it.
 
 On seeds 1 and 3 the receiver was killed while the sender was down, which erases its last arrivals. That is inferred from the fault schedules.
 `Withheld` does not address that: seed 1 passes
-by chance, and seed 3 keeps its three. A build that saves each link's last arrivals with their messages has none on seed 3.
-It has one on seed 2, where a wiped origin's own message returned after 509 s. Our checker permits that one, so probably no other neighbour
-held the message and the parent change did not supply it in time. It is not traced, and nothing suggests that saving caused it.
+by chance, and seed 3 keeps its three. Each link's last arrivals are now saved with their messages, which removed those three.
+
+Seed 2 then had one: a wiped origin's own message returned after 509 s. None of its five other neighbours held the message. With a timeout of
+1,000 s, the same run brought it to one of them after 529 s and to the origin after 621 s. The timeout is therefore 900 s. A node without any detour now
+waits that long. The longer wait alone made an origin declare such a message lost, so the search for a gap starts again while one is withheld.
 
 Simulator, one run a seed, p99 of all deliveries in seconds:
 
@@ -145,8 +147,8 @@ Simulator, one run a seed, p99 of all deliveries in seconds:
 The nine runs refused 583 sends before and 695 after, with changes in both directions.
 
 Our checker now counts the arrival. It cannot forbid every return, since a node with one link must get its history back over it. It permits one
-if the node had sent the message on all its links; or after 300 s, if no other neighbour that held it was free of faults; or if the receiver
-has restarted. Its first version took a wiped origin for a holder, which fuzz seed 304530 showed.
+if the node had sent the message on all its links; or after 900 s, if no other neighbour that held it was free of faults.
+Its first version took a wiped origin for a holder, which fuzz seed 304530 showed.
 
 ## A root's only copy
 

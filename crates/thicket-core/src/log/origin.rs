@@ -96,12 +96,12 @@ impl Logs {
     }
 
     /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
-    /// The search counts as running only while `is_connected`.
-    pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_connected: bool) -> Option<Arc<Message>> {
+    /// The search counts as running only while `is_searching`.
+    pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_searching: bool) -> Option<Arc<Message>> {
         let mut entries = self.list_undeclared_logs(self.current, true);
         if entries.is_empty() {
             let (gaps, missing_count) = self.find_own_gaps(store);
-            if missing_count != self.recovery_progress.0 || !is_connected {
+            if missing_count != self.recovery_progress.0 || !is_searching {
                 self.recovery_progress = (missing_count, now);
             }
             if gaps.is_empty() || now.get_seconds_since(self.recovery_progress.1) < GAP_TIMEOUT_S {

@@ -24,7 +24,7 @@ use crate::wire::control::LogRecord;
 /// A detour that has stalled for this long changes the tree, which can move a large subtree onto a slow link.
 const AVOIDANCE_DELAY_S: f64 = 60.0;
 /// A detour that has stalled for this long is abandoned.
-const DETOUR_TIMEOUT_S: f64 = 300.0;
+const DETOUR_TIMEOUT_S: f64 = 900.0;
 /// The limit on the arrivals that are remembered from the ended sessions of a link, and so on those withheld from it.
 const MAX_FINAL_ARRIVALS: usize = 256;
 
@@ -202,7 +202,7 @@ impl Replicator {
     }
 
     /// Returns the messages of `log` that a peer would send if it did not withhold them.
-    pub(super) fn find_blocked(&self, log: LogIndex) -> RangeSet {
+    pub fn find_blocked(&self, log: LogIndex) -> RangeSet {
         self.detours
             .find_active(log, |sequence, detour| self.list_blocking_links(log, sequence, detour).next().is_some())
     }

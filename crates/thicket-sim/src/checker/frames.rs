@@ -14,7 +14,7 @@ use crate::link_model::OfferMeters;
 use crate::scenario::{FaultKind, NodeFault, convert_seconds_to_us, convert_us_to_seconds};
 
 /// A node that has lost its disk must try other links for this long before a message returns over a used one.
-const DETOUR_TIMEOUT_S: f64 = 300.0;
+const DETOUR_TIMEOUT_S: f64 = 900.0;
 
 #[derive(Default)]
 struct MessageTrace {

@@ -179,9 +179,9 @@ fn message_in_flight_at_disk_loss_may_return_once_and_only_without_alternative()
         let run = run.add_crossing(60, ORIGIN, 0).add_delivery(60, ORIGIN, 0);
         run.add_crossing(return_s, ORIGIN, 1).add_delivery(return_s, ORIGIN, 1)
     };
-    build_run(400).assert_violations(&[]);
-    build_run(400).add_crossing(500, ORIGIN, 1).assert_violations(&[RedundancyExceeded]);
-    let mut early_run = build_run(70);
+    build_run(1000).assert_violations(&[]);
+    build_run(1000).add_crossing(1100, ORIGIN, 1).assert_violations(&[RedundancyExceeded]);
+    let mut early_run = build_run(900);
     early_run.assert_violations(&[RedundancyExceeded]);
     early_run.scenario.links.truncate(2);
     early_run.assert_violations(&[]);

@@ -182,6 +182,35 @@ fn message_stays_withheld_while_its_detour_outlasts_timeout() {
     assert_convergence(simulator);
 }
 
+/// Wipes node 0 while its long message to node 2 is in flight, and runs until every detour has ended.
+fn run_origin_wipe_during_long_message(scenario: &mut Scenario) -> Simulator<'_> {
+    let body = "x".repeat(5000);
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, &body);
+    let wipe_s = run_scenario(scenario).1.find_shown_time_s(2, &body).unwrap() - 0.5;
+    scenario.add_node_fault(wipe_s, Some(10.0), 0, NodeFault::Wipe);
+    let mut simulator = start_simulator(scenario);
+    run_until_second(&mut simulator, wipe_s + 3600.0);
+    simulator
+}
+
+#[test]
+fn detour_waits_for_message_to_reach_other_neighbor_over_slow_link() {
+    let mut scenario = build_network(1200, [(0, 2), (0, 1), (1, 2), (2, 3), (2, 4), (2, 5)]);
+    scenario.links[1..3].iter_mut().for_each(|link| link.bps = 100);
+    let simulator = run_origin_wipe_during_long_message(&mut scenario);
+    assert_eq!([1, 2].map(|peer| get_link_status(&simulator, peer, 0).counters.sent_messages), [1, 0]);
+    assert_convergence(simulator);
+}
+
+#[test]
+fn withheld_message_is_not_declared_lost() {
+    let mut scenario = build_network(1200, [(0, 2), (0, 1), (2, 3), (2, 4), (2, 5)]);
+    scenario.links[0].bps = 100;
+    let simulator = run_origin_wipe_during_long_message(&mut scenario);
+    assert_eq!(list_gaps(&simulator, 0), []);
+    assert_convergence(simulator);
+}
+
 /// Wipes `node` 900 s after the start of the load.
 fn assert_catching_up_until_history_is_back(mut scenario: Scenario, node: usize, deadline_s: f64, gap_count: usize) {
     scenario.add_node_fault(START_S + 900.0, Some(10.0), node, NodeFault::Wipe);
