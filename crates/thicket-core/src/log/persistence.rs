@@ -27,7 +27,7 @@ enum StateKey {
     Arrivals(ArrivalsKey),
 }
 
-/// Identifies a list of the last messages that arrived on a link; see `replication::detours`.
+/// Identifies a list of the last messages that arrived on a link; see `replication::arrivals`.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct ArrivalsKey {
     pub link_index: usize,
@@ -35,7 +35,8 @@ pub struct ArrivalsKey {
     pub is_final: bool,
 }
 
-type Arrivals = Vec<(LogId, u32)>;
+/// Each message's log and sequence number, and the number of sessions in which it was withheld.
+type Arrivals = Vec<(LogId, u32, u8)>;
 
 pub fn save_arrivals(store: &mut Store, key: ArrivalsKey, arrivals: &Arrivals) {
     put_value(store, &StateKey::Arrivals(key), arrivals);

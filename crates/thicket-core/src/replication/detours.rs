@@ -3,20 +3,16 @@
 //! A lost disk restarts the count of a link's crossings, so such a message has used its crossing by arriving after the
 //! loss. Its receiver answers a request for it with `Withheld`. The requester then seeks it on all its links, and later
 //! also avoids the link in the message's tree. If both fail, it sends `Resume`, since it must get its history back.
-//!
-//! The last arrivals of each link are saved with their messages, since the receiver may restart before the request.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replicator;
+use super::arrivals::MAX_FINAL_ARRIVALS;
 use super::send_queues::{LaneKey, ScanKind};
 use crate::context::Context;
-use crate::log::{ArrivalsKey, LogIndex, Logs, load_arrivals, save_arrivals};
+use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::{OPEN_END, RangeSet};
-use crate::storage::{StorageError, Store};
 use crate::time::Instant;
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::LogRecord;
@@ -25,28 +21,8 @@ use crate::wire::control::LogRecord;
 const AVOIDANCE_DELAY_S: f64 = 60.0;
 /// A detour that has stalled for this long is abandoned.
 const DETOUR_TIMEOUT_S: f64 = 900.0;
-/// The limit on the arrivals that are remembered from the ended sessions of a link, and so on those withheld from it.
-const MAX_FINAL_ARRIVALS: usize = 256;
-
-struct Arrival {
-    time: Instant,
-    log: LogIndex,
-    sequence: u32,
-}
-
-#[derive(Default)]
-pub struct RecentArrivals(VecDeque<Arrival>);
-
-impl RecentArrivals {
-    pub fn record_arrival(&mut self, time: Instant, log: LogIndex, sequence: u32) {
-        self.0.push_back(Arrival { time, log, sequence });
-    }
-
-    /// Forgets the messages that arrived before the peer sent the frame that arrives `now`.
-    pub fn record_frame(&mut self, now: Instant, max_flight_s: f64) {
-        while self.0.pop_front_if(|arrival| now.get_seconds_since(arrival.time) > max_flight_s).is_some() {}
-    }
-}
+/// The timeout starts again in each session, so short sessions would otherwise withhold a message for ever.
+const MAX_WITHHOLDING_SESSIONS: u8 = 3;
 
 /// This node's attempt to get one message over a link that does not withhold it.
 struct Detour {
@@ -58,38 +34,15 @@ struct Detour {
 
 #[derive(Default)]
 pub struct Detours {
-    /// The messages that may have been in flight when the peer stopped, by log and sequence number.
-    final_arrivals: FxHashMap<LinkId, Vec<(LogIndex, u32)>>,
-    /// The messages that this node withholds until a `Resume`.
+    /// The messages that this node withholds until a `Resume` or the end of the session.
     withheld: BTreeSet<(LinkId, LogIndex, u32)>,
     /// The messages that peers withhold from this node.
     active: BTreeMap<(LogIndex, u32), Detour>,
-    unsaved: Vec<ArrivalsKey>,
 }
 
 impl Detours {
-    pub fn mark_unsaved(&mut self, link: LinkId, is_final: bool) {
-        let key = ArrivalsKey { link_index: link.0, is_final };
-        if !self.unsaved.contains(&key) {
-            self.unsaved.push(key);
-        }
-    }
-
-    fn add_final_arrivals(&mut self, link: LinkId, added: &[(LogIndex, u32)]) {
-        let arrivals = self.final_arrivals.entry(link).or_default();
-        arrivals.retain(|arrival| !added.contains(arrival));
-        arrivals.extend(added);
-        arrivals.drain(..arrivals.len().saturating_sub(MAX_FINAL_ARRIVALS));
-        if !added.is_empty() {
-            self.mark_unsaved(link, true);
-        }
-    }
-
-    pub fn end_session(&mut self, link: LinkId, recent: RecentArrivals) {
-        let withheld = self.withheld.extract_if(.., |&(other, ..)| other == link);
-        let mut arrivals: Vec<_> = withheld.map(|(_, log, sequence)| (log, sequence)).collect();
-        arrivals.extend(recent.0.iter().map(|arrival| (arrival.log, arrival.sequence)));
-        self.add_final_arrivals(link, &arrivals);
+    pub fn end_session(&mut self, link: LinkId) {
+        self.withheld.retain(|&(other, ..)| other != link);
         self.active.retain(|_, detour| {
             detour.withholding_links.remove(&link);
             !detour.withholding_links.is_empty()
@@ -111,41 +64,6 @@ impl Detours {
 }
 
 impl Replicator {
-    /// Loads the last arrivals of the sessions of earlier runs.
-    pub fn load_final_arrivals(&mut self, logs: &Logs, store: &mut Store) -> Result<(), StorageError> {
-        let mut lists = load_arrivals(store)?;
-        lists.retain(|(key, _)| key.link_index < self.peers.0.len());
-        lists.sort_by_key(|(key, _)| !key.is_final);
-        for (key, stored) in lists {
-            let arrivals = stored.into_iter().filter_map(|(id, sequence)| {
-                let log = *logs.list_origin_logs(id.origin).iter().find(|&&log| logs[log].id == id)?;
-                (sequence < logs[log].state.known_end).then_some((log, sequence))
-            });
-            self.detours.add_final_arrivals(LinkId(key.link_index), &arrivals.collect::<Vec<_>>());
-        }
-        Ok(())
-    }
-
-    pub(super) fn save_changed_arrivals(&mut self, context: &mut Context) {
-        let Detours { final_arrivals, withheld, unsaved, .. } = &mut self.detours;
-        for key in unsaved.drain(..) {
-            let (link, mut arrivals) = (LinkId(key.link_index), Vec::new());
-            let mut add_arrival = |log: LogIndex, sequence| arrivals.push((context.logs[log].id, sequence));
-            if key.is_final {
-                final_arrivals.get(&link).into_iter().flatten().for_each(|&(log, sequence)| add_arrival(log, sequence));
-                withheld
-                    .iter()
-                    .filter(|entry| entry.0 == link)
-                    .for_each(|&(_, log, sequence)| add_arrival(log, sequence));
-            } else if let Some(peer) = &self.peers.0[link.0] {
-                let recent = &peer.recent_arrivals.0;
-                let start = recent.len().saturating_sub(MAX_FINAL_ARRIVALS);
-                recent.range(start..).for_each(|arrival| add_arrival(arrival.log, arrival.sequence));
-            }
-            save_arrivals(context.store, key, &arrivals);
-        }
-    }
-
     /// Withholds those of `missing` that were among the last to arrive from the peer, which has thus lost its disk.
     pub(super) fn withhold_final_arrivals(
         &mut self,
@@ -155,27 +73,35 @@ impl Replicator {
         missing: &RangeSet,
     ) {
         // With a higher redundancy, a second crossing is permitted.
-        let Some(arrivals) =
-            self.detours.final_arrivals.get_mut(&link).filter(|_| context.config.federation.redundancy == 1)
-        else {
+        if context.config.federation.redundancy > 1 {
             return;
-        };
-        let requested: Vec<_> =
-            arrivals.extract_if(.., |(other, sequence)| *other == log && missing.contains(*sequence)).collect();
-        for (_, sequence) in requested {
-            let channel = self.channels.find_or_add(context, link, log);
-            if channel.is_unsent(sequence) {
+        }
+        let mut sequences = Vec::new();
+        for arrival in self.final_arrivals.list_arrivals_mut(link) {
+            let sequence = arrival.sequence;
+            if arrival.log == log
+                && missing.contains(sequence)
+                && arrival.withheld_count < MAX_WITHHOLDING_SESSIONS
+                && let channel = self.channels.find_or_add(context, link, log)
+                && channel.is_unsent(sequence)
+            {
                 channel.in_flight.insert(sequence..sequence + 1);
-                self.detours.withheld.insert((link, log, sequence));
-                let name = self.name_log(context, link, log);
-                context.send_record(link, LogRecord::Withheld { log: name, sequence });
+                if self.detours.withheld.insert((link, log, sequence)) {
+                    arrival.withheld_count += 1;
+                    sequences.push(sequence);
+                }
             }
+        }
+        for sequence in sequences {
+            self.final_arrivals.mark_unsaved(link, true);
+            let name = self.name_log(context, link, log);
+            context.send_record(link, LogRecord::Withheld { log: name, sequence });
         }
     }
 
     pub(super) fn handle_resume(&mut self, context: &Context, link: LinkId, log: LogIndex, sequence: u32) {
         if self.detours.withheld.remove(&(link, log, sequence)) {
-            self.detours.mark_unsaved(link, true);
+            self.final_arrivals.remove_arrival(link, log, sequence);
             let (channel, lane) = (self.channels.find_or_add(context, link, log), LaneKey { log, replica: 0 });
             channel.in_flight.remove(sequence..sequence + 1);
             self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, ScanKind::Repair);

@@ -6,6 +6,7 @@
 //! catch-up after a cut are all this one mechanism, and it is safe whatever shape the trees have.
 
 mod added_rooms;
+mod arrivals;
 mod channel;
 mod compression;
 mod detours;
@@ -68,7 +69,7 @@ struct Peer {
     compressor: Compressor,
     decompressor: Decompressor,
     scopes: scopes::SessionScopes,
-    recent_arrivals: detours::RecentArrivals,
+    recent_arrivals: arrivals::RecentArrivals,
     /// The unsent messages that this node has listed in an `Offer`, by log and sequence number.
     offered: BTreeSet<(LogIndex, u32)>,
     queues: SendQueues,
@@ -122,6 +123,7 @@ pub struct Replicator {
     offer_links: BTreeMap<(LogIndex, u32), LinkId>,
     searches: BTreeMap<LogIndex, recovery::LogSearch>,
     detours: detours::Detours,
+    final_arrivals: arrivals::FinalArrivals,
     all_rooms: Arc<RoomSet>,
     /// The wall clock when the last frame was built.
     minute: u32,
@@ -140,6 +142,7 @@ impl Replicator {
             offer_links: BTreeMap::new(),
             searches: BTreeMap::new(),
             detours: detours::Detours::default(),
+            final_arrivals: arrivals::FinalArrivals::default(),
             all_rooms: Arc::new(RoomSet::new_universal()),
             minute: 0,
             duplicate_count: 0,
@@ -158,7 +161,8 @@ impl Replicator {
     /// Forgets everything about the session on `link`, because the peer may come back with another disk.
     pub fn end_session(&mut self, logs: &mut Logs, link: LinkId) {
         let Some(peer) = self.peers.0[link.0].take() else { return };
-        self.detours.end_session(link, peer.recent_arrivals);
+        self.detours.end_session(link);
+        self.final_arrivals.add_arrivals(link, &peer.recent_arrivals.list_arrivals());
         for (log, channels) in self.channels.0.iter_mut().enumerate() {
             channels.extract_if(.., |channel| channel.link == link).for_each(|_| logs.mark_changed(log));
         }

@@ -108,7 +108,7 @@ impl Replicator {
             channel.peer_holds.insert(message.id.sequence..message.id.sequence + 1);
         }
         self.peers.get_mut(link).recent_arrivals.record_arrival(context.now, log, message.id.sequence);
-        self.detours.mark_unsaved(link, false);
+        self.final_arrivals.mark_unsaved(link, false);
         let is_new = context.logs.store_message(context.store, log, message);
         self.duplicate_count += u64::from(!is_new);
         is_new

@@ -56,18 +56,19 @@ impl<'a> FaultTimeline<'a> {
         self.faults_by_node[node].iter().filter(move |(fault, _)| is_near(fault)).map(|&(_, kind)| kind)
     }
 
-    /// Returns whether a fault of `link`, or of its end `node`, is active at any time in `period_s`.
-    pub(super) fn has_fault_during(&self, link: usize, node: usize, period_s: &Range<f64>) -> bool {
+    /// Counts the faults of `link`, or of a node in `ends`, that are active at any time in `period_s`.
+    pub(super) fn count_faults_during(&self, link: usize, ends: &[usize], period_s: &Range<f64>) -> usize {
         let [a, b] = self.scenario.links[link].get_ends();
-        self.scenario.faults.iter().zip(&self.targets).any(|(fault, &target)| {
+        let faults = self.scenario.faults.iter().zip(&self.targets).filter(|(fault, target)| {
             let is_affected = match fault.kind {
                 FaultKind::CutLink { link: other, .. } | FaultKind::DegradeLink { link: other, .. } => other == link,
                 FaultKind::Partition { ref nodes } => nodes.contains(&a) != nodes.contains(&b),
                 FaultKind::Node { fault: NodeFault::ClockJump { .. }, .. } => false,
-                FaultKind::Node { .. } => target == Some(node),
+                FaultKind::Node { .. } => target.is_some_and(|node| ends.contains(&node)),
             };
-            is_affected && is_active_during(fault, period_s)
-        })
+            is_affected && fault.at_s < period_s.end && period_s.start < fault.get_end_s()
+        });
+        faults.count()
     }
 
     /// Returns whether a disk loss up to `time_s` destroyed the origin's own copy of `send`.
@@ -134,10 +135,6 @@ impl<'a> FaultTimeline<'a> {
         }
         network
     }
-}
-
-fn is_active_during(fault: &Fault, period_s: &Range<f64>) -> bool {
-    fault.at_s < period_s.end && period_s.start < fault.get_end_s()
 }
 
 fn find_congested_nodes(network: &Network, demand: &Demand) -> Vec<bool> {

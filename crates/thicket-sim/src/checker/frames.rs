@@ -15,6 +15,8 @@ use crate::scenario::{FaultKind, NodeFault, convert_seconds_to_us, convert_us_to
 
 /// A node that has lost its disk must try other links for this long before a message returns over a used one.
 const DETOUR_TIMEOUT_S: f64 = 900.0;
+/// The message may return sooner once this many faults have interrupted the used link.
+const MAX_DETOUR_INTERRUPTIONS: usize = 3;
 
 #[derive(Default)]
 struct MessageTrace {
@@ -211,9 +213,13 @@ impl FrameChecker {
         let unused_links: Vec<_> = node_links.filter(is_unused).collect();
         let reaches_holder = |&other: &usize| {
             let peer = links[other].get_peer(node);
-            (holders.contains(peer) || origin == Some(peer)) && !context.faults.has_fault_during(other, peer, &period_s)
+            (holders.contains(peer) || origin == Some(peer))
+                && context.faults.count_faults_during(other, &[peer], &period_s) == 0
         };
+        // The disk loss itself is one of these faults.
+        let fault_count = context.faults.count_faults_during(link, &links[link].get_ends(), &period_s);
         unused_links.is_empty()
+            || fault_count > MAX_DETOUR_INTERRUPTIONS
             || period_s.end - period_s.start >= DETOUR_TIMEOUT_S && !unused_links.iter().any(reaches_holder)
     }
 

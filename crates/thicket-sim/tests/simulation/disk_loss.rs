@@ -211,6 +211,24 @@ fn withheld_message_is_not_declared_lost() {
     assert_convergence(simulator);
 }
 
+#[test]
+fn withheld_message_returns_although_each_session_is_shorter_than_timeout() {
+    for restarting_node in [0, 2] {
+        let mut scenario = build_network(1200, [(0, 2), (0, 1), (1, 2), (2, 3), (2, 4), (2, 5)]);
+        scenario.add_cut(START_S - 100.0, 7200.0, 1);
+        scenario.add_message(START_S, 0, "in flight");
+        scenario.add_node_fault(START_S + 1.0, Some(10.0), 0, NodeFault::Wipe);
+        for index in 1..20 {
+            scenario.add_node_fault(START_S + 280.0 * f64::from(index), Some(5.0), restarting_node, NodeFault::Kill);
+        }
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S + 12.0);
+        let events = EventLog::attach_to(&mut simulator);
+        assert_convergence(simulator);
+        assert_at_most(events.find_shown_time_s(0, "in flight"), START_S + 1200.0);
+    }
+}
+
 /// Wipes `node` 900 s after the start of the load.
 fn assert_catching_up_until_history_is_back(mut scenario: Scenario, node: usize, deadline_s: f64, gap_count: usize) {
     scenario.add_node_fault(START_S + 900.0, Some(10.0), node, NodeFault::Wipe);

@@ -1,0 +1,124 @@
+//! The last messages that arrived on each link, which may have been in flight when the peer stopped; see `detours`.
+//!
+//! They are saved with their messages, since this node may restart before the peer returns.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use super::Replicator;
+use crate::context::Context;
+use crate::log::{ArrivalsKey, LogIndex, Logs, load_arrivals, save_arrivals};
+use crate::message::LinkId;
+use crate::storage::{StorageError, Store};
+use crate::time::Instant;
+
+/// The limit on the arrivals that are remembered from the ended sessions of a link, and so on those withheld from it.
+pub const MAX_FINAL_ARRIVALS: usize = 256;
+
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub log: LogIndex,
+    pub sequence: u32,
+    /// The number of sessions in which the message was withheld.
+    pub withheld_count: u8,
+}
+
+impl Arrival {
+    fn is_message(&self, log: LogIndex, sequence: u32) -> bool {
+        (self.log, self.sequence) == (log, sequence)
+    }
+}
+
+/// The last arrivals of one session.
+#[derive(Default)]
+pub struct RecentArrivals(VecDeque<(Instant, Arrival)>);
+
+impl RecentArrivals {
+    pub fn record_arrival(&mut self, time: Instant, log: LogIndex, sequence: u32) {
+        if self.0.len() == MAX_FINAL_ARRIVALS {
+            self.0.pop_front();
+        }
+        self.0.push_back((time, Arrival { log, sequence, withheld_count: 0 }));
+    }
+
+    /// Forgets the messages that arrived before the peer sent the frame that arrives `now`.
+    pub fn record_frame(&mut self, now: Instant, max_flight_s: f64) {
+        while self.0.pop_front_if(|(time, _)| now.get_seconds_since(*time) > max_flight_s).is_some() {}
+    }
+
+    pub fn list_arrivals(&self) -> Vec<Arrival> {
+        self.0.iter().map(|&(_, arrival)| arrival).collect()
+    }
+}
+
+/// The last arrivals of the ended sessions.
+#[derive(Default)]
+pub struct FinalArrivals {
+    by_link: FxHashMap<LinkId, Vec<Arrival>>,
+    /// The changed lists, including those of [`RecentArrivals`].
+    unsaved: Vec<ArrivalsKey>,
+}
+
+impl FinalArrivals {
+    pub fn mark_unsaved(&mut self, link: LinkId, is_final: bool) {
+        let key = ArrivalsKey { link_index: link.0, is_final };
+        if !self.unsaved.contains(&key) {
+            self.unsaved.push(key);
+        }
+    }
+
+    pub fn add_arrivals(&mut self, link: LinkId, added: &[Arrival]) {
+        if added.is_empty() {
+            return;
+        }
+        let arrivals = self.by_link.entry(link).or_default();
+        arrivals.retain(|arrival| !added.iter().any(|other| other.is_message(arrival.log, arrival.sequence)));
+        arrivals.extend(added);
+        arrivals.drain(..arrivals.len().saturating_sub(MAX_FINAL_ARRIVALS));
+        self.mark_unsaved(link, true);
+        self.mark_unsaved(link, false);
+    }
+
+    /// Call [`Self::mark_unsaved`] after changing an element.
+    pub fn list_arrivals_mut(&mut self, link: LinkId) -> &mut [Arrival] {
+        self.by_link.get_mut(&link).map(Vec::as_mut_slice).unwrap_or_default()
+    }
+
+    pub fn remove_arrival(&mut self, link: LinkId, log: LogIndex, sequence: u32) {
+        self.by_link.entry(link).or_default().retain(|arrival| !arrival.is_message(log, sequence));
+        self.mark_unsaved(link, true);
+    }
+}
+
+impl Replicator {
+    /// Loads the last arrivals of the sessions of earlier runs.
+    pub fn load_final_arrivals(&mut self, logs: &Logs, store: &mut Store) -> Result<(), StorageError> {
+        let mut lists = load_arrivals(store)?;
+        // If the links were renumbered, a message can at worst be withheld on the wrong one until the detour's timeout.
+        lists.retain(|(key, _)| key.link_index < self.peers.0.len());
+        lists.sort_by_key(|(key, _)| !key.is_final);
+        for (key, stored) in lists {
+            let arrivals = stored.into_iter().filter_map(|(id, sequence, withheld_count)| {
+                let log = *logs.list_origin_logs(id.origin).iter().find(|&&log| logs[log].id == id)?;
+                (sequence < logs[log].state.known_end).then_some(Arrival { log, sequence, withheld_count })
+            });
+            self.final_arrivals.add_arrivals(LinkId(key.link_index), &arrivals.collect::<Vec<_>>());
+        }
+        Ok(())
+    }
+
+    pub(super) fn save_changed_arrivals(&mut self, context: &mut Context) {
+        for key in self.final_arrivals.unsaved.drain(..) {
+            let arrivals = if key.is_final {
+                self.final_arrivals.by_link.get(&LinkId(key.link_index)).cloned()
+            } else {
+                self.peers.0[key.link_index].as_ref().map(|peer| peer.recent_arrivals.list_arrivals())
+            };
+            let convert_arrival =
+                |arrival: Arrival| (context.logs[arrival.log].id, arrival.sequence, arrival.withheld_count);
+            let stored = arrivals.into_iter().flatten().map(convert_arrival).collect();
+            save_arrivals(context.store, key, &stored);
+        }
+    }
+}
