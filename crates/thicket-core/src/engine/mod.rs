@@ -80,7 +80,7 @@ impl Engine {
         links.select_peers(now, false, &mut rng);
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
         let mut replicator = Replicator::new(config.links.len());
-        replicator.load_final_arrivals(&logs, store)?;
+        replicator.load_final_arrivals(&config, &logs, store)?;
         Ok(Self {
             replicator,
             admission: Admission::load(now, &config, &logs, store),

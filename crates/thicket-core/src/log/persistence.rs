@@ -30,6 +30,8 @@ enum StateKey {
 /// Identifies a list of the last messages that arrived on a link; see `replication::arrivals`.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct ArrivalsKey {
+    pub peer: ServerId,
+    /// The index among the links to `peer`.
     pub link_index: usize,
     /// Set for the list of the ended sessions, which is longer than that of the current one and rarely changes.
     pub is_final: bool,

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use super::Replicator;
+use crate::config::Config;
 use crate::context::Context;
 use crate::log::{ArrivalsKey, LogIndex, Logs, load_arrivals, save_arrivals};
 use crate::message::LinkId;
@@ -56,15 +57,14 @@ impl RecentArrivals {
 #[derive(Default)]
 pub struct FinalArrivals {
     by_link: FxHashMap<LinkId, Vec<Arrival>>,
-    /// The changed lists, including those of [`RecentArrivals`].
-    unsaved: Vec<ArrivalsKey>,
+    /// The changed lists, by link and [`ArrivalsKey::is_final`].
+    unsaved: Vec<(LinkId, bool)>,
 }
 
 impl FinalArrivals {
     pub fn mark_unsaved(&mut self, link: LinkId, is_final: bool) {
-        let key = ArrivalsKey { link_index: link.0, is_final };
-        if !self.unsaved.contains(&key) {
-            self.unsaved.push(key);
+        if !self.unsaved.contains(&(link, is_final)) {
+            self.unsaved.push((link, is_final));
         }
     }
 
@@ -91,34 +91,41 @@ impl FinalArrivals {
     }
 }
 
+/// Returns a key that, unlike `link`, stays the same when links to other peers are added or removed.
+fn build_key(config: &Config, link: LinkId, is_final: bool) -> ArrivalsKey {
+    let peer = config.links[link.0].peer;
+    let link_index = config.links[..link.0].iter().filter(|other| other.peer == peer).count();
+    ArrivalsKey { peer, link_index, is_final }
+}
+
 impl Replicator {
     /// Loads the last arrivals of the sessions of earlier runs.
-    pub fn load_final_arrivals(&mut self, logs: &Logs, store: &mut Store) -> Result<(), StorageError> {
+    pub fn load_final_arrivals(&mut self, config: &Config, logs: &Logs, store: &mut Store) -> Result<(), StorageError> {
         let mut lists = load_arrivals(store)?;
-        // If the links were renumbered, a message can at worst be withheld on the wrong one until the detour's timeout.
-        lists.retain(|(key, _)| key.link_index < self.peers.0.len());
         lists.sort_by_key(|(key, _)| !key.is_final);
         for (key, stored) in lists {
+            let mut peer_links = (0..config.links.len()).filter(|&index| config.links[index].peer == key.peer);
+            let Some(link) = peer_links.nth(key.link_index).map(LinkId) else { continue };
             let arrivals = stored.into_iter().filter_map(|(id, sequence, withheld_count)| {
                 let log = *logs.list_origin_logs(id.origin).iter().find(|&&log| logs[log].id == id)?;
                 (sequence < logs[log].state.known_end).then_some(Arrival { log, sequence, withheld_count })
             });
-            self.final_arrivals.add_arrivals(LinkId(key.link_index), &arrivals.collect::<Vec<_>>());
+            self.final_arrivals.add_arrivals(link, &arrivals.collect::<Vec<_>>());
         }
         Ok(())
     }
 
     pub(super) fn save_changed_arrivals(&mut self, context: &mut Context) {
-        for key in self.final_arrivals.unsaved.drain(..) {
-            let arrivals = if key.is_final {
-                self.final_arrivals.by_link.get(&LinkId(key.link_index)).cloned()
+        for (link, is_final) in self.final_arrivals.unsaved.drain(..) {
+            let arrivals = if is_final {
+                self.final_arrivals.by_link.get(&link).cloned()
             } else {
-                self.peers.0[key.link_index].as_ref().map(|peer| peer.recent_arrivals.list_arrivals())
+                self.peers.0[link.0].as_ref().map(|peer| peer.recent_arrivals.list_arrivals())
             };
             let convert_arrival =
                 |arrival: Arrival| (context.logs[arrival.log].id, arrival.sequence, arrival.withheld_count);
             let stored = arrivals.into_iter().flatten().map(convert_arrival).collect();
-            save_arrivals(context.store, key, &stored);
+            save_arrivals(context.store, build_key(context.config, link, is_final), &stored);
         }
     }
 }
