@@ -70,6 +70,9 @@ exempted it. That was wrong: the cause is the same, and one loss is enough.
 | Send no record before its log's lineage record | Rejected: that record names only the previous log, whose own record may be destroyed |
 | Each declaration names the logs of the requests that it replaces | Built. The order then survives exactly if the declaration does. It costs 5 to 17 bytes, and nothing for a member's changes in its first log |
 
+A declaration names at most four logs. I first chose them by version, and an audit showed that this can omit the request in force, whose
+version is low after a wipe. The latest requests now come first. A loss that destroys all four named requests still loses the order.
+
 The fuzzer's exemption now also requires a real fork, so it checks 44031 again. Room changes ran on a quarter of the seeds and
 mostly on nodes without faults, so I added `sim fuzz --rooms`. With the fix disabled it fails 1 of 10,000 seeds (265), which take 19 CPU minutes.
 The general mode failed 2 of 100,000, which take 13 CPU hours.

@@ -93,12 +93,16 @@ impl DeclarationHistory {
         }
     }
 
+    fn get_log_order<'a>(&'a self, lineage: &'a Lineage) -> LogOrder<'a> {
+        LogOrder { lineage, declared_predecessors: &self.declared_predecessors }
+    }
+
     /// Returns the declaration that is in force, if it needs a correction. Its version is that of `greatest`.
     fn find_override(&self, lineage: &Lineage) -> Option<Declaration> {
         if self.requests.len() < 2 {
             return None;
         }
-        let order = LogOrder { lineage, declared_predecessors: &self.declared_predecessors };
+        let order = self.get_log_order(lineage);
         let latest = order.select_latest(&self.requests);
         // Of two logs without a known order, a disk has the one that was written on it before the one that it recovered.
         let mut is_joined = latest.first()?.declaration.is_joined;
@@ -118,11 +122,12 @@ impl DeclarationHistory {
         (declaration != self.greatest || !is_order_recorded).then_some(declaration)
     }
 
-    /// Returns the logs for a new declaration to name: those whose requests have the greatest versions.
+    /// Returns the logs for a new declaration to name: those of the latest requests, and then by descending version.
     pub fn list_earlier_logs(&self, lineage: &Lineage) -> EarlierLogs {
         let mut entries: Vec<_> =
-            self.requests.iter().filter(|entry| Some(entry.incarnation) != lineage.current).collect();
-        entries.sort_by_key(|entry| Reverse(entry.declaration.version));
+            self.requests.iter().filter(|entry| Some(entry.incarnation) != lineage.current).copied().collect();
+        let latest = self.get_log_order(lineage).select_latest(&entries);
+        entries.sort_by_key(|entry| Reverse((latest.contains(entry), entry.declaration.version)));
         std::array::from_fn(|index| entries.get(index).map(|entry| entry.incarnation))
     }
 

@@ -275,3 +275,34 @@ proptest! {
         prop_assert_eq!(&servers.directories[0].get_room(ROOM).unwrap().get_description().unwrap().name, "water");
     }
 }
+
+#[test]
+fn last_change_overrides_request_with_low_version() {
+    for old_log_count in [3, 4] {
+        let mut servers = Servers::with_room(Access::Open);
+        let empty = servers.directories[1].clone();
+        let build_chain = |end: u32| Vec::from_iter((1..=end).map(|log| (log, log - 1)));
+        for log in 0..old_log_count {
+            servers.directories[1].set_lineage(build_lineage(log, &build_chain(log)));
+            servers.apply_change(1, "a", Change::Join).unwrap();
+            servers.apply_change(1, "a", Change::Leave).unwrap();
+        }
+        // After a wipe the server joins, recovers its history and sends the correction.
+        let wiped = old_log_count;
+        servers.directories[1] = empty;
+        servers.directories[1].set_lineage(build_lineage(wiped, &build_chain(wiped)));
+        servers.apply_change(1, "a", Change::Join).unwrap();
+        servers.synchronize_all();
+        let plan = servers.directories[1].plan_corrections(ROOM).unwrap();
+        plan.drafts.into_iter().for_each(|draft| servers.send_draft(1, draft));
+        let backup = servers.directories[1].clone();
+        // It restarts and leaves. A restore destroys only the new log's lineage record.
+        servers.directories[1].set_lineage(build_lineage(wiped + 1, &build_chain(wiped + 1)));
+        servers.apply_change(1, "a", Change::Leave).unwrap();
+        servers.directories[1] = backup;
+        let edges = [build_chain(wiped), vec![(wiped + 2, wiped), (wiped + 2, wiped + 1)]].concat();
+        servers.directories[1].set_lineage(build_lineage(wiped + 2, &edges));
+        servers.synchronize_all();
+        assert!(!servers.directories[1].is_subscribed(ROOM), "old_log_count={old_log_count}");
+    }
+}
