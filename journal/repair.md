@@ -137,7 +137,11 @@ Seed 2 then had one: a wiped origin's own message returned after 509 s. None of 
 1,000 s, the same run brought it to one of them after 529 s and to the origin after 621 s. The timeout is therefore 900 s. A node without any detour now
 waits that long. The longer wait alone made an origin declare such a message lost, so the search for a gap starts again while one is withheld.
 An audit then showed that sessions shorter than the timeout withheld a message for as long as they recurred, 33,000 s in its test. The supplier now
-saves a count, and gives up after three sessions.
+saves a count, and gives up after three sessions. The same audit found that the saved list was keyed by a link index that roster updates change, and
+was not saved when it shrank.
+
+An arrival used to count as possibly in flight for one acknowledgement timeout. On fuzz seed 20286, frames waited two minutes in a degraded modem, so the
+first ones were forgotten. An arrival is now forgotten only when the peer acknowledges a frame that was sent after it, which needs no estimate.
 
 Simulator, one run a seed, p99 of all deliveries in seconds:
 

@@ -33,7 +33,7 @@ use modem::Modem;
 use peer_selection::PeerSelection;
 use rand_chacha::ChaCha12Rng;
 pub use receive_window::RECEIVE_WINDOW_FRAMES;
-pub use session::FrameBuilder;
+pub use session::{FrameBuilder, Session};
 use smallvec::SmallVec;
 
 use crate::config::Config;

@@ -9,10 +9,10 @@ use rustc_hash::FxHashMap;
 use super::Replicator;
 use crate::config::Config;
 use crate::context::Context;
+use crate::link::Session;
 use crate::log::{ArrivalsKey, LogIndex, Logs, load_arrivals, save_arrivals};
 use crate::message::LinkId;
 use crate::storage::{StorageError, Store};
-use crate::time::Instant;
 
 /// The limit on the arrivals that are remembered from the ended sessions of a link, and so on those withheld from it.
 pub const MAX_FINAL_ARRIVALS: usize = 256;
@@ -31,21 +31,23 @@ impl Arrival {
     }
 }
 
-/// The last arrivals of one session.
+/// The arrivals of one session that the peer is not known to have outlived, each with this node's next frame number at that time.
 #[derive(Default)]
-pub struct RecentArrivals(VecDeque<(Instant, Arrival)>);
+pub struct RecentArrivals(VecDeque<(u64, Arrival)>);
 
 impl RecentArrivals {
-    pub fn record_arrival(&mut self, time: Instant, log: LogIndex, sequence: u32) {
+    pub fn record_arrival(&mut self, session: &Session, log: LogIndex, sequence: u32) {
         if self.0.len() == MAX_FINAL_ARRIVALS {
             self.0.pop_front();
         }
-        self.0.push_back((time, Arrival { log, sequence, withheld_count: 0 }));
+        self.0.push_back((session.get_unresolved_sent().end, Arrival { log, sequence, withheld_count: 0 }));
     }
 
-    /// Forgets the messages that arrived before the peer sent the frame that arrives `now`.
-    pub fn record_frame(&mut self, now: Instant, max_flight_s: f64) {
-        while self.0.pop_front_if(|(time, _)| now.get_seconds_since(*time) > max_flight_s).is_some() {}
+    /// Forgets each arrival after which this node sent a frame that the peer has resolved. Returns whether there was one.
+    pub fn remove_confirmed(&mut self, session: &Session) -> bool {
+        let initial_count = self.0.len();
+        while self.0.pop_front_if(|(frame_number, _)| *frame_number < session.get_unresolved_sent().start).is_some() {}
+        self.0.len() < initial_count
     }
 
     pub fn list_arrivals(&self) -> Vec<Arrival> {

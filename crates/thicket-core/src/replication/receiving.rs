@@ -24,9 +24,11 @@ impl Replicator {
         reader: &mut BitReader,
         arrivals: &mut Vec<MessageId>,
     ) -> DecodeResult<()> {
-        let path = &context.links[link].path;
-        let max_flight_s = path.get_acknowledgement_timeout_s();
-        self.peers.get_mut(link).recent_arrivals.record_frame(context.now, max_flight_s);
+        if let Some(session) = &context.links[link].session
+            && self.peers.get_mut(link).recent_arrivals.remove_confirmed(session)
+        {
+            self.final_arrivals.mark_unsaved(link, false);
+        }
         let Some(code) = ContextCode::decode(reader)? else { return Ok(()) };
         let frame_context = self.peers.get_mut(link).decompressor.decode_context(frame_number, code)?;
         let mut run = None;
@@ -107,8 +109,10 @@ impl Replicator {
         if channel.lanes.iter().any(|lane| lane.outgoing.is_some()) {
             channel.peer_holds.insert(message.id.sequence..message.id.sequence + 1);
         }
-        self.peers.get_mut(link).recent_arrivals.record_arrival(context.now, log, message.id.sequence);
-        self.final_arrivals.mark_unsaved(link, false);
+        if let Some(session) = &context.links[link].session {
+            self.peers.get_mut(link).recent_arrivals.record_arrival(session, log, message.id.sequence);
+            self.final_arrivals.mark_unsaved(link, false);
+        }
         let is_new = context.logs.store_message(context.store, log, message);
         self.duplicate_count += u64::from(!is_new);
         is_new

@@ -1,6 +1,7 @@
 //! Empty and restored disks.
 
 use thicket_core::{Event, TimelineEntry};
+use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::{NodeFault, Priority, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::Simulator;
 
@@ -211,6 +212,15 @@ fn withheld_message_is_not_declared_lost() {
     assert_convergence(simulator);
 }
 
+/// Returns when node 0, which starts without its disk at `restart_s`, shows `body` again.
+fn find_recovery_time_s(scenario: &Scenario, restart_s: f64, body: &str) -> Option<f64> {
+    let mut simulator = start_simulator(scenario);
+    run_until_second(&mut simulator, restart_s + 1.0);
+    let events = EventLog::attach_to(&mut simulator);
+    assert_convergence(simulator);
+    events.find_shown_time_s(0, body)
+}
+
 #[test]
 fn withheld_message_returns_although_each_session_is_shorter_than_timeout() {
     for restarting_node in [0, 2] {
@@ -221,12 +231,22 @@ fn withheld_message_returns_although_each_session_is_shorter_than_timeout() {
         for index in 1..20 {
             scenario.add_node_fault(START_S + 280.0 * f64::from(index), Some(5.0), restarting_node, NodeFault::Kill);
         }
-        let mut simulator = start_simulator(&scenario);
-        run_until_second(&mut simulator, START_S + 12.0);
-        let events = EventLog::attach_to(&mut simulator);
-        assert_convergence(simulator);
-        assert_at_most(events.find_shown_time_s(0, "in flight"), START_S + 1200.0);
+        assert_at_most(find_recovery_time_s(&scenario, START_S + 11.0, "in flight"), START_S + 1200.0);
     }
+}
+
+#[test]
+fn message_that_arrived_long_before_its_receiver_restarted_is_not_withheld() {
+    let (mut scenario, wipe_s) = (build_network(1200, [(0, 2), (0, 1), (2, 3), (2, 4), (2, 5)]), START_S + 7200.0);
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "old");
+    scenario.add_node_fault(START_S + 3600.0, Some(5.0), 2, NodeFault::Kill);
+    scenario.add_node_fault(wipe_s, Some(10.0), 0, NodeFault::Wipe);
+    assert_at_most(find_recovery_time_s(&scenario, wipe_s + 10.0, "old"), wipe_s + 200.0);
+}
+
+#[test]
+fn messages_that_wait_in_slow_modem_at_disk_loss_are_withheld() {
+    assert_seeds_pass(20_286..20_287, FuzzMode::Faults);
 }
 
 /// Wipes `node` 900 s after the start of the load.
