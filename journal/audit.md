@@ -491,3 +491,49 @@ In the simulator, 21 of 180 timings of the lost frame fail, and none with the fi
 | 374ac5f: a process is paused 100 ms before it loses its disk | Yes. The harness was wrong: both checkers restart the count at the scheduled time, and neither changed. The cluster no longer destroys a disk within 100 ms of a process's last activity; `run_audit.py` does not pause. A runner that is over 100 ms late can still cause the false failure. Eight processes with eight disk losses passed both checkers |
 | a2f622c: a `Recovered` last change is exempt only after two disk losses | Stricter, and it resolves the earlier verdict. It counts all of a node's losses, so two that precede the change also exempt it |
 | fd71e83: a unit test of who must not get access | An addition |
+
+## The audit of 408e259
+
+The promises that changed since 42eeb7e concern repeated offers, the return of a message that was in flight at a disk loss, the order of joins and
+leaves, loops, conflicting IDs, counters and replayed `forwarded` flags. The clients' record checks their effect on delivery, order, gaps and membership, but
+shows no crossing, loop or counter. The thirteen earlier cases pass with `--time-scale 30`, and so did each of these runs, with `--load-seconds 70` on five busy cores.
+
+| Seed | `--faults` | Acknowledged |
+|---|---|---|
+| 10101 to 10104 | All | 4,764 |
+| 10105 | `wipe_disk restore_backup cut_links kill_server` | 1,151 |
+| 6004 | `wipe_disk fill_disk` | 956 |
+| 10106 | `--overload --time-scale 30` | 1,127 |
+
+Seed 10106 reached the timeout of the wait for convergence, also on the previous build. The servers had caught up, but pages and streams were slow; that was not traced.
+Data directories of the previous build, with rooms, joins, leaves and unsent messages, gave the same messages and memberships after the upgrade.
+In 12 simulated rings of 12 or 40 nodes with cuts and restarts, no node lacked a parent for over 140 s.
+
+### Defects at 408e259
+
+| Defect | Evidence | Response |
+|---|---|---|
+| A wiped origin declares a gap for a message that a neighbour withholds | Simulator: a detour over a link with a budget outlasts the 20 minutes | Fixed by 365b56c |
+| Short link sessions withhold a message without limit | Simulator: 33,681 s with a restart every 280 s, and 359 s without | Fixed by 46c443e |
+| A retirement shifts the link indexes of the saved arrivals | Real processes: a healthy neighbour waits 302 s; now a case of `run_cases.py` | Fixed by c1a7efc |
+| `earlier_logs` omits the request in force, so a leave is undone | Unit test: four older logs have greater versions | 48fdd8e, read but not retested. Four destroyed logs are now a documented limit |
+| A stale saved arrival is withheld a day later | Simulator, at 365b56c: 945 s instead of 46 s | Fixed by 9c36177 |
+
+### Changed tests from 42eeb7e to 9c36177
+
+| Change | As strict as before, and as the promise? |
+|---|---|
+| `is_permitted_return` | Stricter than before, when every such return passed. **Looser than the promise:** a link counts as in flight if the message ever left on it, and any brief fault excuses an alternative. Since 46c443e, three faults permit a return even if they end no link session |
+| a4e6996: a wiped node is no holder (seed 304530) | Yes: it cannot offer the message |
+| `message_stays_withheld_while_its_detour_outlasts_timeout` | Yes. It keeps the scenario and the crossing count, and drops only parent changes that nothing promises |
+| `is_forked` | Stricter than before. **Looser than the promise:** it counts all of a node's losses, not those in the documented interval |
+| 40ccf3a: the tests for loops | Stricter: a longer period, twice the sampling rate and four more seeds. e803d26 changes and adds no test |
+| The order check, unchanged | It accepts any `recovered` message after a disk loss, so it passed the runs with a false gap |
+
+### The audit of 9c36177
+
+All fourteen cases pass. A data directory of 408e259 is reported as damaged, because the encoding of the saved arrivals changed within state version 2.
+
+**Seed 10108, with all faults, fails `check_refusals` in both of two runs.** A server that had a full disk but lost none acknowledges a join, and answers
+the user's next send with 404. The cause is not known. Seed 10107, with `wipe_disk restore_backup cut_links kill_server`, passes, but reached the timeout of the
+wait for convergence, and 66 streamed messages were marked `recovered`. That was not traced.

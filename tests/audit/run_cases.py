@@ -1,6 +1,6 @@
 """Runs scripted cases that random faults rarely reach, each on new servers. Exits with status 1 if one fails.
 
-The server under test is f, whose only link is `links[-1]`, to e.
+The server under test is usually f, whose only link is `links[-1]`, to e.
 """
 
 import contextlib
@@ -310,6 +310,27 @@ def test_former_member_gets_no_message_after_wipe_and_restart(servers, links):
     server.start_process()
     wait_until(lambda: get_status(server), "restart")
     assert "after the leave" not in read_stream(server), "streamed after the restart"
+
+
+def test_last_message_of_retired_neighbour_is_not_withheld_from_other_neighbour(servers, links):
+    retired, relay, receiver = (servers[name] for name in "cde")
+    links_by_ends, site_directory = {"".join(link.ends): link for link in links}, relay.directory.parents[1]
+    for server in (retired, relay, receiver):
+        wait_for_catch_up(server)
+    for ends in ("bc", "de", "ea"):
+        links_by_ends[ends].cut_count = 1
+    retired.send_request("POST", "/rooms/operations/messages", {"body": "last"})
+    wait_until(lambda: list_bodies(relay, "operations") == ["last"], "delivery at d")
+    retired.kill_process()
+    path = site_directory.with_name("federation.toml")
+    path.write_text(path.read_text().replace('name = "c"', 'name = "c"\nretired = true'))
+    subprocess.run([relay.binary, "provision", path, "--out", site_directory], check=True, capture_output=True)
+    relay.run_command("roster", "apply", site_directory / "roster-updates.txt")  # Link de gets the index of link cd.
+    links_by_ends["de"].cut_count = 0
+    for body in BODIES[:10]:  # Ten deliveries take less protocol time than a detour.
+        relay.send_request("POST", "/rooms/operations/messages", {"body": body})
+        wait_until(lambda body=body: body in list_bodies(receiver, "operations"), "delivery at e")
+    assert "last" in list_bodies(receiver, "operations"), "d withholds the last message of c from e"
 
 
 def main():
