@@ -534,6 +534,8 @@ In 12 simulated rings of 12 or 40 nodes with cuts and restarts, no node lacked a
 
 All fourteen cases pass. A data directory of 408e259 is reported as damaged, because the encoding of the saved arrivals changed within state version 2.
 
-**Seed 10108, with all faults, fails `check_refusals` in both of two runs.** A server that had a full disk but lost none acknowledges a join, and answers
-the user's next send with 404. The cause is not known. Seed 10107, with `wipe_disk restore_backup cut_links kill_server`, passes, but reached the timeout of the
+**Seed 10108, with all faults, fails `check_refusals` in both of two runs.** In the recorded run, a restore removed a join, and the user's send got 404
+0.4 s after the restart, before the join had returned. The check exempts that only after a wipe. It is too strict, and has not been changed.
+
+Seed 10107, with `wipe_disk restore_backup cut_links kill_server`, passes, but reached the timeout of the
 wait for convergence, and 66 streamed messages were marked `recovered`. That was not traced.
