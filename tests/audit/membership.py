@@ -1,6 +1,7 @@
 """Leaves and rejoins an invite-only room during the load. The room's first server stays, and invites the others."""
 
 import itertools
+import time
 
 from clients import post_message
 from federation import USER
@@ -22,12 +23,13 @@ def change_membership(server, record, generator, load_end, stop):
     def request_change(action):
         return server.send_request("POST", f"/rooms/{room}/{action}")[0] // 100 == 2
 
-    def send_message(has_left):
+    def send_message(**fields):
         key = f"{server.name} membership {next(indexes)}"
-        post_message(server, record, dict(key=key, room=room, body=key, priority="normal", has_left=has_left))
+        post_message(server, record, dict(key=key, room=room, body=key, priority="normal", **fields))
 
     while not stop.wait(0.5):
+        join_start = time.time()
         if request_change("join") and not load_end.wait(generator.expovariate(1)):
-            send_message(has_left=False)
+            send_message(join_start=join_start)
             if server.name != record["rooms"][room][0] and generator.random() < 0.3 and request_change("leave"):
                 send_message(has_left=True)
