@@ -539,3 +539,42 @@ All fourteen cases pass. A data directory of 408e259 is reported as damaged, bec
 
 Seed 10107, with `wipe_disk restore_backup cut_links kill_server`, passes, but reached the timeout of the
 wait for convergence, and 66 streamed messages were marked `recovered`. That was not traced.
+
+## The audit of 2da3b60
+
+All fourteen cases pass with `--time-scale 30`, and so did each of these runs on real processes, with `--load-seconds 70` on four busy cores.
+The timeout of the wait for convergence is 180 s.
+
+| Seed | `--faults` | Acknowledged | Convergence |
+|---|---|---|---|
+| 10108 | All | 1,564 | 29 s |
+| 10108, with the stricter check below | All | 2,076 | 35 s |
+| 11201 | All | 1,558 | 139 s |
+| 11202, with the stricter check below | All | 1,944 | 33 s |
+| 10107 | `wipe_disk restore_backup cut_links kill_server` | 1,447 | 113 s |
+| 11203 | The same four | 1,674 | 58 s |
+
+Seed 10107 marked 65 messages `recovered`, 130 times in all streams, as promise 4 permits. Their origin f and its only neighbour e were both restored.
+The backup of e ended at sequence 85 of f's log, so f's next log followed that. Only sequences 86 to 170 were marked, and only on servers that were wiped later.
+
+The encoding of the saved arrivals changed between 408e259 and 9c36177. Neither commit was released, so no migration is kept.
+
+### Defects at 2da3b60
+
+All evidence is from the simulator. None of these defects loses a message. Reading 48fdd8e found none.
+
+| Defect | Evidence |
+|---|---|
+| **A false gap while a detour makes progress.** Since 2da3b60, the arrival of a withheld message does not restart the search, so messages that are queued behind it are declared lost | With about 20 KB withheld and a detour of 100 bps, 7 to 21 messages were declared lost in each of four variants, and then shown `recovered`. The previous commit declares no gap |
+| **A false gap for a message that is withheld from a relay.** The origin does not learn of the detour | The origin and its relay are wiped, and the relay restarts 600 s later. The message returns after 1,558 s, marked `recovered`. The previous commit does the same |
+| An arrival of an ended session is still withheld a day later, which costs only time | Either end is killed 4 s after a send, and the origin is wiped a day later. The message returns after 936 to 949 s instead of about 36 s |
+
+### Changed tests from 408e259 to 3cc8254
+
+| Change | As strict as the promise? |
+|---|---|
+| 3cc8254: `check_refusals` accepts 403 or 404 after a restore removed the preceding join | The old check was wrong: in seed 10108 the user had left before the backup, so the restored server had no join. **The new one was too loose:** most joins repeat an earlier one, so it also excused a user who was a member in the backup. It now requires that every join since the last leave was removed, and has two mutations and an accepted example. Neither run with it had such a refusal |
+| The same check after a wipe, unchanged | **Looser than the promise:** it accepts 401, 403 and 404 for the rest of the run |
+| `checker/promises.rs`: a return at 900 s fails, and one at 1,000 s passes | Stricter. They are 860 and 960 s after the wipe, on either side of the promised 900 s |
+| `MAX_DETOUR_INTERRUPTIONS` | **Still looser:** it counts faults, not ended sessions, and `promises.rs` gained no case for it |
+| New tests in `disk_loss.rs`, `directory/tests.rs` and `run_cases.py` | Additions. `withheld_message_does_not_delay_gap_of_destroyed_message` does not assert that the gap omits the withheld message |

@@ -213,9 +213,9 @@ class Audit:
             is_busy = status == 429 and attempt["error"] == "busy" and attempt["retry_after"]
             # A wiped server has new tokens, and does not know its run-time rooms until it has fetched them.
             is_recovering = status in (401, 403, 404) and self.is_write_lost(attempt["server"], 0, 0, attempt["end"])
-            # The same holds for one room if a restore has removed the join that directly preceded the send.
-            if status in (403, 404) and (join_start := attempt.get("join_start")):
-                is_recovering |= self.is_write_lost(attempt["server"], join_start, join_start, attempt["end"])
+            # The same holds for one room if restores have removed every join since the user's last leave.
+            if status in (403, 404) and (joins := attempt.get("join_intervals")):
+                is_recovering |= all(self.is_write_lost(attempt["server"], *join, attempt["end"]) for join in joins)
             is_disk_full = status == 503 and any(
                 disk["start"] <= attempt["end"] and attempt["start"] <= disk["end"] + recovery_s
                 for disk in self.record["full_disks"]

@@ -34,6 +34,12 @@ def forget_key_in_backup(record):
     record["attempts"].append(dict(record["attempts"][0], start=7, end=8, message_id="0-2-1"))
 
 
+def refuse_send_after_restore(record, join_intervals):
+    record["disk_losses"].append(dict(server="a", start=5, end=6))
+    refusal = dict(body="refused", start=7, end=8, status=404, message_id=None, join_intervals=join_intervals)
+    record["attempts"].append(record["attempts"][0] | refusal)
+
+
 MUTATIONS = [
     ("check_delivery", lambda record: record["histories"][0]["messages"].pop()),
     ("check_idempotency", forget_key_in_backup),
@@ -53,6 +59,8 @@ MUTATIONS = [
     ("check_refusals", lambda record: record["attempts"][0].update(status=500)),
     ("check_refusals", lambda record: record["attempts"][0].update(status=503)),
     ("check_refusals", lambda record: record["attempts"][0].update(has_left=True)),
+    ("check_refusals", lambda record: refuse_send_after_restore(record, [(4, 4.5), (5.2, 5.5)])),
+    ("check_refusals", lambda record: refuse_send_after_restore(record, [(5.2, 5.5), (6.2, 6.5)])),
     ("check_budgets", lambda record: record["links"][0]["frames"].append((1.5, 10))),
     ("check_budgets", lambda record: record["links"][0]["frames"].append((30, 100))),
     ("check_budgets", lambda record: record["links"][0]["frames"].extend([(1.65, 40), (1.75, 5)])),
@@ -64,6 +72,8 @@ MUTATIONS = [
 def verify_checks():
     results = Audit(build_correct_record()).run_checks()
     assert not any(results.values()), f"the correct record has violations: {results}"
+    refuse_send_after_restore(record := build_correct_record(), [(4.9, 5.1), (5.2, 5.5)])
+    assert not any(Audit(record).check_refusals()), "check_refusals rejects a 404 after a restore removed every join"
     assert results.keys() == dict(MUTATIONS).keys(), "a check has no mutation"
     for index, (name, mutate_record) in enumerate(MUTATIONS):
         mutate_record(record := build_correct_record())
