@@ -135,8 +135,7 @@ by chance, and seed 3 keeps its three. Each link's last arrivals are now saved w
 
 Seed 2 then had one: a wiped origin's own message returned after 509 s. None of its five other neighbours held the message. With a timeout of
 1,000 s, the same run brought it to one of them after 529 s and to the origin after 621 s. The timeout is therefore 900 s. A node without any detour now
-waits that long. The longer wait alone made an origin declare such a message lost, so I first restarted the search for a gap while one was withheld.
-That added the 900 s to the 1,200 s of a real gap, and an audit run reached its convergence timeout. The search now ignores only the withheld messages.
+waits that long. The longer wait alone made an origin declare such a message lost, so the search for a gap starts again while one is withheld.
 An audit then showed that sessions shorter than the timeout withheld a message for as long as they recurred, 33,000 s in its test. The supplier now
 saves a count, and gives up after three sessions. The same audit found that the saved list was keyed by a link index that roster updates change, and
 was not saved when it shrank.

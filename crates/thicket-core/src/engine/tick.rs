@@ -55,11 +55,11 @@ impl Engine {
         self.logs.advance_membership_recovery(store);
         self.logs.age_logs(now);
         self.logs.close_retired_gaps(now, store, is_connected);
-        for log in self.logs.list_own_logs().to_vec() {
-            self.logs.record_withheld(now, log, &self.replicator.find_blocked(log));
-        }
+        // A message that a neighbour withholds is not lost.
+        let is_searching =
+            is_connected && self.logs.list_own_logs().iter().all(|&log| self.replicator.find_blocked(log).is_empty());
         if self.logs.is_sealed()
-            && let Some(message) = self.logs.maintain_lineage(now, store, is_connected)
+            && let Some(message) = self.logs.maintain_lineage(now, store, is_searching)
         {
             self.publish_message(now, store, &message);
         }

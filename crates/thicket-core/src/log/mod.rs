@@ -8,7 +8,7 @@ mod origin;
 mod persistence;
 mod retirement;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{Index, Range};
 use std::sync::Arc;
 
@@ -94,8 +94,6 @@ pub struct Logs {
     own_rooms: Arc<RoomSet>,
     /// The number of this server's own messages that were missing, and since when it has not changed.
     recovery_progress: (u32, Instant),
-    /// The last time at which a neighbour was withholding each of this server's messages.
-    withheld_at: BTreeMap<MessageId, Instant>,
     has_directory_records: bool,
     membership_recovery: membership_recovery::MembershipRecovery,
     aged_at: Instant,

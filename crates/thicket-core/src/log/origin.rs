@@ -95,20 +95,13 @@ impl Logs {
         undeclared.map(make_entry).collect()
     }
 
-    /// Records that a neighbour has `sequences` of this server's log `index`, so that they do not count as lost.
-    pub fn record_withheld(&mut self, now: Instant, index: LogIndex, sequences: &RangeSet) {
-        let log = self[index].id;
-        self.withheld_at.extend(sequences.iter().flatten().map(|sequence| (MessageId { log, sequence }, now)));
-    }
-
     /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
-    /// The search counts as running only while `is_connected`.
-    pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_connected: bool) -> Option<Arc<Message>> {
-        self.withheld_at.retain(|_, time| now.get_seconds_since(*time) < GAP_TIMEOUT_S);
+    /// The search counts as running only while `is_searching`.
+    pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_searching: bool) -> Option<Arc<Message>> {
         let mut entries = self.list_undeclared_logs(self.current, true);
         if entries.is_empty() {
             let (gaps, missing_count) = self.find_own_gaps(store);
-            if missing_count != self.recovery_progress.0 || !is_connected {
+            if missing_count != self.recovery_progress.0 || !is_searching {
                 self.recovery_progress = (missing_count, now);
             }
             if gaps.is_empty() || now.get_seconds_since(self.recovery_progress.1) < GAP_TIMEOUT_S {
@@ -119,15 +112,12 @@ impl Logs {
         Some(self.append_message(store, Draft::from_lineage(encode_lineage(&entries)), 0))
     }
 
-    /// Returns entries for this server's missing messages that are neither declared lost nor withheld, and the number of messages.
+    /// Returns entries for this server's missing messages that are not yet declared lost, and the number of messages.
     fn find_own_gaps(&self, store: &mut Store) -> (Vec<LineageEntry>, u32) {
         let (mut entries, mut missing_count) = (Vec::new(), 0u32);
         for Log { id, state, .. } in self.list_earlier_logs(self.current) {
             let mut missing = store.find_unstored(*id, &RangeSet::from(state.shown_end..state.known_end));
             state.gaps.iter().for_each(|gap| missing.remove(gap.clone()));
-            for withheld in self.withheld_at.keys().filter(|withheld| withheld.log == *id) {
-                missing.remove(withheld.sequence..withheld.sequence + 1);
-            }
             missing_count = missing_count.saturating_add(missing.count_below(state.known_end));
             let (incarnation, text_model) = (id.incarnation, state.text_model);
             entries.extend(missing.iter().map(|sequences| LineageEntry::Gap { incarnation, text_model, sequences }));

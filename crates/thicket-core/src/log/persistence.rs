@@ -98,7 +98,6 @@ impl Logs {
             joined_rooms: Default::default(),
             have_rooms_changed: false,
             recovery_progress: (0, now),
-            withheld_at: Default::default(),
             has_directory_records: false,
             membership_recovery: MembershipRecovery::Running,
             aged_at: now,

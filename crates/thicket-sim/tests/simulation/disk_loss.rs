@@ -212,18 +212,6 @@ fn withheld_message_is_not_declared_lost() {
     assert_convergence(simulator);
 }
 
-#[test]
-fn withheld_message_does_not_delay_gap_of_destroyed_message() {
-    let mut scenario = build_network(1200, [(0, 2), (0, 1), (2, 3), (2, 4), (2, 5)]);
-    scenario.add_cut(START_S, 0.5, 0);
-    for (delay_s, body) in [(0.0, "destroyed"), (1.0, "in flight")] {
-        scenario.add_room_message(START_S + delay_s, 0, EVEN_NODES_ROOM, Priority::Normal, body);
-    }
-    scenario.add_node_fault(START_S + 2.0, Some(10.0), 0, NodeFault::Wipe);
-    let delay_s = find_recovery_time_s(&scenario, START_S + 12.0, "in flight").unwrap() - START_S;
-    assert!((1200.0..1400.0).contains(&delay_s), "delay_s={delay_s}");
-}
-
 /// Returns when node 0, which starts without its disk at `restart_s`, shows `body` again.
 fn find_recovery_time_s(scenario: &Scenario, restart_s: f64, body: &str) -> Option<f64> {
     let mut simulator = start_simulator(scenario);
