@@ -95,6 +95,10 @@ impl Logs {
         undeclared.map(make_entry).collect()
     }
 
+    pub fn restart_gap_search(&mut self, now: Instant) {
+        self.recovery_progress.1 = now;
+    }
+
     /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
     /// The search counts as running only while `is_searching`.
     pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_searching: bool) -> Option<Arc<Message>> {

@@ -20,6 +20,8 @@ use crate::wire::control::LogRecord;
 
 /// A root searches for the messages of an origin that has been absent from its tree for this long.
 const ABSENCE_TIMEOUT_S: f64 = 300.0;
+/// The least interval between two `Pending` records of a search. It is well below the time after which an origin declares a gap.
+const PENDING_INTERVAL_S: f64 = 300.0;
 /// A `Seek` with more ranges than this is widened to fewer.
 const MAX_SOUGHT_RANGES: usize = 64;
 const MAX_ANNOUNCED_MESSAGES: usize = 128;
@@ -34,6 +36,9 @@ pub struct LogSearch {
     /// What is searched for, and the part of it that is not stored.
     scope: RangeSet,
     pub missing: RangeSet,
+    /// Whether a `Pending` is due toward the origin, and when the last one was sent.
+    is_pending: bool,
+    pending_sent_at: Option<Instant>,
 }
 
 /// Replaces this node's `Seek` on `channel`, which withdraws its fetches outside `sequences`.
@@ -77,6 +82,14 @@ impl Replicator {
     pub(super) fn handle_have(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
         self.record_holdings(context, link, log, sequences);
         self.get_search(context, link, log).offered.union_with(sequences);
+    }
+
+    pub(super) fn handle_pending(&mut self, context: &mut Context, log: LogIndex) {
+        if context.logs[log].id.origin == context.config.server {
+            context.logs.restart_gap_search(context.now);
+        } else if let Some(search) = self.searches.get_mut(&log) {
+            search.is_pending = true;
+        }
     }
 
     pub(super) fn handle_fetch(
@@ -151,10 +164,29 @@ impl Replicator {
             self.fetch_offered(context, log, &search.missing);
             self.fetch_offered(context, log, &blocked);
             self.announce_stored(context, log);
+            search.is_pending |= !blocked.get_intersection(&search.missing).is_empty();
+            self.send_pending(context, log, &suppliers, &mut search);
             if needs.is_empty() && self.channels.list_mut(log).iter().all(|channel| channel.search.is_none()) {
                 self.searches.remove(&log);
             } else {
                 self.searches.insert(log, search);
+            }
+        }
+    }
+
+    /// Keeps the origin from declaring a message lost while it is on a detour.
+    fn send_pending(&mut self, context: &mut Context, log: LogIndex, suppliers: &[LinkId], search: &mut LogSearch) {
+        if !search.is_pending
+            || search.pending_sent_at.is_some_and(|time| context.now.get_seconds_since(time) < PENDING_INTERVAL_S)
+        {
+            return;
+        }
+        (search.is_pending, search.pending_sent_at) = (false, Some(context.now));
+        for channel in self.channels.list_mut(log).iter().filter(|channel| suppliers.contains(&channel.link)) {
+            if let (Some(search), Some(name)) = (&channel.search, channel.name)
+                && !search.peer_seeks.is_empty()
+            {
+                context.send_record(channel.link, LogRecord::Pending { log: name });
             }
         }
     }

@@ -307,6 +307,10 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 self.handle_withheld(context, link, log, sequence)?;
             }
+            LogRecord::Pending { log } => {
+                let log = self.resolve_name(link, log)?;
+                self.handle_pending(context, log);
+            }
             LogRecord::Resume { log, sequence } => {
                 let log = self.resolve_name(link, log)?;
                 self.handle_resume(context, link, log, sequence);

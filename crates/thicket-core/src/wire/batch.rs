@@ -130,6 +130,7 @@ impl BatchCoder {
                 self.write_name(*log, writer);
                 write_ranges(sequences, writer);
             }
+            LogRecord::Pending { log } => self.write_name(*log, writer),
             LogRecord::Withheld { log, sequence } | LogRecord::Resume { log, sequence } => {
                 self.write_name(*log, writer);
                 writer.write_golomb(*sequence, SEQUENCE_ORDER);
@@ -208,6 +209,7 @@ impl BatchCoder {
             type_code::RESUME => {
                 LogRecord::Resume { log: self.read_name(reader)?, sequence: reader.read_golomb(SEQUENCE_ORDER)? }
             }
+            type_code::PENDING => LogRecord::Pending { log: self.read_name(reader)? },
             type_code::FETCH => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
             type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
             type_code::LATE_FRAME => return Ok(Record::LateFrame),

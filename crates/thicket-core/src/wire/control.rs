@@ -214,6 +214,10 @@ pub enum LogRecord {
         log: LogName,
         sequence: u32,
     },
+    /// Answers a `Seek`: one of its messages is withheld from the sender, or from a server beyond it.
+    Pending {
+        log: LogName,
+    },
     /// Requests messages that a `Have` or an `Offer` announced.
     Fetch {
         flow: u32,

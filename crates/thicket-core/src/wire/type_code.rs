@@ -35,6 +35,7 @@ pub const EXPIRED: u32 = 29;
 pub const OFFER: u32 = 30;
 pub const WITHHELD: u32 = 31;
 pub const RESUME: u32 = 32;
+pub const PENDING: u32 = 33;
 pub const SKIPPED: u32 = 37;
 pub const FAILURE: u32 = 38;
 pub const AVOID: u32 = 39;
@@ -79,6 +80,7 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Offer { .. }) => OFFER,
         Record::Log(LogRecord::Withheld { .. }) => WITHHELD,
         Record::Log(LogRecord::Resume { .. }) => RESUME,
+        Record::Log(LogRecord::Pending { .. }) => PENDING,
         Record::LateFrame => LATE_FRAME,
         Record::Release => RELEASE,
         Record::Receipt(..) => RECEIPT,

@@ -2,7 +2,7 @@
 
 use thicket_core::{Event, TimelineEntry};
 use thicket_sim::fuzz::FuzzMode;
-use thicket_sim::scenario::{NodeFault, Priority, Scenario, convert_seconds_to_us};
+use thicket_sim::scenario::{FaultKind, NodeFault, Priority, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -207,9 +207,46 @@ fn detour_waits_for_message_to_reach_other_neighbor_over_slow_link() {
 fn withheld_message_is_not_declared_lost() {
     let mut scenario = build_network(1200, [(0, 2), (0, 1), (2, 3), (2, 4), (2, 5)]);
     scenario.links[0].bps = 100;
-    let simulator = run_origin_wipe_during_long_message(&mut scenario);
+    assert_origin_declares_no_gap(run_origin_wipe_during_long_message(&mut scenario));
+}
+
+fn assert_origin_declares_no_gap(mut simulator: Simulator) {
+    run_until_second(&mut simulator, START_S + 15_000.0);
     assert_eq!(list_gaps(&simulator, 0), []);
     assert_convergence(simulator);
+}
+
+#[test]
+fn message_withheld_from_relay_is_not_declared_lost() {
+    for origin_links in [&[(0, 2)][..], &[(0, 8), (8, 2)]] {
+        let links = origin_links.iter().copied().chain([(2, 4), (2, 1), (4, 3), (4, 5), (4, 6), (4, 7)]);
+        let mut scenario = build_network(1200, links);
+        scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "in flight");
+        let wipe_s = run_scenario(&scenario).1.find_shown_time_s(4, "in flight").unwrap() - 0.5;
+        for node in origin_links.iter().map(|link| link.1).chain([0]) {
+            scenario.add_node_fault(wipe_s, Some(10.0), node, NodeFault::Wipe);
+        }
+        scenario.add_node_fault(wipe_s + 600.0, Some(5.0), 2, NodeFault::Kill);
+        assert_origin_declares_no_gap(start_simulator(&scenario));
+    }
+}
+
+#[test]
+fn messages_queued_behind_detour_are_not_declared_lost() {
+    let mut scenario = build_network(9600, [(0, 2), (0, 1), (1, 2), (2, 3), (2, 4), (2, 5)]);
+    scenario.links[1].bps = 100;
+    scenario.add_fault(START_S, Some(60.0), FaultKind::CutLink { link: 0, from: Some(2) });
+    for index in 0..20 {
+        scenario.add_message(START_S, 0, &format!("{index}{}", "w".repeat(1000)));
+    }
+    scenario.add_cut(START_S + 60.0, 7940.0, 0);
+    scenario.add_cut(START_S + 60.0, 20_000.0, 2);
+    for index in 0..10 {
+        scenario.add_message(START_S + 3000.0 + 150.0 * f64::from(index), 0, &format!("{index}{}", "x".repeat(1000)));
+    }
+    scenario.add_message(START_S + 5000.0, 0, "last");
+    scenario.add_node_fault(START_S + 8000.0, Some(10.0), 0, NodeFault::Wipe);
+    assert_origin_declares_no_gap(start_simulator(&scenario));
 }
 
 /// Returns when node 0, which starts without its disk at `restart_s`, shows `body` again.
