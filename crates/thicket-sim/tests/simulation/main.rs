@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod defective_nodes;
+mod detours;
 mod disk_loss;
 mod faults;
 mod forwarding;
