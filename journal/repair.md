@@ -143,6 +143,15 @@ was not saved when it shrank.
 An arrival used to count as possibly in flight for one acknowledgement timeout. On fuzz seed 20286, frames waited two minutes in a degraded modem, so the
 first ones were forgotten. An arrival is now forgotten only when the peer acknowledges a frame that was sent after it, which needs no estimate.
 
+Restarting the search adds the 900 s to the 1,200 s of a real gap, and one audit run reached its convergence timeout. In 2da3b60 the search ignored
+only the withheld messages. That was wrong and is reverted: their arrival no longer counted as progress, so messages queued behind them were declared lost.
+The next audit also showed that an origin did not learn of a message that was withheld from its wiped relay. The `Pending` record now tells it.
+
+Saving the arrivals, together with the tree labels, raised the simulator's run time on `peak` seed 12 from 64.2 / 61.6 / 63.8 s (42eeb7e)
+to 68.8 / 67.0 / 64.3 s (3cc8254), in alternating runs on an idle machine.
+
+**Open.** An arrival that was unconfirmed when its session ended is remembered until 256 others replace it, so a wipe a day later delays it by up to 900 s.
+
 Simulator, one run a seed, p99 of all deliveries in seconds:
 
 | Seed | 1 | 2 | 3 | 4 | 5 | 6 | 12 | 13 | 14 |
