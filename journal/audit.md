@@ -578,3 +578,37 @@ All evidence is from the simulator. None of these defects loses a message. Readi
 | `checker/promises.rs`: a return at 900 s fails, and one at 1,000 s passes | Stricter. They are 860 and 960 s after the wipe, on either side of the promised 900 s |
 | `MAX_DETOUR_INTERRUPTIONS` | **Still looser:** it counts faults, not ended sessions, and `promises.rs` gained no case for it |
 | New tests in `disk_loss.rs`, `directory/tests.rs` and `run_cases.py` | Additions. `withheld_message_does_not_delay_gap_of_destroyed_message` does not assert that the gap omits the withheld message |
+
+## The audit of 32449e1
+
+All fourteen cases pass with `--time-scale 30`. Each of these runs on real processes passed all checks at its only attempt, with `--load-seconds 70`.
+They shared three busy cores.
+
+| Seed | `--faults` | Acknowledged | Destroyed with every known copy | Convergence |
+|---|---|---|---|---|
+| 10108 | All | 1,257 | 0 | 22 s |
+| 12301 | All | 1,208 | 0 | 19 s |
+| 12302 | All | 1,119 | 24 | 27 s |
+| 10107 | `wipe_disk restore_backup cut_links kill_server` | 1,027 | 0 | 112 s |
+| 12303 | The same four | 1,061 | 1 | 153 s |
+
+Seed 10107 marked 27 messages `recovered`, in the same pattern as before: they follow the backups of f and e, and only the wiped f marked them.
+No run checks promise 7, and none got `busy`, so promise 8 was checked only for refused sends. `--overload` was not run.
+
+### Defects at 32449e1
+
+Reading the revert (a830983) and the `Pending` record found no loss, panic or unbounded wait. The simulator showed one older defect.
+
+**A false gap while a fetch is in progress.** `Pending` covers only withheld messages, so a plain fetch that outlasts the 1,200 s search is declared lost.
+The links are 0-2 and 2-4 at 100 bps, and 2-1, 4-3, 4-5, 4-6 and 4-7 at 1,200 bps. Node 0 sends 6,000 bytes to the even nodes, and a short message 2,000 s later.
+After another 2,000 s, nodes 0 and 2 are wiped. Node 0 declares a gap, and shows the second message after 1,343 s and the first after 1,367 s, although a copy
+was always reachable. 2da3b60 does the same. A message of 5,500 bytes causes no gap, with or without a detour.
+
+### Changed tests from 325d464 to 633267d
+
+| Change | As strict as the promise? |
+|---|---|
+| a830983 removes `withheld_message_does_not_delay_gap_of_destroyed_message` | Its limit of 1,400 s is no longer promised. **It has no replacement:** no detour test requires that a real gap is still declared. Its scenario declares the right gap and shows the successor after 2,168 s, or 2,209 to 2,247 s behind one or two wiped relays |
+| `message_withheld_from_relay_is_not_declared_lost`, `messages_queued_behind_detour_are_not_declared_lost` | Yes. Both fail with the core of 2da3b60, and pass now |
+| `withheld_message_is_not_declared_lost` | Stricter: it runs longer before the same assertions. 633267d only moves tests |
+| 325d464: `check_refusals` | Stricter than before. **Slightly looser than the promise:** a leave that fails also clears the list of joins, although the earlier join is still in force. No run needed the exemption for a restore |
