@@ -146,6 +146,7 @@ first ones were forgotten. An arrival is now forgotten only when the peer acknow
 Restarting the search adds the 900 s to the 1,200 s of a real gap, and one audit run reached its convergence timeout. In 2da3b60 the search ignored
 only the withheld messages. That was wrong and is reverted: their arrival no longer counted as progress, so messages queued behind them were declared lost.
 The next audit also showed that an origin did not learn of a message that was withheld from its wiped relay. The `Pending` record now tells it.
+A third audit found the same false gap without any detour, for 6,000 bytes over two 100 bps hops, so each fragment of a sought message now counts too.
 
 Saving the arrivals, together with the tree labels, raised the simulator's run time on `peak` seed 12 from 64.2 / 61.6 / 63.8 s (42eeb7e)
 to 68.8 / 67.0 / 64.3 s (3cc8254), in alternating runs on an idle machine.

@@ -135,7 +135,7 @@ impl Replicator {
 
     /// Returns the withholding links on which this node has a `Want` for the message, or whose `Have` a search needs.
     fn list_blocking_links(&self, log: LogIndex, sequence: u32, detour: &Detour) -> impl Iterator<Item = LinkId> {
-        let is_sought = self.searches.get(&log).is_some_and(|search| search.missing.contains(sequence));
+        let is_sought = self.is_sought(log, sequence);
         let channels = detour.withholding_links.iter().filter_map(move |&link| self.find_channel(log, link));
         channels.filter_map(move |channel| {
             let is_offered = channel.search.as_ref().is_some_and(|search| search.offered.contains(sequence));

@@ -84,7 +84,12 @@ impl Replicator {
         self.get_search(context, link, log).offered.union_with(sequences);
     }
 
-    pub(super) fn handle_pending(&mut self, context: &mut Context, log: LogIndex) {
+    pub(super) fn is_sought(&self, log: LogIndex, sequence: u32) -> bool {
+        self.searches.get(&log).is_some_and(|search| search.missing.contains(sequence))
+    }
+
+    /// Records that a sought message of `log` is on its way to this node.
+    pub(super) fn record_pending(&mut self, context: &mut Context, log: LogIndex) {
         if context.logs[log].id.origin == context.config.server {
             context.logs.restart_gap_search(context.now);
         } else if let Some(search) = self.searches.get_mut(&log) {
@@ -174,7 +179,7 @@ impl Replicator {
         }
     }
 
-    /// Keeps the origin from declaring a message lost while it is on a detour.
+    /// Keeps the origin from declaring a message lost while it is on a detour, or is arriving in fragments.
     fn send_pending(&mut self, context: &mut Context, log: LogIndex, suppliers: &[LinkId], search: &mut LogSearch) {
         if !search.is_pending
             || search.pending_sent_at.is_some_and(|time| context.now.get_seconds_since(time) < PENDING_INTERVAL_S)

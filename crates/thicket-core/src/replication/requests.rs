@@ -309,7 +309,7 @@ impl Replicator {
             }
             LogRecord::Pending { log } => {
                 let log = self.resolve_name(link, log)?;
-                self.handle_pending(context, log);
+                self.record_pending(context, log);
             }
             LogRecord::Resume { log, sequence } => {
                 let log = self.resolve_name(link, log)?;

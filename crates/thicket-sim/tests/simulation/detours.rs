@@ -164,6 +164,32 @@ fn messages_queued_behind_detour_are_not_declared_lost() {
     assert_origin_declares_no_gap(start_simulator(&scenario));
 }
 
+#[test]
+fn long_message_on_its_way_over_slow_hops_is_not_declared_lost() {
+    let mut scenario = build_network(1200, [(0, 2), (2, 4), (2, 1), (4, 3), (4, 5), (4, 6), (4, 7)]);
+    scenario.links[0..2].iter_mut().for_each(|link| link.bps = 100);
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(6000));
+    scenario.add_room_message(START_S + 2000.0, 0, EVEN_NODES_ROOM, Priority::Normal, "successor");
+    for node in [2, 0] {
+        scenario.add_node_fault(START_S + 4000.0, Some(10.0), node, NodeFault::Wipe);
+    }
+    assert_origin_declares_no_gap(start_simulator(&scenario));
+}
+
+#[test]
+fn destroyed_message_becomes_gap_after_detour_of_its_successor() {
+    let mut scenario = build_network(1200, [(0, 2), (0, 1), (2, 3), (2, 4), (2, 5)]);
+    scenario.add_cut(START_S, 0.5, 0);
+    for (delay_s, body) in [(0.0, "destroyed"), (1.0, "in flight")] {
+        scenario.add_room_message(START_S + delay_s, 0, EVEN_NODES_ROOM, Priority::Normal, body);
+    }
+    scenario.add_node_fault(START_S + 2.0, Some(10.0), 0, NodeFault::Wipe);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 2300.0);
+    assert_eq!(Vec::from_iter(list_gaps(&simulator, 0).iter().map(|gap| (gap.start, gap.end))), [(1, 2)]);
+    assert_at_most(find_recovery_time_s(&scenario, START_S + 12.0, "in flight"), START_S + 2300.0);
+}
+
 /// Returns when node 0, which starts without its disk at `restart_s`, shows `body` again.
 fn find_recovery_time_s(scenario: &Scenario, restart_s: f64, body: &str) -> Option<f64> {
     let mut simulator = start_simulator(scenario);
