@@ -612,3 +612,42 @@ was always reachable. 2da3b60 does the same. A message of 5,500 bytes causes no 
 | `message_withheld_from_relay_is_not_declared_lost`, `messages_queued_behind_detour_are_not_declared_lost` | Yes. Both fail with the core of 2da3b60, and pass now |
 | `withheld_message_is_not_declared_lost` | Stricter: it runs longer before the same assertions. 633267d only moves tests |
 | 325d464: `check_refusals` | Stricter than before. **Slightly looser than the promise:** a leave that fails also clears the list of joins, although the earlier join is still in force. No run needed the exemption for a restore |
+
+## The audit of 1c89eb4
+
+All fourteen cases pass with `--time-scale 30`. Each of these runs on real processes passed all checks at its only attempt, with `--load-seconds 70`.
+They shared three cores.
+
+| Seed | `--faults` | Acknowledged | Destroyed with every known copy | Convergence |
+|---|---|---|---|---|
+| 13401 | All | 2,075 | 0 | 33 s |
+| 13402 | All | 2,214 | 6 | 145 s |
+| 13403 | `wipe_disk restore_backup cut_links kill_server` | 1,806 | 0 | 111 s |
+| 13404 | The same four | 1,683 | 3 | 26 s |
+
+No streamed message was marked `recovered`. Only seed 13402 had gaps, of five messages that are in no server's history.
+No run checks promise 5 or 7, and none got `busy`, so promise 8 was checked only for refused sends. `--overload` was not run.
+
+### Defects at 1c89eb4
+
+Reading the commit found no loss, wrong answer or panic that it adds. All figures below are from the simulator, with `--raw-text` and seeds 1 to 3.
+The scenario of the previous audit now keeps the order, also with 8,192 bytes, with 20% loss and with a budget.
+
+**A false gap remains while a sought message is queued behind other transfers.** No fragment of it arrives then, so nothing restarts the search.
+Link 2-4 has 100 bps, and 0-2, 2-1, 4-3 and 4-5 to 4-15 have 1,200 bps. Node 0 sends two short messages to the even nodes, at 1,200 and 3,200 s. Nodes 8, 10, 12 and 14
+send 6,000 bytes each, 300 s apart from 3,300 s. Nodes 0 and 2 are wiped at 15,000 s, and node 0 sends again at 15,600 s. It holds that message until about 1,320 s
+after the wipe, and shows the two old ones after about 2,585 s, marked `recovered`, although node 4 was always reachable. The gap is inferred from that release,
+since `history.jsonl` has no gap event. No message is lost, and the checker accepts the run. The previous build does the same.
+
+A relay that restarts during every transfer postpones a real gap for as long as the restarts continue, because it receives the same fragments again.
+With 50 restarts at intervals of 300 s, the successor of a destroyed message was shown after about 17,070 s, against 2,080 s without restarts. That costs only time:
+the previous build showed it after about 1,440 s, but ahead of the message that was still in transfer.
+
+### Changed tests in 1c89eb4
+
+They were read, and their scenarios were repeated with `thicket sim run`. The tests themselves were not run.
+
+| Change | As strict as the promise? |
+|---|---|
+| `destroyed_message_becomes_gap_after_detour_of_its_successor` | **It is the replacement that the previous audit asked for.** It keeps the scenario, requires a gap of exactly the destroyed message, and limits the successor to 2,300 s; that takes about 2,180 s. It drops the old lower limit of 1,200 s, so it would accept an early gap, and it does not assert that a detour occurs |
+| `long_message_on_its_way_over_slow_hops_is_not_declared_lost` | Yes. It is the previous audit's scenario, in which the previous build shows the long message `recovered` |
