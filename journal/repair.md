@@ -147,11 +147,15 @@ Restarting the search adds the 900 s to the 1,200 s of a real gap, and one audit
 only the withheld messages. That was wrong and is reverted: their arrival no longer counted as progress, so messages queued behind them were declared lost.
 The next audit also showed that an origin did not learn of a message that was withheld from its wiped relay. The `Pending` record now tells it.
 A third audit found the same false gap without any detour, for 6,000 bytes over two 100 bps hops, so each fragment of a sought message now counts too.
+A fourth found it for a message that was queued behind other history, so an outstanding `Fetch` also counts, for up to 6 hours.
 
 Saving the arrivals, together with the tree labels, raised the simulator's run time on `peak` seed 12 from 64.2 / 61.6 / 63.8 s (42eeb7e)
 to 68.8 / 67.0 / 64.3 s (3cc8254), in alternating runs on an idle machine.
 
 **Open.** An arrival that was unconfirmed when its session ended is remembered until 256 others replace it, so a wipe a day later delays it by up to 900 s.
+It also fails `sim fuzz --rooms --seed 3452`: one neighbour was killed 1.5 s after an arrival, 107 s before the origin's wipe, and the message was in
+flight to the other. Both withhold it, so the origin sends `Resume` to both, and it returns over the link on which it was in flight. A supplier should
+forget an arrival once a later session shows that the peer still holds the message, or runs the same log. That is not built.
 
 Simulator, one run a seed, p99 of all deliveries in seconds:
 

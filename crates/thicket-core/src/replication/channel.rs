@@ -8,6 +8,7 @@ use super::scopes::PendingScope;
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::range_set::RangeSet;
+use crate::time::Instant;
 use crate::wire::control::LogName;
 
 /// A flow is a requester's name for a log, a replica and a kind of filter.
@@ -50,6 +51,8 @@ pub struct Search {
     /// What the peer has announced, and the part of it that this node has sent a `Fetch` for.
     pub offered: RangeSet,
     pub fetching: RangeSet,
+    /// When `fetching` last grew.
+    pub fetched_at: Option<Instant>,
     /// What the peer has sent a `Fetch` for, and on which flow.
     pub peer_fetches: RangeSet,
     pub fetch_flow: u32,

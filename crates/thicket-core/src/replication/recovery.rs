@@ -5,6 +5,7 @@
 //! each message then moves toward the top by `Fetch`, from one holder at a time. From there it spreads as usual.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::Replicator;
 use super::channel::{Channel, Search};
@@ -22,6 +23,8 @@ use crate::wire::control::LogRecord;
 const ABSENCE_TIMEOUT_S: f64 = 300.0;
 /// The least interval between two `Pending` records of a search. It is well below the time after which an origin declares a gap.
 const PENDING_INTERVAL_S: f64 = 300.0;
+/// A `Fetch` of this age counts as queued at the holder. The upper limit covers a message that has expired since its `Have`.
+const QUEUED_FETCH_AGE_S: Range<f64> = 300.0..6.0 * 3600.0;
 /// A `Seek` with more ranges than this is widened to fewer.
 const MAX_SOUGHT_RANGES: usize = 64;
 const MAX_ANNOUNCED_MESSAGES: usize = 128;
@@ -174,12 +177,23 @@ impl Replicator {
             if needs.is_empty() && self.channels.list_mut(log).iter().all(|channel| channel.search.is_none()) {
                 self.searches.remove(&log);
             } else {
+                let has_queued_fetch = self.has_queued_fetch(context, log, &search.missing);
                 self.searches.insert(log, search);
+                if has_queued_fetch {
+                    self.record_pending(context, log);
+                }
             }
         }
     }
 
-    /// Keeps the origin from declaring a message lost while it is on a detour, or is arriving in fragments.
+    fn has_queued_fetch(&self, context: &Context, log: LogIndex, missing: &RangeSet) -> bool {
+        self.list_responsive_channels(context, log).flat_map(|channel| &channel.search).any(|search| {
+            search.fetched_at.is_some_and(|time| QUEUED_FETCH_AGE_S.contains(&context.now.get_seconds_since(time)))
+                && !search.fetching.get_intersection(missing).is_empty()
+        })
+    }
+
+    /// Keeps the origin from declaring a message lost while it is on its way.
     fn send_pending(&mut self, context: &mut Context, log: LogIndex, suppliers: &[LinkId], search: &mut LogSearch) {
         if !search.is_pending
             || search.pending_sent_at.is_some_and(|time| context.now.get_seconds_since(time) < PENDING_INTERVAL_S)
@@ -243,8 +257,11 @@ impl Replicator {
             let end = sequences.iter().nth(MAX_ANNOUNCED_MESSAGES).map_or(OPEN_END, |range| range.start);
             let sequences = sequences.get_intersection(&(0..end).into());
             unassigned.subtract(&sequences);
-            search.fetching.union_with(&sequences);
-            assignments.extend((!sequences.is_empty()).then_some((*link, sequences)));
+            if !sequences.is_empty() {
+                search.fetching.union_with(&sequences);
+                search.fetched_at = Some(context.now);
+                assignments.push((*link, sequences));
+            }
         }
         for (link, sequences) in assignments {
             self.send_fetch(context, link, log, sequences);

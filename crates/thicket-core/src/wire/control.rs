@@ -214,7 +214,7 @@ pub enum LogRecord {
         log: LogName,
         sequence: u32,
     },
-    /// Answers a `Seek`: one of its messages is withheld from, or is arriving at, the sender or a server beyond it.
+    /// Answers a `Seek`: one of its messages is withheld from, or on its way to, the sender or a server beyond it.
     Pending {
         log: LogName,
     },

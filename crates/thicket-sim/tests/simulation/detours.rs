@@ -177,6 +177,28 @@ fn long_message_on_its_way_over_slow_hops_is_not_declared_lost() {
 }
 
 #[test]
+fn message_queued_behind_other_history_is_not_declared_lost() {
+    let leaves = (3..16).filter(|&leaf| leaf != 4).map(|leaf| (4, leaf));
+    let mut scenario = build_network(1200, [(0, 2), (2, 4), (2, 1)].into_iter().chain(leaves));
+    scenario.links[1].bps = 100;
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "queued");
+    scenario.add_room_message(START_S + 1.0, 0, EVEN_NODES_ROOM, Priority::Normal, "successor");
+    for origin in [8, 10, 12, 14] {
+        scenario.add_room_message(
+            START_S + 10.0,
+            origin,
+            EVEN_NODES_ROOM,
+            Priority::Normal,
+            &format!("{origin}{}", "y".repeat(6000)),
+        );
+    }
+    for node in [2, 0] {
+        scenario.add_node_fault(START_S + 8000.0, Some(10.0), node, NodeFault::Wipe);
+    }
+    assert_origin_declares_no_gap(start_simulator(&scenario));
+}
+
+#[test]
 fn destroyed_message_becomes_gap_after_detour_of_its_successor() {
     let mut scenario = build_network(1200, [(0, 2), (0, 1), (2, 3), (2, 4), (2, 5)]);
     scenario.add_cut(START_S, 0.5, 0);
