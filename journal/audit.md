@@ -651,3 +651,34 @@ They were read, and their scenarios were repeated with `thicket sim run`. The te
 |---|---|
 | `destroyed_message_becomes_gap_after_detour_of_its_successor` | **It is the replacement that the previous audit asked for.** It keeps the scenario, requires a gap of exactly the destroyed message, and limits the successor to 2,300 s; that takes about 2,180 s. It drops the old lower limit of 1,200 s, so it would accept an early gap, and it does not assert that a detour occurs |
 | `long_message_on_its_way_over_slow_hops_is_not_declared_lost` | Yes. It is the previous audit's scenario, in which the previous build shows the long message `recovered` |
+
+## The audit of 340e202
+
+All fourteen cases pass with `--time-scale 30`. Each of these runs on real processes passed all checks at its only attempt, with `--load-seconds 70`.
+They shared two busy cores.
+
+| Seed | `--faults` | Acknowledged | Destroyed with every known copy | Convergence |
+|---|---|---|---|---|
+| 14501 | All | 991 | 0 | 32 s |
+| 14502 | All | 1,200 | 0 | 18 s |
+| 14503 | `wipe_disk restore_backup cut_links kill_server` | 1,046 | 16 | 18 s |
+
+No streamed message was marked `recovered`.
+No run checks promise 5 or 7, and none got `busy`, so promise 8 was checked only for refused sends. `--overload` was not run.
+
+### Defects at 340e202
+
+Reading the commit found no loss, wrong answer or panic that it adds. The figures below are from the simulator, with `--raw-text` and seeds 1 to 3, and count from the origin's wipe.
+The previous audit's scenario now keeps the order. So does that of `message_queued_behind_other_history_is_not_declared_lost`, with one more send after the wipe.
+The previous build shows both old messages `recovered` in each. The Rust test itself was not run.
+
+**A false gap remains if the fetch is queued for more than 6 hours,** the end of `QUEUED_FETCH_AGE_S`. Take the previous audit's scenario, with link 2-4 at 1,200 bps
+and a budget of 3,000 bytes an hour, the wipes at 60,000 s, and the new message at 60,600 s. Node 0 shows the new message after about 23,530 s, from which the gap is inferred.
+It shows the two old ones after 37,800 to 38,000 s, marked `recovered`, although node 4 was always reachable. Nothing is lost, and the checker accepts the run.
+The previous build showed the new message after about 1,310 s. With 8,000 bytes an hour the order now holds. Promise 4 does not state the limit of 6 hours.
+
+A real gap can take longer. If the holder is cut off after 1,000 s, while the fetch is queued, the new message is shown after about 2,550 s, against 1,320 s
+in the previous build. If nodes 3 to 15 are wiped instead, it takes 2,245 to 2,542 s. That costs only time.
+
+**From reading only, not reproduced:** `fetched_at` is one timestamp for a link and a log, and every further `Fetch` resets it. Fetches less than 300 s apart
+therefore keep an older one from counting as queued. A false gap would need 1,200 s of them, with no arrival and no other `Pending`.
