@@ -220,3 +220,10 @@ messages was then shown once on its three servers, in its client's order, and `b
 
 Of seeds 0 to 99,999, only 89911 fails: a server's last change of an open room is undone. It is not traced. The 10,000 healthy seeds from
 2000000 pass. At a2f622c the outside checker counted two second crossings on `chaos` seed 12 at its full rate, and ours none; they are not traced either.
+
+## The runs at 1c89eb4 and 340e202
+
+Both failures above are traced and fixed; see [rooms.md](rooms.md#a-destroyed-lineage-record) and [repair.md](repair.md#two-causes-that-remained).
+At 1c89eb4, seeds 0 to 99,999 pass, and so do 3,000 healthy seeds from 2000000. Of `--rooms` seeds 0 to 9,999, seed 3452 has a second crossing, which is
+open. At 340e202, seeds 0 to 4,999 pass. The outside checker finds no violation there on 20 seeds of `chaos` at 1 message/s, three each of
+`relay-death`, `rejoin` and `radio` at their reduced rates, or one run of 50 real processes.
