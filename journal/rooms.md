@@ -77,6 +77,10 @@ The fuzzer's exemption now also requires a real fork, so it checks 44031 again. 
 mostly on nodes without faults, so I added `sim fuzz --rooms`. With the fix disabled it fails 1 of 10,000 seeds (265), which take 19 CPU minutes.
 The general mode failed 2 of 100,000, which take 13 CPU hours.
 
+That exemption still covered any fork at a node with two disk losses at any time. It now needs a loss after the last change, while the disk
+still lacks an older change of the opposite kind. In seeds 10,000 to 29,999, that holds for 75 last changes instead of 1,265. Only one that is
+shown out of order is exempt: 4 instead of 14. None of the 14 was undone.
+
 **Open.** The branches of a real fork are ordered by which the disk had first. That is wrong if the disk is lost again, or replaced by a
 backup of the older branch, before it has recorded the order. Only a wall clock could then decide.
 
@@ -178,3 +182,18 @@ If the implicit join was among the three, the stream skipped those texts. A daem
 A user whose own text is shown in a room that has no record of them now counts as joined until one arrives. Repeating the implicit join in each
 log was rejected, since it can be destroyed in any. The first version took a recovered leave for no record while the description was missing,
 and so gave a former member later messages. The next audit found that.
+
+## Refusals after a disk loss
+
+The audit accepted any 401, 403 or 404 from a server that had ever been wiped, and forgot a user's joins at a refused leave.
+
+| Option | Decision |
+|---|---|
+| Accept them for a fixed time | Rejected: cuts and a loaded machine prolong the recovery without a bound |
+| Accept them until `catching_up` is false | Insufficient alone: with faults every few seconds, the flag stayed set for up to 163 real seconds after the last refusal, usually beyond the load |
+| Accept them only if a loss has removed every proof of membership: a join, an accepted send, or the end of catching up | Built |
+
+In the records of five runs with real processes, 415 accepted sends that followed a wipe were changed to 404, one at a time. The check reports 411.
+
+**Open.** Two of 22 runs did not converge within the audit's 1,800 s. In both, a wiped server showed some messages late in that wait and
+then none. The inferred cause is a withheld message (900 s) followed by the search for a gap (1,200 s), which the guarantees allow.

@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from federation import USER
+from federation import CONFIGURED_ROOMS, USER
 from links import BUDGET_WINDOW_S
 
 # Real time by which the operating system may delay one send relative to the next.
@@ -34,6 +34,43 @@ class Audit:
 
     def is_key_lost(self, attempt, retry):
         return self.is_write_lost(attempt["server"], attempt["start"], attempt["end"], retry["end"])
+
+    def find_catch_up_poll(self, loss):
+        """Returns the start and end of the first poll after `loss` with catching_up=false."""
+        polls = (poll for poll in self.record["polls"] if poll["server"] == loss["server"] and not poll["catching_up"])
+        return next(((poll["time"], poll["end"]) for poll in polls if poll["time"] > loss["end"]), (math.inf, math.inf))
+
+    def find_recovering_servers(self, start, end):
+        """Returns the servers that may have been catching up after a disk loss between `start` and `end`."""
+        losses = (loss for loss in self.record["disk_losses"] if loss["end"] <= end)
+        return {loss["server"] for loss in losses if start <= self.find_catch_up_poll(loss)[1]}
+
+    def is_access_lost(self, attempt):
+        """Whether disk losses explain the status of `attempt`, by removing its token or every proof of membership."""
+        server, room, status = attempt["server"], attempt["room"], attempt["status"]
+        if status == 401:
+            wipe_times = [loss["end"] for loss in self.list_disk_losses(server) if loss["start"] == 0]
+            return any(attempt["start"] <= wipe_time <= attempt["end"] for wipe_time in wipe_times)
+        if status not in (403, 404) or room in CONFIGURED_ROOMS:
+            return False
+        intervals = [(0, 0)]  # In each, the server had the user's membership. Every user joins before the first fault.
+        for request in sorted(self.record["changes"] + self.record["attempts"], key=lambda request: request["end"]):
+            if (request["server"], request["room"]) == (server, room) and request["end"] <= attempt["start"]:
+                if request.get("action") == "leave" and request["status"] // 100 != 4:
+                    intervals.clear()
+                elif request["status"] // 100 == 2:
+                    intervals.append((request["start"], request["end"]))
+        if room == self.record["changing_room"]:
+            # Until the server has caught up, a recovered leave can override a join that precedes a restart.
+            if server in self.find_recovering_servers(attempt["start"], attempt["end"]):
+                restart_time = max(time for time in self.record["start_times"][server] if time <= attempt["end"])
+                intervals = [(start, end) for start, end in intervals if start > restart_time]
+        elif (room, status) != (self.record["open_room"], 403):  # An open room's local users never return.
+            for start, end in map(self.find_catch_up_poll, self.list_disk_losses(server)):
+                # Catching up can end early if a supplier is itself waiting for the history.
+                if end <= attempt["start"] and self.find_recovering_servers(start, end) == {server}:
+                    intervals.append((start, end))
+        return all(self.is_write_lost(server, *interval, attempt["end"]) for interval in intervals)
 
     def find_duplicated_bodies(self):
         ids_by_body = defaultdict(set)
@@ -211,18 +248,13 @@ class Audit:
         for attempt in self.record["attempts"]:
             status = attempt["status"]
             is_busy = status == 429 and attempt["error"] == "busy" and attempt["retry_after"]
-            # A wiped server has new tokens, and does not know its run-time rooms until it has fetched them.
-            is_recovering = status in (401, 403, 404) and self.is_write_lost(attempt["server"], 0, 0, attempt["end"])
-            # The same holds for one room if restores have removed every join since the user's last leave.
-            if status in (403, 404) and (joins := attempt.get("join_intervals")):
-                is_recovering |= all(self.is_write_lost(attempt["server"], *join, attempt["end"]) for join in joins)
             is_disk_full = status == 503 and any(
                 disk["start"] <= attempt["end"] and attempt["start"] <= disk["end"] + recovery_s
                 for disk in self.record["full_disks"]
                 if disk["server"] == attempt["server"]
             )
             expected_statuses = (0, 403, 404) if attempt.get("has_left") else (0, 201)
-            if status not in expected_statuses and not (is_busy or is_recovering or is_disk_full):
+            if status not in expected_statuses and not (is_busy or is_disk_full or self.is_access_lost(attempt)):
                 yield f"unexpected reply: {attempt}"
 
     def check_budgets(self):

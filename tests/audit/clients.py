@@ -33,12 +33,20 @@ def create_rooms(servers):
     return rooms
 
 
+def request_change(server, record, room, action):
+    """Returns whether `action`, which is "join" or "leave", was acknowledged."""
+    change = {"server": server.name, "room": room, "action": action, "start": time.time()}
+    status = server.send_request("POST", f"/rooms/{room}/{action}")[0]
+    record["changes"].append(dict(change, end=time.time(), status=status))
+    return status // 100 == 2
+
+
 def rejoin_open_room(server, record, stop):
     """A user's membership of an open room belongs to the account, so the user joins again after a wipe."""
     room = record["open_room"]
     while server.name in record["rooms"][room] and not stop.wait(2):
         if server.send_request("GET", f"/rooms/{room}")[0] == 403:
-            server.send_request("POST", f"/rooms/{room}/join")
+            request_change(server, record, room, "join")
 
 
 def submit_http_message(server, request):
@@ -114,7 +122,7 @@ def poll_last_page(server, record, stop):
             last_id = page["messages"][-1]["message_id"] if page["messages"] else None
             # A page that has only a gap does not identify a position among the messages.
             if last_id or not page["gaps"]:
-                record["polls"].append(dict(poll, last_id=last_id, catching_up=page["catching_up"]))
+                record["polls"].append(dict(poll, end=time.time(), last_id=last_id, catching_up=page["catching_up"]))
 
 
 def read_history(server, room, is_backward):

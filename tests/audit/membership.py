@@ -1,9 +1,8 @@
 """Leaves and rejoins an invite-only room during the load. The room's first server stays, and invites the others."""
 
 import itertools
-import time
 
-from clients import post_message
+from clients import post_message, request_change
 from federation import USER
 
 
@@ -19,23 +18,14 @@ def invite_former_members(server, record, stop):
 def change_membership(server, record, generator, load_end, stop):
     """Joins, writes and leaves until `load_end` is set, and from then on only joins."""
     room, indexes = record["changing_room"], itertools.count()
-    join_intervals = []  # The start and end of each acknowledged join since the last attempt to leave.
-
-    def request_change(action):
-        start = time.time()
-        is_acknowledged = server.send_request("POST", f"/rooms/{room}/{action}")[0] // 100 == 2
-        if action == "leave":
-            join_intervals.clear()
-        elif is_acknowledged:
-            join_intervals.append((start, time.time()))
-        return is_acknowledged
 
     def send_message(**fields):
         key = f"{server.name} membership {next(indexes)}"
         post_message(server, record, dict(key=key, room=room, body=key, priority="normal", **fields))
 
     while not stop.wait(0.5):
-        if request_change("join") and not load_end.wait(generator.expovariate(1)):
-            send_message(join_intervals=list(join_intervals))
-            if server.name != record["rooms"][room][0] and generator.random() < 0.3 and request_change("leave"):
+        if request_change(server, record, room, "join") and not load_end.wait(generator.expovariate(1)):
+            send_message()
+            is_leaving = server.name != record["rooms"][room][0] and generator.random() < 0.3
+            if is_leaving and request_change(server, record, room, "leave"):
                 send_message(has_left=True)

@@ -13,7 +13,8 @@ def build_correct_record():
     return dict(
         time_scale=1,
         open_room="second",
-        changing_room=None,
+        changing_room="third",
+        changes=[],
         matrix_room_ids={"first": "!1"},
         timelines={"b": {"!1": ["0-1-0", "0-1-2"]}},
         full_disks=[dict(server="a", start=-22, unwritable_start=-21, end=-20)],
@@ -21,7 +22,7 @@ def build_correct_record():
         attempts=attempts,
         feeds={"b": [messages]},
         histories=[dict(server="b", room="first", status=200, messages=messages[::2], gaps=[])],
-        polls=[dict(server="b", room="first", time=7, last_id="0-1-0", catching_up=False)],
+        polls=[dict(server="b", room="first", time=7, end=7.1, last_id="0-1-0", catching_up=False)],
         disk_losses=[],
         start_times={"a": [1.6, 1.7]},
         links=[dict(name="a to b", sender="a", bps=800, budget_bytes=250, frames=[(0, 100), (1, 100)])],
@@ -34,11 +35,57 @@ def forget_key_in_backup(record):
     record["attempts"].append(dict(record["attempts"][0], start=7, end=8, message_id="0-2-1"))
 
 
-def refuse_send_after_restore(record, join_intervals):
-    record["disk_losses"].append(dict(server="a", start=5, end=6))
-    refusal = dict(body="refused", start=7, end=8, status=404, message_id=None, join_intervals=join_intervals)
-    record["attempts"].append(record["attempts"][0] | refusal)
+def build_loss(start, end, server="a"):
+    return "disk_losses", dict(server=server, start=start, end=end)
 
+
+def build_change(action, start, status=200):
+    return "changes", dict(server="a", action=action, start=start, end=start + 0.1, status=status)
+
+
+def is_refusal_reported(room, status, entries):
+    """Adds `entries` to the correct record, and then a send to `room` that server a answers with `status`."""
+    record = build_correct_record()
+    send = record["attempts"][0] | dict(room=room, body="later", message_id="0-2-1")
+    for field, entry in [*entries, ("attempts", dict(start=20, end=21, status=status))]:
+        record[field].append((send if field == "attempts" else {"room": room}) | entry)
+    return any(Audit(record).check_refusals())
+
+
+WIPE, RESTORE = build_loss(0, 6), build_loss(10, 15)
+CAUGHT_UP = "polls", dict(server="a", time=12, end=12.1, catching_up=False)
+ACCEPTED_SEND = "attempts", dict(start=12, end=12.1)
+EARLY_JOIN, LATE_JOIN = build_change("join", 7), build_change("join", 12)  # Before and after the backup of RESTORE.
+# The arguments of `is_refusal_reported`, and its expected result.
+REFUSALS = [
+    ("first", 404, [], True),
+    ("first", 401, [build_loss(0, 20.5)], False),
+    ("first", 401, [build_loss(10, 20.5)], True),
+    ("first", 401, [WIPE], True),
+    ("operations", 403, [WIPE], True),
+    ("first", 404, [RESTORE], True),
+    ("first", 404, [WIPE], False),
+    ("first", 404, [WIPE, ACCEPTED_SEND], True),
+    ("first", 404, [WIPE, CAUGHT_UP], True),
+    ("first", 403, [WIPE, CAUGHT_UP], True),
+    ("first", 404, [WIPE, CAUGHT_UP, ACCEPTED_SEND, RESTORE], False),
+    ("first", 404, [WIPE, CAUGHT_UP, build_loss(0, 8, "b")], False),
+    ("first", 404, [WIPE, CAUGHT_UP, build_loss(0, 13, "b")], True),
+    ("first", 404, [WIPE, CAUGHT_UP, build_loss(0, 6, "b")], True),  # Server b has caught up at time 7.
+    ("second", 403, [WIPE, CAUGHT_UP], False),
+    ("second", 404, [WIPE, CAUGHT_UP], True),
+    ("second", 403, [WIPE, LATE_JOIN], True),
+    ("third", 404, [WIPE, LATE_JOIN], True),
+    ("third", 404, [build_loss(0, 1), build_change("join", 1.2)], False),  # Server a restarts at time 1.6.
+    ("third", 404, [build_loss(0, 1), build_change("join", 1.2), CAUGHT_UP], True),
+    ("third", 404, [WIPE, LATE_JOIN, RESTORE], False),
+    ("third", 404, [WIPE, LATE_JOIN, RESTORE, build_change("join", 16)], True),
+    ("third", 404, [WIPE, EARLY_JOIN, LATE_JOIN, RESTORE], True),
+]
+REFUSALS += [
+    ("third", 404, [EARLY_JOIN, build_change("leave", 8, status), LATE_JOIN, RESTORE], is_reported)
+    for status, is_reported in [(200, False), (0, False), (503, False), (404, True), (429, True)]
+]
 
 MUTATIONS = [
     ("check_delivery", lambda record: record["histories"][0]["messages"].pop()),
@@ -59,8 +106,6 @@ MUTATIONS = [
     ("check_refusals", lambda record: record["attempts"][0].update(status=500)),
     ("check_refusals", lambda record: record["attempts"][0].update(status=503)),
     ("check_refusals", lambda record: record["attempts"][0].update(has_left=True)),
-    ("check_refusals", lambda record: refuse_send_after_restore(record, [(4, 4.5), (5.2, 5.5)])),
-    ("check_refusals", lambda record: refuse_send_after_restore(record, [(5.2, 5.5), (6.2, 6.5)])),
     ("check_budgets", lambda record: record["links"][0]["frames"].append((1.5, 10))),
     ("check_budgets", lambda record: record["links"][0]["frames"].append((30, 100))),
     ("check_budgets", lambda record: record["links"][0]["frames"].extend([(1.65, 40), (1.75, 5)])),
@@ -72,10 +117,11 @@ MUTATIONS = [
 def verify_checks():
     results = Audit(build_correct_record()).run_checks()
     assert not any(results.values()), f"the correct record has violations: {results}"
-    refuse_send_after_restore(record := build_correct_record(), [(4.9, 5.1), (5.2, 5.5)])
-    assert not any(Audit(record).check_refusals()), "check_refusals rejects a 404 after a restore removed every join"
+    for index, (*arguments, expected) in enumerate(REFUSALS):
+        assert is_refusal_reported(*arguments) == expected, f"REFUSALS[{index}]: expected reported={expected}"
     assert results.keys() == dict(MUTATIONS).keys(), "a check has no mutation"
     for index, (name, mutate_record) in enumerate(MUTATIONS):
         mutate_record(record := build_correct_record())
         assert Audit(record).run_checks()[name], f"{name} does not detect MUTATIONS[{index}]"
-    print(f"The checks detect all {len(MUTATIONS)} inserted defects.", flush=True)
+    defect_count = len(MUTATIONS) + sum(expected for *_, expected in REFUSALS)
+    print(f"The checks detect all {defect_count} inserted defects.", flush=True)

@@ -117,7 +117,7 @@ def run_workload(options, servers, links, record):
 
 def record_run(options, directory):
     record = dict(attempts=[], feeds={}, histories=[], polls=[], faults=[], disk_losses=[], statuses={})
-    record.update(timelines={}, full_disks=[], time_scale=options.time_scale)
+    record.update(changes=[], timelines={}, full_disks=[], time_scale=options.time_scale)
     with run_federation(options, directory, record) as (servers, links):
         record["rooms"] = create_rooms(servers)
         record["open_room"] = servers["a"].send_request("GET", "/rooms/open")[1]["room"]

@@ -13,7 +13,7 @@ use thicket_core::{
 use super::FuzzFailure;
 use super::convergence::{POLL_INTERVAL_US, PROGRESS_TIMEOUT_US, count_disk_losses, has_permanent_outage};
 use super::random::{FuzzRng, choose_value};
-use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeSelector};
+use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector};
 use crate::simulator::{Disk, SimulationError, Simulator};
 
 const ACTION_COUNT: u64 = 120;
@@ -46,8 +46,10 @@ type MemberKey = (usize, RoomId, Option<Arc<str>>);
 struct ChangeHistory {
     /// Each record in the order of writing, and whether it is a join.
     records: Vec<(MessageId, bool)>,
-    /// Whether the disk lacked an earlier record when the last one was written.
-    is_forked: bool,
+    /// The earlier records that contradict the last one, and that the disk has lacked since that was written.
+    missing_ids: Vec<MessageId>,
+    /// Whether that disk was lost while `missing_ids` had an element. Only that disk knew their order.
+    is_order_lost: bool,
 }
 
 struct RoomDriver<'a, 'b> {
@@ -57,6 +59,8 @@ struct RoomDriver<'a, 'b> {
     /// Every record and text that this driver has saved.
     saved_messages: BTreeMap<MessageId, Message>,
     changes: BTreeMap<MemberKey, ChangeHistory>,
+    /// The time in microseconds and the node of each future wipe or restore.
+    pending_disk_losses: BTreeSet<(u64, usize)>,
     last_progress_us: u64,
 }
 
@@ -64,12 +68,19 @@ struct RoomDriver<'a, 'b> {
 pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(), FuzzFailure> {
     let (scenario, rng) = (simulator.get_scenario(), &mut FuzzRng::seed_from_u64(!seed));
     let applications = (0..scenario.nodes.len()).map(Application::new).collect();
+    let disk_losses = scenario.faults.iter().filter_map(|fault| match fault.kind {
+        FaultKind::Node { node: NodeSelector::Index(node), fault: NodeFault::Wipe | NodeFault::Restore { .. } } => {
+            Some((fault.get_start_us(), node))
+        }
+        _ => None,
+    });
     let mut driver = RoomDriver {
         simulator,
         applications,
         rooms: Vec::new(),
         saved_messages: BTreeMap::new(),
         changes: BTreeMap::new(),
+        pending_disk_losses: disk_losses.collect(),
         last_progress_us: 0,
     };
     let actors = [(); ACTOR_COUNT].map(|()| rng.random_range(0..scenario.nodes.len()));
@@ -108,6 +119,14 @@ impl RoomDriver<'_, '_> {
 
     fn advance_time(&mut self, interval_us: u64) -> Result<(), SimulationError> {
         let (start_us, end_us) = (self.simulator.get_time_us(), self.simulator.get_time_us() + interval_us);
+        while let Some(&(loss_us, node)) = self.pending_disk_losses.first().filter(|loss| loss.0 <= end_us) {
+            self.pending_disk_losses.pop_first();
+            self.simulator.run_until_time(loss_us.saturating_sub(1))?;
+            let disk = &self.simulator.get_disk(node).contents;
+            for (_, history) in self.changes.iter_mut().filter(|(key, _)| key.0 == node) {
+                history.is_order_lost |= history.missing_ids.drain(..).any(|id| !disk.has_message(id));
+            }
+        }
         self.simulator.run_until_time(end_us)?;
         for node in 0..self.applications.len() {
             let may_have_restarted = self.simulator.get_scenario().faults.iter().any(|fault| {
@@ -203,8 +222,11 @@ impl RoomDriver<'_, '_> {
             let user = (self.saved_messages[&id].room == room).then_some(user);
             let history = self.changes.entry((node, room, user)).or_default();
             let disk = &self.simulator.get_disk(node).contents;
-            history.is_forked = history.records.iter().any(|&(earlier_id, _)| !disk.has_message(earlier_id));
-            history.records.push((id, change == Change::Join));
+            let is_join = change == Change::Join;
+            let opposite_ids = history.records.iter().filter(|record| record.1 != is_join).map(|record| record.0);
+            history.missing_ids = opposite_ids.filter(|&id| !disk.has_message(id)).collect();
+            history.is_order_lost = false;
+            history.records.push((id, is_join));
         }
         self.applications[node].changed_rooms.insert(room);
         self.update_application(node)
@@ -264,11 +286,9 @@ impl RoomDriver<'_, '_> {
             // An invitation to a direct room joins its user again.
             let description = actual.get_room(*room).and_then(Room::get_description);
             let is_direct = description.is_some_and(|description| description.access == Access::Direct);
-            // Only the disk orders the branches of a fork, so a second loss can destroy that order.
-            let may_be_unordered = history.is_forked && count_disk_losses(scenario, node) > 1;
-            let is_ordered = self
-                .list_shown_messages(node)
-                .any(|(shown_id, delivery)| shown_id == *id && (delivery == Delivery::InOrder || !may_be_unordered));
+            let is_ordered = self.list_shown_messages(node).any(|(shown_id, delivery)| {
+                shown_id == *id && (delivery == Delivery::InOrder || !history.is_order_lost)
+            });
             if is_ordered && is_joined != *is_join && !(is_joined && is_direct) {
                 return Err(format!("node={name} room={:x} user={user:?} has undone its last change, {id}", room.0));
             }
