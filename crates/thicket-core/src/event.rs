@@ -18,6 +18,8 @@ pub enum Event {
     Held(Arc<Message>),
     /// The gap was appended to the timeline.
     Gap(Gap),
+    /// This server has found no copy of these messages of its own, and has declared them lost.
+    GapDeclared(Gap),
     /// A neighbour has stored this message of ours. A restart can repeat the report.
     Forwarded(MessageId),
     /// A message arrived that differs from the stored one with this ID, and was discarded.

@@ -3,11 +3,13 @@
 //! A node cannot tell a restored disk from a current one, so each start begins a new log. Its sequence 0 names the
 //! earlier logs and their lengths, and is written ("sealed") only after the neighbours have said what they know.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Log, LogIndex, Logs};
 use crate::directory::Lineage;
-use crate::message::{Draft, LogId, Message, MessageId};
+use crate::event::Event;
+use crate::message::{Draft, Gap, LogId, Message, MessageId};
 use crate::range_set::RangeSet;
 use crate::storage::Store;
 use crate::time::Instant;
@@ -111,22 +113,25 @@ impl Logs {
             if gaps.is_empty() || now.get_seconds_since(self.recovery_progress.1) < GAP_TIMEOUT_S {
                 return None;
             }
-            entries = gaps;
+            for (gap, text_model) in gaps {
+                let (incarnation, sequences) = (gap.log.incarnation, gap.start..gap.end);
+                entries.push(LineageEntry::Gap { incarnation, text_model, sequences });
+                self.events.push(Event::GapDeclared(gap));
+            }
         }
         Some(self.append_message(store, Draft::from_lineage(encode_lineage(&entries)), 0))
     }
 
-    /// Returns entries for this server's missing messages that are not yet declared lost, and the number of messages.
-    fn find_own_gaps(&self, store: &mut Store) -> (Vec<LineageEntry>, u32) {
-        let (mut entries, mut missing_count) = (Vec::new(), 0u32);
+    /// Returns this server's undeclared gaps, each with the text model of its log, and the number of their messages.
+    fn find_own_gaps(&self, store: &mut Store) -> (Vec<(Gap, u32)>, u32) {
+        let (mut gaps, mut missing_count) = (Vec::new(), 0u32);
         for Log { id, state, .. } in self.list_earlier_logs(self.current) {
             let mut missing = store.find_unstored(*id, &RangeSet::from(state.shown_end..state.known_end));
             state.gaps.iter().for_each(|gap| missing.remove(gap.clone()));
             missing_count = missing_count.saturating_add(missing.count_below(state.known_end));
-            let (incarnation, text_model) = (id.incarnation, state.text_model);
-            entries.extend(missing.iter().map(|sequences| LineageEntry::Gap { incarnation, text_model, sequences }));
+            gaps.extend(missing.iter().map(|Range { start, end }| (Gap { log: *id, start, end }, state.text_model)));
         }
-        entries.truncate(MAX_LINEAGE_ENTRIES);
-        (entries, missing_count)
+        gaps.truncate(MAX_LINEAGE_ENTRIES);
+        (gaps, missing_count)
     }
 }

@@ -176,6 +176,10 @@ impl Driver {
                 tracing::warn!(message_id = %id, "received a message that differs from the stored one with its ID");
                 (self.conflict_count, self.last_conflict_id) = (self.conflict_count + 1, Some(id));
             }
+            if let Event::GapDeclared(gap) = event {
+                let (first_id, count) = (MessageId { log: gap.log, sequence: gap.start }, gap.end - gap.start);
+                tracing::warn!(%first_id, count, "no reachable server has these messages; declared them lost");
+            }
             // Dropped hints are frequent and only counted, so they do not wake the subscribers.
             if !matches!(event, Event::HintsDropped(_)) {
                 // Sending fails only if there is no subscriber.

@@ -88,6 +88,17 @@ impl<'a> FaultTimeline<'a> {
         self.build_network(f64::MAX).find_components()
     }
 
+    /// Returns the components of the links that have no fades, and no fault in `period_s`.
+    pub(super) fn find_fault_free_components(&self, period_s: &Range<f64>) -> Components {
+        let mut network = Network::new(self.scenario);
+        for (index, link) in self.scenario.links.iter().enumerate() {
+            if link.fade.is_some() || self.count_faults_during(index, &link.get_ends(), period_s) > 0 {
+                network.link_bps[index] = None;
+            }
+        }
+        network.find_components()
+    }
+
     /// Returns, for each node, the intervals in seconds in which faults stop it, cut it off or leave it without
     /// enough capacity. A node that lacks capacity even without faults has outages only of the first two kinds.
     pub(super) fn compute_outages(&self, demand: &Demand) -> Vec<Vec<Range<f64>>> {

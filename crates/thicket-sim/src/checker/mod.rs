@@ -13,6 +13,7 @@ mod timing;
 mod violation;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::path::Path;
 
 use crate::analysis::Components;
@@ -157,6 +158,12 @@ impl<'a> Checker<'a> {
     /// Adds a violation that the driver detected.
     pub fn report_violation(&mut self, kind: ViolationKind, example: String) {
         self.context.violations.add_violation(kind, || example);
+    }
+
+    /// Returns the nodes to which `node` has had a path without faults or fades throughout `period_s`.
+    pub(crate) fn list_reachable_nodes(&self, node: usize, period_s: &Range<f64>) -> Vec<usize> {
+        let components = self.context.faults.find_fault_free_components(period_s);
+        (0..self.context.scenario.nodes.len()).filter(|&other| components.are_connected(node, other)).collect()
     }
 
     /// Returns the violations found so far. Some kinds are found only by [`Self::finish`].

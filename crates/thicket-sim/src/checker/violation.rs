@@ -74,6 +74,8 @@ pub enum ViolationKind {
     MessageIdReused,
     /// A node showed a message, lost it with its disk, and did not show it again.
     HistoryNotRestored,
+    /// An origin declared a message lost that a reachable node held. Reported by a driver that can read the disks.
+    FalseGap,
     RedundancyExceeded,
     ArrivalWithoutOffer,
     ShownWithoutArrival,
@@ -92,7 +94,7 @@ impl ViolationKind {
             Self::NoReply | Self::SecondReply | Self::InvalidRecord | Self::ErrorWithoutFault => Promise::Saved,
             Self::Undelivered | Self::WrongContent | Self::ShownToNonMember => Promise::Delivered,
             Self::Duplicate | Self::OutOfOrder => Promise::OrderedOnce,
-            Self::MessageIdReused | Self::HistoryNotRestored => Promise::LostDisks,
+            Self::MessageIdReused | Self::HistoryNotRestored | Self::FalseGap => Promise::LostDisks,
             Self::RedundancyExceeded | Self::ArrivalWithoutOffer | Self::ShownWithoutArrival => Promise::Crossings,
             Self::MtuExceeded | Self::LineRateExceeded | Self::BudgetExceeded => Promise::Budgets,
             Self::HealthyPathExceeded => Promise::HealthyPath,

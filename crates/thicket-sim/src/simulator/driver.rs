@@ -182,15 +182,22 @@ impl Simulator<'_> {
         }
         while let Some(event) = self.hosts[node].node.as_mut().and_then(Node::poll_event) {
             match &mut self.event_filter {
-                Some(filter) => filter(self.now_us, node, event)
-                    .into_iter()
-                    .for_each(|event| self.add_observation(Observation::Event { node, event })),
-                None => self.add_observation(Observation::Event { node, event }),
+                Some(filter) => {
+                    filter(self.now_us, node, event).into_iter().for_each(|event| self.observe_event(node, event))
+                }
+                None => self.observe_event(node, event),
             }
         }
         let timeout = self.get_node(node).map_or(Instant::NEVER, Node::poll_timeout);
         self.set_timeout(node, timeout.as_micros());
         Ok(())
+    }
+
+    fn observe_event(&mut self, node: usize, event: Event) {
+        if let Event::GapDeclared(gap) = event {
+            self.check_declared_gap(node, gap);
+        }
+        self.add_observation(Observation::Event { node, event });
     }
 
     fn offer_frame(&mut self, node: usize, transmit: Transmit) {

@@ -7,6 +7,7 @@ mod disk;
 mod driver;
 mod faults;
 mod figures;
+mod gaps;
 mod healthy_path;
 mod observations;
 mod receiver_wait;
