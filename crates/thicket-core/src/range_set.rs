@@ -32,6 +32,11 @@ impl RangeSet {
         self.0.is_empty()
     }
 
+    /// Returns whether the last range has no upper bound.
+    pub fn is_open(&self) -> bool {
+        self.get_span().end == OPEN_END
+    }
+
     pub fn shrink_to_fit(&mut self) {
         self.0.shrink_to_fit();
     }

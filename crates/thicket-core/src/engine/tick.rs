@@ -54,12 +54,13 @@ impl Engine {
     fn maintain_logs(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
         self.logs.advance_membership_recovery(store);
         self.logs.age_logs(now);
-        self.logs.close_retired_gaps(now, store, is_connected);
-        // A message that a neighbour withholds is not lost.
-        let is_searching =
-            is_connected && self.logs.list_own_logs().iter().all(|&log| self.replicator.find_blocked(log).is_empty());
+        let is_exhausted =
+            is_connected && self.logs.list_retired_logs().all(|log| self.replicator.is_search_exhausted(log));
+        self.logs.close_retired_gaps(now, store, is_exhausted);
+        let is_exhausted =
+            is_connected && self.logs.list_own_logs().iter().all(|&log| self.replicator.is_search_exhausted(log));
         if self.logs.is_sealed()
-            && let Some(message) = self.logs.maintain_lineage(now, store, is_searching)
+            && let Some(message) = self.logs.maintain_lineage(now, store, is_exhausted)
         {
             self.publish_message(now, store, &message);
         }

@@ -15,7 +15,7 @@ use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::lineage::{LineageEntry, encode_lineage};
 
-/// The origin declares its missing messages lost when none of them has turned up for this long.
+/// The origin declares its missing messages lost when the search for them has been exhausted for this long.
 const GAP_TIMEOUT_S: f64 = 1200.0;
 /// This many entries fit in the largest payload. The rest go into a later record.
 const MAX_LINEAGE_ENTRIES: usize = 300;
@@ -97,17 +97,13 @@ impl Logs {
         undeclared.map(make_entry).collect()
     }
 
-    pub fn restart_gap_search(&mut self, now: Instant) {
-        self.recovery_progress.1 = now;
-    }
-
     /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
-    /// The search counts as running only while `is_searching`.
-    pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_searching: bool) -> Option<Arc<Message>> {
+    /// `is_exhausted` says that no reachable server holds any of them.
+    pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_exhausted: bool) -> Option<Arc<Message>> {
         let mut entries = self.list_undeclared_logs(self.current, true);
         if entries.is_empty() {
             let (gaps, missing_count) = self.find_own_gaps(store);
-            if missing_count != self.recovery_progress.0 || !is_searching {
+            if missing_count != self.recovery_progress.0 || !is_exhausted {
                 self.recovery_progress = (missing_count, now);
             }
             if gaps.is_empty() || now.get_seconds_since(self.recovery_progress.1) < GAP_TIMEOUT_S {

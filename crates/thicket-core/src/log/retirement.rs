@@ -1,7 +1,7 @@
 //! Closes the gaps of retired servers, which cannot declare their own.
 //!
-//! Each node decides alone, after the search in `replication::recovery` has had time to find every copy. A closed gap
-//! is still requested, so a node that decides too early shows the message later, as recovered, and loses nothing.
+//! Each node decides alone, once no reachable server has a copy; see `replication::exhaustion`. A closed gap is still
+//! requested, so a copy that becomes reachable later is shown as recovered.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use crate::range_set::RangeSet;
 use crate::storage::Store;
 use crate::time::Instant;
 
-/// Gaps close when none of a retired server's missing messages has arrived for this long.
+/// Gaps close when the search for the retired servers' missing messages has been exhausted for this long.
 const CLOSING_TIMEOUT_S: f64 = 3600.0;
 /// A larger change in the number of all missing messages means that catch-up is running and may still supply them.
 const CATCH_UP_THRESHOLD: u64 = 100;
@@ -26,14 +26,22 @@ pub struct Retirement {
 }
 
 impl Logs {
-    /// Called periodically. The wait counts only while `is_connected`.
-    pub fn close_retired_gaps(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
-        let retired_logs = self.retirement.servers.iter().flat_map(|&server| self.list_origin_logs(server));
-        let blocked_logs: Vec<_> = retired_logs.map(|&index| (index, self.find_blocking_sequences(index))).collect();
+    pub fn is_retired(&self, index: LogIndex) -> bool {
+        self.retirement.servers.contains(&self[index].id.origin)
+    }
+
+    pub fn list_retired_logs(&self) -> impl Iterator<Item = LogIndex> {
+        self.retirement.servers.iter().flat_map(|&server| self.list_origin_logs(server)).copied()
+    }
+
+    /// Called periodically. `is_exhausted` says that no reachable server holds a missing message of a retired server.
+    pub fn close_retired_gaps(&mut self, now: Instant, store: &mut Store, is_exhausted: bool) {
+        let blocked_logs: Vec<_> =
+            self.list_retired_logs().map(|index| (index, self.find_blocking_sequences(index))).collect();
         let missing_count = blocked_logs.iter().map(|(_, sequences)| u64::from(sequences.count_below(u32::MAX))).sum();
         let total_missing_count = if missing_count == 0 { 0 } else { self.count_missing() };
         let retirement = &mut self.retirement;
-        if !is_connected
+        if !is_exhausted
             || missing_count != retirement.retired_missing_count
             || total_missing_count.abs_diff(retirement.total_missing_count) > CATCH_UP_THRESHOLD
         {

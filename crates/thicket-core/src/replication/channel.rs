@@ -46,13 +46,15 @@ pub struct Search {
     /// The peer's last `Seek`, and the part of it for which the stored messages have been announced.
     pub peer_seeks: RangeSet,
     pub announced: RangeSet,
-    /// This node's last `Seek`.
+    /// This node's last `SeekResult` since that `Seek`.
+    pub sent_exhaustion: Option<bool>,
+    /// This node's last `Seek`, its time, and the peer's last `SeekResult` since then.
     pub sought: RangeSet,
+    pub sought_at: Instant,
+    pub received_exhaustion: Option<bool>,
     /// What the peer has announced, and the part of it that this node has sent a `Fetch` for.
     pub offered: RangeSet,
     pub fetching: RangeSet,
-    /// When `fetching` last grew.
-    pub fetched_at: Option<Instant>,
     /// What the peer has sent a `Fetch` for, and on which flow.
     pub peer_fetches: RangeSet,
     pub fetch_flow: u32,

@@ -10,6 +10,7 @@ mod arrivals;
 mod channel;
 mod compression;
 mod detours;
+mod exhaustion;
 mod expiry;
 mod fair_queue;
 mod handover;

@@ -50,9 +50,6 @@ impl Replicator {
                     let (body, is_repeated) =
                         reassembler.add_fragment(context.store, id, total_length, offset, &bytes)?;
                     arrivals.extend(is_repeated.then_some(id));
-                    if self.is_sought(target.log, sequence) {
-                        self.record_pending(context, target.log);
-                    }
                     let Some(body) = body else { continue };
                     ((sequence, sequence), Some(body), is_live)
                 }

@@ -5,11 +5,11 @@
 //! each message then moves toward the top by `Fetch`, from one holder at a time. From there it spreads as usual.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use super::Replicator;
 use super::channel::{Channel, Search};
 use super::compression::FlowTarget;
+use super::exhaustion::Exhaustion;
 use super::send_queues::{LaneKey, ScanKind};
 use super::supply::Answer;
 use crate::context::Context;
@@ -21,10 +21,6 @@ use crate::wire::control::LogRecord;
 
 /// A root searches for the messages of an origin that has been absent from its tree for this long.
 const ABSENCE_TIMEOUT_S: f64 = 300.0;
-/// The least interval between two `Pending` records of a search. It is well below the time after which an origin declares a gap.
-const PENDING_INTERVAL_S: f64 = 300.0;
-/// A `Fetch` of this age counts as queued at the holder. The upper limit covers a message that has expired since its `Have`.
-const QUEUED_FETCH_AGE_S: Range<f64> = 300.0..6.0 * 3600.0;
 /// A `Seek` with more ranges than this is widened to fewer.
 const MAX_SOUGHT_RANGES: usize = 64;
 const MAX_ANNOUNCED_MESSAGES: usize = 128;
@@ -38,10 +34,8 @@ pub struct LogSearch {
     is_top: bool,
     /// What is searched for, and the part of it that is not stored.
     scope: RangeSet,
-    pub missing: RangeSet,
-    /// Whether a `Pending` is due toward the origin, and when the last one was sent.
-    is_pending: bool,
-    pending_sent_at: Option<Instant>,
+    missing: RangeSet,
+    pub exhaustion: Exhaustion,
 }
 
 /// Replaces this node's `Seek` on `channel`, which withdraws its fetches outside `sequences`.
@@ -51,8 +45,18 @@ fn send_seek(context: &mut Context, channel: &mut Channel, sequences: RangeSet) 
     {
         search.offered = search.offered.get_intersection(&sequences);
         search.fetching = search.fetching.get_intersection(&sequences);
-        search.sought = sequences.clone();
+        (search.sought, search.sought_at, search.received_exhaustion) = (sequences.clone(), context.now, None);
         context.send_record(channel.link, LogRecord::Seek { log: name, sequences });
+    }
+}
+
+/// Tells the peer that its `Fetch` of `sequences` gets no answer, since either end's copy has expired.
+fn decline_fetch(context: &mut Context, channel: &mut Channel, sequences: RangeSet) {
+    if let (Some(search), Some(name)) = (&mut channel.search, channel.name)
+        && !sequences.is_empty()
+    {
+        search.peer_fetches.subtract(&sequences);
+        context.send_record(channel.link, LogRecord::Unavailable { log: name, sequences });
     }
 }
 
@@ -65,7 +69,7 @@ impl Replicator {
         }
     }
 
-    fn get_search(&mut self, context: &Context, link: LinkId, log: LogIndex) -> &mut Search {
+    pub(super) fn get_search(&mut self, context: &Context, link: LinkId, log: LogIndex) -> &mut Search {
         self.searches.entry(log).or_default();
         self.channels.find_or_add(context, link, log).search.get_or_insert_default()
     }
@@ -79,7 +83,7 @@ impl Replicator {
         if context.logs[log].id.origin != context.config.server {
             search.peer_fetches = search.peer_fetches.get_intersection(&sequences);
         }
-        search.peer_seeks = sequences;
+        (search.peer_seeks, search.sent_exhaustion) = (sequences, None);
     }
 
     pub(super) fn handle_have(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
@@ -91,18 +95,15 @@ impl Replicator {
         self.searches.get(&log).is_some_and(|search| search.missing.contains(sequence))
     }
 
-    /// Records that a sought message of `log` is on its way to this node.
-    pub(super) fn record_pending(&mut self, context: &mut Context, log: LogIndex) {
-        if context.logs[log].id.origin == context.config.server {
-            context.logs.restart_gap_search(context.now);
-        } else if let Some(search) = self.searches.get_mut(&log) {
-            search.is_pending = true;
-        }
+    pub(super) fn handle_unavailable(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
+        let search = self.get_search(context, link, log);
+        search.offered.subtract(sequences);
+        search.fetching.subtract(sequences);
     }
 
     pub(super) fn handle_fetch(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         link: LinkId,
         log: LogIndex,
         flow: u32,
@@ -112,6 +113,7 @@ impl Replicator {
         search.peer_fetches.union_with(sequences);
         search.fetch_flow = flow;
         let channel = self.channels.find_or_add(context, link, log);
+        decline_fetch(context, channel, sequences.get_intersection(&channel.peer_holds));
         self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica: 0 }, ScanKind::CatchUp);
     }
 
@@ -145,83 +147,77 @@ impl Replicator {
 
     /// Takes the next step of every search. It is called periodically, which batches and paces their records.
     pub fn advance_searches(&mut self, context: &mut Context) {
+        for log in context.logs.list_retired_logs() {
+            self.searches.entry(log).or_default();
+        }
         // After a partition hundreds of origins are absent at once, so their searches start one at a time.
         let mut may_start = true;
         for log in self.searches.keys().copied().collect::<Vec<_>>() {
-            let blocked = self.find_blocked(log);
             let mut search = self.searches.remove(&log).unwrap_or_default();
-            let origin = context.logs[log].id.origin;
-            let needs = search.unsupplied_since.map(|_| self.find_needs(context, log)).unwrap_or_default();
+            // Each node closes the gaps of a retired origin itself, so it seeks its needs even if it has a supplier.
+            let seeks_needs = search.unsupplied_since.is_some() || context.logs.is_retired(log);
+            let needs = if seeks_needs { self.find_needs(context, log) } else { RangeSet::default() };
             if !search.is_top && !needs.is_empty() {
                 let is_absent = search
                     .unsupplied_since
                     .is_some_and(|since| context.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S);
-                search.is_top = origin == context.config.server || is_absent && std::mem::take(&mut may_start);
+                search.is_top =
+                    context.logs[log].id.origin == context.config.server || is_absent && std::mem::take(&mut may_start);
             }
-            let (suppliers, _) = context.forest.find_suppliers(context.get_tree(log, 0), origin);
-            let mut scope = if search.is_top { needs.clone() } else { RangeSet::default() };
-            for channel in self.channels.list_mut(log).iter().filter(|channel| suppliers.contains(&channel.link)) {
-                channel.search.iter().for_each(|supplier| scope.union_with(&supplier.peer_seeks));
-            }
-            let added = context.store.find_unstored(context.logs[log].id, &scope.get_difference(&search.scope));
-            search.missing = search.missing.get_intersection(&scope);
-            search.missing.union_with(&added);
-            search.scope = scope;
-
-            self.spread_search(context, log, &suppliers, &search.missing, &blocked);
-            self.fetch_offered(context, log, &search.missing);
-            self.fetch_offered(context, log, &blocked);
-            self.announce_stored(context, log);
-            search.is_pending |= !blocked.get_intersection(&search.missing).is_empty();
-            self.send_pending(context, log, &suppliers, &mut search);
+            self.advance_search(context, log, &mut search, &needs);
             if needs.is_empty() && self.channels.list_mut(log).iter().all(|channel| channel.search.is_none()) {
                 self.searches.remove(&log);
             } else {
-                let has_queued_fetch = self.has_queued_fetch(context, log, &search.missing);
                 self.searches.insert(log, search);
-                if has_queued_fetch {
-                    self.record_pending(context, log);
-                }
             }
         }
     }
 
-    fn has_queued_fetch(&self, context: &Context, log: LogIndex, missing: &RangeSet) -> bool {
-        self.list_responsive_channels(context, log).flat_map(|channel| &channel.search).any(|search| {
-            search.fetched_at.is_some_and(|time| QUEUED_FETCH_AGE_S.contains(&context.now.get_seconds_since(time)))
-                && !search.fetching.get_intersection(missing).is_empty()
-        })
-    }
-
-    /// Keeps the origin from declaring a message lost while it is on its way.
-    fn send_pending(&mut self, context: &mut Context, log: LogIndex, suppliers: &[LinkId], search: &mut LogSearch) {
-        if !search.is_pending
-            || search.pending_sent_at.is_some_and(|time| context.now.get_seconds_since(time) < PENDING_INTERVAL_S)
-        {
-            return;
-        }
-        (search.is_pending, search.pending_sent_at) = (false, Some(context.now));
+    fn advance_search(&mut self, context: &mut Context, log: LogIndex, search: &mut LogSearch, needs: &RangeSet) {
+        let (id, tree, blocked) = (context.logs[log].id, context.get_tree(log, 0), self.find_blocked(log));
+        let (suppliers, _) = context.forest.find_suppliers(tree, id.origin);
+        let mut scope = if search.is_top { needs.clone() } else { RangeSet::default() };
         for channel in self.channels.list_mut(log).iter().filter(|channel| suppliers.contains(&channel.link)) {
-            if let (Some(search), Some(name)) = (&channel.search, channel.name)
-                && !search.peer_seeks.is_empty()
-            {
-                context.send_record(channel.link, LogRecord::Pending { log: name });
-            }
+            channel.search.iter().for_each(|supplier| scope.union_with(&supplier.peer_seeks));
         }
+        let added = context.store.find_unstored(id, &scope.get_difference(&search.scope));
+        search.missing = search.missing.get_intersection(&scope);
+        search.missing.union_with(&added);
+        search.scope = scope;
+
+        let known_needs = needs.get_intersection(&(0..context.logs[log].state.known_end).into());
+        let mut requesters = context.forest.list_tree_links(tree);
+        requesters.retain(|link| !suppliers.contains(link));
+        let targets = requesters.iter().map(|&link| (link, &search.missing));
+        self.spread_search(context, log, targets.chain(suppliers.iter().map(|&link| (link, &known_needs))), &blocked);
+        self.fetch_offered(context, log, &search.missing);
+        self.fetch_offered(context, log, &blocked);
+        self.decline_expired_fetches(context, log);
+        self.announce_stored(context, log);
+
+        // A root's open search for an absent origin leads to no gap, so it needs no result.
+        let needs_result = !search.scope.is_empty() && (!search.scope.is_open() || context.logs.is_retired(log));
+        let Exhaustion { downstream, overall } = &mut search.exhaustion;
+        *downstream =
+            self.merge_answers(context, log, &requesters, &search.missing, *downstream).filter(|_| needs_result);
+        *overall = if suppliers.is_empty() && !known_needs.is_empty() {
+            *downstream
+        } else {
+            self.merge_answers(context, log, &suppliers, &known_needs, *overall)
+        };
+        self.report_exhaustion(context, log, &suppliers, search.exhaustion);
     }
 
-    /// Seeks `missing` on the tree links other than `suppliers`, and `blocked` on every responsive link.
-    fn spread_search(
+    /// Seeks the sequence numbers of each link in `targets`, and `blocked` on every responsive link.
+    fn spread_search<'a>(
         &mut self,
         context: &mut Context,
         log: LogIndex,
-        suppliers: &[LinkId],
-        missing: &RangeSet,
+        targets: impl Iterator<Item = (LinkId, &'a RangeSet)>,
         blocked: &RangeSet,
     ) {
-        let mut tree_links = context.forest.list_tree_links(context.get_tree(log, 0));
-        tree_links.retain(|link| !missing.is_empty() && !suppliers.contains(link));
-        let mut targets: BTreeMap<_, _> = tree_links.into_iter().map(|link| (link, missing.clone())).collect();
+        let targets = targets.filter(|(_, sequences)| !sequences.is_empty());
+        let mut targets: BTreeMap<_, _> = targets.map(|(link, sequences)| (link, sequences.clone())).collect();
         for &link in context.links.get_active().iter().take_while(|_| !blocked.is_empty()) {
             if context.links.is_responsive(link) && self.is_peer_ready(link) {
                 targets.entry(link).or_default().union_with(blocked);
@@ -229,7 +225,8 @@ impl Replicator {
         }
         for (&link, sequences) in &targets {
             self.name_log(context, link, log);
-            if !self.get_search(context, link, log).sought.is_superset(sequences) {
+            let sought = &self.get_search(context, link, log).sought;
+            if !sought.is_superset(sequences) || sought.is_open() != sequences.is_open() {
                 let mut sought = sequences.clone();
                 if let Some(range) = sequences.iter().nth(MAX_SOUGHT_RANGES) {
                     sought.insert(range.start..sequences.get_span().end);
@@ -259,7 +256,6 @@ impl Replicator {
             unassigned.subtract(&sequences);
             if !sequences.is_empty() {
                 search.fetching.union_with(&sequences);
-                search.fetched_at = Some(context.now);
                 assignments.push((*link, sequences));
             }
         }
@@ -272,6 +268,16 @@ impl Replicator {
         let flow = self.open_flow(context, link, FlowTarget { log, replica: 0, is_unfiltered: true }).index;
         self.report_partial_messages(context, link, log, flow, &sequences);
         context.send_record(link, LogRecord::Fetch { flow, sequences });
+    }
+
+    fn decline_expired_fetches(&mut self, context: &mut Context, log: LogIndex) {
+        let expired = RangeSet::from(0..context.logs[log].state.expired_end);
+        for channel in self.channels.list_mut(log) {
+            let Some(search) = &channel.search else { continue };
+            let deleted =
+                context.store.find_unstored(context.logs[log].id, &search.peer_fetches.get_intersection(&expired));
+            decline_fetch(context, channel, deleted);
+        }
     }
 
     fn announce_stored(&mut self, context: &mut Context, log: LogIndex) {

@@ -307,9 +307,13 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 self.handle_withheld(context, link, log, sequence)?;
             }
-            LogRecord::Pending { log } => {
+            LogRecord::SeekResult { log, is_exhausted } => {
                 let log = self.resolve_name(link, log)?;
-                self.record_pending(context, log);
+                self.get_search(context, link, log).received_exhaustion = Some(is_exhausted);
+            }
+            LogRecord::Unavailable { log, sequences } => {
+                let log = self.resolve_name(link, log)?;
+                self.handle_unavailable(context, link, log, &sequences);
             }
             LogRecord::Resume { log, sequence } => {
                 let log = self.resolve_name(link, log)?;

@@ -126,11 +126,15 @@ impl BatchCoder {
             }
             LogRecord::Seek { log, sequences }
             | LogRecord::Have { log, sequences }
+            | LogRecord::Unavailable { log, sequences }
             | LogRecord::Offer { log, sequences } => {
                 self.write_name(*log, writer);
                 write_ranges(sequences, writer);
             }
-            LogRecord::Pending { log } => self.write_name(*log, writer),
+            LogRecord::SeekResult { log, is_exhausted } => {
+                self.write_name(*log, writer);
+                writer.write_flag(*is_exhausted);
+            }
             LogRecord::Withheld { log, sequence } | LogRecord::Resume { log, sequence } => {
                 self.write_name(*log, writer);
                 writer.write_golomb(*sequence, SEQUENCE_ORDER);
@@ -209,7 +213,12 @@ impl BatchCoder {
             type_code::RESUME => {
                 LogRecord::Resume { log: self.read_name(reader)?, sequence: reader.read_golomb(SEQUENCE_ORDER)? }
             }
-            type_code::PENDING => LogRecord::Pending { log: self.read_name(reader)? },
+            type_code::SEEK_RESULT => {
+                LogRecord::SeekResult { log: self.read_name(reader)?, is_exhausted: reader.read_flag()? }
+            }
+            type_code::UNAVAILABLE => {
+                LogRecord::Unavailable { log: self.read_name(reader)?, sequences: read_ranges(reader)? }
+            }
             type_code::FETCH => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
             type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
             type_code::LATE_FRAME => return Ok(Record::LateFrame),

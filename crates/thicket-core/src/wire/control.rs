@@ -214,9 +214,16 @@ pub enum LogRecord {
         log: LogName,
         sequence: u32,
     },
-    /// Answers a `Seek`: one of its messages is withheld from, or on its way to, the sender or a server beyond it.
-    Pending {
+    /// Answers a `Seek` after its last `Have`, and again when the result changes; see `replication::exhaustion`.
+    SeekResult {
         log: LogName,
+        /// Set if no server beyond the sender holds a sought message that the sender lacks.
+        is_exhausted: bool,
+    },
+    /// Answers a `Fetch`: the sender withdraws its `Have` of these messages.
+    Unavailable {
+        log: LogName,
+        sequences: RangeSet,
     },
     /// Requests messages that a `Have` or an `Offer` announced.
     Fetch {

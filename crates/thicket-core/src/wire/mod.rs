@@ -14,4 +14,4 @@ mod type_code;
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record
 /// are the same in all versions, so that a mismatch can be reported.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 6;
