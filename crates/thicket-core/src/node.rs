@@ -74,7 +74,7 @@ impl<S: Storage + 'static> Node<S> {
         let (config, mut rng, mut store) =
             (Arc::new(config), ChaCha12Rng::from_seed(seed), Store { error: None, storage });
         Ok(Self {
-            engine: start_engine(now, &config, &mut store, &mut rng),
+            engine: start_engine(now, unix_time_s, &config, &mut store, &mut rng),
             config,
             rng,
             wall_clock: (now, unix_time_s),
@@ -102,7 +102,7 @@ impl<S: Storage + 'static> Node<S> {
         self.store.storage.roll_back();
         self.store.error = None;
         self.config = Arc::new(config);
-        self.engine = start_engine(now, &self.config, &mut self.store, &mut self.rng);
+        self.engine = start_engine(now, self.get_unix_time_s(now), &self.config, &mut self.store, &mut self.rng);
         (self.committed_at, self.has_uncommitted_input) = (now, true);
         Ok(())
     }
@@ -112,8 +112,12 @@ impl<S: Storage + 'static> Node<S> {
         self.wall_clock = (now, unix_time_s);
     }
 
+    fn get_unix_time_s(&self, now: Instant) -> u64 {
+        self.wall_clock.1.saturating_add((now - self.wall_clock.0).as_secs())
+    }
+
     fn get_minute(&self, now: Instant) -> u32 {
-        (self.wall_clock.1.saturating_add((now - self.wall_clock.0).as_secs()) / 60) as u32
+        (self.get_unix_time_s(now) / 60) as u32
     }
 
     fn apply_input<T>(&mut self, input: impl FnOnce(&mut Engine, &mut Store) -> T) -> Result<T, StorageError> {
@@ -191,6 +195,7 @@ impl<S: Storage + 'static> Node<S> {
     /// Makes all inputs so far durable. If it fails, none of them has happened.
     pub fn commit(&mut self, now: Instant) -> Result<(), StorageError> {
         (self.committed_at, self.has_uncommitted_input) = (now, false);
+        let unix_time_s = self.get_unix_time_s(now);
         let store: &mut Store = &mut self.store;
         let engine = match &mut self.engine {
             Ok(engine) => engine,
@@ -198,12 +203,12 @@ impl<S: Storage + 'static> Node<S> {
                 let error = failure.error.clone();
                 store.storage.roll_back();
                 if now >= failure.restart_at {
-                    self.engine = start_engine(now, &self.config, store, &mut self.rng);
+                    self.engine = start_engine(now, unix_time_s, &self.config, store, &mut self.rng);
                 }
                 return Err(error);
             }
         };
-        engine.apply_changes(now, store);
+        engine.apply_changes(now, unix_time_s, store);
         store.run_operation(|storage| storage.commit());
         if store.error.is_none() {
             self.events.extend(engine.logs.events.drain(..));
@@ -355,15 +360,17 @@ impl<S: Storage + 'static> Node<S> {
 /// Succeeds only if the store accepts a write.
 fn start_engine(
     now: Instant,
+    unix_time_s: u64,
     config: &Arc<Config>,
     store: &mut Store,
     rng: &mut ChaCha12Rng,
 ) -> Result<Box<Engine>, Failure> {
-    let engine = Engine::start(now, config.clone(), store, ChaCha12Rng::from_rng(rng)).and_then(|mut engine| {
-        engine.logs.save(store);
-        store.run_operation(|storage| storage.commit());
-        store.error.take().map_or(Ok(Box::new(engine)), Err)
-    });
+    let engine =
+        Engine::start(now, unix_time_s, config.clone(), store, ChaCha12Rng::from_rng(rng)).and_then(|mut engine| {
+            engine.logs.save(store);
+            store.run_operation(|storage| storage.commit());
+            store.error.take().map_or(Ok(Box::new(engine)), Err)
+        });
     engine.map_err(|error| roll_back(now, config, store, error))
 }
 

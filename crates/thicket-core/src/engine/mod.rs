@@ -71,16 +71,17 @@ struct Services<'a> {
 impl Engine {
     pub fn start(
         now: Instant,
+        unix_time_s: u64,
         config: Arc<Config>,
         store: &mut Store,
         mut rng: ChaCha12Rng,
     ) -> Result<Self, StorageError> {
-        let logs = Logs::load(now, &config, store, || rng.random())?;
+        let (logs, arrivals) = Logs::load(now, &config, store, || rng.random())?;
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
         links.select_peers(now, false, &mut rng);
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
         let mut replicator = Replicator::new(config.links.len());
-        replicator.load_final_arrivals(&config, &logs, store)?;
+        replicator.load_final_arrivals(now, unix_time_s, &config, &logs, arrivals);
         Ok(Self {
             replicator,
             admission: Admission::load(now, &config, &logs, store),
@@ -169,7 +170,7 @@ impl Engine {
     }
 
     /// Derives from the inputs since the last call what to request, send and save.
-    pub fn apply_changes(&mut self, now: Instant, store: &mut Store) {
+    pub fn apply_changes(&mut self, now: Instant, unix_time_s: u64, store: &mut Store) {
         if now >= self.next_tick_at {
             self.run_tick(now, store);
         }
@@ -184,6 +185,7 @@ impl Engine {
         let (Services { replicator, admission, receipts, .. }, mut context) = self.split_services(now, store);
         receipts.apply_changes(&mut context);
         replicator.apply_changes(&mut context);
+        replicator.save_changed_arrivals(&mut context, unix_time_s);
         admission.apply_changes(&mut context, replicator);
         self.update_shedding(now);
         self.logs.events.extend(self.hints.take_drop_event());

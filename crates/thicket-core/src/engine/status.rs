@@ -16,7 +16,8 @@ impl Status {
         // The latched error makes `store` skip the writes with which `Logs::load` starts a log.
         store.error = Some(error.clone());
         let mut incarnations = 0..;
-        let logs = Logs::load(now, config, store, || incarnations.next().unwrap_or_default()).ok();
+        let logs =
+            Logs::load(now, config, store, || incarnations.next().unwrap_or_default()).ok().map(|(logs, _)| logs);
         store.error = None;
         let unsent_count = logs.as_ref().map(|logs| Admission::load(now, config, logs, store).backlog.count_messages());
         let is_readable = store.error.take().is_none();

@@ -13,7 +13,7 @@ use std::ops::{Index, Range};
 use std::sync::Arc;
 
 use coverage::Coverage;
-pub use persistence::{ArrivalsKey, load_arrivals, save_arrivals};
+pub use persistence::{ArrivalsKey, StoredArrivals, save_arrivals};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 

@@ -14,7 +14,7 @@ use crate::storage::{StorageError, Store};
 use crate::time::Instant;
 
 /// The version of the keys and values in this file.
-const STATE_VERSION: u32 = 2;
+const STATE_VERSION: u32 = 3;
 
 /// Keys and values are encoded with postcard, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -24,6 +24,8 @@ enum StateKey {
     Log(LogId),
     RetiredServers,
     HasDirectoryRecords,
+    /// Version 2 wrote these lists without times. Loading moves their entries to `Arrivals`.
+    UntimedArrivals(ArrivalsKey),
     Arrivals(ArrivalsKey),
 }
 
@@ -37,21 +39,27 @@ pub struct ArrivalsKey {
     pub is_final: bool,
 }
 
-/// Each message's log and sequence number, and the number of sessions in which it was withheld.
-type Arrivals = Vec<(LogId, u32, u8)>;
+/// Each message's log and sequence number, the number of sessions in which it was withheld, and the Unix time of its arrival.
+pub type StoredArrivals = Vec<(LogId, u32, u8, u64)>;
 
-pub fn save_arrivals(store: &mut Store, key: ArrivalsKey, arrivals: &Arrivals) {
+pub fn save_arrivals(store: &mut Store, key: ArrivalsKey, arrivals: &StoredArrivals) {
     put_value(store, &StateKey::Arrivals(key), arrivals);
 }
 
-pub fn load_arrivals(store: &mut Store) -> Result<Vec<(ArrivalsKey, Arrivals)>, StorageError> {
-    let mut lists = Vec::new();
-    for (key, value) in store.storage.load_state()? {
-        if let StateKey::Arrivals(key) = postcard::from_bytes(&key).map_err(describe_error)? {
-            lists.push((key, postcard::from_bytes(&value).map_err(describe_error)?));
-        }
+fn migrate_arrivals(
+    store: &mut Store,
+    key: ArrivalsKey,
+    bytes: &[u8],
+) -> Result<Option<(ArrivalsKey, StoredArrivals)>, StorageError> {
+    let untimed: Vec<(LogId, u32, u8)> = postcard::from_bytes(bytes).map_err(describe_error)?;
+    if untimed.is_empty() {
+        return Ok(None);
     }
-    Ok(lists)
+    let arrivals =
+        untimed.into_iter().map(|(log, sequence, withheld_count)| (log, sequence, withheld_count, 0)).collect();
+    save_arrivals(store, key, &arrivals);
+    put_value(store, &StateKey::UntimedArrivals(key), &StoredArrivals::new());
+    Ok(Some((key, arrivals)))
 }
 
 fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
@@ -80,12 +88,13 @@ fn decode_log_state(id: LogId, bytes: &[u8]) -> Result<LogState, StorageError> {
 
 impl Logs {
     /// Loads the stored state, and starts a log with the first value of `draw_incarnation` that is not in use.
+    /// Also returns the last arrivals of each link.
     pub fn load(
         now: Instant,
         config: &Config,
         store: &mut Store,
         draw_incarnation: impl FnMut() -> u32,
-    ) -> Result<Self, StorageError> {
+    ) -> Result<(Self, Vec<(ArrivalsKey, StoredArrivals)>), StorageError> {
         let configured_rooms =
             Arc::new(config.federation.get_configured_rooms(config.server).cloned().unwrap_or_default());
         let mut logs = Self {
@@ -106,6 +115,7 @@ impl Logs {
             unsaved: Vec::new(),
             events: Vec::new(),
         };
+        let mut arrivals = Vec::new();
         for (key, value) in store.storage.load_state()? {
             match postcard::from_bytes(&key).map_err(describe_error)? {
                 StateKey::Version => {
@@ -121,7 +131,8 @@ impl Logs {
                     logs.retirement.servers = postcard::from_bytes(&value).map_err(describe_error)?
                 }
                 StateKey::HasDirectoryRecords => logs.has_directory_records = true,
-                StateKey::Arrivals(_) => {}
+                StateKey::UntimedArrivals(key) => arrivals.extend(migrate_arrivals(store, key, &value)?),
+                StateKey::Arrivals(key) => arrivals.push((key, postcard::from_bytes(&value).map_err(describe_error)?)),
                 StateKey::Log(id) => logs.restore_log(id, decode_log_state(id, &value)?),
             }
         }
@@ -131,7 +142,7 @@ impl Logs {
         put_value(store, &StateKey::Version, &STATE_VERSION);
         logs.rebuild_own_rooms();
         logs.start_own_log(store, config.text_model, draw_incarnation);
-        Ok(logs)
+        Ok((logs, arrivals))
     }
 
     fn restore_log(&mut self, id: LogId, state: LogState) {

@@ -10,9 +10,9 @@ use super::Replicator;
 use crate::config::Config;
 use crate::context::Context;
 use crate::link::Session;
-use crate::log::{ArrivalsKey, LogIndex, Logs, load_arrivals, save_arrivals};
+use crate::log::{ArrivalsKey, LogIndex, Logs, StoredArrivals, save_arrivals};
 use crate::message::LinkId;
-use crate::storage::{StorageError, Store};
+use crate::time::Instant;
 
 /// The limit on the arrivals that are remembered from the ended sessions of a link, and so on those withheld from it.
 pub const MAX_FINAL_ARRIVALS: usize = 256;
@@ -23,6 +23,8 @@ pub struct Arrival {
     pub sequence: u32,
     /// The number of sessions in which the message was withheld.
     pub withheld_count: u8,
+    /// The time in seconds on the monotonic clock. An arrival of an earlier run can precede the start of that clock.
+    pub arrived_at_s: f64,
 }
 
 impl Arrival {
@@ -36,11 +38,12 @@ impl Arrival {
 pub struct RecentArrivals(VecDeque<(u64, Arrival)>);
 
 impl RecentArrivals {
-    pub fn record_arrival(&mut self, session: &Session, log: LogIndex, sequence: u32) {
+    pub fn record_arrival(&mut self, now: Instant, session: &Session, log: LogIndex, sequence: u32) {
         if self.0.len() == MAX_FINAL_ARRIVALS {
             self.0.pop_front();
         }
-        self.0.push_back((session.get_unresolved_sent().end, Arrival { log, sequence, withheld_count: 0 }));
+        let arrival = Arrival { log, sequence, withheld_count: 0, arrived_at_s: now.as_seconds() };
+        self.0.push_back((session.get_unresolved_sent().end, arrival));
     }
 
     /// Forgets each arrival after which this node sent a frame that the peer has resolved. Returns whether there was one.
@@ -102,30 +105,48 @@ fn build_key(config: &Config, link: LinkId, is_final: bool) -> ArrivalsKey {
 
 impl Replicator {
     /// Loads the last arrivals of the sessions of earlier runs.
-    pub fn load_final_arrivals(&mut self, config: &Config, logs: &Logs, store: &mut Store) -> Result<(), StorageError> {
-        let mut lists = load_arrivals(store)?;
+    pub fn load_final_arrivals(
+        &mut self,
+        now: Instant,
+        unix_time_s: u64,
+        config: &Config,
+        logs: &Logs,
+        mut lists: Vec<(ArrivalsKey, StoredArrivals)>,
+    ) {
         lists.sort_by_key(|(key, _)| !key.is_final);
         for (key, stored) in lists {
             let mut peer_links = (0..config.links.len()).filter(|&index| config.links[index].peer == key.peer);
             let Some(link) = peer_links.nth(key.link_index).map(LinkId) else { continue };
-            let arrivals = stored.into_iter().filter_map(|(id, sequence, withheld_count)| {
+            let arrivals = stored.into_iter().filter_map(|(id, sequence, withheld_count, arrival_unix_s)| {
                 let log = *logs.list_origin_logs(id.origin).iter().find(|&&log| logs[log].id == id)?;
-                (sequence < logs[log].state.known_end).then_some(Arrival { log, sequence, withheld_count })
+                let arrived_at_s = now.as_seconds() - unix_time_s.saturating_sub(arrival_unix_s) as f64;
+                (sequence < logs[log].state.known_end).then_some(Arrival {
+                    log,
+                    sequence,
+                    withheld_count,
+                    arrived_at_s,
+                })
             });
             self.final_arrivals.add_arrivals(link, &arrivals.collect::<Vec<_>>());
         }
-        Ok(())
     }
 
-    pub(super) fn save_changed_arrivals(&mut self, context: &mut Context) {
+    pub fn save_changed_arrivals(&mut self, context: &mut Context, unix_time_s: u64) {
         for (link, is_final) in self.final_arrivals.unsaved.drain(..) {
             let arrivals = if is_final {
                 self.final_arrivals.by_link.get(&link).cloned()
             } else {
                 self.peers.0[link.0].as_ref().map(|peer| peer.recent_arrivals.list_arrivals())
             };
-            let convert_arrival =
-                |arrival: Arrival| (context.logs[arrival.log].id, arrival.sequence, arrival.withheld_count);
+            let convert_arrival = |arrival: Arrival| {
+                let age_s = (context.now.as_seconds() - arrival.arrived_at_s) as u64;
+                (
+                    context.logs[arrival.log].id,
+                    arrival.sequence,
+                    arrival.withheld_count,
+                    unix_time_s.saturating_sub(age_s),
+                )
+            };
             let stored = arrivals.into_iter().flatten().map(convert_arrival).collect();
             save_arrivals(context.store, build_key(context.config, link, is_final), &stored);
         }

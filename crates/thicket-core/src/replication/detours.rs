@@ -3,11 +3,14 @@
 //! A lost disk restarts the count of a link's crossings, so such a message has used its crossing by arriving after the
 //! loss. Its receiver answers a request for it with `Withheld`. The requester then seeks it on all its links, and later
 //! also avoids the link in the message's tree. If both fail, it sends `Resume`, since it must get its history back.
+//!
+//! No server knows the time of the loss, so several may withhold a message. The `Resume` goes to the one that received it
+//! first: if any arrival preceded the loss, that one did.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replicator;
-use super::arrivals::MAX_FINAL_ARRIVALS;
+use super::arrivals::{Arrival, MAX_FINAL_ARRIVALS};
 use super::send_queues::{LaneKey, ScanKind};
 use crate::context::Context;
 use crate::log::LogIndex;
@@ -26,7 +29,8 @@ const MAX_WITHHOLDING_SESSIONS: u8 = 3;
 
 /// This node's attempt to get one message over a link that does not withhold it.
 struct Detour {
-    withholding_links: BTreeSet<LinkId>,
+    /// Each with the time in seconds, on this node's monotonic clock, at which its peer received the message.
+    withholding_links: BTreeMap<LinkId, f64>,
     /// The total time, up to `updated_at`, for which the message was blocked and no `Fetch` for it was in progress.
     stalled_s: f64,
     updated_at: Instant,
@@ -54,7 +58,7 @@ impl Detours {
     }
 
     pub fn find_withheld_by_peer(&self, link: LinkId, log: LogIndex) -> RangeSet {
-        self.find_active(log, |_, detour| detour.withholding_links.contains(&link))
+        self.find_active(log, |_, detour| detour.withholding_links.contains_key(&link))
     }
 
     fn find_active(&self, log: LogIndex, predicate: impl Fn(u32, &Detour) -> bool) -> RangeSet {
@@ -76,7 +80,7 @@ impl Replicator {
         if context.config.federation.redundancy > 1 {
             return;
         }
-        let mut sequences = Vec::new();
+        let mut withheld = Vec::new();
         for arrival in self.final_arrivals.list_arrivals_mut(link) {
             let sequence = arrival.sequence;
             if arrival.log == log
@@ -88,14 +92,15 @@ impl Replicator {
                 channel.in_flight.insert(sequence..sequence + 1);
                 if self.detours.withheld.insert((link, log, sequence)) {
                     arrival.withheld_count += 1;
-                    sequences.push(sequence);
+                    withheld.push(*arrival);
                 }
             }
         }
-        for sequence in sequences {
+        for Arrival { sequence, arrived_at_s, .. } in withheld {
             self.final_arrivals.mark_unsaved(link, true);
             let name = self.name_log(context, link, log);
-            context.send_record(link, LogRecord::Withheld { log: name, sequence });
+            let age_s = (self.peers.get_mut(link).started_at.as_seconds() - arrived_at_s).round() as u32;
+            context.send_record(link, LogRecord::Withheld { log: name, sequence, age_s });
         }
     }
 
@@ -114,12 +119,14 @@ impl Replicator {
         link: LinkId,
         log: LogIndex,
         sequence: u32,
+        age_s: u32,
     ) -> DecodeResult<()> {
         check_below("withheld sequence", sequence, OPEN_END as usize)?;
-        let detours = self.detours.active.values().filter(|detour| detour.withholding_links.contains(&link));
+        let detours = self.detours.active.values().filter(|detour| detour.withholding_links.contains_key(&link));
         check_below("withheld message count", detours.count() as u64, MAX_FINAL_ARRIVALS)?;
-        let new_detour = Detour { withholding_links: BTreeSet::new(), stalled_s: 0.0, updated_at: context.now };
-        self.detours.active.entry((log, sequence)).or_insert(new_detour).withholding_links.insert(link);
+        let new_detour = Detour { withholding_links: BTreeMap::new(), stalled_s: 0.0, updated_at: context.now };
+        let arrived_at_s = self.peers.get_mut(link).started_at.as_seconds() - f64::from(age_s);
+        self.detours.active.entry((log, sequence)).or_insert(new_detour).withholding_links.insert(link, arrived_at_s);
         // The peer keeps a `Want` for the message, but drops a `Fetch`.
         if let Some(search) = &mut self.channels.find_or_add(context, link, log).search {
             search.fetching.remove(sequence..sequence + 1);
@@ -136,7 +143,7 @@ impl Replicator {
     /// Returns the withholding links on which this node has a `Want` for the message, or whose `Have` a search needs.
     fn list_blocking_links(&self, log: LogIndex, sequence: u32, detour: &Detour) -> impl Iterator<Item = LinkId> {
         let is_sought = self.is_sought(log, sequence);
-        let channels = detour.withholding_links.iter().filter_map(move |&link| self.find_channel(log, link));
+        let channels = detour.withholding_links.keys().filter_map(move |&link| self.find_channel(log, link));
         channels.filter_map(move |channel| {
             let is_offered = channel.search.as_ref().is_some_and(|search| search.offered.contains(sequence));
             (is_sought && is_offered || channel.lanes[0].requested.contains(sequence)).then_some(channel.link)
@@ -159,22 +166,30 @@ impl Replicator {
             }
             detour.updated_at = context.now;
             let sequences = RangeSet::from(sequence..sequence + 1);
-            let is_stored = context.store.find_unstored(context.logs[log].id, &sequences).is_empty();
-            let has_other_link = detour.withholding_links.len() < context.config.links.len();
-            if is_stored || !has_other_link || detour.stalled_s >= DETOUR_TIMEOUT_S {
-                for link in detour.withholding_links {
+            if context.store.find_unstored(context.logs[log].id, &sequences).is_empty() {
+                for link in detour.withholding_links.into_keys() {
                     let name = self.name_log(context, link, log);
-                    if is_stored {
-                        context.send_record(link, LogRecord::Have { log: name, sequences: sequences.clone() });
-                    }
+                    context.send_record(link, LogRecord::Have { log: name, sequences: sequences.clone() });
                     context.send_record(link, LogRecord::Resume { log: name, sequence });
                 }
                 continue;
             }
+            let has_other_link = detour.withholding_links.len() < context.config.links.len();
+            if (!has_other_link || detour.stalled_s >= DETOUR_TIMEOUT_S)
+                && let Some((&link, _)) =
+                    detour.withholding_links.iter().min_by(|left, right| left.1.total_cmp(right.1))
+            {
+                let name = self.name_log(context, link, log);
+                context.send_record(link, LogRecord::Resume { log: name, sequence });
+                detour.withholding_links.remove(&link);
+                detour.stalled_s = 0.0;
+            }
             for link in blocking_links.into_iter().filter(|_| is_stalled && detour.stalled_s >= AVOIDANCE_DELAY_S) {
                 context.forest.request_avoidance(context.now, context.links, link, context.get_tree(log, 0));
             }
-            self.detours.active.insert((log, sequence), detour);
+            if !detour.withholding_links.is_empty() {
+                self.detours.active.insert((log, sequence), detour);
+            }
         }
     }
 }

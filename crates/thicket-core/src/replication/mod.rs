@@ -49,12 +49,15 @@ use crate::link::Links;
 use crate::log::{LogIndex, Logs};
 use crate::message::LinkId;
 use crate::room_set::RoomSet;
+use crate::time::Instant;
 use crate::tree::Forest;
 use crate::wire::control::{LogRecord, Record};
 
 /// The state of one session that is not specific to a log.
 #[derive(Default)]
 struct Peer {
+    /// When the peer's `Hello` arrived.
+    started_at: Instant,
     /// The logs in the order of this node's `Name` records, and of the peer's.
     own_names: Vec<LogIndex>,
     peer_names: Vec<LogIndex>,
@@ -201,7 +204,6 @@ impl Replicator {
             self.update_requests(context, log);
             self.schedule_due_silence(context, log);
         }
-        self.save_changed_arrivals(context);
     }
 
     /// Starts to forget which messages each peer holds, which bounds the memory of a long session. A request that was

@@ -110,7 +110,7 @@ impl Replicator {
             channel.peer_holds.insert(message.id.sequence..message.id.sequence + 1);
         }
         if let Some(session) = &context.links[link].session {
-            self.peers.get_mut(link).recent_arrivals.record_arrival(session, log, message.id.sequence);
+            self.peers.get_mut(link).recent_arrivals.record_arrival(context.now, session, log, message.id.sequence);
             self.final_arrivals.mark_unsaved(link, false);
         }
         let is_new = context.logs.store_message(context.store, log, message);

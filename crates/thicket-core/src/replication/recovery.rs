@@ -153,6 +153,7 @@ impl Replicator {
         // After a partition hundreds of origins are absent at once, so their searches start one at a time.
         let mut may_start = true;
         for log in self.searches.keys().copied().collect::<Vec<_>>() {
+            let blocked = self.find_blocked(log);
             let mut search = self.searches.remove(&log).unwrap_or_default();
             // Each node closes the gaps of a retired origin itself, so it seeks its needs even if it has a supplier.
             let seeks_needs = search.unsupplied_since.is_some() || context.logs.is_retired(log);
@@ -164,7 +165,7 @@ impl Replicator {
                 search.is_top =
                     context.logs[log].id.origin == context.config.server || is_absent && std::mem::take(&mut may_start);
             }
-            self.advance_search(context, log, &mut search, &needs);
+            self.advance_search(context, log, &mut search, &needs, &blocked);
             if needs.is_empty() && self.channels.list_mut(log).iter().all(|channel| channel.search.is_none()) {
                 self.searches.remove(&log);
             } else {
@@ -173,8 +174,15 @@ impl Replicator {
         }
     }
 
-    fn advance_search(&mut self, context: &mut Context, log: LogIndex, search: &mut LogSearch, needs: &RangeSet) {
-        let (id, tree, blocked) = (context.logs[log].id, context.get_tree(log, 0), self.find_blocked(log));
+    fn advance_search(
+        &mut self,
+        context: &mut Context,
+        log: LogIndex,
+        search: &mut LogSearch,
+        needs: &RangeSet,
+        blocked: &RangeSet,
+    ) {
+        let (id, tree) = (context.logs[log].id, context.get_tree(log, 0));
         let (suppliers, _) = context.forest.find_suppliers(tree, id.origin);
         let mut scope = if search.is_top { needs.clone() } else { RangeSet::default() };
         for channel in self.channels.list_mut(log).iter().filter(|channel| suppliers.contains(&channel.link)) {

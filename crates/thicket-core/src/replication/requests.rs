@@ -30,6 +30,7 @@ impl Peer {
 impl Replicator {
     /// Tells a new peer what this node knows of the peer's own logs, in case it has lost its disk.
     pub fn start_session(&mut self, context: &mut Context, link: LinkId) {
+        self.peers.get_mut(link).started_at = context.now;
         for log in context.logs.list_origin_logs(context.config.links[link.0].peer).to_vec() {
             if !context.logs[log].is_settled() {
                 self.share_extent(context, link, log);
@@ -303,9 +304,9 @@ impl Replicator {
                 sequences.subtract(&self.detours.find_withheld(link, log));
                 self.handle_fetch(context, link, log, flow, &sequences);
             }
-            LogRecord::Withheld { log, sequence } => {
+            LogRecord::Withheld { log, sequence, age_s } => {
                 let log = self.resolve_name(link, log)?;
-                self.handle_withheld(context, link, log, sequence)?;
+                self.handle_withheld(context, link, log, sequence, age_s)?;
             }
             LogRecord::SeekResult { log, is_exhausted } => {
                 let log = self.resolve_name(link, log)?;

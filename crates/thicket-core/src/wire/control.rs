@@ -208,6 +208,8 @@ pub enum LogRecord {
     Withheld {
         log: LogName,
         sequence: u32,
+        /// The time from the message's arrival to that of this session's `Hello`.
+        age_s: u32,
     },
     /// Answers a `Withheld`, when the sender has the message or has found no other route for it.
     Resume {

@@ -1,7 +1,7 @@
 //! Checks what crossed the links: budgets, crossings, and that nothing is shown without having arrived.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
@@ -11,12 +11,14 @@ use super::messages::get_or_insert_entry;
 use super::{CLOCK_TOLERANCE_US, Context, ViolationKind};
 use crate::history::{FrameEvent, FrameRecord};
 use crate::link_model::OfferMeters;
-use crate::scenario::{FaultKind, NodeFault, convert_seconds_to_us, convert_us_to_seconds};
+use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, convert_seconds_to_us, convert_us_to_seconds};
 
 /// A node that has lost its disk must try other links for this long before a message returns over a used one.
 const DETOUR_TIMEOUT_S: f64 = 900.0;
 /// The message may return sooner once this many faults have interrupted the used link.
 const MAX_DETOUR_INTERRUPTIONS: usize = 3;
+/// The servers need not distinguish an arrival this long before a disk loss from one after it.
+const ARRIVAL_TOLERANCE_US: u64 = 60 * MICROSECONDS_PER_SECOND;
 
 #[derive(Default)]
 struct MessageTrace {
@@ -26,8 +28,6 @@ struct MessageTrace {
     holders: FixedBitSet,
     /// A unary count for each link, in the bits that `FrameChecker::crossing_bits` assigns.
     crossings: FixedBitSet,
-    /// Two bits for each link, for the directions in which the message has ever crossed it.
-    directions: FixedBitSet,
 }
 
 /// A message at a node at a time.
@@ -50,6 +50,10 @@ pub(super) struct FrameChecker {
     /// By link and message, the crossings that were in flight when their sender lost its disk: that sender, and the
     /// message's `holders` at that time.
     crossings_in_flight: BTreeMap<(usize, usize), (usize, FixedBitSet)>,
+    /// The links and arrivals within [`ARRIVAL_TOLERANCE_US`] of the latest one.
+    recent_crossings: VecDeque<(usize, Observation)>,
+    /// (link, message, sender) of the crossings that were recent or in flight when their sender lost its disk.
+    crossings_near_loss: BTreeSet<(usize, usize, usize)>,
     traces: Vec<MessageTrace>,
     /// Each link's `redundancy` bits. They are assigned at first use, since most links of a dense graph stay unused.
     crossing_bits: Vec<Option<Range<usize>>>,
@@ -83,6 +87,8 @@ impl FrameChecker {
             last_offer_us: vec![[0; 2]; scenario.links.len()],
             last_disk_loss_us: vec![0; scenario.nodes.len()],
             crossings_in_flight: BTreeMap::new(),
+            recent_crossings: VecDeque::new(),
+            crossings_near_loss: BTreeSet::new(),
             traces: Vec::new(),
             crossing_bits: vec![None; scenario.links.len()],
             assigned_bit_count: 0,
@@ -181,6 +187,13 @@ impl FrameChecker {
         let Some(node) = context.faults.get_target(fault_index) else { return };
         self.last_disk_loss_us[node] = time_us;
         self.crossings_in_flight.retain(|&(link, _), _| !context.scenario.links[link].get_ends().contains(&node));
+        for &(link, arrival) in &self.recent_crossings {
+            if context.scenario.links[link].get_peer(arrival.node) == node
+                && arrival.time_us + ARRIVAL_TOLERANCE_US >= time_us
+            {
+                self.crossings_near_loss.insert((link, arrival.message, node));
+            }
+        }
         let links = context.scenario.links.iter().zip(&self.crossing_bits);
         let node_links = links.filter(|(link, _)| link.get_ends().contains(&node));
         let mask: FixedBitSet = node_links.filter_map(|(_, bits)| bits.clone()).flatten().collect();
@@ -204,11 +217,7 @@ impl FrameChecker {
         let send = context.messages.get_send(message);
         let origin =
             send.filter(|send| !context.faults.is_erased_at_origin(send, period_s.end)).map(|send| send.content.origin);
-        // No server knows the time of the loss, so the message may have been in flight on any link on which it left.
-        let is_unused = |&other: &usize| {
-            let bit = self.find_direction_bit(other, links[other].get_direction(node));
-            bit.is_none_or(|bit| !self.traces[message].directions.contains(bit))
-        };
+        let is_unused = |&other: &usize| !self.crossings_near_loss.contains(&(other, message, node));
         let node_links = (0..links.len()).filter(|&other| links[other].get_ends().contains(&node));
         let unused_links: Vec<_> = node_links.filter(is_unused).collect();
         let reaches_holder = |&other: &usize| {
@@ -223,20 +232,20 @@ impl FrameChecker {
             || period_s.end - period_s.start >= DETOUR_TIMEOUT_S && !unused_links.iter().any(reaches_holder)
     }
 
-    fn find_direction_bit(&self, link: usize, direction: usize) -> Option<usize> {
-        self.crossing_bits[link].as_ref().map(|bits| bits.start / self.redundancy * 2 + direction)
-    }
-
     fn count_crossing(&mut self, context: &mut Context, link: usize, offered_us: u64, arrival: Observation) {
         let Observation { time_us, node, message } = arrival;
+        let sender = context.scenario.links[link].get_peer(node);
+        let was_in_flight = offered_us / 1000 < self.last_disk_loss_us[sender] / 1000;
+        self.crossings_near_loss.extend(was_in_flight.then_some((link, message, sender)));
+        while self.recent_crossings.pop_front_if(|(_, old)| old.time_us + ARRIVAL_TOLERANCE_US < time_us).is_some() {}
+        self.recent_crossings.push_back((link, arrival));
         let discards_frames = |fault| matches!(fault, NodeFault::Kill | NodeFault::DiskFull);
         if context.faults.iter_faults_near(node, convert_us_to_seconds(time_us), 0.0).any(discards_frames) {
             return;
         }
         self.crossing_count += 1;
         self.traces[message].holders.grow_and_insert(node);
-        let sender = context.scenario.links[link].get_peer(node);
-        if offered_us / 1000 < self.last_disk_loss_us[sender] / 1000 {
+        if was_in_flight {
             self.crossings_in_flight.insert((link, message), (sender, self.traces[message].holders.clone()));
         } else if self.is_permitted_return(context, link, arrival) {
             self.crossings_in_flight.remove(&(link, message));
@@ -248,9 +257,7 @@ impl FrameChecker {
                 self.assigned_bit_count - self.redundancy..self.assigned_bit_count
             })
             .clone();
-        let direction_bit = self.find_direction_bit(link, context.scenario.links[link].get_direction(sender));
-        let MessageTrace { crossings, directions, .. } = &mut self.traces[message];
-        directions.extend(direction_bit);
+        let crossings = &mut self.traces[message].crossings;
         crossings.grow(self.assigned_bit_count);
         match bits.into_iter().find(|&bit| !crossings.contains(bit)) {
             Some(free_bit) => crossings.insert(free_bit),
