@@ -7,6 +7,8 @@ mod ordering;
 mod origin;
 mod persistence;
 mod retirement;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::ops::{Index, Range};
@@ -86,6 +88,8 @@ pub struct Logs {
     by_origin: Vec<SmallVec<[LogIndex; 2]>>,
     /// The log that this process writes.
     current: LogIndex,
+    /// The incarnation of the last log whose sequence 0 was written on this disk.
+    last_sealed_incarnation: Option<u32>,
     configured_rooms: Arc<RoomSet>,
     joined_rooms: BTreeSet<RoomId>,
     /// Set until the trees are told of a change to `joined_rooms`.
@@ -242,10 +246,9 @@ impl Logs {
         if message.kind != MessageKind::Lineage {
             return Vec::new();
         }
-        let entries = decode_lineage(&message.payload).unwrap_or_default().into_iter();
-        let resolve_entry = |entry| {
-            let (LineageEntry::Predecessor { incarnation, text_model, .. }
-            | LineageEntry::Gap { incarnation, text_model, .. }) = entry;
+        let entries = decode_lineage(&message.payload).unwrap_or_default().entries.into_iter();
+        let resolve_entry = |entry: LineageEntry| {
+            let (incarnation, text_model) = entry.get_log();
             (self.find_or_add_log(LogId { incarnation, ..message.id.log }, text_model), entry)
         };
         entries.map(resolve_entry).collect()
@@ -302,21 +305,4 @@ fn conflicts_with_stored(store: &mut Store, message: &Arc<Message>) -> bool {
     // A failure of this read is not latched, because the protocol does not need its result.
     let stored = store.storage.read_messages(log, sequence..sequence + 1, 1).unwrap_or_default();
     stored.first().is_some_and(|stored| stored != message)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Draft, MemoryStorage, Storage};
-
-    #[test]
-    fn only_different_content_after_sequence_zero_is_a_conflict() {
-        for (sequence, received_byte, expected) in [(1, 7, false), (1, 8, true), (0, 8, false)] {
-            let id = MessageId { log: LogId { origin: ServerId(0), incarnation: 0 }, sequence };
-            let build_message = |byte| Arc::new(Draft::from_lineage(vec![byte].into()).into_message(id, 0, 0));
-            let mut store = Store { error: None, storage: MemoryStorage::default() };
-            store.storage.insert_message(&build_message(7)).unwrap();
-            assert_eq!(conflicts_with_stored(&mut store, &build_message(received_byte)), expected);
-        }
-    }
 }

@@ -9,7 +9,7 @@ use crate::event::Event;
 use crate::message::{Delivery, Gap, Message, MessageKind, ServerId};
 use crate::range_set::OPEN_END;
 use crate::storage::Store;
-use crate::wire::lineage::LineageEntry;
+use crate::wire::lineage::{LineageEntry, decode_lineage};
 
 const READ_BATCH: usize = 128;
 
@@ -130,20 +130,40 @@ impl Logs {
     /// Passes one gap of `origin_logs`, none of which can advance otherwise, and returns whether it did.
     ///
     /// A gap may have held the record that orders its log after the others. So it is passed only when the node has all
-    /// else that the origin has declared, and in the log with the most successors first.
+    /// else that the origin has declared, and in the log with the most successors first. Successors that the origin never
+    /// lost count before all others, so that only a lost message can be out of order.
     fn pass_oldest_gap(&mut self, store: &mut Store, origin_logs: &[LogIndex]) -> bool {
         let mut candidates = origin_logs.iter().copied().filter(|&index| self.is_at_gap(index)).peekable();
         if candidates.peek().is_none() || origin_logs.iter().any(|&index| self.lacks_declared_messages(store, index)) {
             return false;
         }
-        let unreached: Vec<_> = origin_logs.iter().flat_map(|&index| self.list_unreached_logs(index)).collect();
-        let count_non_successors = |index| unreached.iter().filter(|&&other| other == index).count();
-        let oldest = candidates.min_by_key(|&index| (count_non_successors(index), self[index].state.shown_end == 0));
+        let [unreached_from_disk, unreached] = [&self.list_surviving_logs(store, origin_logs), origin_logs]
+            .map(|logs| Vec::from_iter(logs.iter().flat_map(|&index| self.list_unreached_logs(index))));
+        let oldest = candidates.min_by_key(|&index| {
+            let count_non_successors =
+                |unreached: &[LogIndex]| unreached.iter().filter(|&&other| other == index).count();
+            (
+                count_non_successors(&unreached_from_disk),
+                count_non_successors(&unreached),
+                self[index].state.shown_end == 0,
+            )
+        });
         let Some((index, end)) = oldest.and_then(|index| Some((index, self.pass_gap(store, index)?))) else {
             return false;
         };
         self.edit_state(index).shown_end = end;
         true
+    }
+
+    /// Returns those of `origin_logs` that were written on the origin's present disk, newest first.
+    fn list_surviving_logs(&self, store: &mut Store, origin_logs: &[LogIndex]) -> Vec<LogIndex> {
+        let newest = origin_logs.iter().copied().min_by_key(|&index| self.list_unreached_logs(index).len());
+        let find_continued_log = |&index: &LogIndex| {
+            let record = decode_lineage(&store.read_messages(self[index].id, 0..1, 1).first()?.payload).ok()?;
+            let incarnation = record.entries.first().filter(|_| record.continues_first_entry)?.get_log().0;
+            origin_logs.iter().copied().find(|&other| self[other].id.incarnation == incarnation)
+        };
+        std::iter::successors(newest, find_continued_log).take(origin_logs.len()).collect()
     }
 
     fn lacks_declared_messages(&self, store: &mut Store, index: LogIndex) -> bool {

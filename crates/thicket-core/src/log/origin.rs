@@ -13,12 +13,22 @@ use crate::message::{Draft, Gap, LogId, Message, MessageId};
 use crate::range_set::RangeSet;
 use crate::storage::Store;
 use crate::time::Instant;
-use crate::wire::lineage::{LineageEntry, encode_lineage};
+use crate::wire::lineage::{LineageEntry, LineageRecord, encode_lineage};
 
 /// The origin declares its missing messages lost when the search for them has been exhausted for this long.
 const GAP_TIMEOUT_S: f64 = 1200.0;
 /// This many entries fit in the largest payload. The rest go into a later record.
 const MAX_LINEAGE_ENTRIES: usize = 300;
+
+fn build_predecessor_entries(logs: &[&Log], is_final: bool) -> Vec<LineageEntry> {
+    let build_entry = |log: &&Log| LineageEntry::Predecessor {
+        incarnation: log.id.incarnation,
+        text_model: log.state.text_model,
+        end: log.state.known_end,
+        is_final,
+    };
+    logs.iter().take(MAX_LINEAGE_ENTRIES).map(build_entry).collect()
+}
 
 impl Logs {
     pub(super) fn start_own_log(&mut self, store: &mut Store, text_model: u32, draw_incarnation: impl FnMut() -> u32) {
@@ -44,7 +54,17 @@ impl Logs {
     pub fn seal_log(&mut self, store: &mut Store, index: LogIndex) -> Arc<Message> {
         self.edit_state(index).is_unsealed = false;
         let is_final = self[index].state.known_end == 0;
-        let draft = Draft::from_lineage(encode_lineage(&self.list_undeclared_logs(index, is_final)));
+        let mut predecessors = self.list_undeclared_logs(index, is_final);
+        let continued =
+            self.list_earlier_logs(index).find(|log| Some(log.id.incarnation) == self.last_sealed_incarnation);
+        if let Some(continued) = continued {
+            predecessors.retain(|log| log.id != continued.id);
+            predecessors.insert(0, continued);
+        }
+        let entries = build_predecessor_entries(&predecessors, is_final);
+        let draft =
+            Draft::from_lineage(encode_lineage(&LineageRecord { entries, continues_first_entry: continued.is_some() }));
+        self.record_sealed_log(store, index);
         self.write_message(store, index, 0, draft, 0)
     }
 
@@ -81,26 +101,18 @@ impl Logs {
         }
     }
 
-    fn list_undeclared_logs(&self, successor: LogIndex, is_final: bool) -> Vec<LineageEntry> {
+    fn list_undeclared_logs(&self, successor: LogIndex, is_final: bool) -> Vec<&Log> {
         let unsettled = self.list_earlier_logs(successor).filter(|log| !log.is_settled());
         // A log that another one already follows is ordered transitively, so it needs only a final entry.
         let (unordered, ordered): (Vec<_>, Vec<_>) =
             unsettled.partition(|log| log.state.ordered_end < log.state.known_end);
-        let undeclared =
-            unordered.into_iter().chain(ordered.into_iter().filter(|_| is_final)).take(MAX_LINEAGE_ENTRIES);
-        let make_entry = |log: &Log| LineageEntry::Predecessor {
-            incarnation: log.id.incarnation,
-            text_model: log.state.text_model,
-            end: log.state.known_end,
-            is_final,
-        };
-        undeclared.map(make_entry).collect()
+        unordered.into_iter().chain(ordered.into_iter().filter(|_| is_final)).collect()
     }
 
     /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
     /// `is_exhausted` says that no reachable server holds any of them.
     pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_exhausted: bool) -> Option<Arc<Message>> {
-        let mut entries = self.list_undeclared_logs(self.current, true);
+        let mut entries = build_predecessor_entries(&self.list_undeclared_logs(self.current, true), true);
         if entries.is_empty() {
             let (gaps, missing_count) = self.find_own_gaps(store);
             if missing_count != self.recovery_progress.0 || !is_exhausted {
@@ -115,7 +127,8 @@ impl Logs {
                 self.events.push(Event::GapDeclared(gap));
             }
         }
-        Some(self.append_message(store, Draft::from_lineage(encode_lineage(&entries)), 0))
+        let record = LineageRecord { entries, continues_first_entry: false };
+        Some(self.append_message(store, Draft::from_lineage(encode_lineage(&record)), 0))
     }
 
     /// Returns this server's undeclared gaps, each with the text model of its log, and the number of their messages.

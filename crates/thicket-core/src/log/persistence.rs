@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::membership_recovery::MembershipRecovery;
-use super::{LogState, Logs};
+use super::{LogIndex, LogState, Logs};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
@@ -27,6 +27,7 @@ enum StateKey {
     /// Version 2 wrote these lists without times. Loading moves their entries to `Arrivals`.
     UntimedArrivals(ArrivalsKey),
     Arrivals(ArrivalsKey),
+    LastSealedIncarnation,
 }
 
 /// Identifies a list of the last messages that arrived on a link; see `replication::arrivals`.
@@ -102,6 +103,7 @@ impl Logs {
             logs: Vec::new(),
             by_origin: Default::default(),
             current: 0,
+            last_sealed_incarnation: None,
             own_rooms: configured_rooms.clone(),
             configured_rooms,
             joined_rooms: Default::default(),
@@ -133,6 +135,9 @@ impl Logs {
                 StateKey::HasDirectoryRecords => logs.has_directory_records = true,
                 StateKey::UntimedArrivals(key) => arrivals.extend(migrate_arrivals(store, key, &value)?),
                 StateKey::Arrivals(key) => arrivals.push((key, postcard::from_bytes(&value).map_err(describe_error)?)),
+                StateKey::LastSealedIncarnation => {
+                    logs.last_sealed_incarnation = postcard::from_bytes(&value).map_err(describe_error)?
+                }
                 StateKey::Log(id) => logs.restore_log(id, decode_log_state(id, &value)?),
             }
         }
@@ -153,6 +158,11 @@ impl Logs {
         covered.iter().for_each(|range| self.logs[index].coverage.insert(range, &self.configured_rooms));
         self.logs[index].state = state;
         self.cover_expired_range(index);
+    }
+
+    pub(super) fn record_sealed_log(&mut self, store: &mut Store, index: LogIndex) {
+        self.last_sealed_incarnation = Some(self[index].id.incarnation);
+        put_value(store, &StateKey::LastSealedIncarnation, &self.last_sealed_incarnation);
     }
 
     pub(super) fn record_directory_use(&mut self, store: &mut Store) {

@@ -16,13 +16,27 @@ pub enum LineageEntry {
     Gap { incarnation: u32, text_model: u32, sequences: Range<u32> },
 }
 
-pub fn encode_lineage(entries: &[LineageEntry]) -> Payload {
+impl LineageEntry {
+    /// Returns the incarnation and the text model of the log that the entry is about.
+    pub fn get_log(&self) -> (u32, u32) {
+        let (Self::Predecessor { incarnation, text_model, .. } | Self::Gap { incarnation, text_model, .. }) = *self;
+        (incarnation, text_model)
+    }
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct LineageRecord {
+    pub entries: Vec<LineageEntry>,
+    /// Set if the first entry names the log that was last written on the origin's disk.
+    pub continues_first_entry: bool,
+}
+
+pub fn encode_lineage(record: &LineageRecord) -> Payload {
     let mut writer = BitWriter::default();
-    for entry in entries {
-        let (LineageEntry::Predecessor { incarnation, text_model, .. }
-        | LineageEntry::Gap { incarnation, text_model, .. }) = entry;
-        writer.write_bits(*incarnation, 32);
-        write_text_model(*text_model, &mut writer);
+    for entry in &record.entries {
+        let (incarnation, text_model) = entry.get_log();
+        writer.write_bits(incarnation, 32);
+        write_text_model(text_model, &mut writer);
         writer.write_flag(matches!(entry, LineageEntry::Gap { .. }));
         match entry {
             LineageEntry::Predecessor { end, is_final, .. } => {
@@ -35,12 +49,15 @@ pub fn encode_lineage(entries: &[LineageEntry]) -> Payload {
             }
         }
     }
+    if record.continues_first_entry {
+        writer.write_flag(true);
+    }
     writer.into_payload()
 }
 
-pub fn decode_lineage(payload: &Payload) -> DecodeResult<Vec<LineageEntry>> {
+pub fn decode_lineage(payload: &Payload) -> DecodeResult<LineageRecord> {
     let (mut reader, mut entries) = (BitReader::new(payload), Vec::new());
-    while reader.get_remaining_bits() > 0 {
+    while reader.get_remaining_bits() > 1 {
         let (incarnation, text_model) = (reader.read_bits(32)?, read_text_model(&mut reader)?);
         let (is_gap, sequence) = (reader.read_flag()?, read_sequence(&mut reader, 4, 0)?);
         entries.push(if is_gap {
@@ -49,5 +66,5 @@ pub fn decode_lineage(payload: &Payload) -> DecodeResult<Vec<LineageEntry>> {
             LineageEntry::Predecessor { incarnation, text_model, end: sequence, is_final: reader.read_flag()? }
         });
     }
-    Ok(entries)
+    Ok(LineageRecord { entries, continues_first_entry: reader.get_remaining_bits() > 0 && reader.read_flag()? })
 }

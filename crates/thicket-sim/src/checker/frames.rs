@@ -11,7 +11,7 @@ use super::messages::get_or_insert_entry;
 use super::{CLOCK_TOLERANCE_US, Context, ViolationKind};
 use crate::history::{FrameEvent, FrameRecord};
 use crate::link_model::OfferMeters;
-use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, convert_seconds_to_us, convert_us_to_seconds};
+use crate::scenario::{MICROSECONDS_PER_SECOND, NodeFault, convert_seconds_to_us, convert_us_to_seconds};
 
 /// A node that has lost its disk must try other links for this long before a message returns over a used one.
 const DETOUR_TIMEOUT_S: f64 = 900.0;
@@ -75,7 +75,7 @@ impl FrameChecker {
         let scenario = context.scenario;
         let mut pending_disk_losses = Vec::new();
         for (index, fault) in scenario.faults.iter().enumerate() {
-            if let FaultKind::Node { fault: NodeFault::Wipe | NodeFault::Restore { .. }, .. } = fault.kind {
+            if fault.is_disk_loss() {
                 pending_disk_losses.push((fault.get_start_us(), index));
             }
         }

@@ -58,6 +58,10 @@ pub enum NodeFault {
 }
 
 impl Fault {
+    pub(crate) fn is_disk_loss(&self) -> bool {
+        matches!(self.kind, FaultKind::Node { fault: NodeFault::Wipe | NodeFault::Restore { .. }, .. })
+    }
+
     pub fn get_start_us(&self) -> u64 {
         convert_seconds_to_us(self.at_s)
     }

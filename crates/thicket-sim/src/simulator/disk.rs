@@ -1,6 +1,7 @@
 //! A node's disk: a [`MemoryStorage`] whose messages are shared with the disks of the other nodes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -8,11 +9,17 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use thicket_core::{Delivery, Gap, LogId, MemoryStorage, Message, MessageId, StateEntry, Storage, StorageError};
 
+use super::gaps::SEARCH_PERIOD_US;
+
 /// A clone is a snapshot that uses the same table of interned messages.
 #[derive(Clone, Default)]
 pub struct Disk {
     pub contents: MemoryStorage,
     interned_messages: Rc<RefCell<FxHashMap<MessageId, Arc<Message>>>>,
+    /// The simulator's time. It is set only if a disk can be lost, since only then are `recent_insertions` needed.
+    pub(super) clock_us: Option<Rc<Cell<u64>>>,
+    /// The messages stored in the last [`SEARCH_PERIOD_US`] or longer, each with that time.
+    pub(super) recent_insertions: VecDeque<(u64, MessageId)>,
 }
 
 impl Storage for Disk {
@@ -28,7 +35,12 @@ impl Storage for Disk {
         let mut interned_messages = self.interned_messages.borrow_mut();
         let interned = &*interned_messages.entry(message.id).or_insert_with(|| message.clone());
         // A copy that differs is stored unchanged, so that interning cannot hide a decoding error.
-        self.contents.insert_message(if interned == message { interned } else { message })
+        let is_new = self.contents.insert_message(if interned == message { interned } else { message })?;
+        if let Some(now_us) = self.clock_us.as_deref().filter(|_| is_new).map(Cell::get) {
+            while self.recent_insertions.pop_front_if(|(time_us, _)| *time_us + SEARCH_PERIOD_US < now_us).is_some() {}
+            self.recent_insertions.push_back((now_us, message.id));
+        }
+        Ok(is_new)
     }
 
     fn prefetch_log(&self, log: LogId) {

@@ -16,8 +16,10 @@ mod totals;
 mod tree_history;
 mod utilization;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::path::Path;
+use std::rc::Rc;
 
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -32,7 +34,7 @@ use crate::link_model::{Arrival, LinkModel};
 use crate::node_config::build_node_configs;
 use crate::recorder::Recorder;
 use crate::report::{Driver, Report, RunInfo};
-use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario, ValidationError};
+use crate::scenario::{Fault, MICROSECONDS_PER_SECOND, Scenario, ValidationError};
 use delay::DelayTracer;
 pub use disk::Disk;
 pub(crate) use figures::add_to_trees;
@@ -121,6 +123,8 @@ pub struct Simulator<'a> {
     scenario: &'a Scenario,
     options: SimulatorOptions,
     now_us: u64,
+    /// The time of the current event, shared with the disks.
+    disk_clock_us: Rc<Cell<u64>>,
     hosts: Vec<Host>,
     links: LinkModel,
     faults: FaultSchedule<'a>,
@@ -168,7 +172,8 @@ impl<'a> Simulator<'a> {
         }
         configs.iter_mut().for_each(override_config);
         let healthy_paths = HealthyPathChecker::new(scenario, configs[0].federation.clone(), options.redundancy);
-        let empty_disk = Disk::default();
+        let (mut empty_disk, disk_clock_us) = (Disk::default(), Rc::new(Cell::new(0)));
+        empty_disk.clock_us = scenario.faults.iter().any(Fault::is_disk_loss).then(|| disk_clock_us.clone());
         let hosts = configs.into_iter().zip(scenario.list_links_by_node()).map(|(config, link_indexes)| Host {
             config,
             link_indexes,
@@ -184,6 +189,7 @@ impl<'a> Simulator<'a> {
             scenario,
             options,
             now_us: 0,
+            disk_clock_us,
             hosts: hosts.collect(),
             links: LinkModel::new(scenario, options.seed),
             faults: FaultSchedule::new(scenario),
@@ -244,6 +250,7 @@ impl<'a> Simulator<'a> {
                 return Ok(false);
             };
             self.now_us = time_us;
+            self.disk_clock_us.set(time_us);
             match source {
                 EventSource::Fault => self.process_fault_step()?,
                 EventSource::Arrival => self.process_arrival()?,

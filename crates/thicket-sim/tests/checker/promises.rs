@@ -183,6 +183,9 @@ fn message_in_flight_at_disk_loss_may_return_once_and_only_without_alternative()
     build_run(1000).add_crossing(1100, ORIGIN, 1).assert_violations(&[RedundancyExceeded]);
     let mut early_run = build_run(900);
     early_run.assert_violations(&[RedundancyExceeded]);
+    let add_kill = |run: Run, time_s| run.add_fault(time_s, MEMBER, NodeFault::Kill);
+    [100, 200].into_iter().fold(build_run(900), add_kill).assert_violations(&[RedundancyExceeded]);
+    [100, 200, 300].into_iter().fold(build_run(900), add_kill).assert_violations(&[]);
     early_run.scenario.links.truncate(2);
     early_run.assert_violations(&[]);
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use thicket_core::{Config, Event, Federation, Message, RoomId};
+use thicket_core::{Config, Event, Federation, Gap, Message, RoomId};
 use thicket_sim::checker::ViolationKind;
 use thicket_sim::scenario::{Budget, NodeFault, Scenario, convert_seconds_to_us};
 use thicket_sim::simulator::Simulator;
@@ -53,6 +53,21 @@ fn detects_acknowledged_message_that_was_not_durable() {
     run_until_second(&mut simulator, START_S + 199.999);
     simulator.call_node(0, |node, _| *node.get_storage_mut() = synced_disk).unwrap();
     assert_violation(simulator, ViolationKind::Undelivered);
+}
+
+#[test]
+fn detects_gap_for_message_that_reachable_node_holds() {
+    let mut scenario = build_scenario();
+    scenario.add_message(START_S + 2000.0, 0, "last");
+    let mut simulator = start_simulator(&scenario);
+    simulator.set_event_filter(|time_us, _, event| match event {
+        Event::Forwarded(id) if time_us > convert_seconds_to_us(START_S + 2000.0) => {
+            vec![Event::GapDeclared(Gap { log: id.log, start: 1, end: 2 })]
+        }
+        event => vec![event],
+    });
+    run_until_second(&mut simulator, START_S + 2100.0);
+    assert_violation(simulator, ViolationKind::FalseGap);
 }
 
 #[test]

@@ -125,12 +125,6 @@ fn withheld_message_is_not_declared_lost() {
     assert_origin_declares_no_gap(run_origin_wipe_during_long_message(&mut scenario));
 }
 
-fn assert_origin_declares_no_gap(mut simulator: Simulator) {
-    run_until_second(&mut simulator, START_S + 15_000.0);
-    assert_eq!(list_gaps(&simulator, 0), []);
-    assert_convergence(simulator);
-}
-
 #[test]
 fn message_withheld_from_relay_is_not_declared_lost() {
     for origin_links in [&[(0, 2)][..], &[(0, 8), (8, 2)]] {
@@ -161,40 +155,6 @@ fn messages_queued_behind_detour_are_not_declared_lost() {
     }
     scenario.add_message(START_S + 5000.0, 0, "last");
     scenario.add_node_fault(START_S + 8000.0, Some(10.0), 0, NodeFault::Wipe);
-    assert_origin_declares_no_gap(start_simulator(&scenario));
-}
-
-#[test]
-fn long_message_on_its_way_over_slow_hops_is_not_declared_lost() {
-    let mut scenario = build_network(1200, [(0, 2), (2, 4), (2, 1), (4, 3), (4, 5), (4, 6), (4, 7)]);
-    scenario.links[0..2].iter_mut().for_each(|link| link.bps = 100);
-    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(6000));
-    scenario.add_room_message(START_S + 2000.0, 0, EVEN_NODES_ROOM, Priority::Normal, "successor");
-    for node in [2, 0] {
-        scenario.add_node_fault(START_S + 4000.0, Some(10.0), node, NodeFault::Wipe);
-    }
-    assert_origin_declares_no_gap(start_simulator(&scenario));
-}
-
-#[test]
-fn message_queued_behind_other_history_is_not_declared_lost() {
-    let leaves = (3..16).filter(|&leaf| leaf != 4).map(|leaf| (4, leaf));
-    let mut scenario = build_network(1200, [(0, 2), (2, 4), (2, 1)].into_iter().chain(leaves));
-    scenario.links[1].bps = 100;
-    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "queued");
-    scenario.add_room_message(START_S + 1.0, 0, EVEN_NODES_ROOM, Priority::Normal, "successor");
-    for origin in [8, 10, 12, 14] {
-        scenario.add_room_message(
-            START_S + 10.0,
-            origin,
-            EVEN_NODES_ROOM,
-            Priority::Normal,
-            &format!("{origin}{}", "y".repeat(6000)),
-        );
-    }
-    for node in [2, 0] {
-        scenario.add_node_fault(START_S + 8000.0, Some(10.0), node, NodeFault::Wipe);
-    }
     assert_origin_declares_no_gap(start_simulator(&scenario));
 }
 
@@ -247,4 +207,33 @@ fn message_that_arrived_long_before_its_receiver_restarted_is_not_withheld() {
 #[test]
 fn messages_that_wait_in_slow_modem_at_disk_loss_are_withheld() {
     assert_seeds_pass(20_286..20_287, FuzzMode::Faults);
+}
+
+/// Returns a scenario in which both neighbours of node 0 withhold its message, although node `early` received it before the wipe.
+fn build_two_withholders(early: usize, late: usize) -> Scenario {
+    let mut scenario = build_network(1200, [(0, 1), (0, 2)]);
+    scenario.add_cut(START_S - 1.0, 600.0, late - 1);
+    scenario.add_message(START_S, 0, "report");
+    let arrival_s = run_scenario(&scenario).1.find_shown_time_s(early, "report").unwrap();
+    scenario.add_node_fault(arrival_s + 0.5, Some(5.0), early, NodeFault::Kill);
+    let wipe_s = run_scenario(&scenario).1.find_shown_time_s(late, "report").unwrap() - 0.5;
+    scenario.add_node_fault(wipe_s, Some(60.0), 0, NodeFault::Wipe);
+    scenario
+}
+
+#[test]
+fn message_that_every_link_withholds_returns_over_link_of_earliest_arrival() {
+    for (early, late) in [(1, 2), (2, 1)] {
+        for restarting_node in [None, Some(early), Some(late)] {
+            let mut scenario = build_two_withholders(early, late);
+            let wipe_s = scenario.faults.last().unwrap().at_s;
+            if let Some(node) = restarting_node {
+                scenario.add_node_fault(wipe_s + 20.0, Some(5.0), node, NodeFault::Kill);
+            }
+            let mut simulator = start_simulator(&scenario);
+            run_until_second(&mut simulator, wipe_s + 600.0);
+            assert_eq!([early, late].map(|peer| get_link_status(&simulator, peer, 0).counters.sent_messages), [1, 0]);
+            assert_convergence(simulator);
+        }
+    }
 }

@@ -6,6 +6,7 @@ mod detours;
 mod disk_loss;
 mod faults;
 mod forwarding;
+mod gaps;
 mod healthy_network;
 mod healthy_path;
 mod hints;

@@ -201,3 +201,9 @@ pub fn assert_seeds_pass(seeds: Range<u64>, mode: FuzzMode) {
     run_seeds(seeds, mode, 2, Duration::MAX, record_result).unwrap();
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+pub fn assert_origin_declares_no_gap(mut simulator: Simulator) {
+    run_until_second(&mut simulator, START_S + 15_000.0);
+    assert_eq!(list_gaps(&simulator, 0), []);
+    assert_convergence(simulator);
+}

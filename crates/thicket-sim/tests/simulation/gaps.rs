@@ -1,0 +1,98 @@
+//! A message becomes a gap if, and only if, no reachable server holds it.
+
+use thicket_core::ServerId;
+use thicket_sim::scenario::{Budget, NodeFault, Priority, Scenario};
+
+use crate::support::*;
+
+const DAY_S: f64 = 86_400.0;
+
+#[test]
+fn long_message_on_its_way_over_slow_hops_is_not_declared_lost() {
+    let mut scenario = build_network(1200, [(0, 2), (2, 4), (2, 1), (4, 3), (4, 5), (4, 6), (4, 7)]);
+    scenario.links[0..2].iter_mut().for_each(|link| link.bps = 100);
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(6000));
+    scenario.add_room_message(START_S + 2000.0, 0, EVEN_NODES_ROOM, Priority::Normal, "successor");
+    for node in [2, 0] {
+        scenario.add_node_fault(START_S + 4000.0, Some(10.0), node, NodeFault::Wipe);
+    }
+    assert_origin_declares_no_gap(start_simulator(&scenario));
+}
+
+/// Node 2 is wiped `wipe_delay_s` after the messages. Those of node 0 then wait on link 1 behind four long ones.
+fn build_queued_message_scenario(wipe_delay_s: f64) -> Scenario {
+    let leaves = (3..16).filter(|&leaf| leaf != 4).map(|leaf| (4, leaf));
+    let mut scenario = build_network(1200, [(0, 2), (2, 4), (2, 1)].into_iter().chain(leaves));
+    scenario.links[1].bps = 100;
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "queued");
+    scenario.add_room_message(START_S + 1.0, 0, EVEN_NODES_ROOM, Priority::Normal, "successor");
+    for origin in [8, 10, 12, 14] {
+        scenario.add_room_message(
+            START_S + 10.0,
+            origin,
+            EVEN_NODES_ROOM,
+            Priority::Normal,
+            &format!("{origin}{}", "y".repeat(6000)),
+        );
+    }
+    scenario.add_node_fault(START_S + wipe_delay_s, Some(10.0), 2, NodeFault::Wipe);
+    scenario
+}
+
+#[test]
+fn message_queued_behind_other_history_is_not_declared_lost() {
+    let mut scenario = build_queued_message_scenario(8000.0);
+    scenario.add_node_fault(START_S + 8000.0, Some(10.0), 0, NodeFault::Wipe);
+    assert_origin_declares_no_gap(start_simulator(&scenario));
+}
+
+#[test]
+fn message_queued_for_hours_is_not_declared_lost_by_origin_or_by_retirement() {
+    for (is_retired, min_delay_s) in [(false, 7.0 * 3600.0), (true, 2.0 * 3600.0)] {
+        let (mut scenario, wipe_s) = (build_queued_message_scenario(DAY_S), START_S + DAY_S);
+        scenario.links[1].budget = Some(Budget { bytes: 600, window_s: 600.0 });
+        if is_retired {
+            scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
+            scenario.add_node_fault(wipe_s, None, 0, NodeFault::Kill);
+        } else {
+            scenario.add_node_fault(wipe_s, Some(10.0), 0, NodeFault::Wipe);
+        }
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, wipe_s + 11.0);
+        let events = EventLog::attach_to(&mut simulator);
+        for node in (1..scenario.nodes.len()).filter(|_| is_retired) {
+            simulator.call_node(node, |core, _| core.retire_server(ServerId(0))).unwrap();
+        }
+        run_until_second(&mut simulator, wipe_s + DAY_S);
+        let delay_s = events.find_shown_time_s(2, "successor").unwrap() - wipe_s;
+        assert!(delay_s > min_delay_s, "delay_s={delay_s} is_retired={is_retired}");
+        assert_eq!(list_gaps(&simulator, 2), []);
+    }
+}
+
+#[test]
+fn message_that_expires_while_its_fetch_is_queued_becomes_gap() {
+    let (mut scenario, wipe_s) = (build_queued_message_scenario(8000.0), START_S + 8000.0);
+    scenario.add_node_fault(wipe_s, Some(10.0), 0, NodeFault::Wipe);
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, wipe_s + 900.0);
+    let log = events.find_shown_id(0).unwrap().log;
+    for node in 3..scenario.nodes.len() {
+        simulator.call_node(node, |core, _| core.expire_text(log, 2)).unwrap().unwrap();
+    }
+    run_until_second(&mut simulator, wipe_s + 7200.0);
+    assert_eq!(Vec::from_iter(list_gaps(&simulator, 0).iter().map(|gap| (gap.start, gap.end))), [(1, 2)]);
+}
+
+#[test]
+fn destroyed_message_becomes_gap_although_distant_servers_keep_restarting() {
+    let mut scenario = build_network(300, [(0, 1), (1, 2), (2, 3), (2, 4), (1, 5), (1, 6)]);
+    scenario.add_message(START_S, 0, &"x".repeat(8000));
+    scenario.add_message(START_S + 1.0, 0, "successor");
+    scenario.add_node_fault(START_S + 70.0, Some(10.0), 0, NodeFault::Wipe);
+    for index in 0..40 {
+        scenario.add_node_fault(START_S + 200.0 * index as f64, Some(5.0), 3 + index % 2, NodeFault::Kill);
+    }
+    assert_at_most(run_scenario(&scenario).1.find_shown_time_s(1, "successor"), START_S + 1800.0);
+}
