@@ -197,3 +197,6 @@ In the records of five runs with real processes, 415 accepted sends that followe
 
 **Open.** Two of 22 runs did not converge within the audit's 1,800 s. In both, a wiped server showed some messages late in that wait and
 then none. The inferred cause is a withheld message (900 s) followed by the search for a gap (1,200 s), which the guarantees allow.
+Six more runs with a timeout of 2,700 s did not confirm that. In one of them, a server that had rejoined an invite-only room ended without one
+message and without a gap, and with `catching_up=false`. The message was sent between its leave and its join by its only neighbour, which was then
+wiped twice. The cause is not traced. The options were `--seed 81 --load-seconds 70 --faults wipe_disk restore_backup run_crash_loop`.
