@@ -139,13 +139,18 @@ impl<S: Storage + 'static> Node<S> {
 
     /// Writes a message in the open transaction. It is saved once [`Self::commit`] succeeds.
     pub fn send_message(&mut self, now: Instant, draft: Draft) -> Result<MessageId, SendError> {
+        self.send_draft(now, draft, false)
+    }
+
+    /// A draft that `is_admitted` completes an accepted change, so it is never refused as busy.
+    pub(crate) fn send_draft(&mut self, now: Instant, draft: Draft, is_admitted: bool) -> Result<MessageId, SendError> {
         validate_draft(&draft).map_err(SendError::InvalidDraft)?;
         let minute = self.get_minute(now);
         self.apply_input(|engine, store| {
             if !engine.logs.get_own_rooms().contains(draft.room) {
                 return Err(SendError::NotInRoom(draft.room));
             }
-            engine.send_message(now, store, draft, minute)
+            engine.send_message(now, store, draft, minute, is_admitted)
         })?
     }
 

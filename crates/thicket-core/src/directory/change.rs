@@ -48,8 +48,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Sends the records up to the first that is refused. Returns those sent, to be applied once they are committed,
-    /// and the refusal. Call [`Subscription::update_node`](super::Subscription::update_node) afterwards in either case.
+    /// Sends the records, or none if the node is busy. Returns those sent, to be applied once they are committed,
+    /// and any error. Call [`Subscription::update_node`](super::Subscription::update_node) afterwards in either case.
     pub fn send_records<S: Storage + 'static>(
         self,
         node: &mut Node<S>,
@@ -58,7 +58,7 @@ impl Plan {
         let mut messages = Vec::new();
         let result = self.drafts.into_iter().try_for_each(|draft| {
             node.join_room(now, self.room);
-            let id = node.send_message(now, draft.clone())?;
+            let id = node.send_draft(now, draft.clone(), !messages.is_empty())?;
             messages.push(draft.into_message(id, 0, 0));
             Ok(())
         });

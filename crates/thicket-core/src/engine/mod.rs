@@ -136,9 +136,12 @@ impl Engine {
         store: &mut Store,
         draft: Draft,
         minute: u32,
+        is_admitted: bool,
     ) -> Result<MessageId, SendError> {
         self.update_shedding(now);
-        self.admission.admit_draft(now, &self.config.federation, &draft)?;
+        if !is_admitted {
+            self.admission.admit_draft(now, &self.config.federation, &draft)?;
+        }
         let message = self.logs.append_message(store, draft, minute);
         self.admission.backlog.add_message(self.logs.get_current(), &message);
         self.publish_message(now, store, &message);
