@@ -189,12 +189,18 @@ impl Storage for SqliteStorage {
         })
     }
 
-    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
+    fn show_gap(&mut self, gap: Gap) -> Result<bool, StorageError> {
         let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
         self.write(|connection| {
-            let sql = "INSERT INTO timeline (room, shown_at_ms, gap_log, gap_start, gap_end) VALUES (?, ?, ?, ?, ?)";
+            let sql = "INSERT INTO timeline (room, shown_at_ms, gap_log, gap_start, gap_end)
+                 SELECT ?1, ?2, ?3, ?4, ?5 WHERE NOT EXISTS
+                 (SELECT 1 FROM timeline WHERE room = ?1 AND gap_log = ?3 AND gap_start <= ?4 AND gap_end >= ?5)";
             let parameters = params![GAP_ROOM.0 as i64, unix_time_ms, encode_log(gap.log), gap.start, gap.end];
-            record_epoch(connection, connection.prepare_cached(sql)?.insert(parameters)?, epoch_tag)
+            let is_new = connection.prepare_cached(sql)?.execute(parameters)? > 0;
+            if is_new {
+                record_epoch(connection, connection.last_insert_rowid(), epoch_tag)?;
+            }
+            Ok(is_new)
         })
     }
 

@@ -3,6 +3,7 @@
 use rand::RngExt;
 
 use super::{Engine, Services};
+use crate::range_set::OPEN_END;
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -54,13 +55,16 @@ impl Engine {
     fn maintain_logs(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
         self.logs.advance_membership_recovery(store);
         self.logs.age_logs(now);
-        let is_exhausted =
-            is_connected && self.logs.list_retired_logs().all(|log| self.replicator.is_search_exhausted(log));
+        let is_exhausted = is_connected
+            && self
+                .logs
+                .list_retired_logs()
+                .all(|log| self.replicator.find_reachable(log).is_some_and(|sequences| sequences.is_empty()));
         self.logs.close_retired_gaps(now, store, is_exhausted);
-        let is_exhausted =
-            is_connected && self.logs.list_own_logs().iter().all(|&log| self.replicator.is_search_exhausted(log));
+        let find_reachable =
+            |log| self.replicator.find_reachable(log).filter(|_| is_connected).unwrap_or((0..OPEN_END).into());
         if self.logs.is_sealed()
-            && let Some(message) = self.logs.maintain_lineage(now, store, is_exhausted)
+            && let Some(message) = self.logs.maintain_lineage(now, store, find_reachable)
         {
             self.publish_message(now, store, &message);
         }

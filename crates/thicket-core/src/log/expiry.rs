@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use super::{LogIndex, Logs};
-use crate::event::Event;
 use crate::message::{Gap, LogId};
 use crate::room_set::RoomSet;
 use crate::storage::Store;
@@ -59,9 +58,6 @@ impl Logs {
         let state = self.edit_state(index);
         let gap = Gap { log, start: state.shown_end.max(state.expired_end).max(1), end };
         (state.expired_end, state.known_end) = (end, state.known_end.max(end));
-        if gap.start < gap.end {
-            store.run_operation(|storage| storage.show_gap(gap));
-            self.events.push(Event::Gap(gap));
-        }
+        self.show_gap(store, gap);
     }
 }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::event::Event;
-use crate::message::{LogId, Message, MessageId, MessageKind, RoomId, ServerId};
+use crate::message::{Gap, LogId, Message, MessageId, MessageKind, RoomId, ServerId};
 use crate::prefetch::prefetch_value;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
@@ -96,8 +96,8 @@ pub struct Logs {
     pub have_rooms_changed: bool,
     /// The configured and the joined rooms.
     own_rooms: Arc<RoomSet>,
-    /// The number of this server's own messages that were missing, and since when it has not changed.
-    recovery_progress: (u32, Instant),
+    /// This server's own messages that no reachable server holds, with their text models, and since when that is so.
+    undeclared_gaps: (Vec<(Gap, u32)>, Instant),
     has_directory_records: bool,
     membership_recovery: membership_recovery::MembershipRecovery,
     aged_at: Instant,
@@ -268,7 +268,10 @@ impl Logs {
     }
 
     pub fn count_missing(&self) -> u64 {
-        self.logs.iter().map(|log| u64::from(log.state.known_end - log.state.shown_end)).sum()
+        self.logs
+            .iter()
+            .map(|log| u64::from(log.state.known_end - log.state.shown_end) + log.state.backfill.len() as u64)
+            .sum()
     }
 
     pub fn compact_coverage(&mut self) {

@@ -30,6 +30,8 @@ impl Logs {
         let origin_logs = self.list_origin_logs(self[index].id.origin);
         if is_lineage || may_release_others || origin_logs.iter().any(|&other| self.is_at_gap(other)) {
             let origin_logs = origin_logs.to_vec();
+            // The record may declare the gap at which the backfill of another log waits.
+            origin_logs.iter().filter(|_| is_lineage).for_each(|&other| self.advance_backfill(store, other));
             while origin_logs.iter().any(|&other| self.advance_log(store, other))
                 || self.pass_oldest_gap(store, &origin_logs)
             {}
@@ -148,7 +150,9 @@ impl Logs {
                 self[index].state.shown_end == 0,
             )
         });
-        let Some((index, end)) = oldest.and_then(|index| Some((index, self.pass_gap(store, index)?))) else {
+        let Some((index, end)) =
+            oldest.and_then(|index| Some((index, self.pass_gap(store, index, self[index].state.shown_end)?)))
+        else {
             return false;
         };
         self.edit_state(index).shown_end = end;
@@ -173,24 +177,20 @@ impl Logs {
         !store.find_unstored(self[index].id, &missing).is_empty()
     }
 
-    /// If the origin has declared `start` lost, returns the end of that gap, or the next stored message within it.
-    fn find_gap_end(&self, store: &mut Store, index: LogIndex, start: u32) -> Option<u32> {
+    /// If the origin has declared `start` lost, shows that gap up to the next stored message, and returns its end.
+    fn pass_gap(&mut self, store: &mut Store, index: LogIndex, start: u32) -> Option<u32> {
         let declared_end = self[index].state.gaps.iter().find(|gap| gap.contains(&start))?.end;
         let stored = store.read_messages(self[index].id, start + 1..declared_end, 1);
-        Some(stored.first().map_or(declared_end, |message| message.id.sequence))
+        let end = stored.first().map_or(declared_end, |message| message.id.sequence);
+        // Sequence 0 is a lineage record, whose loss does not concern users.
+        self.show_gap(store, Gap { log: self[index].id, start: start.max(1), end });
+        Some(end)
     }
 
-    /// If the origin has declared the next sequence number lost, shows the gap and returns its end.
-    fn pass_gap(&mut self, store: &mut Store, index: LogIndex) -> Option<u32> {
-        let (log, start) = (&self[index], self[index].state.shown_end);
-        let end = self.find_gap_end(store, index, start)?;
-        // Sequence 0 is a lineage record, whose loss does not concern users.
-        let gap = Gap { log: log.id, start: start.max(1), end };
-        if gap.start < gap.end {
-            store.run_operation(|storage| storage.show_gap(gap));
+    pub(super) fn show_gap(&mut self, store: &mut Store, gap: Gap) {
+        if gap.start < gap.end && store.run_operation(|storage| storage.show_gap(gap)) {
             self.events.push(Event::Gap(gap));
         }
-        Some(end)
     }
 
     fn append_to_timeline(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>, delivery: Delivery) {
@@ -220,7 +220,7 @@ impl Logs {
         while !self[index].state.backfill.is_empty() {
             let (mut messages, end) = self.read_complete_run(store, index, self[index].state.backfill.clone());
             let is_blocked = end == self[index].state.backfill.start;
-            let Some(end) = (if is_blocked { self.find_gap_end(store, index, end) } else { Some(end) }) else { break };
+            let Some(end) = (if is_blocked { self.pass_gap(store, index, end) } else { Some(end) }) else { break };
             messages.retain(|message| self.is_visible(message));
             messages.iter().for_each(|message| self.append_to_timeline(store, index, message, Delivery::History));
             self.edit_state(index).backfill.start = end;

@@ -110,15 +110,20 @@ impl Logs {
     }
 
     /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
-    /// `is_exhausted` says that no reachable server holds any of them.
-    pub fn maintain_lineage(&mut self, now: Instant, store: &mut Store, is_exhausted: bool) -> Option<Arc<Message>> {
+    /// `find_reachable` returns the missing messages of a log that a reachable server may hold.
+    pub fn maintain_lineage(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        find_reachable: impl Fn(LogIndex) -> RangeSet,
+    ) -> Option<Arc<Message>> {
         let mut entries = build_predecessor_entries(&self.list_undeclared_logs(self.current, true), true);
         if entries.is_empty() {
-            let (gaps, missing_count) = self.find_own_gaps(store);
-            if missing_count != self.recovery_progress.0 || !is_exhausted {
-                self.recovery_progress = (missing_count, now);
+            let gaps = self.find_own_gaps(store, find_reachable);
+            if gaps != self.undeclared_gaps.0 {
+                self.undeclared_gaps = (gaps.clone(), now);
             }
-            if gaps.is_empty() || now.get_seconds_since(self.recovery_progress.1) < GAP_TIMEOUT_S {
+            if gaps.is_empty() || now.get_seconds_since(self.undeclared_gaps.1) < GAP_TIMEOUT_S {
                 return None;
             }
             for (gap, text_model) in gaps {
@@ -131,16 +136,17 @@ impl Logs {
         Some(self.append_message(store, Draft::from_lineage(encode_lineage(&record)), 0))
     }
 
-    /// Returns this server's undeclared gaps, each with the text model of its log, and the number of their messages.
-    fn find_own_gaps(&self, store: &mut Store) -> (Vec<(Gap, u32)>, u32) {
-        let (mut gaps, mut missing_count) = (Vec::new(), 0u32);
-        for Log { id, state, .. } in self.list_earlier_logs(self.current) {
+    /// Returns this server's undeclared gaps, each with the text model of its log.
+    fn find_own_gaps(&self, store: &mut Store, find_reachable: impl Fn(LogIndex) -> RangeSet) -> Vec<(Gap, u32)> {
+        let mut gaps = Vec::new();
+        for &index in self.list_own_logs().iter().filter(|&&index| index != self.current) {
+            let Log { id, state, .. } = &self[index];
             let mut missing = store.find_unstored(*id, &RangeSet::from(state.shown_end..state.known_end));
             state.gaps.iter().for_each(|gap| missing.remove(gap.clone()));
-            missing_count = missing_count.saturating_add(missing.count_below(state.known_end));
+            missing.subtract(&find_reachable(index));
             gaps.extend(missing.iter().map(|Range { start, end }| (Gap { log: *id, start, end }, state.text_model)));
         }
         gaps.truncate(MAX_LINEAGE_ENTRIES);
-        (gaps, missing_count)
+        gaps
     }
 }

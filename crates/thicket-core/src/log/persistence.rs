@@ -108,7 +108,7 @@ impl Logs {
             configured_rooms,
             joined_rooms: Default::default(),
             have_rooms_changed: false,
-            recovery_progress: (0, now),
+            undeclared_gaps: (Vec::new(), now),
             has_directory_records: false,
             membership_recovery: MembershipRecovery::Running,
             aged_at: now,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::{LogIndex, Logs};
 use crate::message::ServerId;
-use crate::range_set::RangeSet;
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -37,7 +37,7 @@ impl Logs {
     /// Called periodically. `is_exhausted` says that no reachable server holds a missing message of a retired server.
     pub fn close_retired_gaps(&mut self, now: Instant, store: &mut Store, is_exhausted: bool) {
         let blocked_logs: Vec<_> =
-            self.list_retired_logs().map(|index| (index, self.find_blocking_sequences(index))).collect();
+            self.list_retired_logs().map(|index| (index, self.find_awaited_sequences(index))).collect();
         let missing_count = blocked_logs.iter().map(|(_, sequences)| u64::from(sequences.count_below(u32::MAX))).sum();
         let total_missing_count = if missing_count == 0 { 0 } else { self.count_missing() };
         let retirement = &mut self.retirement;
@@ -59,11 +59,19 @@ impl Logs {
         }
     }
 
+    /// Returns the existing sequence numbers that the timeline or a backfill waits for.
+    fn find_awaited_sequences(&self, index: LogIndex) -> RangeSet {
+        let state = &self[index].state;
+        let mut sequences = self.find_own_needs(index);
+        sequences.remove(state.known_end..OPEN_END);
+        state.gaps.iter().for_each(|gap| sequences.remove(gap.clone()));
+        sequences
+    }
+
     /// Returns the existing sequence numbers that the timeline waits for.
     pub fn find_blocking_sequences(&self, index: LogIndex) -> RangeSet {
-        let state = &self[index].state;
-        let mut sequences = self.find_own_needs(index).get_intersection(&(state.shown_end..state.known_end).into());
-        state.gaps.iter().for_each(|gap| sequences.remove(gap.clone()));
+        let mut sequences = self.find_awaited_sequences(index);
+        sequences.remove(0..self[index].state.shown_end);
         sequences
     }
 }

@@ -24,9 +24,11 @@ pub struct Exhaustion {
 }
 
 impl Replicator {
-    /// Returns whether no reachable server holds a missing message of `log`, whose origin is this server or a retired one.
-    pub fn is_search_exhausted(&self, log: LogIndex) -> bool {
-        self.searches.get(&log).is_none_or(|search| search.exhaustion.overall == Some(true))
+    /// Returns the missing messages of `log` that reachable servers hold, or `None` if that is not known. The origin must be
+    /// this server or a retired one.
+    pub fn find_reachable(&self, log: LogIndex) -> Option<RangeSet> {
+        let Some(search) = self.searches.get(&log) else { return Some(RangeSet::default()) };
+        (search.exhaustion.overall == Some(true)).then(|| search.offered_to_origin.clone())
     }
 
     /// Returns whether no server behind `links` holds any of `missing`, or `previous` while an answer is awaited.

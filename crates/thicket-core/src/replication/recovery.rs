@@ -35,6 +35,8 @@ pub struct LogSearch {
     /// What is searched for, and the part of it that is not stored.
     scope: RangeSet,
     missing: RangeSet,
+    /// At the origin, the part of `missing` that its neighbours hold. `exhaustion` is about the rest.
+    pub offered_to_origin: RangeSet,
     pub exhaustion: Exhaustion,
 }
 
@@ -203,11 +205,16 @@ impl Replicator {
         self.decline_expired_fetches(context, log);
         self.announce_stored(context, log);
 
+        let mut unlocated = search.missing.clone();
+        if id.origin == context.config.server {
+            let searches = self.list_responsive_channels(context, log).flat_map(|channel| &channel.search);
+            searches.for_each(|search| unlocated.subtract(&search.offered));
+            search.offered_to_origin = search.missing.get_difference(&unlocated);
+        }
         // A root's open search for an absent origin leads to no gap, so it needs no result.
         let needs_result = !search.scope.is_empty() && (!search.scope.is_open() || context.logs.is_retired(log));
         let Exhaustion { downstream, overall } = &mut search.exhaustion;
-        *downstream =
-            self.merge_answers(context, log, &requesters, &search.missing, *downstream).filter(|_| needs_result);
+        *downstream = self.merge_answers(context, log, &requesters, &unlocated, *downstream).filter(|_| needs_result);
         *overall = if suppliers.is_empty() && !known_needs.is_empty() {
             *downstream
         } else {

@@ -125,9 +125,12 @@ impl Storage for MemoryStorage {
         Ok(is_new)
     }
 
-    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
-        self.timeline.push(TimelineEntry::Gap(gap));
-        Ok(())
+    fn show_gap(&mut self, gap: Gap) -> Result<bool, StorageError> {
+        let is_new = !self.timeline.iter().any(|entry| {
+            matches!(entry, TimelineEntry::Gap(shown) if shown.log == gap.log && shown.start <= gap.start && gap.end <= shown.end)
+        });
+        self.timeline.extend(is_new.then_some(TimelineEntry::Gap(gap)));
+        Ok(is_new)
     }
 
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {

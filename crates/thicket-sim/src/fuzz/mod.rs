@@ -59,7 +59,7 @@ pub enum FuzzMode {
     /// The same topology and workload without faults, loss or budgets, and without the idle phase. Many more deliveries
     /// are then subject to the healthy-path bound.
     Healthy,
-    /// Room changes on every seed, among a few nodes that restart, lose disks and are cut off, without the idle phase.
+    /// Room changes on every seed, among a few nodes that restart, lose disks and are cut off.
     Rooms,
 }
 
@@ -108,8 +108,8 @@ impl FuzzCase {
                 rooms::run_room_changes(&mut simulator, self.options.seed)?;
             }
             match self.mode {
-                FuzzMode::Faults => run_to_convergence(simulator).map(drop),
-                FuzzMode::Healthy | FuzzMode::Rooms => convergence::run_to_delivery(simulator).map(drop),
+                FuzzMode::Faults | FuzzMode::Rooms => run_to_convergence(simulator).map(drop),
+                FuzzMode::Healthy => convergence::run_to_delivery(simulator).map(drop),
             }
         };
         panic::catch_unwind(AssertUnwindSafe(run_simulator)).unwrap_or_else(|payload| {

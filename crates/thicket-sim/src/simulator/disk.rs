@@ -60,7 +60,7 @@ impl Storage for Disk {
         self.contents.show_message(message, delivery)
     }
 
-    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
+    fn show_gap(&mut self, gap: Gap) -> Result<bool, StorageError> {
         self.contents.show_gap(gap)
     }
 

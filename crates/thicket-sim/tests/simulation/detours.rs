@@ -159,7 +159,7 @@ fn messages_queued_behind_detour_are_not_declared_lost() {
 }
 
 #[test]
-fn destroyed_message_becomes_gap_after_detour_of_its_successor() {
+fn detour_of_successor_does_not_delay_gap_of_destroyed_message() {
     let mut scenario = build_network(1200, [(0, 2), (0, 1), (2, 3), (2, 4), (2, 5)]);
     scenario.add_cut(START_S, 0.5, 0);
     for (delay_s, body) in [(0.0, "destroyed"), (1.0, "in flight")] {
@@ -167,9 +167,9 @@ fn destroyed_message_becomes_gap_after_detour_of_its_successor() {
     }
     scenario.add_node_fault(START_S + 2.0, Some(10.0), 0, NodeFault::Wipe);
     let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, START_S + 2300.0);
+    run_until_second(&mut simulator, START_S + 1400.0);
     assert_eq!(Vec::from_iter(list_gaps(&simulator, 0).iter().map(|gap| (gap.start, gap.end))), [(1, 2)]);
-    assert_at_most(find_recovery_time_s(&scenario, START_S + 12.0, "in flight"), START_S + 2300.0);
+    assert_at_most(find_recovery_time_s(&scenario, START_S + 12.0, "in flight"), START_S + 1400.0);
 }
 
 /// Returns when node 0, which starts without its disk at `restart_s`, shows `body` again.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use thicket_core::directory::{Access, Change, Description, Directory, UserId};
-use thicket_core::{Delivery, Draft, Message, MessageKind, Priority, RoomId, ServerId, TimelineEntry};
+use thicket_core::{Delivery, Draft, Gap, Message, MessageId, MessageKind, Priority, RoomId, ServerId, TimelineEntry};
 use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::NodeFault;
 use thicket_sim::simulator::Simulator;
@@ -21,6 +21,12 @@ fn send_change(simulator: &mut Simulator, node: u16, known_records: &[Message], 
     }
     let plan = directory.plan_change(ROOM, &Arc::from(USER), change).unwrap();
     simulator.call_node(node.into(), |core, now| plan.send_records(core, now).0).unwrap().unwrap()
+}
+
+fn send_private_text(simulator: &mut Simulator, node: usize) -> MessageId {
+    let (kind, priority, payload) = (MessageKind::Text, Priority::Normal, b"private".to_vec().into());
+    let draft = Draft { room: ROOM, kind, priority, user: USER.into(), payload };
+    simulator.call_node(node, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap()
 }
 
 #[test]
@@ -76,9 +82,7 @@ fn server_that_joins_gets_history_beyond_gap() {
     run_until_second(&mut simulator, START_S - 100.0);
     (0..2).for_each(|node| simulator.call_node(node, |core, now| core.join_room(now, ROOM)).unwrap().unwrap());
     run_until_second(&mut simulator, START_S + 1.0);
-    let (kind, priority, payload) = (MessageKind::Text, Priority::Normal, b"private".to_vec().into());
-    let draft = Draft { room: ROOM, kind, priority, user: USER.into(), payload };
-    let id = simulator.call_node(0, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap();
+    let id = send_private_text(&mut simulator, 0);
     simulator.call_node(1, |core, now| core.leave_room(now, ROOM)).unwrap();
 
     run_until_second(&mut simulator, START_S + 3600.0);
@@ -90,6 +94,63 @@ fn server_that_joins_gets_history_beyond_gap() {
         simulator.get_disk(1).contents.get_timeline().last(),
         Some(&TimelineEntry::Message(id, Delivery::History))
     );
+}
+
+#[test]
+fn history_fetch_that_waits_for_destroyed_message_continues_once_it_is_a_gap() {
+    for is_retired in [false, true] {
+        let mut scenario = build_network(1200, [(0, 1), (1, 2), (1, 3)]);
+        let wipe_s = START_S + 100.0;
+        // These make every server pass the private messages.
+        for time_s in [START_S - 400.0, START_S] {
+            scenario.add_message(time_s, 0, "public");
+        }
+        (0..2).for_each(|node| scenario.add_node_fault(wipe_s, Some(10.0), node, NodeFault::Wipe));
+        if is_retired {
+            scenario.add_cut(wipe_s, 86_400.0, 0);
+        }
+        let mut simulator = start_simulator(&scenario);
+        // Only the second message has a surviving copy, at node 3.
+        let ids = [(START_S - 600.0, 0), (START_S - 200.0, 3)].map(|(join_s, member)| {
+            run_until_second(&mut simulator, join_s);
+            simulator.call_node(member, |core, now| core.join_room(now, ROOM)).unwrap();
+            run_until_second(&mut simulator, join_s + 60.0);
+            send_private_text(&mut simulator, 0)
+        });
+        run_until_second(&mut simulator, wipe_s + 100.0);
+        for node in (1..4).filter(|_| is_retired) {
+            simulator.call_node(node, |core, _| core.retire_server(ServerId(0))).unwrap();
+        }
+        simulator.call_node(2, |core, now| core.join_room(now, ROOM)).unwrap();
+        simulator.call_node(2, |core, now| core.fetch_history(now, ServerId(0), u32::MAX)).unwrap();
+        run_until_second(&mut simulator, wipe_s + 1000.0);
+        assert!(simulator.get_status(2).unwrap().missing_count > 0);
+
+        run_until_second(&mut simulator, wipe_s + 7200.0);
+        let gap = Gap { log: ids[0].log, start: ids[0].sequence, end: ids[0].sequence + 1 };
+        let expected = [TimelineEntry::Gap(gap), TimelineEntry::Message(ids[1], Delivery::History)];
+        assert_eq!(simulator.get_disk(2).contents.get_timeline().last_chunk(), Some(&expected));
+        assert_eq!(simulator.get_status(2).unwrap().missing_count, 0);
+    }
+}
+
+#[test]
+fn change_at_backlog_limit_is_saved_whole_or_not_at_all() {
+    let scenario = build_chain(3, 1200);
+    for invitee_count in 1..4 {
+        let mut simulator = start_simulator(&scenario);
+        let invitees = Vec::from_iter(
+            (0..invitee_count).map(|index| UserId { server: ServerId(1), name: format!("user{index}").into() }),
+        );
+        let create_room = || {
+            let description = Description { name: "medical".to_owned(), access: Access::InviteOnly, is_urgent: false };
+            let change = Change::Create { description, invitees: invitees.clone() };
+            send_change(&mut simulator, 0, &[], change).len()
+        };
+        let record_counts = Vec::from_iter(std::iter::repeat_with(create_room).take_while(|&count| count > 0));
+        assert!(record_counts[0] > 1);
+        assert_eq!(record_counts.last(), record_counts.first());
+    }
 }
 
 #[test]
