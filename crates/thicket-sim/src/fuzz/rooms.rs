@@ -261,10 +261,14 @@ impl RoomDriver<'_, '_> {
         })
     }
 
-    /// Compares a node with a directory that has every record. What an origin saved before it lost a disk is optional.
+    /// Compares a node with a directory that has every record. Only a message whose every copy was destroyed is optional.
     fn check_convergence(&self, node: usize) -> Result<(), String> {
         let scenario = self.simulator.get_scenario();
-        let may_be_lost = |message: &Message| count_disk_losses(scenario, message.id.log.origin.0.into()) > 0;
+        let may_be_lost = |message: &Message| {
+            count_disk_losses(scenario, message.id.log.origin.0.into()) > 0
+                && !(0..scenario.nodes.len())
+                    .any(|holder| self.simulator.get_disk(holder).contents.has_message(message.id))
+        };
         let (actual, mut expected) = (&self.applications[node].directory, Directory::new(ServerId(node as u16)));
         let apply_message = |message| expected.apply_message(message).filter(|_| may_be_lost(message));
         let uncertain_rooms: BTreeSet<_> = self.saved_messages.values().filter_map(apply_message).collect();
