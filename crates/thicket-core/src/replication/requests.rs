@@ -70,7 +70,7 @@ impl Replicator {
         for log in 0..context.logs.count_logs() {
             let known_end = context.logs[log].state.known_end;
             let is_deferred = |channel: &&Channel| {
-                let deferrable = channel.shared_extent.max(channel.peer_holds.get_span().end)..known_end;
+                let deferrable = channel.shared_extent..known_end;
                 channel
                     .lanes
                     .iter()
