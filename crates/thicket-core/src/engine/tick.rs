@@ -55,16 +55,12 @@ impl Engine {
     fn maintain_logs(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
         self.logs.advance_membership_recovery(store);
         self.logs.age_logs(now);
-        let is_exhausted = is_connected
-            && self
-                .logs
-                .list_retired_logs()
-                .all(|log| self.replicator.find_reachable(log).is_some_and(|sequences| sequences.is_empty()));
-        self.logs.close_retired_gaps(now, store, is_exhausted);
-        let find_reachable =
-            |log| self.replicator.find_reachable(log).filter(|_| is_connected).unwrap_or((0..OPEN_END).into());
+        let is_exhausted = self.replicator.are_searches_exhausted(self.logs.list_retired_logs());
+        self.logs.close_retired_gaps(now, store, is_connected, is_exhausted);
+        let is_exhausted = self.replicator.are_searches_exhausted(self.logs.list_own_logs().iter().copied());
+        let find_offered = |log| if is_connected { self.replicator.find_offered(log) } else { (0..OPEN_END).into() };
         if self.logs.is_sealed()
-            && let Some(message) = self.logs.maintain_lineage(now, store, find_reachable)
+            && let Some(message) = self.logs.maintain_lineage(now, store, is_exhausted, find_offered)
         {
             self.publish_message(now, store, &message);
         }

@@ -33,6 +33,8 @@ const MAX_PARITY_UTILIZATION: f64 = 0.7;
 /// The dial interval is multiplied by a random factor: one after this node's initiation, and a larger one after the peer's.
 const INITIATOR_DIAL_FACTORS: Range<f64> = 1.0..1.25;
 const RESPONDER_DIAL_FACTORS: Range<f64> = 2.0..2.5;
+/// After a start, a peer counts as unreachable only after this many of the shortest dial intervals.
+const FIRST_SESSION_DIAL_COUNT: f64 = 4.0;
 
 /// What an authentic datagram contained.
 pub struct Reception {
@@ -65,6 +67,7 @@ pub struct Link {
     /// Whether the peer has reported a loss since the last frame.
     pub(super) has_resend: bool,
     handshaker: Handshaker,
+    created_at: Instant,
     dial_at: Instant,
     pub dial_count: u32,
     /// The peer's shared modem needs data to wait this long after a frame that was not full.
@@ -95,6 +98,7 @@ impl Link {
             medium: Medium::new(now),
             last_fill: FrameFill::default(),
             has_resend: false,
+            created_at: now,
             dial_at: now,
             dial_count: 0,
             frame_interval_s: 0.0,
@@ -189,6 +193,13 @@ impl Link {
             self.path.sharing_count = sharing_count;
             self.announce_modem();
         }
+    }
+
+    /// Returns whether the first handshake may still be in progress. Budgets start empty, so it can take an hour.
+    pub fn awaits_first_session(&self, now: Instant) -> bool {
+        self.counters.established_sessions == 0
+            && now.get_seconds_since(self.created_at)
+                < FIRST_SESSION_DIAL_COUNT * self.path.get_dial_interval_s(0, true)
     }
 
     /// Tells the peer about the shared modem, if the link has one.

@@ -2,6 +2,7 @@
 
 mod coverage;
 mod expiry;
+mod gap_timer;
 mod membership_recovery;
 mod ordering;
 mod origin;
@@ -96,8 +97,9 @@ pub struct Logs {
     pub have_rooms_changed: bool,
     /// The configured and the joined rooms.
     own_rooms: Arc<RoomSet>,
-    /// This server's own messages that no reachable server holds, with their text models, and since when that is so.
-    undeclared_gaps: (Vec<(Gap, u32)>, Instant),
+    /// This server's own messages that no reachable server holds, with their text models.
+    undeclared_gaps: Vec<(Gap, u32)>,
+    gap_timer: gap_timer::GapTimer,
     has_directory_records: bool,
     membership_recovery: membership_recovery::MembershipRecovery,
     aged_at: Instant,

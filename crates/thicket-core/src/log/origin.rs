@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::gap_timer::GapTimer;
 use super::{Log, LogIndex, Logs};
 use crate::directory::Lineage;
 use crate::event::Event;
@@ -110,20 +111,22 @@ impl Logs {
     }
 
     /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
-    /// `find_reachable` returns the missing messages of a log that a reachable server may hold.
+    /// `find_offered` returns the missing messages of a log that a neighbour may hold, and `is_exhausted` says that no
+    /// reachable server holds any other.
     pub fn maintain_lineage(
         &mut self,
         now: Instant,
         store: &mut Store,
-        find_reachable: impl Fn(LogIndex) -> RangeSet,
+        is_exhausted: bool,
+        find_offered: impl Fn(LogIndex) -> RangeSet,
     ) -> Option<Arc<Message>> {
         let mut entries = build_predecessor_entries(&self.list_undeclared_logs(self.current, true), true);
         if entries.is_empty() {
-            let gaps = self.find_own_gaps(store, find_reachable);
-            if gaps != self.undeclared_gaps.0 {
-                self.undeclared_gaps = (gaps.clone(), now);
+            let gaps = self.find_own_gaps(store, find_offered);
+            if gaps.is_empty() || gaps != self.undeclared_gaps {
+                (self.undeclared_gaps, self.gap_timer) = (gaps.clone(), GapTimer::default());
             }
-            if gaps.is_empty() || now.get_seconds_since(self.undeclared_gaps.1) < GAP_TIMEOUT_S {
+            if !self.gap_timer.advance_time(now, is_exhausted, GAP_TIMEOUT_S) {
                 return None;
             }
             for (gap, text_model) in gaps {
@@ -137,13 +140,13 @@ impl Logs {
     }
 
     /// Returns this server's undeclared gaps, each with the text model of its log.
-    fn find_own_gaps(&self, store: &mut Store, find_reachable: impl Fn(LogIndex) -> RangeSet) -> Vec<(Gap, u32)> {
+    fn find_own_gaps(&self, store: &mut Store, find_offered: impl Fn(LogIndex) -> RangeSet) -> Vec<(Gap, u32)> {
         let mut gaps = Vec::new();
         for &index in self.list_own_logs().iter().filter(|&&index| index != self.current) {
             let Log { id, state, .. } = &self[index];
             let mut missing = store.find_unstored(*id, &RangeSet::from(state.shown_end..state.known_end));
             state.gaps.iter().for_each(|gap| missing.remove(gap.clone()));
-            missing.subtract(&find_reachable(index));
+            missing.subtract(&find_offered(index));
             gaps.extend(missing.iter().map(|Range { start, end }| (Gap { log: *id, start, end }, state.text_model)));
         }
         gaps.truncate(MAX_LINEAGE_ENTRIES);

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use super::gap_timer::GapTimer;
 use super::{LogIndex, Logs};
 use crate::message::ServerId;
 use crate::range_set::{OPEN_END, RangeSet};
@@ -13,16 +14,13 @@ use crate::time::Instant;
 
 /// Gaps close when the search for the retired servers' missing messages has been exhausted for this long.
 const CLOSING_TIMEOUT_S: f64 = 3600.0;
-/// A larger change in the number of all missing messages means that catch-up is running and may still supply them.
-const CATCH_UP_THRESHOLD: u64 = 100;
 
 #[derive(Default)]
 pub struct Retirement {
     pub(super) servers: BTreeSet<ServerId>,
-    /// When the present wait began, and the numbers of missing messages then: of retired servers, and of all.
-    waiting_since: Instant,
-    retired_missing_count: u64,
-    total_missing_count: u64,
+    /// The number of their messages that were awaited when `gap_timer` was last reset.
+    missing_count: u64,
+    gap_timer: GapTimer,
 }
 
 impl Logs {
@@ -35,23 +33,17 @@ impl Logs {
     }
 
     /// Called periodically. `is_exhausted` says that no reachable server holds a missing message of a retired server.
-    pub fn close_retired_gaps(&mut self, now: Instant, store: &mut Store, is_exhausted: bool) {
+    pub fn close_retired_gaps(&mut self, now: Instant, store: &mut Store, is_connected: bool, is_exhausted: bool) {
         let blocked_logs: Vec<_> =
             self.list_retired_logs().map(|index| (index, self.find_awaited_sequences(index))).collect();
         let missing_count = blocked_logs.iter().map(|(_, sequences)| u64::from(sequences.count_below(u32::MAX))).sum();
-        let total_missing_count = if missing_count == 0 { 0 } else { self.count_missing() };
         let retirement = &mut self.retirement;
-        if !is_exhausted
-            || missing_count != retirement.retired_missing_count
-            || total_missing_count.abs_diff(retirement.total_missing_count) > CATCH_UP_THRESHOLD
-        {
-            retirement.waiting_since = now;
-            (retirement.retired_missing_count, retirement.total_missing_count) = (missing_count, total_missing_count);
+        if !is_connected || missing_count == 0 || missing_count != retirement.missing_count {
+            (retirement.missing_count, retirement.gap_timer) = (missing_count, GapTimer::default());
         }
-        if missing_count == 0 || now.get_seconds_since(retirement.waiting_since) < CLOSING_TIMEOUT_S {
+        if !retirement.gap_timer.advance_time(now, is_exhausted, CLOSING_TIMEOUT_S) {
             return;
         }
-        retirement.waiting_since = now;
         for (index, sequences) in blocked_logs {
             let missing = store.find_unstored(self[index].id, &sequences);
             self.edit_state(index).gaps.extend(missing.iter());

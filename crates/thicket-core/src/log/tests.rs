@@ -65,7 +65,7 @@ fn message_that_origin_never_lost_precedes_later_logs_whose_lineage_record_was_d
     let mut lost_messages = Run::start(0, 1, MemoryStorage::default()).send_text().split_off(1);
     let mut run = Run::start(0, 2, MemoryStorage::default());
     run.receive_messages(&lost_messages);
-    run.logs.maintain_lineage(Instant::default(), &mut run.store, |_| RangeSet::default()).unwrap();
+    run.logs.maintain_lineage(Instant::default(), &mut run.store, true, |_| RangeSet::default()).unwrap();
     let (surviving_messages, backup) = (run.send_text(), run.copy_disk());
     for incarnation in 3..=6 {
         run = Run::start(0, incarnation, run.copy_disk());
@@ -74,7 +74,8 @@ fn message_that_origin_never_lost_precedes_later_logs_whose_lineage_record_was_d
     let mut run = Run::start(0, 7, backup);
     run.receive_messages(&lost_messages);
     for time_s in [0.0, 0.0, 1200.0] {
-        run.logs.maintain_lineage(Instant::default().add_seconds(time_s), &mut run.store, |_| RangeSet::default());
+        run.logs
+            .maintain_lineage(Instant::default().add_seconds(time_s), &mut run.store, true, |_| RangeSet::default());
     }
 
     let mut reader = Run::start(1, 1, MemoryStorage::default());

@@ -8,7 +8,6 @@ use super::scopes::PendingScope;
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::range_set::RangeSet;
-use crate::time::Instant;
 use crate::wire::control::LogName;
 
 /// A flow is a requester's name for a log, a replica and a kind of filter.
@@ -48,9 +47,8 @@ pub struct Search {
     pub announced: RangeSet,
     /// This node's last `SeekResult` since that `Seek`.
     pub sent_exhaustion: Option<bool>,
-    /// This node's last `Seek`, its time, and the peer's last `SeekResult` since then.
+    /// This node's last `Seek`, and the peer's last `SeekResult` since then.
     pub sought: RangeSet,
-    pub sought_at: Instant,
     pub received_exhaustion: Option<bool>,
     /// What the peer has announced, and the part of it that this node has sent a `Fetch` for.
     pub offered: RangeSet,

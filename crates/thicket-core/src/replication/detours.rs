@@ -175,9 +175,13 @@ impl Replicator {
                 continue;
             }
             let has_other_link = detour.withholding_links.len() < context.config.links.len();
-            if (!has_other_link || detour.stalled_s >= DETOUR_TIMEOUT_S)
-                && let Some((&link, _)) =
-                    detour.withholding_links.iter().min_by(|left, right| left.1.total_cmp(right.1))
+            let is_timed_out = detour.stalled_s >= DETOUR_TIMEOUT_S;
+            let candidates = detour
+                .withholding_links
+                .iter()
+                .filter(|(link, _)| !is_timed_out || context.links.is_responsive(**link));
+            if (!has_other_link || is_timed_out)
+                && let Some((&link, _)) = candidates.min_by(|left, right| left.1.total_cmp(right.1))
             {
                 let name = self.name_log(context, link, log);
                 context.send_record(link, LogRecord::Resume { log: name, sequence });

@@ -8,47 +8,87 @@ use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::RangeSet;
+use crate::time::Instant;
 use crate::wire::control::LogRecord;
 
-/// A node keeps its previous result while a `Seek` is unanswered for at most this long. Otherwise each move in a large
-/// tree would restart the wait for a gap.
+/// A node keeps its previous result while it awaits answers for at most this long. Otherwise each move in a large tree
+/// would interrupt the wait for a gap.
 const ANSWER_TIMEOUT_S: f64 = 300.0;
 
-/// Whether a search is exhausted. `None` until every link has answered.
+#[derive(Clone, Copy, Default)]
+pub struct SearchResult {
+    /// `None` until the first answers or their timeout.
+    is_exhausted: Option<bool>,
+    waiting_since: Option<Instant>,
+}
+
+impl SearchResult {
+    /// `answers` is `None` while one is awaited.
+    pub fn record_answers(&mut self, now: Instant, answers: Option<bool>) {
+        if answers.is_some() {
+            *self = Self { is_exhausted: answers, waiting_since: None };
+        } else if now.get_seconds_since(*self.waiting_since.get_or_insert(now)) >= ANSWER_TIMEOUT_S {
+            self.is_exhausted = Some(false);
+        }
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Exhaustion {
     /// Among the servers that this node supplies, directly or not.
-    pub downstream: Option<bool>,
+    pub downstream: SearchResult,
     /// Among all reachable servers.
-    pub overall: Option<bool>,
+    pub overall: SearchResult,
 }
 
 impl Replicator {
-    /// Returns the missing messages of `log` that reachable servers hold, or `None` if that is not known. The origin must be
-    /// this server or a retired one.
-    pub fn find_reachable(&self, log: LogIndex) -> Option<RangeSet> {
-        let Some(search) = self.searches.get(&log) else { return Some(RangeSet::default()) };
-        (search.exhaustion.overall == Some(true)).then(|| search.offered_to_origin.clone())
+    /// Returns whether a neighbour that may hold messages is still connecting, or has not yet joined `tree`.
+    pub(super) fn has_unattached_neighbor(&self, context: &Context, tree: usize) -> bool {
+        context.links.get_active().iter().any(|&link| {
+            context.links[link].awaits_first_session(context.now)
+                || context.links.is_responsive(link)
+                    && context.links[link].incompatibility.is_none()
+                    && !context.forest.shares_tree(tree, link)
+                    && !self.is_reconnecting(context, link)
+        })
     }
 
-    /// Returns whether no server behind `links` holds any of `missing`, or `previous` while an answer is awaited.
+    /// Nothing waits for a peer that has just lost a session. It may lose each one before it can answer.
+    fn is_reconnecting(&self, context: &Context, link: LinkId) -> bool {
+        let peer = self.peers.0[link.0].as_ref().filter(|_| context.forest.has_neighbor(link));
+        context.links[link].counters.established_sessions > 1
+            && peer.is_none_or(|peer| context.now.get_seconds_since(peer.started_at) < ANSWER_TIMEOUT_S)
+    }
+
+    /// Returns whether no reachable server holds a missing message of `logs`, apart from those of [`Self::find_offered`].
+    /// Their origin must be this server or a retired one.
+    pub fn are_searches_exhausted(&self, logs: impl Iterator<Item = LogIndex>) -> bool {
+        logs.filter_map(|log| self.searches.get(&log))
+            .all(|search| search.exhaustion.overall.is_exhausted == Some(true))
+    }
+
+    /// Returns the missing messages of this server's `log` that its neighbours hold.
+    pub fn find_offered(&self, log: LogIndex) -> RangeSet {
+        self.searches.get(&log).map(|search| search.offered_to_origin.clone()).unwrap_or_default()
+    }
+
+    /// Returns whether no server behind `links` holds any of `missing`, or `None` while an answer is awaited.
     pub(super) fn merge_answers(
         &self,
         context: &Context,
         log: LogIndex,
         links: &[LinkId],
         missing: &RangeSet,
-        previous: Option<bool>,
     ) -> Option<bool> {
         let mut result = Some(true);
         let channels = self.list_responsive_channels(context, log).filter(|channel| links.contains(&channel.link));
-        for search in channels.flat_map(|channel| &channel.search).take_while(|_| !missing.is_empty()) {
-            let is_overdue = context.now.get_seconds_since(search.sought_at) >= ANSWER_TIMEOUT_S;
-            match search.received_exhaustion {
-                _ if !search.offered.get_intersection(missing).is_empty() => return Some(false),
-                Some(true) => {}
-                None if !is_overdue => result = previous,
-                _ => return Some(false),
+        for channel in channels.take_while(|_| !missing.is_empty()) {
+            let Some(search) = &channel.search else { continue };
+            if search.received_exhaustion == Some(false) || !search.offered.get_intersection(missing).is_empty() {
+                return Some(false);
+            }
+            if search.received_exhaustion.is_none() && !self.is_reconnecting(context, channel.link) {
+                result = None;
             }
         }
         result
@@ -62,9 +102,10 @@ impl Replicator {
         suppliers: &[LinkId],
         exhaustion: Exhaustion,
     ) {
-        let requester_result = exhaustion.overall.filter(|_| context.logs.is_retired(log));
+        let requester_result = exhaustion.overall.is_exhausted.filter(|_| context.logs.is_retired(log));
         for channel in self.channels.list_mut(log) {
-            let result = if suppliers.contains(&channel.link) { exhaustion.downstream } else { requester_result };
+            let result =
+                if suppliers.contains(&channel.link) { exhaustion.downstream.is_exhausted } else { requester_result };
             if let (Some(search), Some(name), Some(is_exhausted)) = (&mut channel.search, channel.name, result)
                 && search.sent_exhaustion != result
                 && !search.peer_seeks.is_empty()

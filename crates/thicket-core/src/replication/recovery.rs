@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::Replicator;
 use super::channel::{Channel, Search};
 use super::compression::FlowTarget;
-use super::exhaustion::Exhaustion;
+use super::exhaustion::{Exhaustion, SearchResult};
 use super::send_queues::{LaneKey, ScanKind};
 use super::supply::Answer;
 use crate::context::Context;
@@ -47,7 +47,7 @@ fn send_seek(context: &mut Context, channel: &mut Channel, sequences: RangeSet) 
     {
         search.offered = search.offered.get_intersection(&sequences);
         search.fetching = search.fetching.get_intersection(&sequences);
-        (search.sought, search.sought_at, search.received_exhaustion) = (sequences.clone(), context.now, None);
+        (search.sought, search.received_exhaustion) = (sequences.clone(), None);
         context.send_record(channel.link, LogRecord::Seek { log: name, sequences });
     }
 }
@@ -214,12 +214,19 @@ impl Replicator {
         // A root's open search for an absent origin leads to no gap, so it needs no result.
         let needs_result = !search.scope.is_empty() && (!search.scope.is_open() || context.logs.is_retired(log));
         let Exhaustion { downstream, overall } = &mut search.exhaustion;
-        *downstream = self.merge_answers(context, log, &requesters, &unlocated, *downstream).filter(|_| needs_result);
-        *overall = if suppliers.is_empty() && !known_needs.is_empty() {
-            *downstream
+        if needs_result {
+            let answers = self.merge_answers(context, log, &requesters, &unlocated);
+            let is_incomplete =
+                answers == Some(true) && !unlocated.is_empty() && self.has_unattached_neighbor(context, tree);
+            downstream.record_answers(context.now, answers.filter(|_| !is_incomplete));
         } else {
-            self.merge_answers(context, log, &suppliers, &known_needs, *overall)
-        };
+            *downstream = SearchResult::default();
+        }
+        if suppliers.is_empty() && !known_needs.is_empty() {
+            *overall = *downstream;
+        } else {
+            overall.record_answers(context.now, self.merge_answers(context, log, &suppliers, &known_needs));
+        }
         self.report_exhaustion(context, log, &suppliers, search.exhaustion);
     }
 

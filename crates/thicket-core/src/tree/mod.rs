@@ -247,6 +247,15 @@ impl Forest {
         self.get_supplying_parent(index).into_iter().chain(self.list_children(index).map(|(link, _)| link)).collect()
     }
 
+    /// Returns whether the peer on `link` is a parent or a child in tree `index`, or has announced the same root.
+    pub fn shares_tree(&self, index: usize, link: LinkId) -> bool {
+        let tree = &self.trees[index];
+        let peer_root = self.neighbors.get(&link).and_then(|neighbor| neighbor.routes[index].root);
+        [tree.parent, self.get_supplying_parent(index)].contains(&Some(link))
+            || tree.children.contains_key(&link)
+            || peer_root.zip(tree.root).is_some_and(|(peer_root, root)| peer_root.server == root.server)
+    }
+
     fn is_in_own_subtree(&self, index: usize) -> bool {
         self.list_children(index).any(|(_, child)| child.interest.contains_server(self.server))
     }

@@ -56,6 +56,10 @@ impl<'a> FaultTimeline<'a> {
         self.faults_by_node[node].iter().filter(move |(fault, _)| is_near(fault)).map(|&(_, kind)| kind)
     }
 
+    pub(super) fn iter_faults_at(&self, node: usize, time_s: f64) -> impl Iterator<Item = NodeFault> {
+        self.iter_faults_near(node, time_s - FAULT_LEAD_S, -FAULT_LEAD_S)
+    }
+
     /// Counts the faults of `link`, or of a node in `ends`, that are active at any time in `period_s`.
     pub(super) fn count_faults_during(&self, link: usize, ends: &[usize], period_s: &Range<f64>) -> usize {
         let [a, b] = self.scenario.links[link].get_ends();

@@ -236,11 +236,16 @@ impl FrameChecker {
         let Observation { time_us, node, message } = arrival;
         let sender = context.scenario.links[link].get_peer(node);
         let was_in_flight = offered_us / 1000 < self.last_disk_loss_us[sender] / 1000;
+        let discards_frames = |fault| matches!(fault, NodeFault::Kill | NodeFault::DiskFull);
+        let time_s = convert_us_to_seconds(time_us);
+        if context.faults.iter_faults_at(node, time_s).any(discards_frames) {
+            return;
+        }
         self.crossings_near_loss.extend(was_in_flight.then_some((link, message, sender)));
         while self.recent_crossings.pop_front_if(|(_, old)| old.time_us + ARRIVAL_TOLERANCE_US < time_us).is_some() {}
         self.recent_crossings.push_back((link, arrival));
-        let discards_frames = |fault| matches!(fault, NodeFault::Kill | NodeFault::DiskFull);
-        if context.faults.iter_faults_near(node, convert_us_to_seconds(time_us), 0.0).any(discards_frames) {
+        // Just before the fault, the message may or may not have been stored.
+        if context.faults.iter_faults_near(node, time_s, 0.0).any(discards_frames) {
             return;
         }
         self.crossing_count += 1;

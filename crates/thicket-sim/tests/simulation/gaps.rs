@@ -1,4 +1,4 @@
-//! A message becomes a gap if, and only if, no reachable server holds it.
+//! A destroyed message becomes a gap, and one that a reachable server holds does not.
 
 use thicket_core::ServerId;
 use thicket_sim::scenario::{Budget, NodeFault, Priority, Scenario};
@@ -67,6 +67,7 @@ fn message_queued_for_hours_is_not_declared_lost_by_origin_or_by_retirement() {
         let delay_s = events.find_shown_time_s(2, "successor").unwrap() - wipe_s;
         assert!(delay_s > min_delay_s, "delay_s={delay_s} is_retired={is_retired}");
         assert_eq!(list_gaps(&simulator, 2), []);
+        assert_eq!(simulator.get_checker_mut().iter_violations().next(), None);
     }
 }
 
@@ -83,6 +84,7 @@ fn message_that_expires_while_its_fetch_is_queued_becomes_gap() {
     }
     run_until_second(&mut simulator, wipe_s + 7200.0);
     assert_eq!(Vec::from_iter(list_gaps(&simulator, 0).iter().map(|gap| (gap.start, gap.end))), [(1, 2)]);
+    assert_eq!(simulator.get_checker_mut().iter_violations().next(), None);
 }
 
 #[test]
@@ -95,4 +97,35 @@ fn destroyed_message_becomes_gap_although_distant_servers_keep_restarting() {
         scenario.add_node_fault(START_S + 200.0 * index as f64, Some(5.0), 3 + index % 2, NodeFault::Kill);
     }
     assert_at_most(run_scenario(&scenario).1.find_shown_time_s(1, "successor"), START_S + 1800.0);
+}
+
+#[test]
+fn message_behind_link_whose_budget_delays_handshake_is_not_declared_lost() {
+    for (bytes, window_s) in [(300, 600.0), (600, 3600.0), (10_000, DAY_S)] {
+        let mut scenario = build_network(1200, [(0, 1), (1, 2), (1, 3), (1, 5), (2, 4)]);
+        scenario.links[1].budget = Some(Budget { bytes, window_s });
+        scenario.add_room_message(30_000.0, 0, EVEN_NODES_ROOM, Priority::Normal, "old");
+        scenario.add_node_fault(50_000.0, Some(5.0), 0, NodeFault::Kill);
+        (0..2).for_each(|node| scenario.add_node_fault(60_000.0, Some(10.0), node, NodeFault::Wipe));
+        scenario.add_room_message(60_500.0, 0, EVEN_NODES_ROOM, Priority::Normal, "successor");
+        let mut simulator = start_simulator(&scenario);
+        simulator.run_to_end(|_| {}).unwrap();
+        let result = simulator.finish().unwrap();
+        assert_eq!((result.violations, result.recovered_out_of_order), (Vec::new(), 0));
+    }
+}
+
+#[test]
+fn server_that_answers_slowly_after_each_restart_does_not_prevent_gap() {
+    let mut scenario = build_network(300, [(0, 2), (2, 1), (2, 4), (2, 5), (1, 3)]);
+    scenario.links[4].budget = Some(Budget { bytes: 300, window_s: 600.0 });
+    scenario.add_room_message(10_000.0, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
+    scenario.add_room_message(10_001.0, 0, EVEN_NODES_ROOM, Priority::Normal, "successor");
+    scenario.add_node_fault(10_070.0, Some(10.0), 0, NodeFault::Wipe);
+    (0..20)
+        .for_each(|index| scenario.add_node_fault(9500.0 + 1100.0 * f64::from(index), Some(5.0), 3, NodeFault::Kill));
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, 30_000.0);
+    assert_at_most(events.find_shown_time_s(2, "successor"), 10_000.0 + 4.0 * 3600.0);
 }
