@@ -19,8 +19,10 @@ impl Engine {
         self.next_tick_at = self.draw_deadline(now, TICK_INTERVAL_S);
         let is_connected = self.maintain_links(now);
         self.maintain_trees(now, store);
-        self.maintain_logs(now, store, is_connected);
+        self.logs.advance_membership_recovery(store);
+        self.logs.age_logs(now);
         self.maintain_replication(now, store, is_connected);
+        self.declare_gaps(now, store, is_connected);
     }
 
     /// The jitter keeps nodes from working at the same moments.
@@ -52,9 +54,8 @@ impl Engine {
         self.update_trees(now, store);
     }
 
-    fn maintain_logs(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
-        self.logs.advance_membership_recovery(store);
-        self.logs.age_logs(now);
+    /// Call it directly after the searches have advanced, since a tree change adds searches that have no result yet.
+    fn declare_gaps(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
         let is_exhausted = self.replicator.are_searches_exhausted(self.logs.list_retired_logs());
         self.logs.close_retired_gaps(now, store, is_connected, is_exhausted);
         let is_exhausted = self.replicator.are_searches_exhausted(self.logs.list_own_logs().iter().copied());

@@ -88,13 +88,14 @@ fn message_that_expires_while_its_fetch_is_queued_becomes_gap() {
 }
 
 #[test]
-fn destroyed_message_becomes_gap_although_distant_servers_keep_restarting() {
-    let mut scenario = build_network(300, [(0, 1), (1, 2), (2, 3), (2, 4), (1, 5), (1, 6)]);
+fn destroyed_message_becomes_gap_although_other_servers_keep_restarting() {
+    let mut scenario = build_network(300, [(0, 1), (1, 2), (2, 3), (2, 4), (1, 5), (1, 6), (0, 7)]);
+    scenario.add_node_fault(START_S - 400.0, Some(5.0), 0, NodeFault::Kill);
     scenario.add_message(START_S, 0, &"x".repeat(8000));
     scenario.add_message(START_S + 1.0, 0, "successor");
     scenario.add_node_fault(START_S + 70.0, Some(10.0), 0, NodeFault::Wipe);
     for index in 0..40 {
-        scenario.add_node_fault(START_S + 200.0 * index as f64, Some(5.0), 3 + index % 2, NodeFault::Kill);
+        scenario.add_node_fault(START_S + 100.0 * index as f64, Some(5.0), [3, 7, 4, 7][index % 4], NodeFault::Kill);
     }
     assert_at_most(run_scenario(&scenario).1.find_shown_time_s(1, "successor"), START_S + 1800.0);
 }
