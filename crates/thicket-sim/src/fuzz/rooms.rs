@@ -46,10 +46,10 @@ type MemberKey = (usize, RoomId, Option<Arc<str>>);
 struct ChangeHistory {
     /// Each record in the order of writing, and whether it is a join.
     records: Vec<(MessageId, bool)>,
-    /// The earlier records that contradict the last one, and that the disk has lacked since that was written.
-    missing_ids: Vec<MessageId>,
-    /// Whether that disk was lost while `missing_ids` had an element. Only that disk knew their order.
-    is_order_lost: bool,
+    /// Whether the disk lacked an opposite record when the last one was written. Only that disk then knew their order.
+    is_forked: bool,
+    /// Whether that disk has been lost since.
+    is_forked_disk_lost: bool,
 }
 
 struct RoomDriver<'a, 'b> {
@@ -122,9 +122,8 @@ impl RoomDriver<'_, '_> {
         while let Some(&(loss_us, node)) = self.pending_disk_losses.first().filter(|loss| loss.0 <= end_us) {
             self.pending_disk_losses.pop_first();
             self.simulator.run_until_time(loss_us.saturating_sub(1))?;
-            let disk = &self.simulator.get_disk(node).contents;
             for (_, history) in self.changes.iter_mut().filter(|(key, _)| key.0 == node) {
-                history.is_order_lost |= history.missing_ids.drain(..).any(|id| !disk.has_message(id));
+                history.is_forked_disk_lost |= history.is_forked;
             }
         }
         self.simulator.run_until_time(end_us)?;
@@ -223,9 +222,9 @@ impl RoomDriver<'_, '_> {
             let history = self.changes.entry((node, room, user)).or_default();
             let disk = &self.simulator.get_disk(node).contents;
             let is_join = change == Change::Join;
-            let opposite_ids = history.records.iter().filter(|record| record.1 != is_join).map(|record| record.0);
-            history.missing_ids = opposite_ids.filter(|&id| !disk.has_message(id)).collect();
-            history.is_order_lost = false;
+            let mut opposite_ids = history.records.iter().filter(|record| record.1 != is_join).map(|record| record.0);
+            history.is_forked = opposite_ids.any(|id| !disk.has_message(id));
+            history.is_forked_disk_lost = false;
             history.records.push((id, is_join));
         }
         self.applications[node].changed_rooms.insert(room);
@@ -291,7 +290,7 @@ impl RoomDriver<'_, '_> {
             let description = actual.get_room(*room).and_then(Room::get_description);
             let is_direct = description.is_some_and(|description| description.access == Access::Direct);
             let is_ordered = self.list_shown_messages(node).any(|(shown_id, delivery)| {
-                shown_id == *id && (delivery == Delivery::InOrder || !history.is_order_lost)
+                shown_id == *id && (delivery == Delivery::InOrder || !history.is_forked_disk_lost)
             });
             if is_ordered && is_joined != *is_join && !(is_joined && is_direct) {
                 return Err(format!("node={name} room={:x} user={user:?} has undone its last change, {id}", room.0));
