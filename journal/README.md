@@ -15,6 +15,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [hints.md](hints.md) | Presence and typing in spare airtime |
 | [catch-up.md](catch-up.md) | Returning after a cut |
 | [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |
+| [gaps.md](gaps.md) | When a message counts as lost |
 | [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
 | [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
 | [storage.md](storage.md) | SQLite, retention and roster changes |

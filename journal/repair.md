@@ -148,14 +148,22 @@ only the withheld messages. That was wrong and is reverted: their arrival no lon
 The next audit also showed that an origin did not learn of a message that was withheld from its wiped relay. The `Pending` record now tells it.
 A third audit found the same false gap without any detour, for 6,000 bytes over two 100 bps hops, so each fragment of a sought message now counts too.
 A fourth found it for a message that was queued behind other history, so an outstanding `Fetch` also counts, for up to 6 hours.
+All of these were then replaced; see [gaps.md](gaps.md).
 
 Saving the arrivals, together with the tree labels, raised the simulator's run time on `peak` seed 12 from 64.2 / 61.6 / 63.8 s (42eeb7e)
 to 68.8 / 67.0 / 64.3 s (3cc8254), in alternating runs on an idle machine.
 
-**Open.** An arrival that was unconfirmed when its session ended is remembered until 256 others replace it, so a wipe a day later delays it by up to 900 s.
-It also fails `sim fuzz --rooms --seed 3452`: one neighbour was killed 1.5 s after an arrival, 107 s before the origin's wipe, and the message was in
-flight to the other. Both withhold it, so the origin sends `Resume` to both, and it returns over the link on which it was in flight. A supplier should
-forget an arrival once a later session shows that the peer still holds the message, or runs the same log. That is not built.
+An arrival that was unconfirmed when its session ended is remembered until 256 others replace it. That failed `sim fuzz --rooms --seed 3452`: one
+neighbour was killed 1.5 s after an arrival, 107 s before the origin's wipe, and the message was in flight to the other. Both withheld it, the origin
+sent `Resume` to both, and it returned over the link on which it was in flight.
+
+| Option | Decision |
+|---|---|
+| Forget the arrivals when a later session has the same incarnation | Not built, though it was the plan: it fails if the sender restarted in between |
+| Ask at each session start whether the peer still holds them | Not built: about 17 bytes a message at every restart, and no help if the neighbour stays down until the wipe |
+| `Withheld` carries the arrival's age, and only the earliest is resumed | Built. If any arrival preceded the loss, the earliest did |
+
+**Open.** A wipe a day after such an arrival still delays that message by up to 900 s.
 
 Simulator, one run a seed, p99 of all deliveries in seconds:
 
@@ -167,7 +175,7 @@ Simulator, one run a seed, p99 of all deliveries in seconds:
 The nine runs refused 583 sends before and 695 after, with changes in both directions.
 
 Our checker now counts the arrival. It cannot forbid every return, since a node with one link must get its history back over it. It permits one
-if the node had sent the message on all its links; or after 900 s, if no other neighbour that held it was free of faults.
+if the message had arrived on all its links within a minute before the loss or after it (at first, at any time); or after 900 s, if no other neighbour that held it was free of faults.
 Its first version took a wiped origin for a holder, which fuzz seed 304530 showed.
 
 ## A root's only copy

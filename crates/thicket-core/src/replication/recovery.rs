@@ -199,9 +199,9 @@ impl Replicator {
         let mut requesters = context.forest.list_tree_links(tree);
         requesters.retain(|link| !suppliers.contains(link));
         let targets = requesters.iter().map(|&link| (link, &search.missing));
-        self.spread_search(context, log, targets.chain(suppliers.iter().map(|&link| (link, &known_needs))), &blocked);
+        self.spread_search(context, log, targets.chain(suppliers.iter().map(|&link| (link, &known_needs))), blocked);
         self.fetch_offered(context, log, &search.missing);
-        self.fetch_offered(context, log, &blocked);
+        self.fetch_offered(context, log, blocked);
         self.decline_expired_fetches(context, log);
         self.announce_stored(context, log);
 
