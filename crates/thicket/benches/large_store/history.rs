@@ -64,7 +64,7 @@ impl Storage for OriginStorage {
         self.database.borrow_mut().show_message(message, delivery)
     }
 
-    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
+    fn show_gap(&mut self, gap: Gap) -> Result<bool, StorageError> {
         self.database.borrow_mut().show_gap(gap)
     }
 
