@@ -19,7 +19,7 @@ wrongly, for a copy that had arrived seconds before, so it now ignores recent co
 | One more reason to wait | Rejected: it would have been the fifth |
 | One query of the whole tree when the timeout ends | Not built: a subtree that moves during the query is missed, and a long queue repeats that risk |
 | Each node reports the set that is absent beyond it | Not built: the set is as fragmented as the rooms, and truncating it can omit the lost message for ever |
-| Each node reports one bit, and repeats it at each change | Built. It replaces `Pending` and the three inputs of the old timer, and serves retirement too |
+| Each node reports one outcome, and repeats it at each change | Built. It replaces `Pending` and the three inputs of the old timer, and serves retirement too |
 
 ## What was wrong with the first version
 
@@ -29,9 +29,12 @@ wrongly, for a copy that had arrived seconds before, so it now ignores recent co
 | An audit | Any interruption restarted the wait. A slow leaf that restarted every 1,100 s held a successor for 88,807 s, against 1,260 s before | A pause alone changed nothing, since the leaf never answered. With a peer ignored for 300 s after it reconnects: 2,507 s |
 | An audit | On `chaos` with 40 servers, 16 had closed a retired server's gap after 10.7 hours, the median of them after 19,375 s | With the pause, and without the old reset during a catch-up: 33, and 5,487 s. Each restart still resets a server's hour. With 150 servers, all close it within 9,716 s |
 | Fuzz seed 133127 | Each tree change added an empty search without a result, which interrupted the wait. A hub with over 40 fading links never declared its gap | The decision follows the step that removes such searches |
+| A second audit | With only a pause, three outages of a holder added up to a gap in the middle of its transfer | The result has three values instead of two: a located copy restarts the wait, and an overdue answer pauses it |
+| That audit | A cut of the origin every 1,200 s restarted the wait for 49,253 s | A cut pauses it |
+| That audit | After a relay's restart, a dead neighbour on 10 kB a day delayed a gap from 1,286 to 14,056 s | The wait for a first handshake is halved. The rest remains: a live neighbour there needs 4,267 s to deliver |
 | The audit on real processes | A detour of 900 s preceded the 1,200 s | The origin leaves out what a neighbour has announced. 2da3b60 tried that with the withheld messages alone, and was wrong. Behind a relay the waits still add |
 
-Counting the 1,200 s during a pause would remove that sum. I rejected it: a relay that is down for five minutes in a long transfer would then cause
+Counting the 1,200 s during a transfer would remove that sum. I rejected it: a relay that is down for five minutes in a long transfer would then cause
 a gap, and a fault may cost time but not order.
 
 A real gap now takes 1,341 s on `chaos` with 40 servers, 2,946 s with 150, and 1,505 s on `radio` with 150 (one seed, 0.05 messages/s).
@@ -54,4 +57,4 @@ and a backfill that had stopped at a gap. The record that declares a gap is in a
 
 The fuzzer missed it twice over: every message of an origin that had lost a disk was optional, and `missing_count` omitted backfills. With the count
 corrected and checked in `--rooms`, 77 of 4,000 seeds fail without the fix. A room message is now optional only if no disk has it. A backfill also shows the gaps
-that it passes, and retirement closes them.
+that it passes, without the parts already shown, and retirement closes them.

@@ -189,18 +189,20 @@ impl Storage for SqliteStorage {
         })
     }
 
-    fn show_gap(&mut self, gap: Gap) -> Result<bool, StorageError> {
+    fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError> {
+        self.read(|connection| {
+            let sql = "SELECT gap_start, gap_end FROM timeline WHERE room = ? AND gap_log = ? ORDER BY position";
+            let parameters = params![GAP_ROOM.0 as i64, encode_log(log)];
+            connection.prepare_cached(sql)?.query_map(parameters, |row| Ok(row.get(0)?..row.get(1)?))?.collect()
+        })
+    }
+
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
         let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
         self.write(|connection| {
-            let sql = "INSERT INTO timeline (room, shown_at_ms, gap_log, gap_start, gap_end)
-                 SELECT ?1, ?2, ?3, ?4, ?5 WHERE NOT EXISTS
-                 (SELECT 1 FROM timeline WHERE room = ?1 AND gap_log = ?3 AND gap_start <= ?4 AND gap_end >= ?5)";
+            let sql = "INSERT INTO timeline (room, shown_at_ms, gap_log, gap_start, gap_end) VALUES (?, ?, ?, ?, ?)";
             let parameters = params![GAP_ROOM.0 as i64, unix_time_ms, encode_log(gap.log), gap.start, gap.end];
-            let is_new = connection.prepare_cached(sql)?.execute(parameters)? > 0;
-            if is_new {
-                record_epoch(connection, connection.last_insert_rowid(), epoch_tag)?;
-            }
-            Ok(is_new)
+            record_epoch(connection, connection.prepare_cached(sql)?.insert(parameters)?, epoch_tag)
         })
     }
 

@@ -3,9 +3,9 @@
 use rand::RngExt;
 
 use super::{Engine, Services};
-use crate::range_set::OPEN_END;
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::control::SearchOutcome;
 
 const TICK_INTERVAL_S: f64 = 10.0;
 /// How often the suppliers are asked for the answers that they have deferred.
@@ -56,12 +56,13 @@ impl Engine {
 
     /// Call it directly after the searches have advanced, since a tree change adds searches that have no result yet.
     fn declare_gaps(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
-        let is_exhausted = self.replicator.are_searches_exhausted(self.logs.list_retired_logs());
-        self.logs.close_retired_gaps(now, store, is_connected, is_exhausted);
-        let is_exhausted = self.replicator.are_searches_exhausted(self.logs.list_own_logs().iter().copied());
-        let find_offered = |log| if is_connected { self.replicator.find_offered(log) } else { (0..OPEN_END).into() };
+        let max_outcome = if is_connected { SearchOutcome::Exhausted } else { SearchOutcome::Incomplete };
+        let outcome = self.replicator.get_search_outcome(self.logs.list_retired_logs()).min(max_outcome);
+        self.logs.close_retired_gaps(now, store, outcome);
+        let outcome = self.replicator.get_search_outcome(self.logs.list_own_logs().iter().copied()).min(max_outcome);
+        let find_offered = |log| self.replicator.find_offered(log);
         if self.logs.is_sealed()
-            && let Some(message) = self.logs.maintain_lineage(now, store, is_exhausted, find_offered)
+            && let Some(message) = self.logs.maintain_lineage(now, store, outcome, find_offered)
         {
             self.publish_message(now, store, &message);
         }

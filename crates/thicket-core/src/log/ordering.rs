@@ -7,7 +7,7 @@ use super::{LogIndex, Logs};
 use crate::directory::find_subscribed_room;
 use crate::event::Event;
 use crate::message::{Delivery, Gap, Message, MessageKind, ServerId};
-use crate::range_set::OPEN_END;
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::Store;
 use crate::wire::lineage::{LineageEntry, decode_lineage};
 
@@ -187,8 +187,12 @@ impl Logs {
         Some(end)
     }
 
+    /// Shows the parts of `gap` that are in no earlier gap.
     pub(super) fn show_gap(&mut self, store: &mut Store, gap: Gap) {
-        if gap.start < gap.end && store.run_operation(|storage| storage.show_gap(gap)) {
+        let mut sequences = RangeSet::from(gap.start..gap.end);
+        store.run_operation(|storage| storage.list_gaps(gap.log)).into_iter().for_each(|shown| sequences.remove(shown));
+        for gap in sequences.iter().map(|Range { start, end }| Gap { start, end, ..gap }) {
+            store.run_operation(|storage| storage.show_gap(gap));
             self.events.push(Event::Gap(gap));
         }
     }

@@ -14,6 +14,7 @@ use crate::message::{Draft, Gap, LogId, Message, MessageId};
 use crate::range_set::RangeSet;
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::control::SearchOutcome;
 use crate::wire::lineage::{LineageEntry, LineageRecord, encode_lineage};
 
 /// The origin declares its missing messages lost when the search for them has been exhausted for this long.
@@ -111,13 +112,12 @@ impl Logs {
     }
 
     /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
-    /// `find_offered` returns the missing messages of a log that a neighbour may hold, and `is_exhausted` says that no
-    /// reachable server holds any other.
+    /// `find_offered` returns the missing messages of a log that a neighbour holds, and `outcome` is about the others.
     pub fn maintain_lineage(
         &mut self,
         now: Instant,
         store: &mut Store,
-        is_exhausted: bool,
+        outcome: SearchOutcome,
         find_offered: impl Fn(LogIndex) -> RangeSet,
     ) -> Option<Arc<Message>> {
         let mut entries = build_predecessor_entries(&self.list_undeclared_logs(self.current, true), true);
@@ -126,7 +126,7 @@ impl Logs {
             if gaps.is_empty() || gaps != self.undeclared_gaps {
                 (self.undeclared_gaps, self.gap_timer) = (gaps.clone(), GapTimer::default());
             }
-            if !self.gap_timer.advance_time(now, is_exhausted, GAP_TIMEOUT_S) {
+            if !self.gap_timer.advance_time(now, outcome, GAP_TIMEOUT_S) {
                 return None;
             }
             for (gap, text_model) in gaps {

@@ -11,6 +11,7 @@ use crate::message::ServerId;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::control::SearchOutcome;
 
 /// Gaps close when the search for the retired servers' missing messages has been exhausted for this long.
 const CLOSING_TIMEOUT_S: f64 = 3600.0;
@@ -32,16 +33,16 @@ impl Logs {
         self.retirement.servers.iter().flat_map(|&server| self.list_origin_logs(server)).copied()
     }
 
-    /// Called periodically. `is_exhausted` says that no reachable server holds a missing message of a retired server.
-    pub fn close_retired_gaps(&mut self, now: Instant, store: &mut Store, is_connected: bool, is_exhausted: bool) {
+    /// Called periodically. `outcome` is that of the search for the retired servers' messages.
+    pub fn close_retired_gaps(&mut self, now: Instant, store: &mut Store, outcome: SearchOutcome) {
         let blocked_logs: Vec<_> =
             self.list_retired_logs().map(|index| (index, self.find_awaited_sequences(index))).collect();
         let missing_count = blocked_logs.iter().map(|(_, sequences)| u64::from(sequences.count_below(u32::MAX))).sum();
         let retirement = &mut self.retirement;
-        if !is_connected || missing_count == 0 || missing_count != retirement.missing_count {
+        if missing_count == 0 || missing_count != retirement.missing_count {
             (retirement.missing_count, retirement.gap_timer) = (missing_count, GapTimer::default());
         }
-        if !retirement.gap_timer.advance_time(now, is_exhausted, CLOSING_TIMEOUT_S) {
+        if !retirement.gap_timer.advance_time(now, outcome, CLOSING_TIMEOUT_S) {
             return;
         }
         for (index, sequences) in blocked_logs {

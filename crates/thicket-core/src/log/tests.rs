@@ -1,5 +1,6 @@
 use super::*;
 use crate::config::Config;
+use crate::wire::control::SearchOutcome;
 use crate::{Draft, Federation, MemoryStorage, Payload, Priority, Storage};
 
 const ROOM: RoomId = RoomId::from_configured_index(0);
@@ -65,7 +66,9 @@ fn message_that_origin_never_lost_precedes_later_logs_whose_lineage_record_was_d
     let mut lost_messages = Run::start(0, 1, MemoryStorage::default()).send_text().split_off(1);
     let mut run = Run::start(0, 2, MemoryStorage::default());
     run.receive_messages(&lost_messages);
-    run.logs.maintain_lineage(Instant::default(), &mut run.store, true, |_| RangeSet::default()).unwrap();
+    run.logs
+        .maintain_lineage(Instant::default(), &mut run.store, SearchOutcome::Exhausted, |_| RangeSet::default())
+        .unwrap();
     let (surviving_messages, backup) = (run.send_text(), run.copy_disk());
     for incarnation in 3..=6 {
         run = Run::start(0, incarnation, run.copy_disk());
@@ -74,8 +77,12 @@ fn message_that_origin_never_lost_precedes_later_logs_whose_lineage_record_was_d
     let mut run = Run::start(0, 7, backup);
     run.receive_messages(&lost_messages);
     for time_s in [0.0, 0.0, 1200.0] {
-        run.logs
-            .maintain_lineage(Instant::default().add_seconds(time_s), &mut run.store, true, |_| RangeSet::default());
+        run.logs.maintain_lineage(
+            Instant::default().add_seconds(time_s),
+            &mut run.store,
+            SearchOutcome::Exhausted,
+            |_| RangeSet::default(),
+        );
     }
 
     let mut reader = Run::start(1, 1, MemoryStorage::default());
@@ -108,4 +115,13 @@ fn only_different_content_after_sequence_zero_is_a_conflict() {
         store.storage.insert_message(&build_message(7)).unwrap();
         assert_eq!(conflicts_with_stored(&mut store, &build_message(received_byte)), expected);
     }
+}
+
+#[test]
+fn overlapping_gaps_report_each_sequence_number_once() {
+    let (mut run, log) = (Run::start(1, 1, MemoryStorage::default()), LogId { origin: ServerId(0), incarnation: 1 });
+    for (start, end) in [(3, 4), (2, 6), (2, 6)] {
+        run.logs.show_gap(&mut run.store, Gap { log, start, end });
+    }
+    assert_eq!(run.store.storage.list_gaps(log), Ok(vec![3..4, 2..3, 4..6]));
 }

@@ -8,7 +8,7 @@ use super::scopes::PendingScope;
 use crate::link::Links;
 use crate::message::LinkId;
 use crate::range_set::RangeSet;
-use crate::wire::control::LogName;
+use crate::wire::control::{LogName, SearchOutcome};
 
 /// A flow is a requester's name for a log, a replica and a kind of filter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,10 +46,10 @@ pub struct Search {
     pub peer_seeks: RangeSet,
     pub announced: RangeSet,
     /// This node's last `SeekResult` since that `Seek`.
-    pub sent_exhaustion: Option<bool>,
+    pub sent_outcome: Option<SearchOutcome>,
     /// This node's last `Seek`, and the peer's last `SeekResult` since then.
     pub sought: RangeSet,
-    pub received_exhaustion: Option<bool>,
+    pub received_outcome: Option<SearchOutcome>,
     /// What the peer has announced, and the part of it that this node has sent a `Fetch` for.
     pub offered: RangeSet,
     pub fetching: RangeSet,

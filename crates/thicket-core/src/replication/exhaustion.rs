@@ -9,7 +9,7 @@ use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::RangeSet;
 use crate::time::Instant;
-use crate::wire::control::LogRecord;
+use crate::wire::control::{LogRecord, SearchOutcome};
 
 /// A node keeps its previous result while it awaits answers for at most this long. Otherwise each move in a large tree
 /// would interrupt the wait for a gap.
@@ -18,17 +18,17 @@ const ANSWER_TIMEOUT_S: f64 = 300.0;
 #[derive(Clone, Copy, Default)]
 pub struct SearchResult {
     /// `None` until the first answers or their timeout.
-    is_exhausted: Option<bool>,
+    outcome: Option<SearchOutcome>,
     waiting_since: Option<Instant>,
 }
 
 impl SearchResult {
     /// `answers` is `None` while one is awaited.
-    pub fn record_answers(&mut self, now: Instant, answers: Option<bool>) {
+    pub fn record_answers(&mut self, now: Instant, answers: Option<SearchOutcome>) {
         if answers.is_some() {
-            *self = Self { is_exhausted: answers, waiting_since: None };
+            *self = Self { outcome: answers, waiting_since: None };
         } else if now.get_seconds_since(*self.waiting_since.get_or_insert(now)) >= ANSWER_TIMEOUT_S {
-            self.is_exhausted = Some(false);
+            self.outcome = Some(SearchOutcome::Incomplete);
         }
     }
 }
@@ -60,11 +60,11 @@ impl Replicator {
             && peer.is_none_or(|peer| context.now.get_seconds_since(peer.started_at) < ANSWER_TIMEOUT_S)
     }
 
-    /// Returns whether no reachable server holds a missing message of `logs`, apart from those of [`Self::find_offered`].
-    /// Their origin must be this server or a retired one.
-    pub fn are_searches_exhausted(&self, logs: impl Iterator<Item = LogIndex>) -> bool {
-        logs.filter_map(|log| self.searches.get(&log))
-            .all(|search| search.exhaustion.overall.is_exhausted == Some(true))
+    /// Returns the outcome for the missing messages of `logs`, apart from those of [`Self::find_offered`]. Their origin
+    /// must be this server or a retired one.
+    pub fn get_search_outcome(&self, logs: impl Iterator<Item = LogIndex>) -> SearchOutcome {
+        let outcomes = logs.filter_map(|log| self.searches.get(&log)).map(|search| search.exhaustion.overall.outcome);
+        outcomes.map(|outcome| outcome.unwrap_or(SearchOutcome::Incomplete)).min().unwrap_or(SearchOutcome::Exhausted)
     }
 
     /// Returns the missing messages of this server's `log` that its neighbours hold.
@@ -72,26 +72,27 @@ impl Replicator {
         self.searches.get(&log).map(|search| search.offered_to_origin.clone()).unwrap_or_default()
     }
 
-    /// Returns whether no server behind `links` holds any of `missing`, or `None` while an answer is awaited.
+    /// Returns whether a server behind `links` holds any of `missing`, or `None` while an answer is awaited.
     pub(super) fn merge_answers(
         &self,
         context: &Context,
         log: LogIndex,
         links: &[LinkId],
         missing: &RangeSet,
-    ) -> Option<bool> {
-        let mut result = Some(true);
+    ) -> Option<SearchOutcome> {
+        let (mut outcome, mut is_waiting) = (SearchOutcome::Exhausted, false);
         let channels = self.list_responsive_channels(context, log).filter(|channel| links.contains(&channel.link));
         for channel in channels.take_while(|_| !missing.is_empty()) {
             let Some(search) = &channel.search else { continue };
-            if search.received_exhaustion == Some(false) || !search.offered.get_intersection(missing).is_empty() {
-                return Some(false);
+            if !search.offered.get_intersection(missing).is_empty() {
+                return Some(SearchOutcome::Located);
             }
-            if search.received_exhaustion.is_none() && !self.is_reconnecting(context, channel.link) {
-                result = None;
+            match search.received_outcome {
+                Some(received) => outcome = outcome.min(received),
+                None => is_waiting |= !self.is_reconnecting(context, channel.link),
             }
         }
-        result
+        (outcome != SearchOutcome::Exhausted || !is_waiting).then_some(outcome)
     }
 
     /// Sends each peer that seeks messages of `log` the result on which it depends, if that has changed.
@@ -102,17 +103,17 @@ impl Replicator {
         suppliers: &[LinkId],
         exhaustion: Exhaustion,
     ) {
-        let requester_result = exhaustion.overall.is_exhausted.filter(|_| context.logs.is_retired(log));
+        let requester_result = exhaustion.overall.outcome.filter(|_| context.logs.is_retired(log));
         for channel in self.channels.list_mut(log) {
             let result =
-                if suppliers.contains(&channel.link) { exhaustion.downstream.is_exhausted } else { requester_result };
-            if let (Some(search), Some(name), Some(is_exhausted)) = (&mut channel.search, channel.name, result)
-                && search.sent_exhaustion != result
+                if suppliers.contains(&channel.link) { exhaustion.downstream.outcome } else { requester_result };
+            if let (Some(search), Some(name), Some(outcome)) = (&mut channel.search, channel.name, result)
+                && search.sent_outcome != result
                 && !search.peer_seeks.is_empty()
                 && search.announced.is_superset(&search.peer_seeks)
             {
-                search.sent_exhaustion = result;
-                context.send_record(channel.link, LogRecord::SeekResult { log: name, is_exhausted });
+                search.sent_outcome = result;
+                context.send_record(channel.link, LogRecord::SeekResult { log: name, outcome });
             }
         }
     }

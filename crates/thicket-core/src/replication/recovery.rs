@@ -17,7 +17,7 @@ use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::time::Instant;
-use crate::wire::control::LogRecord;
+use crate::wire::control::{LogRecord, SearchOutcome};
 
 /// A root searches for the messages of an origin that has been absent from its tree for this long.
 const ABSENCE_TIMEOUT_S: f64 = 300.0;
@@ -47,7 +47,7 @@ fn send_seek(context: &mut Context, channel: &mut Channel, sequences: RangeSet) 
     {
         search.offered = search.offered.get_intersection(&sequences);
         search.fetching = search.fetching.get_intersection(&sequences);
-        (search.sought, search.received_exhaustion) = (sequences.clone(), None);
+        (search.sought, search.received_outcome) = (sequences.clone(), None);
         context.send_record(channel.link, LogRecord::Seek { log: name, sequences });
     }
 }
@@ -85,7 +85,7 @@ impl Replicator {
         if context.logs[log].id.origin != context.config.server {
             search.peer_fetches = search.peer_fetches.get_intersection(&sequences);
         }
-        (search.peer_seeks, search.sent_exhaustion) = (sequences, None);
+        (search.peer_seeks, search.sent_outcome) = (sequences, None);
     }
 
     pub(super) fn handle_have(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
@@ -216,8 +216,9 @@ impl Replicator {
         let Exhaustion { downstream, overall } = &mut search.exhaustion;
         if needs_result {
             let answers = self.merge_answers(context, log, &requesters, &unlocated);
-            let is_incomplete =
-                answers == Some(true) && !unlocated.is_empty() && self.has_unattached_neighbor(context, tree);
+            let is_incomplete = answers == Some(SearchOutcome::Exhausted)
+                && !unlocated.is_empty()
+                && self.has_unattached_neighbor(context, tree);
             downstream.record_answers(context.now, answers.filter(|_| !is_incomplete));
         } else {
             *downstream = SearchResult::default();

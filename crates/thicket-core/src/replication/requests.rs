@@ -308,9 +308,9 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 self.handle_withheld(context, link, log, sequence, age_s)?;
             }
-            LogRecord::SeekResult { log, is_exhausted } => {
+            LogRecord::SeekResult { log, outcome } => {
                 let log = self.resolve_name(link, log)?;
-                self.get_search(context, link, log).received_exhaustion = Some(is_exhausted);
+                self.get_search(context, link, log).received_outcome = Some(outcome);
             }
             LogRecord::Unavailable { log, sequences } => {
                 let log = self.resolve_name(link, log)?;

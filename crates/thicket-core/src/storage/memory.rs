@@ -125,12 +125,17 @@ impl Storage for MemoryStorage {
         Ok(is_new)
     }
 
-    fn show_gap(&mut self, gap: Gap) -> Result<bool, StorageError> {
-        let is_new = !self.timeline.iter().any(|entry| {
-            matches!(entry, TimelineEntry::Gap(shown) if shown.log == gap.log && shown.start <= gap.start && gap.end <= shown.end)
+    fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError> {
+        let gaps = self.timeline.iter().filter_map(|entry| match entry {
+            TimelineEntry::Gap(gap) if gap.log == log => Some(gap.start..gap.end),
+            _ => None,
         });
-        self.timeline.extend(is_new.then_some(TimelineEntry::Gap(gap)));
-        Ok(is_new)
+        Ok(gaps.collect())
+    }
+
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
+        self.timeline.push(TimelineEntry::Gap(gap));
+        Ok(())
     }
 
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {

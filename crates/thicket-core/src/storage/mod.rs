@@ -42,8 +42,11 @@ pub trait Storage {
     /// Appends a stored message to the timeline that clients read. Returns `false` if it is there already.
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError>;
 
-    /// Appends a gap to the timeline. Returns `false`, and does nothing, if a gap there contains it.
-    fn show_gap(&mut self, gap: Gap) -> Result<bool, StorageError>;
+    /// Returns the sequence numbers of each gap of `log` in the timeline, oldest first.
+    fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError>;
+
+    /// Appends a gap to the timeline.
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError>;
 
     /// Removes the text messages of `log` below sequence number `end`, from the timeline too.
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError>;

@@ -3,7 +3,9 @@
 use super::WIRE_VERSION;
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
 use super::congestion::{read_level_changes, write_level_changes};
-use super::control::{FailureNotice, Load, LogName, LogRecord, ModemSharing, Record, Root, Summary, TreeRecord};
+use super::control::{
+    FailureNotice, Load, LogName, LogRecord, ModemSharing, Record, Root, SearchOutcome, Summary, TreeRecord,
+};
 use super::fields::{
     read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, read_text_model,
     write_created_room, write_ranges, write_rooms, write_server, write_servers, write_text_model,
@@ -132,9 +134,9 @@ impl BatchCoder {
                 self.write_name(*log, writer);
                 write_ranges(sequences, writer);
             }
-            LogRecord::SeekResult { log, is_exhausted } => {
+            LogRecord::SeekResult { log, outcome } => {
                 self.write_name(*log, writer);
-                writer.write_flag(*is_exhausted);
+                writer.write_unary(*outcome as u32);
             }
             LogRecord::Withheld { log, sequence, age_s } => {
                 self.write_name(*log, writer);
@@ -221,9 +223,10 @@ impl BatchCoder {
             type_code::RESUME => {
                 LogRecord::Resume { log: self.read_name(reader)?, sequence: reader.read_golomb(SEQUENCE_ORDER)? }
             }
-            type_code::SEEK_RESULT => {
-                LogRecord::SeekResult { log: self.read_name(reader)?, is_exhausted: reader.read_flag()? }
-            }
+            type_code::SEEK_RESULT => LogRecord::SeekResult {
+                log: self.read_name(reader)?,
+                outcome: SearchOutcome::ALL[reader.read_unary(SearchOutcome::ALL.len())? as usize],
+            },
             type_code::UNAVAILABLE => {
                 LogRecord::Unavailable { log: self.read_name(reader)?, sequences: read_ranges(reader)? }
             }

@@ -119,6 +119,19 @@ pub struct LogName {
     pub index: u32,
 }
 
+/// Whether a server beyond a node holds a sought message that the node lacks. The minimum merges several.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SearchOutcome {
+    Located,
+    /// An answer is overdue.
+    Incomplete,
+    Exhausted,
+}
+
+impl SearchOutcome {
+    pub const ALL: [Self; 3] = [Self::Located, Self::Incomplete, Self::Exhausted];
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum LogRecord {
     /// Announces a log, and gives it the sender's next name index.
@@ -219,8 +232,7 @@ pub enum LogRecord {
     /// Answers a `Seek` after its last `Have`, and again when the result changes; see `replication::exhaustion`.
     SeekResult {
         log: LogName,
-        /// Set if no server beyond the sender holds a sought message that the sender lacks.
-        is_exhausted: bool,
+        outcome: SearchOutcome,
     },
     /// Answers a `Fetch`: the sender withdraws its `Have` of these messages.
     Unavailable {

@@ -60,7 +60,11 @@ impl Storage for Disk {
         self.contents.show_message(message, delivery)
     }
 
-    fn show_gap(&mut self, gap: Gap) -> Result<bool, StorageError> {
+    fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError> {
+        self.contents.list_gaps(log)
+    }
+
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
         self.contents.show_gap(gap)
     }
 

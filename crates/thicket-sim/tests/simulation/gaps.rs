@@ -130,3 +130,26 @@ fn server_that_answers_slowly_after_each_restart_does_not_prevent_gap() {
     run_until_second(&mut simulator, 30_000.0);
     assert_at_most(events.find_shown_time_s(2, "successor"), 10_000.0 + 4.0 * 3600.0);
 }
+
+#[test]
+fn outages_of_a_holder_that_is_sending_do_not_add_up_to_a_gap() {
+    let (mut scenario, wipe_s) = (build_network(1200, [(0, 1), (1, 2), (1, 3), (1, 5), (2, 4)]), START_S + 8000.0);
+    scenario.links[1].bps = 100;
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
+    scenario.add_message(START_S + 4000.0, 0, "successor");
+    (0..2).for_each(|node| scenario.add_node_fault(wipe_s, Some(10.0), node, NodeFault::Wipe));
+    for index in 0..3 {
+        scenario.add_node_fault(wipe_s + 300.0 + 1100.0 * f64::from(index), Some(850.0), 2, NodeFault::Kill);
+    }
+    assert_origin_declares_no_gap(start_simulator(&scenario));
+}
+
+#[test]
+fn repeated_cuts_of_the_origin_do_not_prevent_gap() {
+    let mut scenario = build_chain(3, 300);
+    scenario.add_message(START_S, 0, &"x".repeat(8000));
+    scenario.add_message(START_S + 1.0, 0, "successor");
+    scenario.add_node_fault(START_S + 70.0, Some(10.0), 0, NodeFault::Wipe);
+    (1..10).for_each(|index| scenario.add_cut(START_S + 1000.0 * f64::from(index), 400.0, 0));
+    assert_at_most(run_scenario(&scenario).1.find_shown_time_s(1, "successor"), START_S + 3000.0);
+}

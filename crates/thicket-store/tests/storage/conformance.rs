@@ -91,7 +91,7 @@ fn apply_operation(storage: &mut dyn Storage, operation: &Operation) -> String {
             let messages = storage.read_messages(id.log, id.sequence..u32::MAX, 1).unwrap();
             format!("{:?}", messages.first().map(|message| storage.show_message(message, *delivery)))
         }
-        Operation::ShowGap(gap) => format!("{:?}", storage.show_gap(*gap)),
+        Operation::ShowGap(gap) => format!("{:?} {:?}", storage.show_gap(*gap), storage.list_gaps(gap.log)),
         Operation::DeleteText(id) => {
             format!(
                 "{:?} {:?}",

@@ -64,7 +64,11 @@ impl Storage for OriginStorage {
         self.database.borrow_mut().show_message(message, delivery)
     }
 
-    fn show_gap(&mut self, gap: Gap) -> Result<bool, StorageError> {
+    fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError> {
+        self.database.borrow_mut().list_gaps(log)
+    }
+
+    fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
         self.database.borrow_mut().show_gap(gap)
     }
 
