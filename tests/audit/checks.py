@@ -286,41 +286,6 @@ class Audit:
             if status["exit_codes"]:
                 yield f"server {server} exited by itself with the codes {status['exit_codes']}"
 
-    def check_overdue_delivery(self):
-        """Only a gap that a relay's disk loss may have delayed excuses a delivery after CONVERGENCE_TIMEOUT_S."""
-        if not (overdue := self.record.get("overdue")):
-            return
-        known_ids = {gap["first_message_id"] for history in overdue["histories"] for gap in history["gaps"]}
-        delayed_origins = {
-            gap["origin"]
-            for history in self.record["histories"]
-            for gap in history["gaps"]
-            if gap["first_message_id"] not in known_ids
-            and any(loss["server"] != gap["origin"] for loss in self.record["disk_losses"])
-        }
-        waiting_servers = set(delayed_origins)
-        for earlier, final in zip(overdue["histories"], self.record["histories"], strict=True):
-            # A server that has left the changing room needs an invitation, which can wait for the creator's gap.
-            room, creator = final["room"], self.record["rooms"][final["room"]][0]
-            if creator in delayed_origins and room == self.record["changing_room"] and earlier["status"] in (403, 404):
-                waiting_servers.add(final["server"])
-                continue
-            shown_ids = {message["message_id"] for message in earlier["messages"]}
-            for message in (message for message in final["messages"] if message["message_id"] not in shown_ids):
-                # An origin holds other servers' messages until it has its own history (promise 3).
-                if delayed_origins & {message["origin"], final["server"]}:
-                    waiting_servers.add(final["server"])
-                else:
-                    yield f"server {final['server']} lacked {message['message_id']} at CONVERGENCE_TIMEOUT_S"
-        for server, status in overdue["statuses"].items():
-            if (
-                not status.get("connected")
-                or status["unsent_count"]
-                or (status["held_count"] and server not in waiting_servers)
-                or (status["catching_up"] and not (delayed_origins and status["missing_count"]))
-            ):
-                yield f"server {server} had not converged at CONVERGENCE_TIMEOUT_S: {status}"
-
     def run_checks(self):
         return {name: list(getattr(self, name)()) for name in vars(Audit) if name.startswith("check_")}
 

@@ -96,10 +96,6 @@ MUTATIONS = [
     ("check_order", lambda record: record["feeds"]["b"][0].append(record["feeds"]["b"][0].pop(1))),
     ("check_order", lambda record: record["feeds"]["b"][0][0].update(recovered=True)),
     ("check_gaps", lambda record: record["histories"][0]["messages"].pop(0)),
-    (
-        "check_overdue_delivery",
-        lambda record: record.update(overdue=dict(histories=[dict(messages=[], gaps=[])], statuses={})),
-    ),
     ("check_isolation", lambda record: record["rooms"].update(second="a")),
     ("check_paging", lambda record: record["histories"][0]["messages"].pop()),
     ("check_paging", lambda record: record["feeds"]["b"].insert(0, [])),

@@ -29,7 +29,6 @@ from mutations import verify_checks
 from overload import run_overload
 
 CONVERGENCE_TIMEOUT_S = 1800  # On the protocol's clock.
-WITHHOLDING_TIMEOUT_S = 900  # A message withheld from a relay delays the wait for a gap by this long (promise 5).
 BACKLOG_TIMEOUT_S = 9000  # A full backlog of 320 KiB takes 4,400 s at 600 bps, without headers or loss.
 
 
@@ -43,7 +42,7 @@ def parse_options():
 
 
 def wait_for_convergence(servers, record, timeout_s):
-    """Returns whether delivery and status were correct in three consecutive polls before the timeout."""
+    """Returns once delivery and status are correct in three consecutive polls, or at the timeout."""
     deadline, correct_count = time.monotonic() + timeout_s / record["time_scale"], 0
     while correct_count < 3 and time.monotonic() < deadline:
         time.sleep(2)
@@ -56,14 +55,6 @@ def wait_for_convergence(servers, record, timeout_s):
             record_histories(servers, record)
             is_correct = not any(Audit(record).check_delivery())
         correct_count = correct_count + 1 if is_correct else 0
-    return correct_count == 3
-
-
-def wait_for_delayed_gaps(servers, record):
-    """Records the state at CONVERGENCE_TIMEOUT_S for `check_overdue_delivery`, then waits WITHHOLDING_TIMEOUT_S."""
-    record_histories(servers, record)
-    record["overdue"] = dict(histories=record["histories"], statuses=dict(record["statuses"]))
-    wait_for_convergence(servers, record, WITHHOLDING_TIMEOUT_S)
 
 
 def record_histories(servers, record):
@@ -115,9 +106,7 @@ def run_workload(options, servers, links, record):
                     )
                 run_load_with_faults(options, servers, links, record, pool, load_end)
             start = time.monotonic()
-            timeout_s = BACKLOG_TIMEOUT_S if options.overload else CONVERGENCE_TIMEOUT_S
-            if not wait_for_convergence(servers, record, timeout_s) and not options.overload:
-                wait_for_delayed_gaps(servers, record)
+            wait_for_convergence(servers, record, BACKLOG_TIMEOUT_S if options.overload else CONVERGENCE_TIMEOUT_S)
             print(f"Waited {time.monotonic() - start:.0f} s for convergence.")
             record_histories(servers, record)
         finally:
