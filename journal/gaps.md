@@ -30,8 +30,8 @@ wrongly, for a copy that had arrived seconds before, so it now ignores recent co
 | An audit | On `chaos` with 40 servers, 16 had closed a retired server's gap after 10.7 hours, the median of them after 19,375 s | With the pause, and without the old reset during a catch-up: 33, and 5,487 s. Each restart still resets a server's hour. With 150 servers, all close it within 9,716 s |
 | Fuzz seed 133127 | Each tree change added an empty search without a result, which interrupted the wait. A hub with over 40 fading links never declared its gap | The decision follows the step that removes such searches |
 | A second audit | With only a pause, three outages of a holder added up to a gap in the middle of its transfer | The result has three values instead of two: a located copy restarts the wait, and an overdue answer pauses it |
-| That audit | A cut of the origin every 1,200 s restarted the wait for 49,253 s | A cut pauses it |
-| That audit | After a relay's restart, a dead neighbour on 10 kB a day delayed a gap from 1,286 to 14,056 s | The wait for a first handshake is halved. The rest remains: a live neighbour there needs 4,267 s to deliver |
+| That audit | A cut of the origin every 1,200 s restarted the wait for 49,253 s | None. A pause (932de6e) gave 1,495 s, but false gaps in 5 of 8 runs with long cuts of a budgeted link |
+| That audit | After a relay's restart, a dead neighbour on 10 kB a day delayed a gap from 1,286 to 14,056 s | None. Half the wait (932de6e) gave 7,487 s, but false gaps in 4 of 30 runs with a live neighbour and 20% loss, against 1 |
 | The audit on real processes | A detour of 900 s preceded the 1,200 s | The origin leaves out what a neighbour has announced. 2da3b60 tried that with the withheld messages alone, and was wrong. Behind a relay the waits still add |
 
 Counting the 1,200 s during a transfer would remove that sum. I rejected it: a relay that is down for five minutes in a long transfer would then cause

@@ -56,7 +56,8 @@ impl Engine {
 
     /// Call it directly after the searches have advanced, since a tree change adds searches that have no result yet.
     fn declare_gaps(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
-        let max_outcome = if is_connected { SearchOutcome::Exhausted } else { SearchOutcome::Incomplete };
+        // Any copy is beyond a cut that isolates this node, so the wait restarts.
+        let max_outcome = if is_connected { SearchOutcome::Exhausted } else { SearchOutcome::Located };
         let outcome = self.replicator.get_search_outcome(self.logs.list_retired_logs()).min(max_outcome);
         self.logs.close_retired_gaps(now, store, outcome);
         let outcome = self.replicator.get_search_outcome(self.logs.list_own_logs().iter().copied()).min(max_outcome);

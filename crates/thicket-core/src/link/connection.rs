@@ -34,7 +34,7 @@ const MAX_PARITY_UTILIZATION: f64 = 0.7;
 const INITIATOR_DIAL_FACTORS: Range<f64> = 1.0..1.25;
 const RESPONDER_DIAL_FACTORS: Range<f64> = 2.0..2.5;
 /// After a start, a peer counts as unreachable only after this many of the shortest dial intervals.
-const FIRST_SESSION_DIAL_COUNT: f64 = 2.0;
+const FIRST_SESSION_DIAL_COUNT: f64 = 4.0;
 
 /// What an authentic datagram contained.
 pub struct Reception {

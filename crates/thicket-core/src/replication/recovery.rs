@@ -161,9 +161,9 @@ impl Replicator {
             let seeks_needs = search.unsupplied_since.is_some() || context.logs.is_retired(log);
             let needs = if seeks_needs { self.find_needs(context, log) } else { RangeSet::default() };
             if !search.is_top && !needs.is_empty() {
-                let is_absent = search
-                    .unsupplied_since
-                    .is_some_and(|since| context.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S);
+                let is_absent = search.unsupplied_since.is_some_and(|since| {
+                    context.logs.is_retired(log) || context.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S
+                });
                 search.is_top =
                     context.logs[log].id.origin == context.config.server || is_absent && std::mem::take(&mut may_start);
             }

@@ -143,13 +143,3 @@ fn outages_of_a_holder_that_is_sending_do_not_add_up_to_a_gap() {
     }
     assert_origin_declares_no_gap(start_simulator(&scenario));
 }
-
-#[test]
-fn repeated_cuts_of_the_origin_do_not_prevent_gap() {
-    let mut scenario = build_chain(3, 300);
-    scenario.add_message(START_S, 0, &"x".repeat(8000));
-    scenario.add_message(START_S + 1.0, 0, "successor");
-    scenario.add_node_fault(START_S + 70.0, Some(10.0), 0, NodeFault::Wipe);
-    (1..10).for_each(|index| scenario.add_cut(START_S + 1000.0 * f64::from(index), 400.0, 0));
-    assert_at_most(run_scenario(&scenario).1.find_shown_time_s(1, "successor"), START_S + 3000.0);
-}
