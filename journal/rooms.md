@@ -200,3 +200,23 @@ In the records of five runs with real processes, 415 accepted sends that followe
 Two of 22 runs did not converge within the audit's 1,800 s, probably because a withheld message (900 s) preceded the search for a gap (1,200 s).
 In one of six more runs, a server that had rejoined an invite-only room ended without one message and without a gap. The options were
 `--seed 81 --load-seconds 70 --faults wipe_disk restore_backup run_crash_loop`. [gaps.md](gaps.md) has the fixes.
+
+## A server wiped together with its only neighbour
+
+Audit seed 9104 showed a private room's messages as history, after later ones of their origin. The server's only neighbour had been wiped too, so nobody named
+its old log at the start of the session. That log arrived 110 s after the first message of another origin. A test of this found a second cause: the hold
+starts with any directory record, but an invited server had sent none that every server receives. A log now has an empty one before it first uses a run-time room.
+
+| Option | Decision |
+|---|---|
+| Hold until no new log has been named for a minute | Not built: it is a guess, and delays every new federation |
+| Hold for 300 s if a directory record is older than this start | Not built: order would depend on wall clocks |
+| Each origin lists a room's servers in its own log | Not built: exact even across a cut, but a record from every member at every change |
+| Search the whole tree for a message that does not exist, and send the extents before the answer | Built. With the empty record alone, 17 of 200 seeds of the test fail; with both, none |
+
+Names were not enough. A log that is named without an extent looks complete.
+
+**Open.** A neighbour that knows only a part of the history suppresses the search, and a search during a cut is not repeated.
+
+An auditor replaced the audit's convergence timeout of 1,800 s, since the guarantees allow 900 s and then 1,200 s (9f351b6). The next one showed that the
+replacement excused unrelated delays, so it is reverted. A long run with only disk losses and crash loops can still reach that timeout.

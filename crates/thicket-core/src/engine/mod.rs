@@ -19,7 +19,7 @@ use crate::failure_notices::FailureNotices;
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
-use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, RoomId};
+use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, Payload, RoomId};
 use crate::node::Transmit;
 use crate::receipts::ReceiptQueries;
 use crate::replication::Replicator;
@@ -50,6 +50,8 @@ pub(crate) struct Engine {
     start_recovery: StartRecovery,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
+    /// Whether the current log has a directory record that every server receives.
+    has_sent_global_record: bool,
     started_at: Instant,
     /// When the first neighbour said what it knows of this node's earlier logs.
     first_ready_at: Instant,
@@ -95,6 +97,7 @@ impl Engine {
             links,
             logs,
             forest,
+            has_sent_global_record: false,
             started_at: now,
             first_ready_at: Instant::NEVER,
             next_tick_at: now,
@@ -142,10 +145,26 @@ impl Engine {
         if !is_admitted {
             self.admission.admit_draft(now, &self.config.federation, &draft)?;
         }
+        if draft.room.is_created() && !self.has_sent_global_record {
+            // An invited server has no record of its own to send first; see `log::membership_recovery`.
+            let marker = Draft {
+                room: RoomId::FEDERATION,
+                kind: MessageKind::Directory,
+                priority: draft.priority,
+                user: Arc::default(),
+                payload: Payload::default(),
+            };
+            self.append_draft(now, store, marker, minute);
+        }
+        Ok(self.append_draft(now, store, draft, minute))
+    }
+
+    fn append_draft(&mut self, now: Instant, store: &mut Store, draft: Draft, minute: u32) -> MessageId {
+        self.has_sent_global_record |= (draft.kind, draft.room) == (MessageKind::Directory, RoomId::FEDERATION);
         let message = self.logs.append_message(store, draft, minute);
         self.admission.backlog.add_message(self.logs.get_current(), &message);
         self.publish_message(now, store, &message);
-        Ok(message.id)
+        message.id
     }
 
     fn update_shedding(&mut self, now: Instant) {

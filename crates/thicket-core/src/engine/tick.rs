@@ -23,6 +23,8 @@ impl Engine {
         self.logs.age_logs(now);
         self.maintain_replication(now, store, is_connected);
         self.declare_gaps(now, store, is_connected);
+        self.logs.are_own_logs_known |= self.start_recovery.is_finished()
+            || is_connected && self.replicator.is_search_answered(self.logs.get_current());
     }
 
     /// The jitter keeps nodes from working at the same moments.

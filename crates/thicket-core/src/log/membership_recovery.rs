@@ -3,6 +3,9 @@
 //! That is recorded only in its own earlier logs, of which an old or empty disk lacks the end. A timeline that advanced
 //! meanwhile would pass the messages of those rooms, and could show them only out of order. An origin sends a directory
 //! record before it uses a run-time room, so nothing is held on a server that has never stored one.
+//!
+//! The neighbours name those logs, unless they have lost their disks too. The server then searches its whole tree for a
+//! message that does not exist, since each answer follows the extents of those that its sender knows.
 
 use super::{LogIndex, Logs};
 use crate::storage::Store;
@@ -28,16 +31,21 @@ impl Logs {
         self.has_directory_records && self.is_recovering_membership()
     }
 
+    /// Returns whether this server has to ask its whole tree for the names of its earlier logs.
+    pub fn is_seeking_own_logs(&self) -> bool {
+        self.has_directory_records && !self.are_own_logs_known
+    }
+
     fn are_own_logs_shown(&self) -> bool {
         let mut own_logs = self.list_own_logs().iter().map(|&index| &self[index].state);
-        self.is_sealed() && own_logs.all(|state| state.shown_end == state.known_end)
+        self.is_sealed() && !self.is_seeking_own_logs() && own_logs.all(|state| state.shown_end == state.known_end)
     }
 
     /// Holds other origins again if more of the own logs becomes known, as it does after a start during a partition.
     pub(super) fn resume_membership_recovery(&mut self) {
         let is_incomplete =
             |&index: &LogIndex| index != self.current && self[index].state.shown_end < self[index].state.known_end;
-        if self.has_directory_records && self.list_own_logs().iter().any(is_incomplete) {
+        if self.is_seeking_own_logs() || self.has_directory_records && self.list_own_logs().iter().any(is_incomplete) {
             self.membership_recovery = MembershipRecovery::Running;
         }
     }

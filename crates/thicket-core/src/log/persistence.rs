@@ -111,6 +111,7 @@ impl Logs {
             undeclared_gaps: Vec::new(),
             gap_timer: Default::default(),
             has_directory_records: false,
+            are_own_logs_known: config.links.is_empty(),
             membership_recovery: MembershipRecovery::Running,
             aged_at: now,
             retirement: Default::default(),

@@ -21,6 +21,8 @@ use crate::wire::control::{LogRecord, SearchOutcome};
 
 /// A root searches for the messages of an origin that has been absent from its tree for this long.
 const ABSENCE_TIMEOUT_S: f64 = 300.0;
+/// No log reaches this length, so a search for it visits every server in the tree; see `log::membership_recovery`.
+const PROBE_SEQUENCE: u32 = 1 << 31;
 /// A `Seek` with more ranges than this is widened to fewer.
 const MAX_SOUGHT_RANGES: usize = 64;
 const MAX_ANNOUNCED_MESSAGES: usize = 128;
@@ -149,7 +151,8 @@ impl Replicator {
 
     /// Takes the next step of every search. It is called periodically, which batches and paces their records.
     pub fn advance_searches(&mut self, context: &mut Context) {
-        for log in context.logs.list_retired_logs() {
+        let probed_log = context.logs.is_seeking_own_logs().then(|| context.logs.get_current());
+        for log in context.logs.list_retired_logs().chain(probed_log) {
             self.searches.entry(log).or_default();
         }
         // After a partition hundreds of origins are absent at once, so their searches start one at a time.
@@ -159,7 +162,13 @@ impl Replicator {
             let mut search = self.searches.remove(&log).unwrap_or_default();
             // Each node closes the gaps of a retired origin itself, so it seeks its needs even if it has a supplier.
             let seeks_needs = search.unsupplied_since.is_some() || context.logs.is_retired(log);
-            let needs = if seeks_needs { self.find_needs(context, log) } else { RangeSet::default() };
+            let needs = if Some(log) == probed_log {
+                RangeSet::from(PROBE_SEQUENCE..PROBE_SEQUENCE + 1)
+            } else if seeks_needs {
+                self.find_needs(context, log)
+            } else {
+                RangeSet::default()
+            };
             if !search.is_top && !needs.is_empty() {
                 let is_absent = search.unsupplied_since.is_some_and(|since| {
                     context.logs.is_retired(log) || context.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S
@@ -227,6 +236,9 @@ impl Replicator {
             *overall = *downstream;
         } else {
             overall.record_answers(context.now, self.merge_answers(context, log, &suppliers, &known_needs));
+        }
+        for &link in suppliers.iter().filter(|_| search.scope.get_span().start == PROBE_SEQUENCE) {
+            self.share_origin_extents(context, link, id.origin);
         }
         self.report_exhaustion(context, log, &suppliers, search.exhaustion);
     }

@@ -31,11 +31,7 @@ impl Replicator {
     /// Tells a new peer what this node knows of the peer's own logs, in case it has lost its disk.
     pub fn start_session(&mut self, context: &mut Context, link: LinkId) {
         self.peers.get_mut(link).started_at = context.now;
-        for log in context.logs.list_origin_logs(context.config.links[link.0].peer).to_vec() {
-            if !context.logs[log].is_settled() {
-                self.share_extent(context, link, log);
-            }
-        }
+        self.share_origin_extents(context, link, context.config.links[link.0].peer);
         context.send_record(link, LogRecord::Ready);
         self.repeat_offers(context, link);
     }
@@ -53,6 +49,14 @@ impl Replicator {
             context.send_record(link, record);
             LogName { is_own: true, index: names.len() as u32 - 1 }
         })
+    }
+
+    pub(super) fn share_origin_extents(&mut self, context: &mut Context, link: LinkId, origin: ServerId) {
+        for log in context.logs.list_origin_logs(origin).to_vec() {
+            if !context.logs[log].is_settled() {
+                self.share_extent(context, link, log);
+            }
+        }
     }
 
     fn share_extent(&mut self, context: &mut Context, link: LinkId, log: LogIndex) {
@@ -244,6 +248,9 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 let channel = self.channels.find_or_add(context, link, log);
                 channel.shared_extent = channel.shared_extent.max(end);
+                context.logs.are_own_logs_known |= !self.is_peer_ready(link)
+                    && log != context.logs.get_current()
+                    && context.logs[log].id.origin == context.config.server;
                 context.logs.raise_known_end(log, end);
                 context.logs.mark_changed(log);
             }

@@ -6,7 +6,7 @@ use thicket_core::directory::{Access, Change, Description, Directory, UserId};
 use thicket_core::{Delivery, Draft, Gap, Message, MessageId, MessageKind, Priority, RoomId, ServerId, TimelineEntry};
 use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::NodeFault;
-use thicket_sim::simulator::Simulator;
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
 
@@ -162,5 +162,30 @@ fn fixed_room_fuzz_seeds_pass() {
 fn leave_stays_in_force_when_restore_destroys_its_lineage_record() {
     for seed in [44_031, 89_911] {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Faults);
+    }
+}
+
+#[test]
+fn server_wiped_with_its_only_neighbour_shows_private_messages_in_order() {
+    let (mut scenario, wipe_s) =
+        (build_network(600, [(0, 1), (1, 2), (2, 3), (3, 4), (4, 0), (1, 3), (4, 5)]), START_S + 1200.0);
+    scenario.links.iter_mut().for_each(|link| link.loss = 0.1);
+    scenario.add_load(START_S + 700.0..wipe_s + 300.0, 2.0, 0..4);
+    (4..6).for_each(|node| scenario.add_node_fault(wipe_s, Some(30.0), node, NodeFault::Wipe));
+    (3..5).for_each(|link| scenario.add_cut(wipe_s, 100.0, link));
+    for seed in 1..=30 {
+        let mut simulator = Simulator::new(&scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
+        run_until_second(&mut simulator, START_S);
+        let description = Description { name: "medical".to_owned(), access: Access::InviteOnly, is_urgent: false };
+        let invitees = [3, 5].map(|server| UserId { server: ServerId(server), name: USER.into() }).to_vec();
+        let records = send_change(&mut simulator, 0, &[], Change::Create { description, invitees });
+        run_until_second(&mut simulator, START_S + 600.0);
+        for node in [3, 5] {
+            send_change(&mut simulator, node, &records, Change::Join);
+        }
+        let id = send_private_text(&mut simulator, 3);
+        run_until_second(&mut simulator, wipe_s + 3000.0);
+        let timeline = simulator.get_disk(5).contents.get_timeline();
+        assert!(timeline.contains(&TimelineEntry::Message(id, Delivery::InOrder)), "seed={seed}");
     }
 }
