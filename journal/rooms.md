@@ -216,7 +216,8 @@ starts with any directory record, but an invited server had sent none that every
 
 Names were not enough. A log that is named without an extent looks complete.
 
-**Open.** A neighbour that knows only a part of the history suppresses the search, and a search during a cut is not repeated.
+At first an extent from any neighbour suppressed the search, to keep a plain restart fast. An audit restored both servers from old backups, and got the same
+wrong order. The search now follows every start, and the first contact with a majority. It costs three short records on each link of one tree.
 
 An auditor replaced the audit's convergence timeout of 1,800 s, since the guarantees allow 900 s and then 1,200 s (9f351b6). The next one showed that the
 replacement excused unrelated delays, so it is reverted. A long run with only disk losses and crash loops can still reach that timeout.

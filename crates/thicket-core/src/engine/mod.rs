@@ -52,6 +52,7 @@ pub(crate) struct Engine {
     pub admission: Admission,
     /// Whether the current log has a directory record that every server receives.
     has_sent_global_record: bool,
+    has_reached_majority: bool,
     started_at: Instant,
     /// When the first neighbour said what it knows of this node's earlier logs.
     first_ready_at: Instant,
@@ -98,6 +99,7 @@ impl Engine {
             logs,
             forest,
             has_sent_global_record: false,
+            has_reached_majority: false,
             started_at: now,
             first_ready_at: Instant::NEVER,
             next_tick_at: now,
@@ -204,6 +206,11 @@ impl Engine {
             self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
         }
         self.update_trees(now, store);
+        // After a start during a cut, the servers beyond it may know more of this one's history.
+        if !self.has_reached_majority && !self.forest.is_in_minority() {
+            (self.has_reached_majority, self.start_recovery) = (true, StartRecovery::default());
+            self.logs.are_own_logs_known = self.config.links.is_empty();
+        }
         let (Services { replicator, admission, receipts, .. }, mut context) = self.split_services(now, store);
         receipts.apply_changes(&mut context);
         replicator.apply_changes(&mut context);

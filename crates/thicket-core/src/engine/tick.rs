@@ -23,8 +23,10 @@ impl Engine {
         self.logs.age_logs(now);
         self.maintain_replication(now, store, is_connected);
         self.declare_gaps(now, store, is_connected);
-        self.logs.are_own_logs_known |= self.start_recovery.is_finished()
-            || is_connected && self.replicator.is_search_answered(self.logs.get_current());
+        self.logs.are_own_logs_known |= self.start_recovery.is_finished() && !self.logs.is_seeking_own_logs()
+            || is_connected
+                && (self.forest.is_in_minority() || self.forest.are_all_trees_in_majority())
+                && self.replicator.is_search_answered(self.logs.get_current());
     }
 
     /// The jitter keeps nodes from working at the same moments.

@@ -4,8 +4,8 @@
 //! meanwhile would pass the messages of those rooms, and could show them only out of order. An origin sends a directory
 //! record before it uses a run-time room, so nothing is held on a server that has never stored one.
 //!
-//! The neighbours name those logs, unless they have lost their disks too. The server then searches its whole tree for a
-//! message that does not exist, since each answer follows the extents of those that its sender knows.
+//! The neighbours may have lost the end of those logs too. So the server searches its whole tree for a message that does
+//! not exist, since each answer follows the extents of the logs that its sender knows.
 
 use super::{LogIndex, Logs};
 use crate::storage::Store;
@@ -31,7 +31,7 @@ impl Logs {
         self.has_directory_records && self.is_recovering_membership()
     }
 
-    /// Returns whether this server has to ask its whole tree for the names of its earlier logs.
+    /// Returns whether this server has to ask its whole tree for the extents of its earlier logs.
     pub fn is_seeking_own_logs(&self) -> bool {
         self.has_directory_records && !self.are_own_logs_known
     }

@@ -101,7 +101,7 @@ pub struct Logs {
     undeclared_gaps: Vec<(Gap, u32)>,
     gap_timer: gap_timer::GapTimer,
     has_directory_records: bool,
-    /// Set once a session has begun with the extent of an earlier log of this server, or its whole tree has been asked.
+    /// Set once every reachable server has reported this server's earlier logs, or no run-time room is in use.
     pub are_own_logs_known: bool,
     membership_recovery: membership_recovery::MembershipRecovery,
     aged_at: Instant,

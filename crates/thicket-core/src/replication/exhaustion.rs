@@ -69,7 +69,10 @@ impl Replicator {
 
     /// Returns whether this node searches for messages of `log`, and has all answers or has stopped waiting for them.
     pub fn is_search_answered(&self, log: LogIndex) -> bool {
-        self.searches.get(&log).is_some_and(|search| search.exhaustion.downstream.outcome.is_some())
+        self.searches.get(&log).is_some_and(|search| {
+            let SearchResult { outcome, waiting_since } = search.exhaustion.downstream;
+            outcome.is_some() && waiting_since.is_none() || outcome == Some(SearchOutcome::Incomplete)
+        })
     }
 
     /// Returns the missing messages of this server's `log` that its neighbours hold.

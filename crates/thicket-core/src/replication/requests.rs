@@ -248,9 +248,6 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 let channel = self.channels.find_or_add(context, link, log);
                 channel.shared_extent = channel.shared_extent.max(end);
-                context.logs.are_own_logs_known |= !self.is_peer_ready(link)
-                    && log != context.logs.get_current()
-                    && context.logs[log].id.origin == context.config.server;
                 context.logs.raise_known_end(log, end);
                 context.logs.mark_changed(log);
             }

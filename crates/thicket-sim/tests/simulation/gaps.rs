@@ -143,3 +143,18 @@ fn outages_of_a_holder_that_is_sending_do_not_add_up_to_a_gap() {
     }
     assert_origin_declares_no_gap(start_simulator(&scenario));
 }
+
+#[test]
+fn reconnections_of_the_origin_do_not_add_up_to_a_gap() {
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (1, 3), (1, 5), (2, 4)]);
+    for (link, bytes) in [(0, 300), (1, 600)] {
+        scenario.links[link].budget = Some(Budget { bytes, window_s: 600.0 });
+    }
+    scenario.add_room_message(20_000.0, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(2000));
+    scenario.add_node_fault(50_000.0, Some(5.0), 0, NodeFault::Kill);
+    (0..2).for_each(|node| scenario.add_node_fault(60_000.0, Some(10.0), node, NodeFault::Wipe));
+    (0..10).for_each(|index| scenario.add_cut(61_200.0 + 6000.0 * f64::from(index), 5000.0, 0));
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, 150_000.0);
+    assert_eq!((list_gaps(&simulator, 0), simulator.get_status(0).unwrap().missing_count), (Vec::new(), 0));
+}

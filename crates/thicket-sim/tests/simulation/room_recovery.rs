@@ -167,12 +167,27 @@ fn leave_stays_in_force_when_restore_destroys_its_lineage_record() {
 
 #[test]
 fn server_wiped_with_its_only_neighbour_shows_private_messages_in_order() {
+    assert_order_after_disk_loss_with_neighbour(NodeFault::Wipe, 100.0);
+}
+
+#[test]
+fn server_restored_with_its_only_neighbour_shows_private_messages_in_order() {
+    assert_order_after_disk_loss_with_neighbour(NodeFault::Restore { snapshot_at_s: START_S - 100.0 }, 100.0);
+}
+
+#[test]
+fn server_wiped_with_its_only_neighbour_during_long_cut_shows_private_messages_in_order() {
+    assert_order_after_disk_loss_with_neighbour(NodeFault::Wipe, 1000.0);
+}
+
+/// Node 5 and its only neighbour have `fault`, and are then cut off from the others.
+fn assert_order_after_disk_loss_with_neighbour(fault: NodeFault, cut_duration_s: f64) {
     let (mut scenario, wipe_s) =
         (build_network(600, [(0, 1), (1, 2), (2, 3), (3, 4), (4, 0), (1, 3), (4, 5)]), START_S + 1200.0);
     scenario.links.iter_mut().for_each(|link| link.loss = 0.1);
     scenario.add_load(START_S + 700.0..wipe_s + 300.0, 2.0, 0..4);
-    (4..6).for_each(|node| scenario.add_node_fault(wipe_s, Some(30.0), node, NodeFault::Wipe));
-    (3..5).for_each(|link| scenario.add_cut(wipe_s, 100.0, link));
+    (4..6).for_each(|node| scenario.add_node_fault(wipe_s, Some(30.0), node, fault));
+    (3..5).for_each(|link| scenario.add_cut(wipe_s, cut_duration_s, link));
     for seed in 1..=30 {
         let mut simulator = Simulator::new(&scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
         run_until_second(&mut simulator, START_S);
