@@ -682,3 +682,12 @@ in the previous build. If nodes 3 to 15 are wiped instead, it takes 2,245 to 2,5
 
 **From reading only, not reproduced:** `fetched_at` is one timestamp for a link and a log, and every further `Fetch` resets it. Fetches less than 300 s apart
 therefore keep an older one from counting as queued. A false gap would need 1,200 s of them, with no arrival and no other `Pending`.
+
+## The audits of the gap search
+
+Their findings are in [gaps.md](gaps.md) and [rooms.md](rooms.md#a-server-wiped-together-with-its-only-neighbour). At 9812500, eight runs on real processes and all 14
+cases pass. Three runs of the builds just before it had failures that no commit fixes: two reached the convergence timeout while a gap was awaited, and in one
+a frame left 0.2 s late, with nine runs on four cores, so that its successors looked early.
+
+**Open.** In seed 9104, one server marked 42 messages `recovered` that were in the right order and that their origin had not lost. The inferred cause is that the
+record which orders their log had not arrived. `check_order` accepts any such mark after a disk loss.

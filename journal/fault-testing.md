@@ -227,3 +227,21 @@ Both failures above are traced and fixed; see [rooms.md](rooms.md#a-destroyed-li
 At 1c89eb4, seeds 0 to 99,999 pass, and so do 3,000 healthy seeds from 2000000. Of `--rooms` seeds 0 to 9,999, seed 3452 has a second crossing, which is
 open. At 340e202, seeds 0 to 4,999 pass. The outside checker finds no violation there on 20 seeds of `chaos` at 1 message/s, three each of
 `relay-death`, `rejoin` and `radio` at their reduced rates, or one run of 50 real processes.
+
+## The runs at 932de6e and 9812500
+
+Seed 3452 is fixed; see [repair.md](repair.md#two-causes-that-remained). [gaps.md](gaps.md) has most of the later failures. On seed 118492 a server reported two
+missing messages for 6 hours: it did not ask for deferred silence below a message that its supplier was known to hold. That seed passes with only that fix,
+which has no test of its own. It also showed that the two ends' keep-alives can cross every time on a link without jitter, which doubles its idle frames. That is not fixed.
+
+At 932de6e, seeds 0 to 99,999 pass. At 9812500, so do 5,000 seeds from 100000, 10,000 `--rooms` seeds and 2,000 healthy ones. The outside checker finds no
+violation there on the 29 runs at reduced rates, on 50 real processes, or on these full-rate runs (simulator, seeds 12 / 13 / 14, seconds):
+
+| Figure | Before | At 9812500 |
+|---|---|---|
+| `peak` p99 | 40.3 / 43.1 / 40.5 | 41.4 / 42.1 / 40.6 |
+| `radio` p99 | 325 / 690 / 270 | 315 / 450 / 265 |
+| `relay-death`, worst window | 130 / 145 / 149 | 123 / 141 / 145 |
+| `chaos` bystander p99 | 134 / 80 / 113 | 144 / 81 / 110 |
+
+No change aimed at speed, so the differences show the variation between builds.
