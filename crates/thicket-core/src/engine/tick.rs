@@ -23,10 +23,18 @@ impl Engine {
         self.logs.age_logs(now);
         self.maintain_replication(now, store, is_connected);
         self.declare_gaps(now, store, is_connected);
-        self.logs.are_own_logs_known |= self.start_recovery.is_finished() && !self.logs.is_seeking_own_logs()
-            || is_connected
-                && (self.forest.is_in_minority() || self.forest.are_all_trees_in_majority())
-                && self.replicator.is_search_answered(self.logs.get_current());
+        self.finish_own_log_search(is_connected);
+    }
+
+    /// Ends the search for this server's earlier logs once it is answered, or has not been needed during start recovery.
+    fn finish_own_log_search(&mut self, is_connected: bool) {
+        if self.logs.are_own_logs_known {
+            return;
+        }
+        let is_unneeded = self.start_recovery.is_finished() && !self.logs.is_seeking_own_logs();
+        let is_merging = !self.forest.is_in_minority() && !self.forest.are_all_trees_in_majority();
+        let is_answered = is_connected && !is_merging && self.replicator.is_search_answered(self.logs.get_current());
+        self.logs.are_own_logs_known = is_unneeded || is_answered;
     }
 
     /// The jitter keeps nodes from working at the same moments.

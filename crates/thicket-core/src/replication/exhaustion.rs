@@ -4,6 +4,7 @@
 //! merges the answers of the links on which it seeks, and reports the result to the peers whose `Seek` it serves.
 
 use super::Replicator;
+use super::recovery::LogSearch;
 use crate::context::Context;
 use crate::log::LogIndex;
 use crate::message::LinkId;
@@ -16,7 +17,7 @@ use crate::wire::control::{LogRecord, SearchOutcome};
 const ANSWER_TIMEOUT_S: f64 = 300.0;
 
 #[derive(Clone, Copy, Default)]
-pub struct SearchResult {
+struct SearchResult {
     /// `None` until the first answers or their timeout.
     outcome: Option<SearchOutcome>,
     waiting_since: Option<Instant>,
@@ -24,7 +25,7 @@ pub struct SearchResult {
 
 impl SearchResult {
     /// `answers` is `None` while one is awaited.
-    pub fn record_answers(&mut self, now: Instant, answers: Option<SearchOutcome>) {
+    fn record_answers(&mut self, now: Instant, answers: Option<SearchOutcome>) {
         if answers.is_some() {
             *self = Self { outcome: answers, waiting_since: None };
         } else if now.get_seconds_since(*self.waiting_since.get_or_insert(now)) >= ANSWER_TIMEOUT_S {
@@ -36,14 +37,49 @@ impl SearchResult {
 #[derive(Clone, Copy, Default)]
 pub struct Exhaustion {
     /// Among the servers that this node supplies, directly or not.
-    pub downstream: SearchResult,
+    downstream: SearchResult,
     /// Among all reachable servers.
-    pub overall: SearchResult,
+    overall: SearchResult,
 }
 
 impl Replicator {
+    /// Merges the answers of `requesters`, which are asked for the missing messages, and of `suppliers`, for `known_needs`.
+    pub(super) fn update_exhaustion(
+        &self,
+        context: &Context,
+        log: LogIndex,
+        search: &mut LogSearch,
+        suppliers: &[LinkId],
+        requesters: &[LinkId],
+        known_needs: &RangeSet,
+    ) {
+        let mut unlocated = search.missing.clone();
+        if context.logs[log].id.origin == context.config.server {
+            let searches = self.list_responsive_channels(context, log).flat_map(|channel| &channel.search);
+            searches.for_each(|search| unlocated.subtract(&search.offered));
+            search.offered_to_origin = search.missing.get_difference(&unlocated);
+        }
+        // A root's open search for an absent origin leads to no gap, so it needs no result.
+        let needs_result = !search.scope.is_empty() && (!search.scope.is_open() || context.logs.is_retired(log));
+        let Exhaustion { downstream, overall } = &mut search.exhaustion;
+        if needs_result {
+            let answers = self.merge_answers(context, log, requesters, &unlocated);
+            let is_incomplete = answers == Some(SearchOutcome::Exhausted)
+                && !unlocated.is_empty()
+                && self.has_unattached_neighbor(context, context.get_tree(log, 0));
+            downstream.record_answers(context.now, answers.filter(|_| !is_incomplete));
+        } else {
+            *downstream = SearchResult::default();
+        }
+        if suppliers.is_empty() && !known_needs.is_empty() {
+            *overall = *downstream;
+        } else {
+            overall.record_answers(context.now, self.merge_answers(context, log, suppliers, known_needs));
+        }
+    }
+
     /// Returns whether a neighbour that may hold messages is still connecting, or has not yet joined `tree`.
-    pub(super) fn has_unattached_neighbor(&self, context: &Context, tree: usize) -> bool {
+    fn has_unattached_neighbor(&self, context: &Context, tree: usize) -> bool {
         context.links.get_active().iter().any(|&link| {
             context.links[link].awaits_first_session(context.now)
                 || context.links.is_responsive(link)
@@ -81,7 +117,7 @@ impl Replicator {
     }
 
     /// Returns whether a server behind `links` holds any of `missing`, or `None` while an answer is awaited.
-    pub(super) fn merge_answers(
+    fn merge_answers(
         &self,
         context: &Context,
         log: LogIndex,

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::Replicator;
 use super::channel::{Channel, Search};
 use super::compression::FlowTarget;
-use super::exhaustion::{Exhaustion, SearchResult};
+use super::exhaustion::Exhaustion;
 use super::send_queues::{LaneKey, ScanKind};
 use super::supply::Answer;
 use crate::context::Context;
@@ -17,7 +17,7 @@ use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::time::Instant;
-use crate::wire::control::{LogRecord, SearchOutcome};
+use crate::wire::control::LogRecord;
 
 /// A root searches for the messages of an origin that has been absent from its tree for this long.
 const ABSENCE_TIMEOUT_S: f64 = 300.0;
@@ -35,8 +35,8 @@ pub struct LogSearch {
     /// Whether this node searches for its own needs, besides passing on the search of its supplier.
     is_top: bool,
     /// What is searched for, and the part of it that is not stored.
-    scope: RangeSet,
-    missing: RangeSet,
+    pub scope: RangeSet,
+    pub missing: RangeSet,
     /// At the origin, the part of `missing` that its neighbours hold. `exhaustion` is about the rest.
     pub offered_to_origin: RangeSet,
     pub exhaustion: Exhaustion,
@@ -214,29 +214,7 @@ impl Replicator {
         self.decline_expired_fetches(context, log);
         self.announce_stored(context, log);
 
-        let mut unlocated = search.missing.clone();
-        if id.origin == context.config.server {
-            let searches = self.list_responsive_channels(context, log).flat_map(|channel| &channel.search);
-            searches.for_each(|search| unlocated.subtract(&search.offered));
-            search.offered_to_origin = search.missing.get_difference(&unlocated);
-        }
-        // A root's open search for an absent origin leads to no gap, so it needs no result.
-        let needs_result = !search.scope.is_empty() && (!search.scope.is_open() || context.logs.is_retired(log));
-        let Exhaustion { downstream, overall } = &mut search.exhaustion;
-        if needs_result {
-            let answers = self.merge_answers(context, log, &requesters, &unlocated);
-            let is_incomplete = answers == Some(SearchOutcome::Exhausted)
-                && !unlocated.is_empty()
-                && self.has_unattached_neighbor(context, tree);
-            downstream.record_answers(context.now, answers.filter(|_| !is_incomplete));
-        } else {
-            *downstream = SearchResult::default();
-        }
-        if suppliers.is_empty() && !known_needs.is_empty() {
-            *overall = *downstream;
-        } else {
-            overall.record_answers(context.now, self.merge_answers(context, log, &suppliers, &known_needs));
-        }
+        self.update_exhaustion(context, log, search, &suppliers, &requesters, &known_needs);
         for &link in suppliers.iter().filter(|_| search.scope.get_span().start == PROBE_SEQUENCE) {
             self.share_origin_extents(context, link, id.origin);
         }
