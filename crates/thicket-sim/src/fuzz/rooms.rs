@@ -13,7 +13,7 @@ use thicket_core::{
 use super::FuzzFailure;
 use super::convergence::{POLL_INTERVAL_US, PROGRESS_TIMEOUT_US, count_disk_losses, has_permanent_outage};
 use super::random::{FuzzRng, choose_value};
-use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector};
+use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeSelector};
 use crate::simulator::{Disk, SimulationError, Simulator};
 
 const ACTION_COUNT: u64 = 120;
@@ -46,10 +46,8 @@ type MemberKey = (usize, RoomId, Option<Arc<str>>);
 struct ChangeHistory {
     /// Each record in the order of writing, and whether it is a join.
     records: Vec<(MessageId, bool)>,
-    /// Whether the disk lacked an opposite record when the last one was written. Only that disk then knew their order.
-    is_forked: bool,
-    /// Whether that disk has been lost since.
-    is_forked_disk_lost: bool,
+    /// The time of the last record, if the disk then lacked an opposite one. Only that disk knew their order.
+    forked_at_us: Option<u64>,
 }
 
 struct RoomDriver<'a, 'b> {
@@ -59,8 +57,6 @@ struct RoomDriver<'a, 'b> {
     /// Every record and text that this driver has saved.
     saved_messages: BTreeMap<MessageId, Message>,
     changes: BTreeMap<MemberKey, ChangeHistory>,
-    /// The time in microseconds and the node of each future wipe or restore.
-    pending_disk_losses: BTreeSet<(u64, usize)>,
     last_progress_us: u64,
 }
 
@@ -68,19 +64,12 @@ struct RoomDriver<'a, 'b> {
 pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(), FuzzFailure> {
     let (scenario, rng) = (simulator.get_scenario(), &mut FuzzRng::seed_from_u64(!seed));
     let applications = (0..scenario.nodes.len()).map(Application::new).collect();
-    let disk_losses = scenario.faults.iter().filter_map(|fault| match fault.kind {
-        FaultKind::Node { node: NodeSelector::Index(node), fault: NodeFault::Wipe | NodeFault::Restore { .. } } => {
-            Some((fault.get_start_us(), node))
-        }
-        _ => None,
-    });
     let mut driver = RoomDriver {
         simulator,
         applications,
         rooms: Vec::new(),
         saved_messages: BTreeMap::new(),
         changes: BTreeMap::new(),
-        pending_disk_losses: disk_losses.collect(),
         last_progress_us: 0,
     };
     let actors = [(); ACTOR_COUNT].map(|()| rng.random_range(0..scenario.nodes.len()));
@@ -119,13 +108,6 @@ impl RoomDriver<'_, '_> {
 
     fn advance_time(&mut self, interval_us: u64) -> Result<(), SimulationError> {
         let (start_us, end_us) = (self.simulator.get_time_us(), self.simulator.get_time_us() + interval_us);
-        while let Some(&(loss_us, node)) = self.pending_disk_losses.first().filter(|loss| loss.0 <= end_us) {
-            self.pending_disk_losses.pop_first();
-            self.simulator.run_until_time(loss_us.saturating_sub(1))?;
-            for (_, history) in self.changes.iter_mut().filter(|(key, _)| key.0 == node) {
-                history.is_forked_disk_lost |= history.is_forked;
-            }
-        }
         self.simulator.run_until_time(end_us)?;
         for node in 0..self.applications.len() {
             let may_have_restarted = self.simulator.get_scenario().faults.iter().any(|fault| {
@@ -223,8 +205,7 @@ impl RoomDriver<'_, '_> {
             let disk = &self.simulator.get_disk(node).contents;
             let is_join = change == Change::Join;
             let mut opposite_ids = history.records.iter().filter(|record| record.1 != is_join).map(|record| record.0);
-            history.is_forked = opposite_ids.any(|id| !disk.has_message(id));
-            history.is_forked_disk_lost = false;
+            history.forked_at_us = opposite_ids.any(|id| !disk.has_message(id)).then(|| self.simulator.get_time_us());
             history.records.push((id, is_join));
         }
         self.applications[node].changed_rooms.insert(room);
@@ -260,6 +241,14 @@ impl RoomDriver<'_, '_> {
         })
     }
 
+    fn has_lost_disk_since(&self, node: usize, time_us: u64) -> bool {
+        self.simulator.get_scenario().faults.iter().any(|fault| {
+            fault.is_disk_loss()
+                && matches!(fault.kind, FaultKind::Node { node: target, .. } if target == NodeSelector::Index(node))
+                && (time_us + 1..=self.simulator.get_time_us()).contains(&fault.get_start_us())
+        })
+    }
+
     /// Compares a node with a directory that has every record. Only a message whose every copy was destroyed is optional.
     fn check_convergence(&self, node: usize) -> Result<(), String> {
         let scenario = self.simulator.get_scenario();
@@ -289,9 +278,10 @@ impl RoomDriver<'_, '_> {
             // An invitation to a direct room joins its user again.
             let description = actual.get_room(*room).and_then(Room::get_description);
             let is_direct = description.is_some_and(|description| description.access == Access::Direct);
-            let is_ordered = self.list_shown_messages(node).any(|(shown_id, delivery)| {
-                shown_id == *id && (delivery == Delivery::InOrder || !history.is_forked_disk_lost)
-            });
+            let is_order_lost = history.forked_at_us.is_some_and(|time_us| self.has_lost_disk_since(node, time_us));
+            let is_ordered = self
+                .list_shown_messages(node)
+                .any(|(shown_id, delivery)| shown_id == *id && (delivery == Delivery::InOrder || !is_order_lost));
             if is_ordered && is_joined != *is_join && !(is_joined && is_direct) {
                 return Err(format!("node={name} room={:x} user={user:?} has undone its last change, {id}", room.0));
             }
