@@ -1,24 +1,18 @@
-//! Link model, simulator, emulator, promise checker and reports.
+//! Simulator, fuzzer, promise checker and reports.
 
 pub mod analysis;
 pub mod checker;
-pub mod cluster;
-pub mod demo;
-pub mod emulator;
-mod event_queue;
-pub mod fault_schedule;
 pub mod fuzz;
 pub mod generator;
-pub mod heap;
 pub mod history;
-pub mod input;
-pub mod interrupt;
+pub mod lag;
 pub mod latency;
-pub mod link_model;
 pub mod node_config;
 pub mod progress;
 pub mod recorder;
 pub mod report;
-pub mod scenario;
 pub mod simulator;
 pub mod table;
+
+use thicket_netem::event_queue;
+pub use thicket_netem::{fault_schedule, input, link_model, scenario};

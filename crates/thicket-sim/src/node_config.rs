@@ -56,7 +56,7 @@ pub fn build_node_configs(
 }
 
 /// Returns the settings of `link` as the configuration file of `node` has them, without an adapter.
-pub(crate) fn build_link_config(scenario: &Scenario, node: usize, link: &Link) -> LinkConfig {
+pub fn build_link_config(scenario: &Scenario, node: usize, link: &Link) -> LinkConfig {
     LinkConfig {
         jitter: link.jitter,
         frame_overhead_bytes: link.frame_overhead_bytes,

@@ -29,7 +29,6 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<()> {
-    thicket_sim::heap::enable_huge_pages();
     let result = match Command::parse() {
         Command::Days { scenario_path } => days::measure_days(&Scenario::load(&scenario_path)?)?,
         Command::Growth { node_count, seed } => growth::measure_growth(node_count, seed)?,

@@ -3,6 +3,7 @@
 //! A report contains no wall-clock time, so the same run gives the same bytes.
 
 mod chart;
+mod cluster_figures;
 mod format;
 mod layout;
 mod map;
@@ -18,11 +19,11 @@ use serde::Serialize;
 
 use crate::analysis::{Bounds, MessageSize, Resilience};
 use crate::checker::{CheckResult, Promise};
-use crate::cluster::ClusterFigures;
 use crate::input::FileError;
 use crate::link_model::LinkCounters;
 use crate::scenario::Scenario;
 use crate::simulator::SimulatorFigures;
+pub use cluster_figures::{ClusterFigures, NodeUsage};
 
 pub const JSON_FILE_NAME: &str = "report.json";
 pub const HTML_FILE_NAME: &str = "report.html";

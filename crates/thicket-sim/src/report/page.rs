@@ -2,6 +2,7 @@
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
+use super::ClusterFigures;
 use super::chart::render_bars;
 use super::format::{
     describe_run, format_count, format_latency, format_names, format_percent, format_percentiles, list_latency_rows,
@@ -10,7 +11,6 @@ use super::map::render_map;
 use super::plots::{render_distribution, render_timeline};
 use super::{NamedAmount, Report, Verdict};
 use crate::analysis::FailurePoint;
-use crate::cluster::ClusterFigures;
 
 /// `report.json` has the complete lists.
 const MAX_TABLE_ROWS: usize = 10;

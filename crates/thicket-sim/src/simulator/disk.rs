@@ -43,10 +43,6 @@ impl Storage for Disk {
         Ok(is_new)
     }
 
-    fn prefetch_log(&self, log: LogId) {
-        self.contents.prefetch_log(log);
-    }
-
     fn read_messages(
         &mut self,
         log: LogId,

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use thicket_core::{
     Delivery, Draft, Event, HintKind, Instant, Message, MessageId, MessageKind, Node, Presence, Priority, RoomId,
-    SendError, Transmit, prefetch_value,
+    SendError, Transmit,
 };
 
 use super::observations::Observation;
@@ -22,12 +22,6 @@ const MAX_EVENTS_PER_SECOND: u32 = 50_000;
 
 impl Simulator<'_> {
     pub(super) fn process_arrival(&mut self) -> Result<(), SimulationError> {
-        if let Some(frame) = self.links.peek_frame() {
-            self.links.prefetch_link(frame.link);
-            prefetch_value(frame.datagram.as_slice());
-            prefetch_value(&self.hosts[frame.to]);
-            prefetch_value(self.hosts[frame.to].link_indexes.as_slice());
-        }
         let Some(mut arrival) = self.links.poll_arrival(self.now_us) else { return Ok(()) };
         if self.arrival_filter.as_mut().is_some_and(|filter| !filter(&mut arrival)) {
             return Ok(());
@@ -202,7 +196,6 @@ impl Simulator<'_> {
 
     fn offer_frame(&mut self, node: usize, transmit: Transmit) {
         let link = self.hosts[node].link_indexes[transmit.link.0];
-        self.links.prefetch_link(link);
         self.add_observation(Observation::FrameOffer { link, from: node, bytes: transmit.datagram.len() });
         let settings = &self.links.get_links()[link];
         let wire_bytes = settings.get_wire_bytes(transmit.datagram.len());

@@ -108,7 +108,7 @@ impl Simulator<'_> {
 }
 
 /// Adds `node` or its parent link to each tree. `link_indexes` has the scenario's index of each of its links.
-pub(crate) fn add_to_trees(trees: &mut [Tree], node: usize, link_indexes: &[usize], statuses: &[TreeStatus]) {
+pub fn add_to_trees(trees: &mut [Tree], node: usize, link_indexes: &[usize], statuses: &[TreeStatus]) {
     for (tree, tree_status) in trees.iter_mut().zip(statuses) {
         match tree_status.parent {
             Some(link) => tree.links.push(link_indexes[link.0]),

@@ -37,8 +37,8 @@ use crate::report::{Driver, Report, RunInfo};
 use crate::scenario::{Fault, MICROSECONDS_PER_SECOND, Scenario, ValidationError};
 use delay::DelayTracer;
 pub use disk::Disk;
-pub(crate) use figures::add_to_trees;
-pub use figures::{SimulatorFigures, TailLink};
+
+pub use figures::{SimulatorFigures, TailLink, add_to_trees};
 use healthy_path::HealthyPathChecker;
 use observations::Observation;
 use text::TextCache;

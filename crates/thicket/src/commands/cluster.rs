@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use thicket_sim::cluster::hosts::{HostOptions, MergePlan, run_host};
-use thicket_sim::cluster::{ClusterOptions, RunSettings, run_cluster};
+use thicket_cluster::cluster::hosts::{HostOptions, MergePlan, run_host};
+use thicket_cluster::cluster::{ClusterOptions, RunSettings, run_cluster};
 
 use super::run_arguments::RunArguments;
 use crate::output::print_line;

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
-use thicket_sim::demo::{Demo, ManifestNode};
-use thicket_sim::interrupt::listen_for_interrupt;
+use thicket_cluster::demo::{Demo, ManifestNode};
+use thicket_cluster::interrupt::listen_for_interrupt;
 
 use crate::output::print_line;
 

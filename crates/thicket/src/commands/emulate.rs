@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use thicket_sim::emulator::control::{ControlSocket, LinkCommand, apply_settings};
-use thicket_sim::emulator::{Emulator, EmulatorOptions, Endpoint, Proxies, ScenarioClock};
+use thicket_cluster::emulator::control::{ControlSocket, LinkCommand, apply_settings};
+use thicket_cluster::emulator::{Emulator, EmulatorOptions, Endpoint, Proxies, ScenarioClock};
+use thicket_cluster::interrupt::listen_for_interrupt;
 use thicket_sim::fault_schedule::FaultSchedule;
-use thicket_sim::interrupt::listen_for_interrupt;
 use thicket_sim::scenario::{FaultKind, Link, Node, Scenario, ScenarioNames};
 use thicket_sim::table::format_table;
 

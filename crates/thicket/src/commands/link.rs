@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use thicket_sim::emulator::control::LinkCommand;
+use thicket_cluster::emulator::control::LinkCommand;
 
 use crate::output::print_text;
 

@@ -38,7 +38,6 @@ impl Command {
 }
 
 pub(super) fn run_scenario(SimRunArguments { run, raw_text, ignores_load }: SimRunArguments) -> anyhow::Result<()> {
-    thicket_sim::heap::enable_huge_pages();
     let scenario = run.load_scenario()?;
     let progress = create_progress_bar(scenario.get_duration_us() / MICROSECONDS_PER_SECOND, "s");
     let options = SimulatorOptions {

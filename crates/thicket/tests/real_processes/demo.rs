@@ -1,7 +1,7 @@
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
-use thicket_sim::demo::Manifest;
+use thicket_cluster::demo::Manifest;
 
 use crate::support::{Program, list_node_processes, read_json, wait_until};
 

@@ -4,11 +4,11 @@ use std::time::UNIX_EPOCH;
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use thicket_cluster::cluster::RunSettings;
+use thicket_cluster::cluster::hosts::MergePlan;
+use thicket_cluster::cluster::ports::{PortReservation, reserve_ports};
 use thicket_core::DEFAULT_TREE_COUNT;
 use thicket_sim::checker::check_files;
-use thicket_sim::cluster::RunSettings;
-use thicket_sim::cluster::hosts::MergePlan;
-use thicket_sim::cluster::ports::{PortReservation, reserve_ports};
 use thicket_sim::scenario::Scenario;
 
 use crate::support::{Program, create_scenario, list_node_processes, wait_until};

@@ -3,9 +3,9 @@
 use std::net::{Ipv4Addr, UdpSocket};
 use std::time::SystemTime;
 
-use thicket_sim::cluster::ports::reserve_ports;
-use thicket_sim::emulator::control::LinkCommand;
-use thicket_sim::emulator::{Emulator, EmulatorOptions, Endpoint, Proxies, ScenarioClock, Tunnel};
+use thicket_cluster::cluster::ports::reserve_ports;
+use thicket_cluster::emulator::control::LinkCommand;
+use thicket_cluster::emulator::{Emulator, EmulatorOptions, Endpoint, Proxies, ScenarioClock, Tunnel};
 use thicket_sim::input::parse_json;
 use thicket_sim::link_model::LinkModel;
 

@@ -11,6 +11,8 @@ use std::sync::LazyLock;
 pub use client_api::ApiTarget;
 pub use database::{read_edited_file, read_edited_rows};
 pub use emulator::{apply_link_command, send_tunnel_datagram};
+use thicket_cluster::cluster::RunSettings;
+use thicket_cluster::cluster::hosts::{MergePlan, compute_scenario_crc32};
 use thicket_codec::{MAX_TEXT_BYTES, Model};
 use thicket_core::directory::Directory;
 use thicket_core::{LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
@@ -19,8 +21,6 @@ use thicket_server::keys::{CoalitionKey, PublicKey, ServerKey};
 use thicket_server::provision::{FederationFile, provision_federation};
 use thicket_server::roster::{Roster, parse_update_file};
 use thicket_sim::checker::check_files;
-use thicket_sim::cluster::RunSettings;
-use thicket_sim::cluster::hosts::{MergePlan, compute_scenario_crc32};
 use thicket_sim::scenario::Scenario;
 use thicket_store::timeline::Cursor;
 

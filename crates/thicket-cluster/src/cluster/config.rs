@@ -1,0 +1,50 @@
+//! Derives the roster and each node's configuration file from a scenario.
+//!
+//! A node is not told the other nodes' links, the loss rates, the faults or the workload.
+
+use std::net::SocketAddr;
+
+use thicket_server::config::{LinkConfig, ServerConfig, UdpConfig};
+use thicket_server::keys::ServerKey;
+use thicket_server::roster::{Roster, RosterRoom, RosterServer};
+
+use super::directory::NodeFiles;
+use crate::emulator::Proxies;
+use thicket_sim::node_config::build_link_config;
+use thicket_sim::scenario::{Room, Scenario};
+
+/// Returns a roster with the default tree count and redundancy. `keys` has one entry for each node.
+pub fn build_roster(scenario: &Scenario, keys: &[ServerKey]) -> Roster {
+    let build_room = |room: &Room| RosterRoom {
+        name: room.name.clone(),
+        servers: room.nodes.iter().map(|&node| scenario.nodes[node].name.clone()).collect(),
+        ..RosterRoom::default()
+    };
+    let servers =
+        scenario.nodes.iter().zip(keys).map(|(node, key)| RosterServer::new(&node.name, key.get_public_key()));
+    Roster { servers: servers.collect(), rooms: scenario.rooms.iter().map(build_room).collect(), ..Roster::default() }
+}
+
+/// Returns the configuration of `node`, which uses `address` for both its clients (TCP) and its links (UDP).
+pub fn build_server_config(
+    scenario: &Scenario,
+    node: usize,
+    files: &NodeFiles,
+    address: SocketAddr,
+    proxies: &Proxies,
+) -> ServerConfig {
+    let links = scenario.links.iter().enumerate().filter(|(_, link)| link.get_ends().contains(&node));
+    let links = links.map(|(index, link)| LinkConfig {
+        udp: Some(UdpConfig { bind: address, remote: proxies.get_peer_address(index, node) }),
+        ..build_link_config(scenario, node, link)
+    });
+    ServerConfig {
+        key_file: files.key.clone(),
+        roster_file: files.roster.clone(),
+        data_directory: files.data.clone(),
+        listen: address,
+        modems: scenario.nodes[node].modems.clone(),
+        links: links.collect(),
+        ..ServerConfig::new(&scenario.nodes[node].name)
+    }
+}

@@ -1,0 +1,227 @@
+//! A small federation of real processes behind the emulator, with one account in each camp.
+
+mod instructions;
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use thicket_core::ServerId;
+use thicket_server::accounts::{Accounts, generate_password};
+use thicket_server::config::ServerConfig;
+use thicket_server::files::create_private_file;
+use thicket_server::keys::ServerKey;
+
+use crate::cluster::client::{create_http_client, fetch_status};
+use crate::cluster::config::{build_roster, build_server_config};
+use crate::cluster::directory::{NodeFiles, WorkDirectory, ignore_not_found};
+use crate::cluster::ports::{PortReservation, reserve_ports};
+use crate::cluster::process::ServerProcess;
+use crate::emulator::control::ControlSocket;
+use crate::emulator::{Emulator, EmulatorOptions, Endpoint, Proxies, ScenarioClock};
+use thicket_sim::generator::{GeneratorOptions, Preset, generate_scenario};
+use thicket_sim::scenario::{Room, Scenario};
+
+pub const MANIFEST_FILE_NAME: &str = "demo.json";
+const TOPOLOGY_SEED: u64 = 1;
+const ROOM_NAMES: [&str; 3] = ["operations", "logistics", "medical"];
+const USER_NAMES: [&str; 12] =
+    ["amina", "bruno", "chen", "daria", "emeka", "farah", "goran", "hana", "ines", "jean", "kofi", "lucia"];
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A lost handshake can delay the trees. The demo is announced after this long anyway, since messages wait for a path.
+const TREE_FORMATION_TIMEOUT: Duration = Duration::from_secs(45);
+const SERVER_START_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// The content of `demo.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// A room that all the users are in.
+    pub room: String,
+    /// The control socket for `thicket link`.
+    pub link_socket: PathBuf,
+    pub nodes: Vec<ManifestNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManifestNode {
+    pub name: String,
+    pub url: String,
+    pub pid: u32,
+    pub config: PathBuf,
+    pub user: String,
+    pub password: String,
+    pub token: String,
+}
+
+/// Dropping it kills the servers and removes `demo.json`.
+pub struct Demo {
+    scenario: Scenario,
+    manifest: Manifest,
+    manifest_path: PathBuf,
+    /// `None` after the process has exited.
+    processes: Vec<Option<ServerProcess>>,
+    emulator: Emulator,
+    control_socket: ControlSocket,
+    _ports: Vec<PortReservation>,
+    _nodes_directory: WorkDirectory,
+    _temporary_directory: TempDir,
+}
+
+impl Demo {
+    /// Starts `node_count` processes of `executable`. Continues an earlier demo in `directory`; without a `directory`,
+    /// the files are temporary. The servers are killed when the calling thread ends, so use a current-thread runtime.
+    pub fn start(executable: &Path, node_count: usize, directory: Option<&Path>) -> Result<Self> {
+        let scenario = build_scenario(node_count)?;
+        let temporary_directory = TempDir::with_prefix("thicket-demo-")?;
+        let directory = directory.unwrap_or(temporary_directory.path());
+        let nodes_directory = open_nodes_directory(&directory.join("nodes"), node_count)?;
+        let manifest_path = directory.join(MANIFEST_FILE_NAME);
+        ignore_not_found(fs::remove_file(&manifest_path))?;
+        // A socket's path is limited to about 100 bytes, which `directory` may exceed.
+        let link_socket = temporary_directory.path().join("links.sock");
+        let control_socket = ControlSocket::bind(&link_socket)?;
+
+        let node_files: Vec<_> =
+            scenario.nodes.iter().map(|node| nodes_directory.create_node_files(&node.name)).try_collect()?;
+        let keys: Vec<_> = node_files.iter().map(load_or_create_key).try_collect()?;
+        build_roster(&scenario, &keys).save(&nodes_directory.get_roster_path())?;
+        let ports = reserve_ports(node_count)?;
+        let endpoints = ports.iter().map(|port| Endpoint::Fixed(port.address)).collect();
+        let proxies = Proxies::bind(&scenario, endpoints, (Ipv4Addr::LOCALHOST, 0).into())?;
+        let build_config =
+            |node: usize| build_server_config(&scenario, node, &node_files[node], ports[node].address, &proxies);
+        let configs: Vec<_> = (0..node_count).map(build_config).collect();
+        let clock = ScenarioClock::new(SystemTime::now(), 1.0)?;
+        let options = EmulatorOptions { seed: TOPOLOGY_SEED, clock, proxies, tunnel: None, is_recording: false };
+        let emulator = Emulator::start(&scenario, options)?;
+
+        let (mut nodes, mut processes) = (Vec::new(), Vec::new());
+        for ((config, files), user) in configs.into_iter().zip(node_files).zip(USER_NAMES.into_iter().cycle()) {
+            config.save(&files.config)?;
+            let password = generate_password();
+            let token = prepare_account(&config, user, &password)?;
+            let process = ServerProcess::spawn(executable, &files)?;
+            let (url, pid, user) = (format!("http://{}", config.listen), process.get_id(), user.to_owned());
+            nodes.push(ManifestNode { name: config.name, url, pid, config: files.config, user, password, token });
+            processes.push(Some(process));
+        }
+        Ok(Self {
+            scenario,
+            manifest: Manifest { room: ROOM_NAMES[0].to_owned(), link_socket, nodes },
+            manifest_path,
+            processes,
+            emulator,
+            control_socket,
+            _ports: ports,
+            _nodes_directory: nodes_directory,
+            _temporary_directory: temporary_directory,
+        })
+    }
+
+    /// Waits until every server answers requests.
+    pub async fn wait_for_servers(&mut self) -> Result<()> {
+        let (start_time, http_client) = (Instant::now(), create_http_client()?);
+        while let Err(error) = self.fetch_roots(&http_client).await {
+            self.processes.iter_mut().flatten().try_for_each(ServerProcess::check_running)?;
+            ensure!(start_time.elapsed() < SERVER_START_TIMEOUT, error);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until all servers agree on the root of every tree, and then writes `demo.json`.
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        let (start_time, http_client) = (Instant::now(), create_http_client()?);
+        let are_agreed = |roots: Vec<Option<_>>| roots[0].is_some() && roots.iter().all_equal();
+        while !self.fetch_roots(&http_client).await.is_ok_and(are_agreed)
+            && start_time.elapsed() < TREE_FORMATION_TIMEOUT
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let temporary_path = self.manifest_path.with_added_extension("new");
+        ignore_not_found(fs::remove_file(&temporary_path))?;
+        create_private_file(&temporary_path, &serde_json::to_string_pretty(&self.manifest)?)?;
+        Ok(fs::rename(temporary_path, &self.manifest_path)?)
+    }
+
+    /// Answers link commands, and calls `report_exit` for each server that exits. Returns only if the emulator fails.
+    pub async fn supervise_servers(&mut self, report_exit: impl Fn(&ManifestNode, anyhow::Error)) -> Result<()> {
+        let watch_processes = async {
+            loop {
+                for (node, process) in self.manifest.nodes.iter().zip(&mut self.processes) {
+                    if let Some(Err(error)) = process.as_mut().map(ServerProcess::check_running) {
+                        report_exit(node, error);
+                        *process = None;
+                    }
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            result = watch_processes => result,
+            result = self.control_socket.serve_commands(&self.scenario, &self.emulator) => result,
+        }
+    }
+
+    /// Returns, for each server, the roots of its trees, or `None` if it lacks one.
+    async fn fetch_roots(&self, http_client: &reqwest::Client) -> Result<Vec<Option<Vec<ServerId>>>> {
+        let mut roots_by_node = Vec::new();
+        for node in &self.manifest.nodes {
+            let status = fetch_status(http_client, &node.config).await;
+            let status = status.with_context(|| format!("server {:?} does not answer", node.name))?;
+            roots_by_node.push(status.trees.iter().map(|tree| tree.root).collect::<Option<Vec<_>>>());
+        }
+        Ok(roots_by_node)
+    }
+}
+
+impl Drop for Demo {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.manifest_path);
+    }
+}
+
+fn build_scenario(node_count: usize) -> Result<Scenario> {
+    let options = GeneratorOptions {
+        preset: Preset::Demo,
+        seed: TOPOLOGY_SEED,
+        node_count: Some(node_count),
+        ..GeneratorOptions::default()
+    };
+    let rooms = ROOM_NAMES.map(|name| Room { name: name.to_owned(), nodes: (0..node_count).collect() });
+    Ok(Scenario { rooms: rooms.into(), workload: Vec::new(), ..generate_scenario(&options)? })
+}
+
+fn open_nodes_directory(path: &Path, node_count: usize) -> Result<WorkDirectory> {
+    let mut directory = WorkDirectory::open(path)?;
+    let identity = format!("demo of {node_count} nodes");
+    match directory.get_identity() {
+        None => directory.reset_content(&identity)?,
+        Some(actual) if actual == identity => {}
+        Some(actual) => bail!("{} holds a {actual}, not a {identity}; use another directory", path.display()),
+    }
+    Ok(directory)
+}
+
+fn load_or_create_key(files: &NodeFiles) -> Result<ServerKey> {
+    if !files.key.exists() {
+        ServerKey::generate().save(&files.key)?;
+    }
+    ServerKey::load(&files.key)
+}
+
+/// Creates `user`, or resets its password if an earlier demo created it. Returns a new token.
+fn prepare_account(config: &ServerConfig, user: &str, password: &str) -> Result<String> {
+    let mut accounts = Accounts::open(config)?;
+    if accounts.list_users()?.iter().any(|existing| existing.name == user) {
+        accounts.reset_password(user, password)?;
+    } else {
+        accounts.add_user(user, Some(password), &ROOM_NAMES.map(str::to_owned))?;
+    }
+    Ok(accounts.create_token(user)?.token)
+}

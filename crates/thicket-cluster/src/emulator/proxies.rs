@@ -1,0 +1,144 @@
+//! The sockets through which programs use the emulated links.
+//!
+//! A *proxy* socket represents one node to all its neighbours: they send to it, and receive that node's frames from it.
+//! The source address identifies the sender, so the socket count grows with the nodes and not with the links. A node
+//! has additional proxies only to distinguish parallel links.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, bail};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use rustc_hash::FxHashMap;
+
+use super::socket::TimestampingSocket;
+use thicket_sim::link_model::Arrival;
+use thicket_sim::scenario::Scenario;
+
+/// The address from which a node's program sends, and at which it receives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    Fixed(SocketAddr),
+    /// The latest source address that belongs to no other node, as for a client with an ephemeral port.
+    Learned,
+    /// The node runs on the host with this index, behind the [`Tunnel`](super::Tunnel).
+    Remote(usize),
+}
+
+struct Proxy {
+    socket: TimestampingSocket,
+    links_by_sender: FxHashMap<usize, usize>,
+    /// The only sender with [`Endpoint::Learned`].
+    learned_sender: Option<usize>,
+}
+
+pub struct Proxies {
+    proxies: Vec<Proxy>,
+    /// The proxy that a local node uses for a link, by (link, node).
+    proxy_indexes: FxHashMap<(usize, usize), usize>,
+    endpoints: Vec<Endpoint>,
+    nodes_by_fixed_address: FxHashMap<SocketAddr, usize>,
+    learned_addresses: FxHashMap<usize, SocketAddr>,
+}
+
+impl Proxies {
+    /// Binds consecutive ports from that of `first_address`, in the order of the nodes, or free ports if it is 0.
+    /// `endpoints` has one entry for each node. Raises this process's limit of open files to its maximum.
+    pub fn bind(scenario: &Scenario, endpoints: Vec<Endpoint>, first_address: SocketAddr) -> Result<Self> {
+        raise_open_file_limit();
+        let get_name = |node: usize| &scenario.nodes[node].name;
+        let mut nodes_by_fixed_address = FxHashMap::default();
+        for (node, endpoint) in endpoints.iter().enumerate() {
+            if let Endpoint::Fixed(address) = *endpoint
+                && let Some(other) = nodes_by_fixed_address.insert(address, node)
+            {
+                bail!("nodes {:?} and {:?} have the same endpoint {address}", get_name(other), get_name(node));
+            }
+        }
+
+        let (mut proxies, mut proxy_indexes) = (Vec::new(), FxHashMap::default());
+        for (index, ((receiver, _), links_by_sender)) in group_links(scenario, &endpoints).into_iter().enumerate() {
+            let mut learned_senders = links_by_sender.keys().filter(|&&node| endpoints[node] == Endpoint::Learned);
+            let learned_sender = learned_senders.next().copied();
+            if let Some((first, &second)) = learned_sender.zip(learned_senders.next()) {
+                let [first, second, receiver] = [first, second, receiver].map(get_name);
+                bail!("nodes {first:?} and {second:?} both send to {receiver:?}, so one of them requires an endpoint");
+            }
+            proxy_indexes.extend(links_by_sender.iter().map(|(&sender, &link)| ((link, sender), index)));
+            let socket = TimestampingSocket::bind(offset_port(first_address, index)?)?;
+            proxies.push(Proxy { socket, links_by_sender, learned_sender });
+        }
+        Ok(Self { proxies, proxy_indexes, endpoints, nodes_by_fixed_address, learned_addresses: FxHashMap::default() })
+    }
+
+    /// Returns the address at which the local `node` reaches the other end of `link`.
+    pub fn get_peer_address(&self, link: usize, node: usize) -> SocketAddr {
+        self.proxies[self.proxy_indexes[&(link, node)]].socket.address
+    }
+
+    pub(super) fn get_endpoint(&self, node: usize) -> Endpoint {
+        self.endpoints[node]
+    }
+
+    pub(super) fn get_socket(&self, proxy_index: usize) -> &TimestampingSocket {
+        &self.proxies[proxy_index].socket
+    }
+
+    /// The token of each socket is its proxy index.
+    pub(super) fn register_sockets(&mut self, registry: &mio::Registry) -> Result<()> {
+        let mut proxies = self.proxies.iter_mut().enumerate();
+        proxies.try_for_each(|(index, proxy)| proxy.socket.register_token(registry, mio::Token(index)))
+    }
+
+    /// Returns the link and the sender of a datagram, or `None` if `source` is not a neighbour of the proxy's node.
+    pub(super) fn identify_sender(&mut self, proxy_index: usize, source: SocketAddr) -> Option<(usize, usize)> {
+        let proxy = &self.proxies[proxy_index];
+        let sender = self.nodes_by_fixed_address.get(&source).copied().or(proxy.learned_sender)?;
+        if self.endpoints[sender] == Endpoint::Learned {
+            self.learned_addresses.insert(sender, source);
+        }
+        Some((*proxy.links_by_sender.get(&sender)?, sender))
+    }
+
+    /// Returns false if the receiver is local and the datagram could not be sent to it.
+    pub(super) fn deliver_arrival(&self, arrival: &Arrival) -> bool {
+        let destination = match self.endpoints[arrival.to] {
+            Endpoint::Fixed(address) => Some(address),
+            Endpoint::Learned => self.learned_addresses.get(&arrival.to).copied(),
+            // The receiver's host has its own copy of the offer.
+            Endpoint::Remote(_) => return true,
+        };
+        let socket = self.get_socket(self.proxy_indexes[&(arrival.link, arrival.to)]);
+        destination.is_some_and(|destination| socket.send_datagram(&arrival.datagram, destination))
+    }
+}
+
+/// Returns the link of each local sender, by (receiver, index among the parallel links from that sender).
+fn group_links(scenario: &Scenario, endpoints: &[Endpoint]) -> BTreeMap<(usize, usize), FxHashMap<usize, usize>> {
+    let mut groups: BTreeMap<_, FxHashMap<_, _>> = BTreeMap::new();
+    for (link_index, link) in scenario.links.iter().enumerate() {
+        for sender in link.get_ends().into_iter().filter(|&node| !matches!(endpoints[node], Endpoint::Remote(_))) {
+            let mut key = (link.get_peer(sender), 0);
+            while groups.get(&key).is_some_and(|group| group.contains_key(&sender)) {
+                key.1 += 1;
+            }
+            groups.entry(key).or_default().insert(sender, link_index);
+        }
+    }
+    groups
+}
+
+fn offset_port(mut address: SocketAddr, offset: usize) -> Result<SocketAddr> {
+    if address.port() != 0 {
+        let port = u16::try_from(usize::from(address.port()) + offset).ok();
+        address.set_port(port.with_context(|| format!("{} ports from {address} exceed port 65535", offset + 1))?);
+    }
+    Ok(address)
+}
+
+/// A failure is ignored here, and reported by the operation that exceeds the limit.
+pub fn raise_open_file_limit() {
+    if let Ok((_, hard_limit)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        let _ = setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit);
+    }
+}

@@ -1,0 +1,349 @@
+//! The emulated link layer, without I/O, clocks or unseeded randomness. `docs/scenarios.md` defines its behavior.
+//!
+//! A driver calls [`LinkModel::offer_frame`] for each datagram that a node sends, and [`LinkModel::poll_arrival`] at
+//! the time that [`LinkModel::poll_timeout`] returns. Times are in microseconds and must not decrease between calls.
+//! Nodes and links are indexes into the scenario.
+
+mod channel;
+mod fade;
+mod meter;
+mod modem;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use slab::Slab;
+
+use crate::event_queue::EventQueue;
+use crate::scenario::{FaultKind, Link, LinkDegradation, MICROSECONDS_PER_SECOND, Node, Scenario, ValidationError};
+use channel::Channel;
+pub use channel::LinkCounters;
+pub use meter::OfferMeters;
+pub use meter::OfferViolations;
+use modem::SharedModem;
+
+/// Returns the time that `wire_bytes` take at `bps`, rounded down so that a sender paced at `bps` builds no backlog.
+pub fn compute_serialization_us(wire_bytes: u64, bps: u32) -> u64 {
+    wire_bytes * 8 * MICROSECONDS_PER_SECOND / u64::from(bps)
+}
+
+/// A datagram that reached node `to`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    pub time_us: u64,
+    pub link: usize,
+    pub from: usize,
+    pub to: usize,
+    pub datagram: Vec<u8>,
+    /// Equal to [`OfferOutcome::frame_id`].
+    pub frame_id: u64,
+    /// A copy made by `duplicate`. It has the same bytes as the original and always arrives after it.
+    pub is_duplicate: bool,
+    pub is_corrupted: bool,
+    pub offered_us: u64,
+    /// The start of the preamble, or of the first bit if there is none.
+    pub transmit_start_us: u64,
+    pub transmit_end_us: u64,
+    /// The delay after `transmit_end_us`, without the wait for the receiver's shared modem.
+    pub propagation_us: u64,
+}
+
+/// The result of an offer, for the driver's records. A node must not learn it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OfferOutcome {
+    /// The number of earlier offers on all links.
+    pub frame_id: u64,
+    pub violations: OfferViolations,
+    /// `None` if the frame is in flight. A cut or the receiver's modem may still drop it.
+    pub drop_reason: Option<DropReason>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DropReason {
+    ExceedsMtu,
+    BufferOverflow,
+    /// `loss`, `bit_error_rate` or `fade`.
+    Loss,
+}
+
+struct FrameInFlight {
+    arrival: Arrival,
+    /// The frame has crossed the link, and `arrival.time_us` is the final time of its handover to the node.
+    is_received: bool,
+}
+
+pub struct LinkModel {
+    nodes: Vec<Node>,
+    /// Nominal settings, which faults do not change.
+    links: Vec<Link>,
+    channels: Vec<Channel>,
+    /// Indexed by node, then like [`Node::modems`].
+    modems: Vec<Vec<SharedModem>>,
+    meters: OfferMeters,
+    offered_wire_bytes_by_node: Vec<u64>,
+    /// Link faults with their IDs, in order of their start.
+    active_faults: Vec<(usize, FaultKind)>,
+    frames: Slab<FrameInFlight>,
+    /// The keys of `frames`, ranked by frame ID.
+    events: EventQueue<usize>,
+    next_frame_id: u64,
+}
+
+impl LinkModel {
+    /// Uses the nodes and links of a valid `scenario`. The driver starts and ends its faults.
+    pub fn new(scenario: &Scenario, seed: u64) -> Self {
+        let Scenario { nodes, links, .. } = scenario;
+        // Each link has its own generator, so traffic on one link does not change the draws of another.
+        let mut seed_rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self {
+            nodes: nodes.clone(),
+            links: links.clone(),
+            channels: links.iter().map(|link| Channel::new(link, seed_rng.random())).collect(),
+            modems: nodes
+                .iter()
+                .map(|node| node.modems.iter().map(|modem| SharedModem::new(modem.bps)).collect())
+                .collect(),
+            meters: OfferMeters::new(nodes, links),
+            offered_wire_bytes_by_node: vec![0; nodes.len()],
+            active_faults: Vec::new(),
+            frames: Slab::new(),
+            events: EventQueue::default(),
+            next_frame_id: 0,
+        }
+    }
+
+    /// Meters and transmits a datagram from node `from`, which must be an end of the link.
+    ///
+    /// An offer above the line rate or a budget is reported and still transmitted, unless the buffer overflows.
+    pub fn offer_frame(&mut self, now_us: u64, link_index: usize, from: usize, datagram: Vec<u8>) -> OfferOutcome {
+        let link = &self.links[link_index];
+        let wire_bytes = link.get_wire_bytes(datagram.len());
+        let violations = self.meters.record_offer(now_us, &self.nodes, link_index, link, from, datagram.len());
+        self.offered_wire_bytes_by_node[from] += wire_bytes;
+        let counters = &mut self.channels[link_index].directions[link.get_direction(from)].counters;
+        counters.offered_frames += 1;
+        counters.offered_datagram_bytes += datagram.len() as u64;
+        counters.offered_wire_bytes += wire_bytes;
+        counters.mtu_violations += u64::from(violations.exceeds_mtu);
+        counters.line_rate_violations += u64::from(violations.exceeds_line_rate);
+        counters.budget_violations += u64::from(violations.exceeds_budget);
+
+        let frame_id = self.next_frame_id;
+        self.next_frame_id += 1;
+        let drop_reason = match violations.exceeds_mtu {
+            true => Some(DropReason::ExceedsMtu),
+            false => self.transmit_frame(now_us, frame_id, link_index, from, datagram).err(),
+        };
+        OfferOutcome { frame_id, violations, drop_reason }
+    }
+
+    /// Returns the time of the next event. [`Self::poll_arrival`] may return `None` then, if the frame is dropped or
+    /// must wait for a shared modem.
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.events.peek().map(|(time_us, _)| time_us)
+    }
+
+    /// Returns the next datagram that arrives at or before `now_us`, in order of arrival.
+    pub fn poll_arrival(&mut self, now_us: u64) -> Option<Arrival> {
+        while self.poll_timeout()? <= now_us {
+            let (time_us, key) = self.events.pop()?;
+            let FrameInFlight { mut arrival, is_received } = self.frames.remove(key);
+            if is_received {
+                return Some(arrival);
+            }
+            if !self.receive_frame(&mut arrival) {
+                continue;
+            }
+            if arrival.time_us == time_us {
+                return Some(arrival);
+            }
+            self.schedule_frame(FrameInFlight { arrival, is_received: true });
+        }
+        None
+    }
+
+    /// Starts a valid `cut_link`, `partition` or `degrade_link` fault, and ignores a node fault.
+    ///
+    /// `fault_id` is any number that identifies it to [`Self::end_fault`]. Poll the arrivals that are due first: a cut
+    /// loses every frame in flight. A degradation applies to the frames offered while it is active.
+    pub fn start_fault(&mut self, fault_id: usize, kind: &FaultKind) {
+        if matches!(kind, FaultKind::Node { .. }) {
+            return;
+        }
+        self.active_faults.push((fault_id, kind.clone()));
+        self.update_degradation(kind);
+        for (link_index, direction) in self.list_cut_directions(kind) {
+            self.channels[link_index].directions[direction].active_cut_count += 1;
+        }
+    }
+
+    /// Ends the fault with `fault_id`, if it is active.
+    pub fn end_fault(&mut self, now_us: u64, fault_id: usize) {
+        let Some(index) = self.active_faults.iter().position(|(id, _)| *id == fault_id) else { return };
+        let (_, kind) = self.active_faults.remove(index);
+        self.update_degradation(&kind);
+        for (link_index, direction) in self.list_cut_directions(&kind) {
+            let state = &mut self.channels[link_index].directions[direction];
+            state.active_cut_count -= 1;
+            state.last_cut_end_us = now_us;
+        }
+    }
+
+    /// Replaces a link's nominal settings for later offers, which are also metered against the new values.
+    pub fn set_link(&mut self, link_index: usize, link: Link) -> Result<(), ValidationError> {
+        link.validate(&self.nodes)?;
+        let previous = &self.links[link_index];
+        if link.get_ends() != previous.get_ends() {
+            let [ends, expected] = [&link, previous].map(|link| link.get_ends().map(|node| &self.nodes[node].name));
+            return Err(ValidationError(format!(
+                "a and b of link {:?} are {ends:?}, expected {expected:?}",
+                link.name
+            )));
+        }
+        if link.fade != previous.fade {
+            self.channels[link_index].set_fade(link.fade);
+        }
+        self.meters.update_burst(&self.nodes, link_index, &link);
+        self.links[link_index] = link;
+        Ok(())
+    }
+
+    /// Returns the nominal settings of all links.
+    pub fn get_links(&self) -> &[Link] {
+        &self.links
+    }
+
+    /// Returns the values that active `degrade_link` faults override. For each value, the latest fault wins.
+    pub fn get_degradation(&self, link_index: usize) -> LinkDegradation {
+        self.channels[link_index].degradation
+    }
+
+    /// Returns whether a fault cuts the direction in which `from` sends.
+    pub fn is_cut(&self, link_index: usize, from: usize) -> bool {
+        self.channels[link_index].directions[self.links[link_index].get_direction(from)].active_cut_count > 0
+    }
+
+    /// Returns the end of the transmissions on the link that a frame from `from` would wait for.
+    pub fn get_busy_until_us(&self, link_index: usize, from: usize) -> u64 {
+        let link = &self.links[link_index];
+        self.channels[link_index].get_busy_until_us(link, link.get_direction(from))
+    }
+
+    /// Returns the counters of the directions `a` to `b` and `b` to `a`.
+    pub fn get_counters(&self, link_index: usize) -> [LinkCounters; 2] {
+        self.channels[link_index].directions.each_ref().map(|direction| direction.counters)
+    }
+
+    /// Returns [`Self::get_counters`] of every link.
+    pub fn list_counters(&self) -> Vec<[LinkCounters; 2]> {
+        (0..self.links.len()).map(|link_index| self.get_counters(link_index)).collect()
+    }
+
+    /// Returns the wire bytes that `node` has offered on all its links, which determine `@busiest_relay`.
+    pub fn get_offered_wire_bytes(&self, node: usize) -> u64 {
+        self.offered_wire_bytes_by_node[node]
+    }
+
+    fn transmit_frame(
+        &mut self,
+        now_us: u64,
+        frame_id: u64,
+        link_index: usize,
+        from: usize,
+        mut datagram: Vec<u8>,
+    ) -> Result<(), DropReason> {
+        let (link, channel) = (&self.links[link_index], &mut self.channels[link_index]);
+        let direction = link.get_direction(from);
+        let wire_bytes = link.get_wire_bytes(datagram.len());
+        let modem = self.nodes[from].find_modem(link).map(|index| &mut self.modems[from][index]);
+        let Some(transmission) = channel.schedule_transmission(now_us, link, direction, wire_bytes, modem) else {
+            channel.directions[direction].counters.overflow_frames += 1;
+            return Err(DropReason::BufferOverflow);
+        };
+        if channel.draw_loss(now_us, link, wire_bytes, &transmission) {
+            channel.directions[direction].counters.lost_frames += 1;
+            return Err(DropReason::Loss);
+        }
+        let propagation_us = channel.draw_delay_us(link);
+        let arrival = Arrival {
+            time_us: transmission.end + propagation_us,
+            link: link_index,
+            from,
+            to: link.get_peer(from),
+            frame_id,
+            is_duplicate: false,
+            is_corrupted: channel.draw_corruption(link, &mut datagram),
+            datagram,
+            offered_us: now_us,
+            transmit_start_us: transmission.start,
+            transmit_end_us: transmission.end,
+            propagation_us,
+        };
+        self.schedule_frame(FrameInFlight { arrival, is_received: false });
+        Ok(())
+    }
+
+    /// Applies cuts, the receiver's modem and `duplicate` at the end of propagation. Advances `arrival.time_us` to the
+    /// handover, or returns false if the frame is dropped.
+    fn receive_frame(&mut self, arrival: &mut Arrival) -> bool {
+        let (link, channel) = (&self.links[arrival.link], &mut self.channels[arrival.link]);
+        let state = &mut channel.directions[link.get_direction(arrival.from)];
+        if state.active_cut_count > 0 || state.last_cut_end_us > arrival.transmit_start_us {
+            state.counters.cut_frames += 1;
+            return false;
+        }
+        if let Some(modem_index) = self.nodes[arrival.to].find_modem(link) {
+            let wire_bytes = link.get_wire_bytes(arrival.datagram.len());
+            let Some(time_us) = self.modems[arrival.to][modem_index].schedule_handover(arrival.time_us, wire_bytes)
+            else {
+                state.counters.overflow_frames += 1;
+                return false;
+            };
+            arrival.time_us = time_us;
+        }
+        state.counters.delivered_frames += 1;
+        state.counters.corrupted_frames += u64::from(arrival.is_corrupted);
+        if let Some(delay_us) = channel.draw_duplicate_delay_us(link) {
+            channel.directions[link.get_direction(arrival.from)].counters.duplicated_frames += 1;
+            let copy = Arrival { time_us: arrival.time_us + delay_us.max(1), is_duplicate: true, ..arrival.clone() };
+            self.schedule_frame(FrameInFlight { arrival: copy, is_received: true });
+        }
+        true
+    }
+
+    fn schedule_frame(&mut self, frame: FrameInFlight) {
+        let Arrival { time_us, frame_id, .. } = frame.arrival;
+        self.events.push(time_us, frame_id, self.frames.insert(frame));
+    }
+
+    /// Returns the (link, direction) pairs that `kind` cuts.
+    fn list_cut_directions(&self, kind: &FaultKind) -> Vec<(usize, usize)> {
+        match *kind {
+            FaultKind::CutLink { link, from: Some(from) } => vec![(link, self.links[link].get_direction(from))],
+            FaultKind::CutLink { link, from: None } => vec![(link, 0), (link, 1)],
+            FaultKind::Partition { ref nodes } => {
+                let mut is_inside = vec![false; self.nodes.len()];
+                nodes.iter().for_each(|&node| is_inside[node] = true);
+                let cut_links =
+                    self.links.iter().enumerate().filter(|(_, link)| is_inside[link.a] != is_inside[link.b]);
+                cut_links.flat_map(|(index, _)| [(index, 0), (index, 1)]).collect()
+            }
+            FaultKind::DegradeLink { .. } | FaultKind::Node { .. } => Vec::new(),
+        }
+    }
+
+    /// Recomputes the degradation of the link that `changed_fault` degrades, if any.
+    fn update_degradation(&mut self, changed_fault: &FaultKind) {
+        let FaultKind::DegradeLink { link: link_index, .. } = *changed_fault else { return };
+        let mut combined = LinkDegradation::default();
+        for (_, kind) in &self.active_faults {
+            if let FaultKind::DegradeLink { link, degradation } = *kind
+                && link == link_index
+            {
+                combined.bps = degradation.bps.or(combined.bps);
+                combined.latency_ms = degradation.latency_ms.or(combined.latency_ms);
+                combined.loss = degradation.loss.or(combined.loss);
+            }
+        }
+        self.channels[link_index].degradation = combined;
+    }
+}
