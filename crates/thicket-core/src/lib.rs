@@ -27,6 +27,7 @@ mod start_recovery;
 mod status;
 mod storage;
 mod time;
+mod token_bucket;
 mod trace;
 mod tree;
 mod wire;

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::context::Context;
 use crate::message::{LinkId, MessageId, RoomId, ServerId};
 use crate::time::Instant;
+use crate::token_bucket::TokenBucket;
 use crate::wire::control::Record;
 use crate::wire::receipt::ReceiptRecord;
 
@@ -43,8 +44,7 @@ struct Query {
 #[derive(Default)]
 pub(crate) struct ReceiptQueries {
     queries: BTreeMap<MessageId, Query>,
-    /// When the queries so far would have been allowed without a burst.
-    allowance_spent_until: Instant,
+    allowance: TokenBucket,
 }
 
 fn send_report(context: &mut Context, link: LinkId, id: MessageId, receipts: Receipts) {
@@ -62,11 +62,11 @@ impl ReceiptQueries {
     pub fn start_query(&mut self, context: &mut Context, source: Option<LinkId>, id: MessageId, room: RoomId) -> bool {
         let now = context.now;
         if self.queries.get(&id).is_some_and(|query| !query.receipts.is_final)
-            || self.allowance_spent_until.get_seconds_since(now) >= QUERY_INTERVAL_S * QUERY_BURST_COUNT
+            || self.allowance.get_deficit_s(now) >= QUERY_INTERVAL_S * QUERY_BURST_COUNT
         {
             return false;
         }
-        self.allowance_spent_until = self.allowance_spent_until.max(now).add_seconds(QUERY_INTERVAL_S);
+        self.allowance.spend_seconds(now, QUERY_INTERVAL_S);
 
         let mut receipts = Receipts::default();
         if context.logs.get_own_rooms().contains(room) {

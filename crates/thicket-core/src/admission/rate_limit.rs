@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::pricing::MIN_PRICE_S;
 use crate::message::{Draft, Priority, RoomId};
 use crate::time::Instant;
+use crate::token_bucket::TokenBucket;
 
 /// Prices are for a message of this size, and scale with the size.
 const PRICED_MESSAGE_BITS: f64 = 150.0;
@@ -29,33 +30,16 @@ struct UrgentQuota {
 const SERVER_QUOTA: UrgentQuota = UrgentQuota { interval_s: 8.0, burst_count: 40.0 };
 const USER_QUOTA: UrgentQuota = UrgentQuota { interval_s: 30.0, burst_count: 12.0 };
 
-/// A number of seconds that falls to 0 as time passes.
-#[derive(Clone, Copy, Default)]
-struct Debt {
-    repaid_at: Instant,
-}
-
-impl Debt {
-    /// Returns the time until the debt is at most `limit_s`.
-    fn get_wait_s(self, now: Instant, limit_s: f64) -> f64 {
-        (self.repaid_at.get_seconds_since(now) - limit_s).max(0.0)
-    }
-
-    fn add_seconds(&mut self, now: Instant, seconds: f64) {
-        self.repaid_at = self.repaid_at.max(now).add_seconds(seconds);
-    }
-}
-
 #[derive(Default)]
 pub struct RateLimiter {
-    debt: Debt,
+    debt: TokenBucket,
     highest_price_s: f64,
     /// The time and the user of the last priced sends, newest first.
     recent_sends: VecDeque<(Instant, Arc<str>)>,
     /// The time of the last send to each room, if it had no price.
     free_sends: FxHashMap<RoomId, Instant>,
-    urgent_debt: Debt,
-    urgent_debts_by_user: FxHashMap<Arc<str>, Debt>,
+    urgent_debt: TokenBucket,
+    urgent_debts_by_user: FxHashMap<Arc<str>, TokenBucket>,
 }
 
 impl RateLimiter {
@@ -68,7 +52,7 @@ impl RateLimiter {
         }
         // Sends just before the congestion was known count too, or each server would add a further burst to it.
         if let Some(sent_at) = self.free_sends.remove(&draft.room) {
-            self.debt.add_seconds(now, (price_s - now.get_seconds_since(sent_at)).max(0.0));
+            self.debt.spend_seconds(now, (price_s - now.get_seconds_since(sent_at)).max(0.0));
         }
         let quota_result = match draft.priority {
             Priority::Urgent => self.charge_urgent_quota(now, &draft.user, weight),
@@ -82,23 +66,23 @@ impl RateLimiter {
     /// Reduces the debt in proportion when the highest price falls, or refusals would outlast the congestion by minutes.
     pub fn set_highest_price(&mut self, now: Instant, price_s: f64) {
         if price_s < self.highest_price_s {
-            self.debt.repaid_at = now.add_seconds(self.debt.get_wait_s(now, 0.0) * price_s / self.highest_price_s);
+            self.debt = TokenBucket::with_deficit(now, self.debt.get_deficit_s(now) * price_s / self.highest_price_s);
         }
         self.highest_price_s = price_s;
     }
 
     fn charge_urgent_quota(&mut self, now: Instant, user: &Arc<str>, weight: f64) -> Result<(), f64> {
-        self.urgent_debts_by_user.retain(|_, debt| debt.repaid_at > now);
+        self.urgent_debts_by_user.retain(|_, debt| debt.get_deficit_s(now) > 0.0);
         let user_debt = self.urgent_debts_by_user.entry(user.clone()).or_default();
         let debts = [(&mut self.urgent_debt, SERVER_QUOTA), (user_debt, USER_QUOTA)];
         let wait_s = debts
             .iter()
-            .map(|(debt, quota)| debt.get_wait_s(now, quota.interval_s * quota.burst_count))
+            .map(|(debt, quota)| debt.get_deficit_s(now) - quota.interval_s * quota.burst_count)
             .fold(0.0, f64::max);
         if wait_s > 0.0 {
             return Err(wait_s);
         }
-        debts.into_iter().for_each(|(debt, quota)| debt.add_seconds(now, weight * quota.interval_s));
+        debts.into_iter().for_each(|(debt, quota)| debt.spend_seconds(now, weight * quota.interval_s));
         Ok(())
     }
 
@@ -106,11 +90,11 @@ impl RateLimiter {
         self.recent_sends.retain(|(sent_at, _)| now.get_seconds_since(*sent_at) < RECENT_SEND_TIMEOUT_S);
         let own_count = self.recent_sends.iter().filter(|(_, sender)| sender == user).count();
         let halving_count = MAX_HALVING_COUNT * own_count / self.recent_sends.len().max(MAX_HALVING_COUNT);
-        let wait_s = self.debt.get_wait_s(now, MAX_DEBT_S / f64::from(1 << halving_count));
+        let wait_s = self.debt.get_deficit_s(now) - MAX_DEBT_S / f64::from(1 << halving_count);
         if wait_s > 0.0 {
             return Err(wait_s);
         }
-        self.debt.add_seconds(now, cost_s);
+        self.debt.spend_seconds(now, cost_s);
         self.recent_sends.truncate(RECENT_SEND_COUNT - 1);
         self.recent_sends.push_front((now, user.clone()));
         Ok(())

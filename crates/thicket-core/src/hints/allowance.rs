@@ -4,6 +4,7 @@
 //! x(T + x/2) square seconds to the integral of that wait, and the integral's growth per second is the mean added delay.
 
 use crate::time::Instant;
+use crate::token_bucket::TokenBucket;
 
 /// The mean delay that hints may add to a message at each hop.
 const ADDED_DELAY_S: f64 = 0.02;
@@ -14,19 +15,17 @@ const ACCUMULATION_S: f64 = 120.0;
 
 /// A token bucket that may be overdrawn by one hint, so that even the slowest link carries one now and then.
 #[derive(Clone, Default)]
-pub struct Allowance {
-    full_at: Instant,
-}
+pub struct Allowance(TokenBucket);
 
 impl Allowance {
     /// Returns whether the bucket is at least `fraction` full at `now`.
     pub fn has_reserve(&self, now: Instant, fraction: f64) -> bool {
-        self.full_at.get_seconds_since(now) <= ACCUMULATION_S * (1.0 - fraction)
+        self.0.get_deficit_s(now) <= ACCUMULATION_S * (1.0 - fraction)
     }
 
     /// Records that hints extended a frame from `previous_s` to `extended_s` of airtime.
     pub fn record_extension(&mut self, now: Instant, previous_s: f64, extended_s: f64) {
         let cost = (extended_s - previous_s) * (BASE_WAIT_S + previous_s.midpoint(extended_s));
-        self.full_at = self.full_at.max(now).add_seconds(cost / ADDED_DELAY_S);
+        self.0.spend_seconds(now, cost / ADDED_DELAY_S);
     }
 }

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use crate::config::Budget;
 use crate::time::Instant;
+use crate::token_bucket::TokenBucket;
 
 /// The share of a limit that is used. The rest absorbs clock error and scheduling delay in a real process.
 const RATE_MARGIN: f64 = 0.995;
@@ -23,25 +24,19 @@ const BUDGET_BURST_SHARE: f64 = 1.0 / 16.0;
 const BUDGET_RESERVE_SHARE: f64 = 0.75;
 
 /// Starts empty, because what the node offered before its start is unknown.
-struct TokenBucket {
+struct ByteLimit {
     bytes_per_s: f64,
     capacity_bytes: f64,
     /// No frame is built from fewer tokens than this, so that frames stay efficient when the bucket is the bottleneck.
     threshold_bytes: f64,
     /// The most tokens that a frame waits for, unless `threshold_bytes` is higher.
     max_threshold_bytes: f64,
-    /// The time at which the bucket was, or would have been, empty.
-    empty_at: Instant,
+    bucket: TokenBucket,
 }
 
-impl TokenBucket {
+impl ByteLimit {
     fn get_tokens(&self, now: Instant) -> f64 {
-        (now.get_seconds_since(self.empty_at) * self.bytes_per_s).min(self.capacity_bytes)
-    }
-
-    fn spend_tokens(&mut self, now: Instant, bytes: f64) {
-        let overflow_s = now.get_seconds_since(self.empty_at) - self.capacity_bytes / self.bytes_per_s;
-        self.empty_at = self.empty_at.add_seconds(overflow_s.max(0.0) + bytes / self.bytes_per_s);
+        self.capacity_bytes - self.bucket.get_deficit_s(now) * self.bytes_per_s
     }
 
     /// Waits for more tokens than the last frame took. Otherwise a busy link, which sends slightly faster than the
@@ -50,12 +45,12 @@ impl TokenBucket {
         let threshold_bytes =
             (FRAME_GROWTH_FACTOR * last_frame_bytes).min(self.max_threshold_bytes).max(self.threshold_bytes);
         // The added microsecond keeps rounding from leaving the bucket just under its threshold.
-        self.empty_at.add_seconds(threshold_bytes / self.bytes_per_s + 1e-6)
+        self.bucket.get_refill_time((self.capacity_bytes - threshold_bytes) / self.bytes_per_s).add_seconds(1e-6)
     }
 }
 
 pub struct Pacer {
-    buckets: SmallVec<[TokenBucket; 1]>,
+    limits: SmallVec<[ByteLimit; 1]>,
     started_at: Instant,
     ready_at: Instant,
     /// The recent share of time spent on frames with content, as of `utilization_at`.
@@ -67,20 +62,20 @@ impl Pacer {
     /// `min_frame_bytes` and `max_frame_bytes` are the wire sizes of a handshake and of a full frame.
     pub fn new(now: Instant, bps: f64, budget: Option<Budget>, min_frame_bytes: usize, max_frame_bytes: usize) -> Self {
         let (minimum, maximum) = (min_frame_bytes as f64, max_frame_bytes as f64);
-        let make_bucket = |bytes_per_s: f64, capacity_bytes: f64, threshold_bytes| TokenBucket {
+        let make_limit = |bytes_per_s: f64, capacity_bytes: f64, threshold_bytes| ByteLimit {
             bytes_per_s: bytes_per_s * RATE_MARGIN,
             capacity_bytes,
             threshold_bytes,
             max_threshold_bytes: maximum.min(MAX_THRESHOLD_SHARE * capacity_bytes),
-            empty_at: now,
+            bucket: TokenBucket::with_deficit(now, capacity_bytes / (bytes_per_s * RATE_MARGIN)),
         };
-        let mut buckets = SmallVec::from_buf([make_bucket(bps / 8.0, LINE_BURST_FRAMES * maximum, minimum)]);
+        let mut limits = SmallVec::from_buf([make_limit(bps / 8.0, LINE_BURST_FRAMES * maximum, minimum)]);
         if let Some(Budget { bytes, window }) = budget {
             let burst = (BUDGET_BURST_SHARE * bytes as f64).max(minimum);
             let threshold = (burst.min(maximum) / 2.0).max(minimum);
-            buckets.push(make_bucket((bytes as f64 - burst) / window.as_secs_f64(), burst, threshold));
+            limits.push(make_limit((bytes as f64 - burst) / window.as_secs_f64(), burst, threshold));
         }
-        let mut pacer = Self { buckets, started_at: now, ready_at: now, utilization: 0.0, utilization_at: now };
+        let mut pacer = Self { limits, started_at: now, ready_at: now, utilization: 0.0, utilization_at: now };
         pacer.record_offer(now, 0, 0.0);
         pacer
     }
@@ -95,24 +90,24 @@ impl Pacer {
     }
 
     pub fn get_available_bytes(&self, now: Instant) -> usize {
-        self.buckets.iter().map(|bucket| bucket.get_tokens(now) as usize).min().unwrap_or(0)
+        self.limits.iter().map(|limit| limit.get_tokens(now) as usize).min().unwrap_or(0)
     }
 
     /// Returns the bytes that would leave [`BUDGET_RESERVE_SHARE`] of the budget's bucket, and enough for another frame.
     pub fn get_spare_budget_bytes(&self, now: Instant) -> f64 {
-        self.buckets.get(1).map_or(f64::INFINITY, |budget| {
+        self.limits.get(1).map_or(f64::INFINITY, |budget| {
             budget.get_tokens(now) - (BUDGET_RESERVE_SHARE * budget.capacity_bytes).max(budget.threshold_bytes)
         })
     }
 
     /// Returns the rate that the line rate and the budget allow in the long run.
     pub fn get_sustained_bps(&self) -> f64 {
-        self.buckets.iter().map(|bucket| bucket.bytes_per_s * 8.0).fold(f64::INFINITY, f64::min)
+        self.limits.iter().map(|limit| limit.bytes_per_s * 8.0).fold(f64::INFINITY, f64::min)
     }
 
     /// Returns the recent share of time spent on frames with content. Under a budget no airtime is spare, so it is 1.
     pub fn get_utilization(&self, now: Instant) -> f64 {
-        if self.buckets.len() > 1 {
+        if self.limits.len() > 1 {
             return 1.0;
         }
         self.utilization / (1.0 + now.get_seconds_since(self.utilization_at) / UTILIZATION_MEMORY_S)
@@ -125,11 +120,11 @@ impl Pacer {
 
     pub fn record_offer(&mut self, now: Instant, wire_bytes: usize, airtime_s: f64) {
         self.ready_at = now.add_seconds(airtime_s);
-        let (line, saved_share) = (&mut self.buckets[0], now.get_seconds_since(self.started_at) / LINE_SAVING_S);
+        let (line, saved_share) = (&mut self.limits[0], now.get_seconds_since(self.started_at) / LINE_SAVING_S);
         line.threshold_bytes = line.threshold_bytes.max(saved_share.min(1.0) * line.max_threshold_bytes);
-        for bucket in &mut self.buckets {
-            bucket.spend_tokens(now, wire_bytes as f64);
-            self.ready_at = self.ready_at.max(bucket.get_ready_time(wire_bytes as f64));
+        for limit in &mut self.limits {
+            limit.bucket.spend_seconds(now, wire_bytes as f64 / limit.bytes_per_s);
+            self.ready_at = self.ready_at.max(limit.get_ready_time(wire_bytes as f64));
         }
     }
 }

@@ -11,6 +11,7 @@ use super::send_queues::LaneKey;
 use crate::message::Message;
 use crate::prefetch::prefetch_front;
 use crate::time::Instant;
+use crate::token_bucket::TokenBucket;
 
 /// The share of the link at which an origin's virtual clock keeps up with real time.
 const ORIGIN_SHARE: f64 = 0.25;
@@ -21,25 +22,23 @@ const MAX_MESSAGES_PER_LANE: usize = MAX_QUEUED_MESSAGES / 2;
 /// The number of messages that [`FairQueue::remove_best_fit`] considers.
 const PACKING_WINDOW: usize = 32;
 
-/// Returns the virtual clock of an origin after `message`, if it was `start` before.
-fn advance_clock(start: Instant, message: &Message, link_bps: f64) -> Instant {
-    start.add_seconds(message.payload.estimate_item_bits() as f64 / (ORIGIN_SHARE * link_bps))
+/// Returns the time that `message` takes at its origin's share of the link.
+fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
+    message.payload.estimate_item_bits() as f64 / (ORIGIN_SHARE * link_bps)
 }
 
-/// Limits each origin's use of a preference. It lists the virtual clocks that are ahead of real time, and outlasts the
+/// Limits each origin's use of a preference. It lists the buckets that are not full, and outlasts the
 /// queue, from which preferred messages drain quickly.
 #[derive(Default)]
-pub struct OriginShares(Vec<(LaneKey, Instant)>);
+pub struct OriginShares(Vec<(LaneKey, TokenBucket)>);
 
 impl OriginShares {
     /// Returns `false` if `lane` has exceeded its share.
     pub fn charge_message(&mut self, now: Instant, lane: LaneKey, message: &Message, link_bps: f64) -> bool {
-        let start = self.0.iter().find(|(key, _)| *key == lane).map_or(now, |&(_, clock)| clock.max(now));
-        let is_within_share = start.get_seconds_since(now) <= MAX_SHARE_EXCESS_S;
-        if is_within_share {
-            self.0.retain(|&(key, clock)| key != lane && clock > now);
-            self.0.push((lane, advance_clock(start, message, link_bps)));
-        }
+        let mut bucket = self.0.iter().find(|(key, _)| *key == lane).map(|&(_, bucket)| bucket).unwrap_or_default();
+        let is_within_share = bucket.try_spend_seconds(now, compute_share_s(message, link_bps), MAX_SHARE_EXCESS_S);
+        self.0.retain(|&(key, bucket)| key != lane && bucket.get_deficit_s(now) > 0.0);
+        self.0.push((lane, bucket));
         is_within_share
     }
 }
@@ -78,7 +77,7 @@ impl FairQueue {
         if self.messages.len() >= MAX_QUEUED_MESSAGES || lane_count >= MAX_MESSAGES_PER_LANE {
             return false;
         }
-        let deadline = advance_clock(start, message, link_bps);
+        let deadline = start.add_seconds(compute_share_s(message, link_bps));
         let index = self.messages.partition_point(|queued| queued.deadline <= deadline);
         self.insert_at(
             index,
