@@ -12,7 +12,6 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use super::cipher::FrameCipher;
-use super::static_key::{CachingKeyPair, StaticKey};
 use crate::config::{Key, MIN_MTU_BYTES};
 use crate::time::Instant;
 
@@ -28,10 +27,9 @@ pub fn derive_public_key(private_key: &Key) -> Key {
     key_pair.pubkey().try_into().expect("an X25519 public key has 32 bytes")
 }
 
-/// Makes snow draw its ephemeral key from the node's seed, and reuse the results for the static key.
+/// Makes snow draw its ephemeral key from the node's seed.
 struct SeededResolver {
     seed: [u8; 32],
-    static_key: StaticKey,
 }
 
 struct SeededRandom(ChaCha12Rng);
@@ -49,7 +47,7 @@ impl CryptoResolver for SeededResolver {
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
-        (*choice == DHChoice::Curve25519).then(|| Box::new(CachingKeyPair::new(self.static_key)) as _)
+        DefaultResolver.resolve_dh(choice)
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
@@ -74,8 +72,6 @@ pub struct Handshaker {
     /// Not empty. Initiations use them in turn, and the next handshake state is built with the first.
     private_keys: Vec<Key>,
     peer_public_key: Key,
-    /// For the private key of the last handshake state.
-    static_key: Option<Box<StaticKey>>,
     initiations: VecDeque<HandshakeState>,
     /// When both ends initiate at once, the one with the lower public key ignores the other until this time.
     precedence_deadline: Instant,
@@ -90,7 +86,6 @@ impl Handshaker {
         Self {
             private_keys,
             peer_public_key,
-            static_key: None,
             initiations: VecDeque::new(),
             precedence_deadline: Instant::default(),
             unsent_response: None,
@@ -99,15 +94,8 @@ impl Handshaker {
         }
     }
 
-    fn get_static_key(&mut self) -> Result<StaticKey, snow::Error> {
-        match self.static_key.as_deref().filter(|key| key.private_key == self.private_keys[0]) {
-            Some(key) => Ok(*key),
-            None => Ok(**self.static_key.insert(Box::new(StaticKey::new(self.private_keys[0], self.peer_public_key)?))),
-        }
-    }
-
     fn build_state(&mut self, rng: &mut ChaCha12Rng, is_initiator: bool) -> Result<HandshakeState, snow::Error> {
-        let resolver = SeededResolver { seed: rng.random(), static_key: self.get_static_key()? };
+        let resolver = SeededResolver { seed: rng.random() };
         let builder = Builder::with_resolver("Noise_KK_25519_ChaChaPoly_SHA256".parse()?, Box::new(resolver))
             .prologue(b"thicket")?
             .local_private_key(&self.private_keys[0])?
@@ -120,7 +108,7 @@ impl Handshaker {
         let mut state = self.build_state(rng, true).ok()?;
         let datagram = write_message(&mut state)?;
         push_bounded(&mut self.initiations, state, MAX_OPEN_HANDSHAKES);
-        if self.get_static_key().ok()?.public_key < self.peer_public_key {
+        if derive_public_key(&self.private_keys[0]) < self.peer_public_key {
             self.precedence_deadline = response_deadline;
         }
         self.private_keys.rotate_left(1);

@@ -16,7 +16,6 @@ mod rate;
 mod receive_window;
 mod send_window;
 mod session;
-mod static_key;
 mod tail_probe;
 #[cfg(test)]
 mod tests;

@@ -80,13 +80,11 @@ impl Session {
     }
 
     pub fn prefetch_receiving_buffers(&self) {
-        self.cipher.prefetch_receiving_key();
         self.sent.prefetch_frames();
         self.parity_decoder.prefetch_bodies();
     }
 
     pub fn prefetch_sending_buffers(&self) {
-        self.cipher.prefetch_sending_key();
         self.sent.prefetch_frames();
     }
 
