@@ -1,40 +1,24 @@
 //! One link: its handshakes, its current session, and the pacing of its datagrams.
 
 use std::fmt;
-use std::ops::Range;
 
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
-use super::cipher::FrameCipher;
-use super::handshake::{HandshakeOutcome, Handshaker};
-use super::liveness::MAX_RECEIVE_QUEUE_S;
-use super::medium::Medium;
-use super::modem::Modem;
-use super::pacer::Pacer;
-use super::path::PathEstimate;
 use super::session::{FrameBuilder, FrameSummary, Session};
 use crate::config::{Key, LinkConfig, MIN_MTU_BYTES};
+use crate::link::congestion::PathEstimate;
+use crate::link::medium::modem::Modem;
+use crate::link::medium::pacer::Pacer;
+use crate::link::medium::turns::Turns;
+use crate::link::session::cipher::FrameCipher;
+use crate::link::session::handshake::{HandshakeOutcome, Handshaker};
+use crate::link::tuning::*;
 use crate::message::Payload;
 use crate::status::{BitClass, LinkCounters};
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;
 use crate::wire::control::Record;
-
-/// Frames stay below this length whatever the MTU is.
-const MAX_DATAGRAM_BYTES: usize = 1400;
-/// A longer frame is limited to twice the target length, on which the peer's timeouts are based.
-const UNRESTRICTED_DATAGRAM_BYTES: usize = 240;
-/// Whatever interval the peer requests, data waits at most this long after its modem has received the previous frame.
-const MAX_FRAME_GAP_S: f64 = 15.0;
-const TYPICAL_MESSAGE_BITS: usize = 160;
-/// A link or modem that spends more of its time on frames with content has none to spare for parity.
-const MAX_PARITY_UTILIZATION: f64 = 0.7;
-/// The dial interval is multiplied by a random factor: one after this node's initiation, and a larger one after the peer's.
-const INITIATOR_DIAL_FACTORS: Range<f64> = 1.0..1.25;
-const RESPONDER_DIAL_FACTORS: Range<f64> = 2.0..2.5;
-/// After a start, a peer counts as unreachable only after this many of the shortest dial intervals.
-const FIRST_SESSION_DIAL_COUNT: f64 = 4.0;
 
 /// What an authentic datagram contained.
 pub struct Reception {
@@ -62,7 +46,7 @@ pub struct Link {
     /// The cached result of [`Session::get_request_time`].
     request_at: Instant,
     pub(super) pacer: Pacer,
-    medium: Medium,
+    turns: Turns,
     last_fill: FrameFill,
     /// Whether the peer has reported a loss since the last frame.
     pub(super) has_resend: bool,
@@ -95,7 +79,7 @@ impl Link {
             traffic_at: None,
             request_at: Instant::NEVER,
             pacer,
-            medium: Medium::new(now),
+            turns: Turns::new(now),
             last_fill: FrameFill::default(),
             has_resend: false,
             created_at: now,
@@ -125,7 +109,7 @@ impl Link {
                 modem.get_max_receive_wait_s()
             });
             self.path.record_arrival(now, datagram.len(), receive_wait_s);
-            self.medium.record_arrival(&self.path, now, datagram.len());
+            self.turns.record_arrival(&self.path, now, datagram.len());
         } else if let Some(modem) = modem {
             modem.record_replay(now);
         }
@@ -251,7 +235,7 @@ impl Link {
     /// Splits [`Self::get_due_time`] into the frames that are required and those that only speed up loss recovery.
     pub(super) fn get_due_times(&self, data_at: Instant) -> (Instant, Instant) {
         // A link that has just sent is behind the others on its modem, however old its backlog is.
-        let served_at = if self.last_fill.is_full { self.medium.offered_at } else { self.medium.busy_until };
+        let served_at = if self.last_fill.is_full { self.turns.offered_at } else { self.turns.busy_until };
         let data_at = data_at.max(self.next_data_at);
         match &self.session {
             _ if self.handshaker.has_response() => (served_at, Instant::NEVER),
@@ -260,7 +244,7 @@ impl Link {
                 let control_at = match session.control.can_send() {
                     false => Instant::NEVER,
                     true if session.control.can_defer() => {
-                        self.medium.offered_at.add_seconds(self.path.get_advisory_delay_s())
+                        self.turns.offered_at.add_seconds(self.path.get_advisory_delay_s())
                     }
                     true => served_at,
                 };
@@ -268,7 +252,7 @@ impl Link {
                 let content_at = if session.can_send_content(&self.path) { content_at } else { Instant::NEVER };
                 let optional_at = session.get_optional_frame_time().max(self.path.get_content_ready_time());
                 let required_at = content_at.min(self.request_at).min(session.get_acknowledgement_time());
-                let paced_at = self.medium.offered_at.add_seconds(self.frame_interval_s).max(served_at);
+                let paced_at = self.turns.offered_at.add_seconds(self.frame_interval_s).max(served_at);
                 (required_at.max(served_at), optional_at.max(paced_at))
             }
         }
@@ -284,7 +268,7 @@ impl Link {
 
     /// Does not include the wait for a shared modem.
     pub fn get_ready_time(&self) -> Instant {
-        self.pacer.get_ready_time().max(self.medium.busy_until)
+        self.pacer.get_ready_time().max(self.turns.busy_until)
     }
 
     /// Returns the handshake message that is due, if any. `has_traffic` shortens the interval to the next attempt.
@@ -345,7 +329,7 @@ impl Link {
         let is_full = frame.body.get_bit_count() + TYPICAL_MESSAGE_BITS > frame.target_bits;
         self.last_fill = FrameFill { has_content: frame.has_content(), is_full: is_full && frame.has_content() };
         let (datagram, bit_counts) =
-            session.finish_frame(&self.path, self.medium.get_start_time(&self.path, now), frame, is_request);
+            session.finish_frame(&self.path, self.turns.get_start_time(&self.path, now), frame, is_request);
         self.counters.sent_bits.add_counts(&bit_counts);
         self.counters.sent_frames += 1;
         self.has_resend = false;
@@ -357,12 +341,12 @@ impl Link {
     pub fn record_offer(&mut self, now: Instant, datagram_bytes: usize, mut modem: Option<&mut Modem>) {
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram_bytes);
         self.counters.sent_bits.add_bits(BitClass::ModemOverhead, (wire_bytes - datagram_bytes) * 8);
-        self.medium.record_offer(&self.path, now, datagram_bytes);
+        self.turns.record_offer(&self.path, now, datagram_bytes);
         let reception_s = self.path.get_peer_modem_airtime_s(datagram_bytes);
         self.path.throttle.record_offer(now, reception_s, self.last_fill.has_content);
         let interval_s = self.frame_interval_s.min(reception_s + MAX_FRAME_GAP_S);
         self.next_data_at = if self.last_fill.is_full { now } else { now.add_seconds(interval_s) };
-        let link_s = self.medium.busy_until.get_seconds_since(now);
+        let link_s = self.turns.busy_until.get_seconds_since(now);
         let modem_s = modem.as_ref().map_or(0.0, |modem| self.path.get_preamble_s() + modem.get_airtime_s(wire_bytes));
         let modem_pacer = modem.as_mut().map(|modem| (modem_s, &mut modem.pacer));
         for (airtime_s, pacer) in std::iter::once((link_s, &mut self.pacer)).chain(modem_pacer) {

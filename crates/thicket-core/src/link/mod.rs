@@ -1,52 +1,36 @@
 //! Authenticated, encrypted and paced sessions with the neighbours.
+//!
+//! Each module imports only from those after it: `connection`, `session`, `recovery`, `medium`, `congestion`, `tuning`.
 
-mod acknowledgement_delay;
-mod cipher;
+mod congestion;
 mod connection;
-mod control_stream;
-mod handshake;
-mod liveness;
 mod medium;
-mod modem;
-mod pacer;
-mod parity;
-mod path;
 mod peer_selection;
-mod rate;
-mod receive_window;
-mod send_window;
+mod recovery;
 mod session;
-mod tail_probe;
 #[cfg(test)]
 mod tests;
-mod throttle;
-mod transmit_queue;
+mod tuning;
 
 use std::cell::Cell;
 use std::ops::{Index, IndexMut};
 
 pub use connection::Link;
 use connection::Reception;
-pub use handshake::derive_public_key;
-use modem::Modem;
+use medium::modem::Modem;
 use peer_selection::PeerSelection;
 use rand_chacha::ChaCha12Rng;
-pub use receive_window::RECEIVE_WINDOW_FRAMES;
+pub use recovery::receive_window::RECEIVE_WINDOW_FRAMES;
+pub use session::handshake::derive_public_key;
 pub use session::{FrameBuilder, Session};
 use smallvec::SmallVec;
 
 use crate::config::Config;
+use crate::link::tuning::*;
 use crate::message::LinkId;
 use crate::prefetch::prefetch_value;
 use crate::time::Instant;
 use crate::wire::control::Record;
-
-/// On a shared modem, a frame that only speeds up loss recovery gives way to others for this long.
-const OPTIONAL_FRAME_TIMEOUT_S: f64 = 10.0;
-/// On a shared modem, a link with a resend goes ahead of those that have waited up to this much longer.
-const RESEND_LEAD_S: f64 = 20.0;
-/// The limit on any such lead, so that no link misses its turn for longer.
-const MAX_LEAD_S: f64 = 40.0;
 
 /// A result of [`Links::compute_turn`] for one link and `data_at`, and the link's shared modem.
 #[derive(Clone, Copy)]

@@ -8,31 +8,10 @@ use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 
 use super::Links;
+use crate::link::tuning::*;
 use crate::message::LinkId;
 use crate::time::Instant;
 use crate::wire::control::Record;
-
-/// A modem with at most this many links keeps a session on each.
-const MAX_LINKS_WITHOUT_SELECTION: usize = 24;
-/// The number of sessions that a modem with more links keeps. Below `MIN_FULL_TARGET_BPS` it is the reduced one.
-const TARGET_PEERS: usize = 4;
-const REDUCED_TARGET_PEERS: usize = 2;
-const MIN_FULL_TARGET_BPS: f64 = 600.0;
-/// The probability that a link is selected grows with this power of its rate, times this weight if its peer is slow.
-const SELECTION_RATE_EXPONENT: i32 = 3;
-const SLOW_PEER_WEIGHT: f64 = 0.1;
-/// A selected peer is replaced after this many unanswered handshakes.
-const MAX_DIAL_COUNT: u32 = 3;
-/// While its trees span only a minority of the servers, a node selects one more peer at this interval.
-const EXPLORATION_INTERVAL_S: f64 = 120.0;
-/// The interval is at least the time that a modem needs for this many bits, since it learns of a majority no sooner.
-const EXPLORATION_INTERVAL_BITS: f64 = 36_000.0;
-/// A modem below this rate is slow: it has little capacity for relaying, and each session takes a noticeable share.
-const MIN_RELAY_BPS: f64 = 1000.0;
-/// In search of fast peers, a node with a slow modem exceeds its target by at most this many sessions.
-const MAX_EXTRA_PEERS: usize = 3;
-/// A node releases slow peers only for this long after its start. A later session may be the peer's only way in.
-const RELEASE_PERIOD_S: f64 = 600.0;
 
 #[derive(Default)]
 pub(super) struct PeerSelection {

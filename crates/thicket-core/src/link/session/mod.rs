@@ -1,5 +1,8 @@
 //! The frames of one session: numbering, acknowledgements, and the control stream that they carry.
 
+pub mod cipher;
+mod control_stream;
+pub mod handshake;
 mod receiving;
 mod sending;
 
@@ -9,24 +12,21 @@ pub use receiving::FrameSummary;
 pub use sending::FrameBuilder;
 use smallvec::SmallVec;
 
-use super::acknowledgement_delay::DelayReporter;
-use super::cipher::FrameCipher;
-use super::control_stream::{ControlReceiver, ControlSender};
-use super::liveness::Liveness;
-use super::parity::ParityDecoder;
-use super::path::PathEstimate;
-use super::receive_window::ReceiveWindow;
-use super::send_window::SendWindow;
-use super::tail_probe::TailProbe;
+use crate::link::congestion::PathEstimate;
+use crate::link::congestion::acknowledgement_delay::DelayReporter;
+use crate::link::recovery::liveness::Liveness;
+use crate::link::recovery::parity::ParityDecoder;
+use crate::link::recovery::receive_window::ReceiveWindow;
+use crate::link::recovery::send_window::SendWindow;
+use crate::link::recovery::tail_probe::TailProbe;
+use crate::link::session::cipher::FrameCipher;
+use crate::link::session::control_stream::{ControlReceiver, ControlSender};
+use crate::link::tuning::*;
 use crate::time::Instant;
 use crate::wire::frame::{ACKNOWLEDGEMENT_BITS, FrameHeader};
 
-/// No content is sent while this many frames are unresolved.
-const CONTENT_WINDOW_FRAMES: usize = 96;
 /// The session ends at this many, before an acknowledgement number could be ambiguous.
 const MAX_UNRESOLVED_FRAMES: usize = (1 << ACKNOWLEDGEMENT_BITS) - 1;
-/// The session ends if this many control records wait, or this many losses are unconfirmed, which bounds its memory.
-const MAX_QUEUE_LENGTH: usize = 1 << 17;
 
 pub struct Session {
     pub cipher: FrameCipher,

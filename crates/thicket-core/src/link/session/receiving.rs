@@ -3,8 +3,8 @@
 use smallvec::SmallVec;
 
 use super::{Session, starts_hole_timer};
-use crate::link::path::PathEstimate;
-use crate::link::receive_window::Rejection;
+use crate::link::congestion::PathEstimate;
+use crate::link::recovery::receive_window::Rejection;
 use crate::message::Payload;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, DecodeResult, check_below};
@@ -142,7 +142,7 @@ impl Session {
         }
         let mut newest_received = None;
         for (frame, &(_, is_lost)) in self.sent.resolve_frames(outcomes.len()).zip(&outcomes) {
-            path.record_outcome(frame.wire_bytes, is_lost, frame.parity_end.is_some());
+            path.record_outcome(frame.departure.wire_bytes, is_lost, frame.parity_end.is_some());
             frame.segments.iter().for_each(|&index| self.control.handle_outcome(index, is_lost));
             if !is_lost {
                 self.window.forget_losses(frame.acknowledgement);
@@ -156,7 +156,7 @@ impl Session {
             && let Some(frame) = newest_received
         {
             let is_drained = self.sent.get_request_time() == Instant::NEVER;
-            path.record_round_trip(now, &frame, header.acknowledgement_delay, is_drained);
+            path.record_round_trip(now, &frame.departure, header.acknowledgement_delay, is_drained);
             // A lost frame can withhold the acknowledgement of later ones for minutes, which is no wait in the modem.
             path.transmit_wait.take_if(|_| outcomes.iter().any(|&(_, is_lost)| is_lost));
         }

@@ -1,26 +1,15 @@
 //! Builds a frame, and decides whether it requests an acknowledgement and whether parity covers it.
 
-use super::{CONTENT_WINDOW_FRAMES, Session, starts_hole_timer};
-use crate::link::cipher::ENVELOPE_BYTES;
-use crate::link::control_stream::SegmentIndexes;
-use crate::link::path::PathEstimate;
-use crate::link::send_window::SentFrame;
-use crate::link::tail_probe::TailProbe;
+use super::{Session, starts_hole_timer};
+use crate::link::congestion::PathEstimate;
+use crate::link::recovery::send_window::{SegmentIndexes, SentFrame};
+use crate::link::recovery::tail_probe::TailProbe;
+use crate::link::session::cipher::ENVELOPE_BYTES;
+use crate::link::tuning::*;
 use crate::status::{BitClass, BitCounts};
 use crate::time::Instant;
 use crate::wire::bits::BitWriter;
 use crate::wire::frame::FrameHeader;
-
-/// When the window could fill within a round trip, one in this many frames requests an acknowledgement.
-const EXTRA_REQUEST_FRAMES: usize = 8;
-/// A frame with only advisory records waits this many times longer for an acknowledgement before it requests one.
-const ADVISORY_DELAY_FACTOR: f64 = 8.0;
-/// On a slow modem with many links, that would otherwise be several hours.
-const MAX_ADVISORY_DELAY_S: f64 = 1800.0;
-/// The time that parity saves an expedited frame is worth this multiple of the time that it takes from others.
-const EXPEDITED_FRAME_WEIGHT: usize = 3;
-/// The most that the mask of a parity frame adds to a header.
-const MAX_PARITY_HEADER_BITS: usize = 24;
 
 /// A frame with its control segments, to which the data section is appended.
 pub struct FrameBuilder {
@@ -178,12 +167,9 @@ impl Session {
             body.write_bits(0u8, plaintext.get_bit_count().wrapping_neg() as u32 % 8);
             body.into_payload()
         });
-        let wire_bytes = path.get_config().get_wire_bytes(datagram.len());
         let sent = SentFrame {
             end,
-            wire_bytes,
-            peer_turns_s: path.peer_turns_s,
-            transmit_queue: path.transmit_queue,
+            departure: path.build_departure(end.time, datagram.len()),
             request_at,
             acknowledgement,
             segments,

@@ -8,10 +8,9 @@ use std::collections::vec_deque::Drain;
 
 use smallvec::SmallVec;
 
-use super::control_stream::SegmentIndexes;
-use super::parity::ParitySum;
-use super::path::{PathEstimate, SCHEDULING_LAG_S};
-use super::transmit_queue::TransmitQueue;
+use crate::link::congestion::{Departure, PathEstimate};
+use crate::link::recovery::parity::ParitySum;
+use crate::link::tuning::*;
 use crate::message::Payload;
 use crate::prefetch::prefetch_front;
 use crate::time::Instant;
@@ -36,12 +35,12 @@ impl FrameEnd {
     }
 }
 
+/// The segments of the control stream that a frame carries.
+pub type SegmentIndexes = SmallVec<[u64; 2]>;
+
 pub struct SentFrame {
     pub end: FrameEnd,
-    pub wire_bytes: usize,
-    /// [`PathEstimate::peer_turns_s`] when the frame was offered.
-    pub peer_turns_s: f64,
-    pub transmit_queue: TransmitQueue,
+    pub departure: Departure,
     /// When to request an acknowledgement for this frame. Never, unless it has content.
     pub request_at: Instant,
     /// The acknowledgement number in this frame's header.

@@ -1,32 +1,8 @@
 //! Decides when a session requests acknowledgements, and when its peer counts as failed.
 
-use super::path::PathEstimate;
+use crate::link::congestion::PathEstimate;
+use crate::link::tuning::*;
 use crate::time::Instant;
-
-/// The accepted probability that random loss defeats all requests of a series.
-const FALSE_ALARM_PROBABILITY: f64 = 1e-7;
-/// Until it is measured to be higher, the loss is assumed to be this.
-const MIN_ASSUMED_LOSS: f64 = 0.04;
-const MAX_ASSUMED_LOSS: f64 = 0.5;
-const MAX_SERIES_LENGTH: f64 = 16.0;
-/// A half-duplex link is a radio, so a series of requests is spread over this time in order to outlast a fade.
-const FADE_TIMEOUT_S: f64 = 50.0;
-/// The longest time for which a frame is assumed to wait in the receive queue of a shared modem.
-pub const MAX_RECEIVE_QUEUE_S: f64 = 60.0;
-/// A peer with a shared modem does not count as unresponsive this soon after the start of the session.
-const MODEM_START_TIMEOUT_S: f64 = 120.0;
-/// The session ends after this many further requests to an unresponsive peer.
-const FINAL_REQUEST_COUNT: u32 = 12;
-/// Those requests are this multiple of the probe interval apart.
-const FINAL_INTERVAL_FACTOR: f64 = 4.0;
-const MIN_FINAL_INTERVAL_S: f64 = 12.0;
-/// A peer that another node has found unresponsive gets a series of this length, if it has been silent for this long.
-const SUSPECT_SERIES_LENGTH: u32 = 3;
-const SUSPECT_SILENCE_S: f64 = 12.0;
-/// In response timeouts: the wait after the last request of a full series, of a suspect's, and if the peer is still heard.
-const VERDICT_TIMEOUTS: f64 = 0.6;
-const SUSPECT_VERDICT_TIMEOUTS: f64 = 0.8;
-const HEARD_VERDICT_TIMEOUTS: f64 = 3.0;
 
 /// The requests since an acknowledgement last advanced.
 struct Series {

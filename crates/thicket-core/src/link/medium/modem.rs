@@ -1,12 +1,10 @@
 //! A modem that several links share: the pacing of its transmitter, and the queue of its receiver.
 
-use super::pacer::Pacer;
-use super::transmit_queue::TransmitQueue;
 use crate::config::{Config, MIN_MTU_BYTES};
+use crate::link::congestion::transmit_queue::TransmitQueue;
+use crate::link::medium::pacer::Pacer;
+use crate::link::tuning::*;
 use crate::time::Instant;
-
-/// An interval between datagrams must exceed their wire time by this much to show that the second was not queued.
-const ARRIVAL_MARGIN_S: f64 = 0.1;
 
 pub struct Modem {
     pub bps: f64,

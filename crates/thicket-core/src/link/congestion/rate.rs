@@ -3,29 +3,8 @@
 //! A late acknowledgement means either a queue or a longer path. The sender pauses until its content is acknowledged,
 //! and then measures a round trip that no queue of its own can affect. What remains of the delay is latency.
 
+use crate::link::tuning::*;
 use crate::time::Instant;
-
-/// Loss can only lengthen a round trip, so the shortest of this many is taken as the latency.
-const MEASUREMENT_COUNT: u32 = 3;
-/// The ratio of a long round trip to a short one.
-const JITTER_FACTOR: f64 = 1.6;
-const MIN_RATE_SHARE: f64 = 1.0 / 16.0;
-/// A round trip is late beyond this multiple of the response timeout.
-const LATE_FACTOR: f64 = 1.25;
-/// Beyond this multiple a single round trip pauses the link. Below it, two in a row are needed.
-const VERY_LATE_FACTOR: f64 = 2.5;
-/// The rate grows by this factor for each timely acknowledgement, or for each interval if they are rarer.
-const RATE_INCREASE: f64 = 1.15;
-const RATE_INCREASE_INTERVAL_S: f64 = 30.0;
-/// A queue reduces the rate by a factor between these two.
-const MIN_RATE_DECREASE: f64 = 0.4;
-const MAX_RATE_DECREASE: f64 = 0.8;
-/// The delay was a queue if the pause shortens the round trip to less than this share of the longest late one.
-const DRAINED_ROUND_TRIP_SHARE: f64 = 0.7;
-/// The new rate is then this share of the rate at which the queue drained.
-const DELIVERED_RATE_SHARE: f64 = 0.9;
-/// Timely round trips reduce `extra_delay_s` with a time constant of this many samples.
-const EXTRA_DELAY_MEMORY_SAMPLES: f64 = 16.0;
 
 #[derive(Clone, Copy)]
 pub struct RoundTrip {

@@ -3,10 +3,8 @@
 //! A frame that waits for the peer of a half-duplex link takes the modem later than it was paced for. On a saturated
 //! modem these delays add up, on all its links. Their sum is an upper bound, and a round trip shows the real value.
 
+use crate::link::tuning::*;
 use crate::time::Instant;
-
-/// The allowance for the wait behind a peer's frame that has not arrived yet.
-const UNOBSERVED_WAIT_S: f64 = 6.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct TransmitQueue {

@@ -1,33 +1,28 @@
 //! Updates a link's estimates from arrivals, losses and round trips.
 
-use super::{FULL_FRAME_BYTES, PathEstimate, TIMEOUT_MARGIN_S};
+use super::PathEstimate;
+use super::transmit_queue::TransmitQueue;
 use crate::config::MIN_MTU_BYTES;
-use crate::link::acknowledgement_delay::MIN_REPORTED_DELAY_S;
-use crate::link::liveness::MAX_RECEIVE_QUEUE_S;
-use crate::link::rate::{RateEstimator, RoundTrip};
-use crate::link::send_window::SentFrame;
+use crate::link::congestion::rate::{RateEstimator, RoundTrip};
+use crate::link::tuning::*;
 use crate::time::Instant;
 use crate::wire::frame::AcknowledgementDelay;
 
-/// The loss estimate is the mean over about this many frames.
-const LOSS_MEMORY_FRAMES: f64 = 512.0;
-const ROUND_TRIP_MEMORY_SAMPLES: f64 = 8.0;
-/// A peer's shared modem may delay frames by this much before the sender slows down.
-const TOLERATED_RECEIVE_QUEUE_S: f64 = 5.0;
-/// From this round trip on, the receive queue of the peer's modem may be about to overflow.
-const OVERFLOW_WARNING_S: f64 = 0.75 * MAX_RECEIVE_QUEUE_S;
-const PEER_QUEUE_MEMORY_S: f64 = 300.0;
-/// On a half-duplex link, content waits for this share of the queueing time in a round trip.
-const HALF_DUPLEX_DRAIN_SHARE: f64 = 0.25;
-/// A late frame multiplies the widening of the reordering window by the factor, and adds the step.
-const REORDERING_GROWTH_FACTOR: f64 = 1.5;
-const REORDERING_STEP_S: f64 = 0.5;
-const MAX_EXTRA_REORDERING_S: f64 = 60.0;
-const REORDERING_DECAY_PER_FRAME: f64 = 0.998;
-/// A widened reordering window shrinks with this time constant, also on a link with few frames.
-const REORDERING_MEMORY_S: f64 = 2400.0;
+/// The state of the path when a frame was offered, with which its acknowledgement is compared.
+#[derive(Clone, Copy)]
+pub struct Departure {
+    pub ended_at: Instant,
+    pub wire_bytes: usize,
+    peer_turns_s: f64,
+    transmit_queue: TransmitQueue,
+}
 
 impl PathEstimate {
+    pub fn build_departure(&self, ended_at: Instant, datagram_bytes: usize) -> Departure {
+        let (wire_bytes, peer_turns_s) = (self.config.get_wire_bytes(datagram_bytes), self.peer_turns_s);
+        Departure { ended_at, wire_bytes, peer_turns_s, transmit_queue: self.transmit_queue }
+    }
+
     pub fn had_peer_queue(&self, now: Instant) -> bool {
         self.peer_queue_at.is_some_and(|time| now.get_seconds_since(time) < PEER_QUEUE_MEMORY_S)
     }
@@ -67,11 +62,11 @@ impl PathEstimate {
     pub fn record_round_trip(
         &mut self,
         now: Instant,
-        frame: &SentFrame,
+        frame: &Departure,
         delay: AcknowledgementDelay,
         is_drained: bool,
     ) {
-        let total_s = now.get_seconds_since(frame.end.time);
+        let total_s = now.get_seconds_since(frame.ended_at);
         let smoothed_s = self.round_trip_s.get_or_insert(total_s);
         *smoothed_s += (total_s - *smoothed_s) / ROUND_TRIP_MEMORY_SAMPLES;
         let endpoint_s = self.compute_endpoint_wait_s(frame, delay).min(total_s);
@@ -115,7 +110,7 @@ impl PathEstimate {
     }
 
     /// Returns whether `sample` is late because of a queue at the peer's shared modem that the throttle alone corrects.
-    fn update_throttle(&mut self, now: Instant, frame: &SentFrame, sample: RoundTrip, min_timeout_s: f64) -> bool {
+    fn update_throttle(&mut self, now: Instant, frame: &Departure, sample: RoundTrip, min_timeout_s: f64) -> bool {
         let Some(modem) = self.peer_modem else { return false };
         if sample.has_receive_queue && sample.round_trip_s > min_timeout_s {
             self.throttle.record_queue(now);
@@ -123,7 +118,7 @@ impl PathEstimate {
         let is_at_minimum = self.get_throttled_frame_bytes() == MIN_MTU_BYTES;
         let delay_ratio = sample.round_trip_s / (sample.nominal_timeout_s + self.rate.extra_delay_s);
         let delay_ratio = if sample.has_receive_queue { delay_ratio } else { 0.0 };
-        let received_at = frame.end.time.add_seconds(sample.round_trip_s);
+        let received_at = frame.ended_at.add_seconds(sample.round_trip_s);
         self.throttle.record_round_trip(received_at, delay_ratio, modem.link_count);
         // The link pauses only if the shortest frames at the longest interval are still too much.
         let may_overflow = is_at_minimum && sample.round_trip_s > OVERFLOW_WARNING_S;
@@ -135,7 +130,7 @@ impl PathEstimate {
     }
 
     /// Returns the most that a link with its configured rate adds to the round trip of `frame`, apart from latency.
-    fn compute_endpoint_wait_s(&self, frame: &SentFrame, delay: AcknowledgementDelay) -> f64 {
+    fn compute_endpoint_wait_s(&self, frame: &Departure, delay: AcknowledgementDelay) -> f64 {
         let airtime_s = if self.is_half_duplex() {
             // Both directions queue behind the peer's frames, behind this node's frames that those have displaced,
             // and behind the one in progress.

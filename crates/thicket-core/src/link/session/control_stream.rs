@@ -3,23 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
 
-use smallvec::SmallVec;
-
+use crate::link::recovery::send_window::SegmentIndexes;
+use crate::link::tuning::*;
 use crate::message::Payload;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use crate::wire::control::{LogName, LogRecord, Record, TreeRecord};
 use crate::wire::frame::{MAX_SEGMENT_BITS, SEGMENT_HEADER_BITS, SEGMENT_INDEX_BITS, Segment, expand_number};
 
-/// A batch takes no further record once it has this length, because none of it is usable until all has arrived.
-const TARGET_BATCH_BITS: usize = 4 * MAX_SEGMENT_BITS;
-/// Bounds the time of [`ControlSender::find_superseded`].
-const MAX_SUPERSEDED_DISTANCE: usize = 512;
 const MAX_BATCH_BITS: usize = 1 << 19;
-/// A catch-up can queue thousands of records. The empty queue then shrinks to this capacity.
-const RETAINED_RECORD_CAPACITY: usize = 32;
-
-pub type SegmentIndexes = SmallVec<[u64; 2]>;
 
 struct SentSegment {
     segment: Segment,

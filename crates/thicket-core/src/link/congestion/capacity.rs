@@ -1,23 +1,8 @@
 //! The frame lengths that suit a link, and the rate that is left for messages.
 
-use super::{EMPTY_FRAME_BYTES, PathEstimate};
+use super::PathEstimate;
 use crate::config::MIN_MTU_BYTES;
-
-/// The target length of a frame, as airtime.
-pub const TARGET_FRAME_S: f64 = 3.0;
-/// The least target length of a frame, as a multiple of an empty frame.
-const TARGET_OVERHEAD_RATIO: f64 = 6.0;
-/// A half-duplex link is a radio. Each frame needs a preamble, so its target length is this many times longer.
-const RADIO_TARGET_FACTOR: f64 = 2.3;
-const MAX_RADIO_FRAME_BYTES: usize = 390;
-/// The mean space at the end of a full frame that the next message does not fit into.
-const UNFILLED_BYTES: usize = 12;
-/// The MTU of the ordinary link or modem with which others are compared.
-const ORDINARY_MTU_BYTES: usize = 200;
-/// The share of a radio's airtime that is set aside for fades, random loss, control records and frames that are not full.
-const RADIO_RESERVE: f64 = 0.3;
-/// An assumption, which makes long frames count as less efficient.
-const RADIO_BIT_ERROR_RATE: f64 = 5e-5;
+use crate::link::tuning::*;
 
 impl PathEstimate {
     /// Returns the datagram length from which a frame takes no further item, which would delay its earlier items.

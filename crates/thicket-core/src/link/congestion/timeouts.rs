@@ -3,42 +3,9 @@
 //! A *saturation interval* is the unit that keeps a kind of frame to a share of the airtime: one frame in every 10
 //! intervals, on all links, takes a tenth of this link or of either shared modem.
 
-use super::{EMPTY_FRAME_BYTES, FULL_FRAME_BYTES, PathEstimate, TIMEOUT_MARGIN_S};
+use super::PathEstimate;
 use crate::config::MIN_MTU_BYTES;
-
-/// A lower bound on the datagram length of a frame.
-const SHORTEST_FRAME_BYTES: usize = EMPTY_FRAME_BYTES - 2;
-/// The datagram length of a frame with one or two messages.
-const TYPICAL_FRAME_BYTES: usize = 45;
-/// The scheduling delay of a real process, between reading its clock and reading or writing a datagram.
-pub const SCHEDULING_LAG_S: f64 = 0.1;
-/// A link with less loss than this sends no parity.
-const MIN_PARITY_LOSS: f64 = 0.002;
-/// In saturation intervals: the least idle time before a tail probe or a repeated loss report.
-const OPTIONAL_FRAME_INTERVALS: f64 = 2.0;
-/// On a half-duplex link an optional frame also blocks the peer, so it waits this many times longer.
-const HALF_DUPLEX_DELAY_FACTOR: f64 = 3.6;
-/// In saturation intervals: how long content waits for an acknowledgement, beyond the response timeout.
-const ACKNOWLEDGEMENT_INTERVALS: f64 = 16.0;
-/// In saturation intervals: how long after a frame advisory records wait for the next one.
-const ADVISORY_INTERVALS: f64 = 10.0;
-/// In saturation intervals: the least time between two probes of a silent peer.
-const PROBE_INTERVALS: f64 = 1.5;
-const MAX_PROBES_PER_TIMEOUT: f64 = 6.0;
-/// A peer that should have traffic may be silent for these seconds plus these saturation intervals.
-const BUSY_KEEP_ALIVE_S: f64 = 6.0;
-const BUSY_KEEP_ALIVE_INTERVALS: f64 = 12.0;
-/// The same for a peer from which no traffic is expected.
-const IDLE_KEEP_ALIVE_S: f64 = 120.0;
-const IDLE_KEEP_ALIVE_INTERVALS: f64 = 250.0;
-/// Each unanswered handshake multiplies the interval to the next by this.
-const DIAL_BACKOFF_FACTOR: f64 = 1.3;
-/// In saturation intervals: the limit of that backoff while the node has traffic, and while it has none.
-const URGENT_DIAL_INTERVALS: f64 = 10.0;
-const IDLE_DIAL_INTERVALS: f64 = 100.0;
-const MIN_DIAL_BACKOFF_LIMIT_S: f64 = 45.0;
-/// In response timeouts; see [`PathEstimate::get_initiation_overlap_s`].
-const MIN_INITIATION_OVERLAP_TIMEOUTS: f64 = 0.7;
+use crate::link::tuning::*;
 
 impl PathEstimate {
     /// Returns the time for which a frame on each link would occupy this node's shared modem, and the peer's.

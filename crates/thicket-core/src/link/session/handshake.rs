@@ -11,14 +11,10 @@ use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
-use super::cipher::FrameCipher;
 use crate::config::{Key, MIN_MTU_BYTES};
+use crate::link::session::cipher::FrameCipher;
+use crate::link::tuning::*;
 use crate::time::Instant;
-
-/// How many unanswered initiations, and how many unconfirmed responses, stay valid.
-const MAX_OPEN_HANDSHAKES: usize = 3;
-/// How many of the peer's initiations are remembered in order to drop their replays.
-const MAX_REMEMBERED_INITIATIONS: usize = 256;
 
 /// Returns the X25519 public key of `private_key`, which is any 32 random bytes.
 pub fn derive_public_key(private_key: &Key) -> Key {

@@ -1,13 +1,10 @@
 //! Estimates when a link has finished transmitting, which on a half-duplex link also depends on the peer.
 
-use super::path::PathEstimate;
+use crate::link::congestion::PathEstimate;
+use crate::link::tuning::*;
 use crate::time::Instant;
 
-/// A node waits for at most this many full frames of the peer before it offers one of its own.
-const MAX_YIELDED_TURNS: f64 = 2.5;
-const YIELD_MARGIN: f64 = 1.2;
-
-pub struct Medium {
+pub struct Turns {
     /// When the last frame was offered.
     pub offered_at: Instant,
     /// The estimated end of that frame.
@@ -17,7 +14,7 @@ pub struct Medium {
     needs_turnaround: bool,
 }
 
-impl Medium {
+impl Turns {
     pub fn new(now: Instant) -> Self {
         Self { offered_at: now, busy_until: now, yield_deadline: now, needs_turnaround: false }
     }

@@ -3,25 +3,9 @@
 use smallvec::SmallVec;
 
 use crate::config::Budget;
+use crate::link::tuning::*;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
-
-/// The share of a limit that is used. The rest absorbs clock error and scheduling delay in a real process.
-const RATE_MARGIN: f64 = 0.995;
-
-const UTILIZATION_MEMORY_S: f64 = 60.0;
-/// The line rate permits a burst of two frames. Half a frame is left for scheduling delay.
-const LINE_BURST_FRAMES: f64 = 1.5;
-/// Within this time after a start, the line rate's bucket saves up a full frame. A link that is saturated meanwhile
-/// would otherwise have to pause for it whenever its frames first grow.
-const LINE_SAVING_S: f64 = 120.0;
-/// A frame waits for this multiple of the tokens that the last one took, up to this share of the bucket's capacity.
-const FRAME_GROWTH_FACTOR: f64 = 1.25;
-const MAX_THRESHOLD_SHARE: f64 = 0.9;
-/// The share of a budget that its bucket holds. The rest is spread evenly over the window.
-const BUDGET_BURST_SHARE: f64 = 1.0 / 16.0;
-/// The share of that bucket that does not count as spare.
-const BUDGET_RESERVE_SHARE: f64 = 0.75;
 
 /// Starts empty, because what the node offered before its start is unknown.
 struct ByteLimit {

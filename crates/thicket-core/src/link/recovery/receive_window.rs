@@ -4,13 +4,12 @@
 
 use std::collections::VecDeque;
 
+use crate::link::tuning::*;
 use crate::wire::bits::get_golomb_length;
 use crate::wire::frame::FrameHeader;
 
 /// Only this many frame numbers are accepted, from the first unresolved one.
 pub const RECEIVE_WINDOW_FRAMES: u64 = u128::BITS as u64;
-/// A header lists losses up to this many bits, and acknowledges only up to the first loss that it omits.
-const MAX_LOSS_LIST_BITS: usize = 80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {

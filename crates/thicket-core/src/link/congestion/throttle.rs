@@ -3,18 +3,8 @@
 //! While that modem has a queue, the shares at which its links deliver add up to 1. Each sender takes its own, and
 //! corrects it by the distance of the round trip from a target, so that the queue neither overflows nor runs empty.
 
-use super::path::TARGET_FRAME_S;
+use crate::link::tuning::*;
 use crate::time::Instant;
-
-/// The limits of the correction by one round trip.
-const MIN_CORRECTION: f64 = 0.6;
-const MAX_CORRECTION: f64 = 1.25;
-/// The links of a modem can always divide this much of it equally.
-const GUARANTEED_SHARE: f64 = 0.6;
-/// The whole modem is available again this long after the last sign of a queue.
-const THROTTLE_TIMEOUT_S: f64 = 150.0;
-/// The longest pause after a frame, which is part of the healthy-path bound. A lower share shortens the frames instead.
-const MAX_PAUSE_S: f64 = 15.0;
 
 pub struct Throttle {
     share: f64,

@@ -1,27 +1,22 @@
 //! Estimates of a link's rate, delay and loss, and the airtime of its datagrams.
 
+pub mod acknowledgement_delay;
 mod capacity;
 mod measurement;
+mod rate;
+mod throttle;
 mod timeouts;
+pub mod transmit_queue;
 
-pub use capacity::TARGET_FRAME_S;
-pub use timeouts::SCHEDULING_LAG_S;
+pub use measurement::Departure;
 
-use super::rate::RateEstimator;
-use super::throttle::Throttle;
-use super::transmit_queue::TransmitQueue;
 use crate::config::LinkConfig;
+use crate::link::congestion::rate::RateEstimator;
+use crate::link::congestion::throttle::Throttle;
+use crate::link::congestion::transmit_queue::TransmitQueue;
+use crate::link::tuning::*;
 use crate::time::Instant;
 use crate::wire::control::ModemSharing;
-
-/// The datagram length of a frame that has only a header.
-const EMPTY_FRAME_BYTES: usize = 11;
-/// The assumed length of a full frame on another link of the peer, with an overhead that this link may not have.
-const FULL_FRAME_BYTES: usize = 270;
-/// Added to the longest round trip that the configuration explains.
-const TIMEOUT_MARGIN_S: f64 = 0.5;
-/// The loss estimate starts as if this many frames had been delivered.
-const INITIAL_LOSS_SAMPLE_COUNT: f64 = 32.0;
 
 pub struct PathEstimate {
     config: LinkConfig,
@@ -37,11 +32,11 @@ pub struct PathEstimate {
     pub sharing_count: usize,
     pub peer_modem: Option<ModemSharing>,
     /// The lengths of the peer's last two datagrams.
-    pub(super) peer_frame_bytes: [usize; 2],
+    pub(in crate::link) peer_frame_bytes: [usize; 2],
     /// The longest time for which the peer's last datagram can have waited for this node's shared modem.
-    pub(super) receive_wait_s: f64,
+    pub(in crate::link) receive_wait_s: f64,
     /// The total time for which the peer's datagrams have occupied a half-duplex link.
-    pub(super) peer_turns_s: f64,
+    pub(in crate::link) peer_turns_s: f64,
     /// By how much recent round trips exceeded the response timeout because of waits at either end.
     endpoint_delay_s: f64,
     /// When a queue at the peer's shared modem last made an acknowledgement exceed the response timeout.
@@ -49,11 +44,11 @@ pub struct PathEstimate {
     /// When the queue that the last round trip showed on a half-duplex link has been sent.
     half_duplex_drained_at: Instant,
     /// The state of this node's shared modem when the latest frame was begun.
-    pub(super) transmit_queue: TransmitQueue,
+    pub(in crate::link) transmit_queue: TransmitQueue,
     /// The state of that modem when a frame was offered, and how long its round trip shows it to have waited there.
-    pub(super) transmit_wait: Option<(TransmitQueue, f64)>,
-    pub(super) throttle: Throttle,
-    pub(super) rate: RateEstimator,
+    pub(in crate::link) transmit_wait: Option<(TransmitQueue, f64)>,
+    pub(in crate::link) throttle: Throttle,
+    pub(in crate::link) rate: RateEstimator,
     /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a queue.
     pub bps: f64,
     pub round_trip_s: Option<f64>,

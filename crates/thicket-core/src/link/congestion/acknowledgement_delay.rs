@@ -1,15 +1,9 @@
 //! Tells the peer which part of a round trip passed at this node, so that it does not take that part for a slow link.
 
-use super::path::PathEstimate;
+use crate::link::congestion::PathEstimate;
+use crate::link::tuning::*;
 use crate::time::Instant;
 use crate::wire::frame::AcknowledgementDelay;
-
-/// A shorter delay is not worth its bits, so the peer always allows for it.
-pub const MIN_REPORTED_DELAY_S: f64 = 2.0;
-/// A shorter possible wait for the shared modem is reported as part of the delay, and so does not slow the peer down.
-const MIN_RECEIVE_QUEUE_S: f64 = 5.0;
-/// The most that is reported for the shared modem's transmit queue, whose upper bound grows while the modem is busy.
-const MAX_TRANSMIT_WAIT_S: f64 = 30.0;
 
 #[derive(Default)]
 pub struct DelayReporter {

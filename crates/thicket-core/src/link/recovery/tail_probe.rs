@@ -1,12 +1,8 @@
 //! Schedules the empty frames that expose the last frames of a burst, whose loss no later frame would reveal.
 
-use super::path::PathEstimate;
+use crate::link::congestion::PathEstimate;
+use crate::link::tuning::*;
 use crate::time::Instant;
-
-/// Above this loss a second probe follows the first.
-const SECOND_PROBE_LOSS: f64 = 0.02;
-/// After a parity frame, a probe waits this many times longer.
-const PARITY_DELAY_FACTOR: f64 = 3.0;
 
 pub struct TailProbe {
     /// The newest frame whose loss would delay a message.

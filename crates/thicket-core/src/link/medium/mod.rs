@@ -1,0 +1,5 @@
+//! Decides when a transmitter may be offered the next datagram.
+
+pub mod modem;
+pub mod pacer;
+pub mod turns;

@@ -1,0 +1,269 @@
+//! The tuning constants of the link layer. Limits that the wire format fixes are beside the code that applies them.
+//!
+//! A *saturation interval* is the period at which an empty frame on every link would fill a link or a shared modem.
+
+use std::ops::Range;
+
+use crate::wire::frame::MAX_SEGMENT_BITS;
+
+// Scheduling on a shared modem
+
+/// On a shared modem, a frame that only speeds up loss recovery gives way to others for this long.
+pub const OPTIONAL_FRAME_TIMEOUT_S: f64 = 10.0;
+/// On a shared modem, a link with a resend goes ahead of those that have waited up to this much longer.
+pub const RESEND_LEAD_S: f64 = 20.0;
+/// The limit on any such lead, so that no link misses its turn for longer.
+pub const MAX_LEAD_S: f64 = 40.0;
+
+// Frames and handshakes
+
+/// Frames stay below this length whatever the MTU is.
+pub const MAX_DATAGRAM_BYTES: usize = 1400;
+/// A longer frame is limited to twice the target length, on which the peer's timeouts are based.
+pub const UNRESTRICTED_DATAGRAM_BYTES: usize = 240;
+/// Whatever interval the peer requests, data waits at most this long after its modem has received the previous frame.
+pub const MAX_FRAME_GAP_S: f64 = 15.0;
+pub const TYPICAL_MESSAGE_BITS: usize = 160;
+/// A link or modem that spends more of its time on frames with content has none to spare for parity.
+pub const MAX_PARITY_UTILIZATION: f64 = 0.7;
+/// The dial interval is multiplied by a random factor: one after this node's initiation, and a larger one after the peer's.
+pub const INITIATOR_DIAL_FACTORS: Range<f64> = 1.0..1.25;
+pub const RESPONDER_DIAL_FACTORS: Range<f64> = 2.0..2.5;
+/// After a start, a peer counts as unreachable only after this many of the shortest dial intervals.
+pub const FIRST_SESSION_DIAL_COUNT: f64 = 4.0;
+/// How many unanswered initiations, and how many unconfirmed responses, stay valid.
+pub const MAX_OPEN_HANDSHAKES: usize = 3;
+/// How many of the peer's initiations are remembered in order to drop their replays.
+pub const MAX_REMEMBERED_INITIATIONS: usize = 256;
+
+// Sessions
+
+/// No content is sent while this many frames are unresolved.
+pub const CONTENT_WINDOW_FRAMES: usize = 96;
+/// The session ends if this many control records wait, or this many losses are unconfirmed, which bounds its memory.
+pub const MAX_QUEUE_LENGTH: usize = 1 << 17;
+/// When the window could fill within a round trip, one in this many frames requests an acknowledgement.
+pub const EXTRA_REQUEST_FRAMES: usize = 8;
+/// A frame with only advisory records waits this many times longer for an acknowledgement before it requests one.
+pub const ADVISORY_DELAY_FACTOR: f64 = 8.0;
+/// On a slow modem with many links, that would otherwise be several hours.
+pub const MAX_ADVISORY_DELAY_S: f64 = 1800.0;
+/// The time that parity saves an expedited frame is worth this multiple of the time that it takes from others.
+pub const EXPEDITED_FRAME_WEIGHT: usize = 3;
+/// The most that the mask of a parity frame adds to a header.
+pub const MAX_PARITY_HEADER_BITS: usize = 24;
+/// A batch takes no further record once it has this length, because none of it is usable until all has arrived.
+pub const TARGET_BATCH_BITS: usize = 4 * MAX_SEGMENT_BITS;
+/// Bounds the time of `ControlSender::find_superseded`.
+pub const MAX_SUPERSEDED_DISTANCE: usize = 512;
+/// A catch-up can queue thousands of records. The empty queue then shrinks to this capacity.
+pub const RETAINED_RECORD_CAPACITY: usize = 32;
+
+// Loss recovery
+
+/// A header lists losses up to this many bits, and acknowledges only up to the first loss that it omits.
+pub const MAX_LOSS_LIST_BITS: usize = 80;
+/// Above this loss a second probe follows the first.
+pub const SECOND_PROBE_LOSS: f64 = 0.02;
+/// After a parity frame, a probe waits this many times longer.
+pub const PARITY_DELAY_FACTOR: f64 = 3.0;
+
+// Failure detection
+
+/// The accepted probability that random loss defeats all requests of a series.
+pub const FALSE_ALARM_PROBABILITY: f64 = 1e-7;
+/// Until it is measured to be higher, the loss is assumed to be this.
+pub const MIN_ASSUMED_LOSS: f64 = 0.04;
+pub const MAX_ASSUMED_LOSS: f64 = 0.5;
+pub const MAX_SERIES_LENGTH: f64 = 16.0;
+/// A half-duplex link is a radio, so a series of requests is spread over this time in order to outlast a fade.
+pub const FADE_TIMEOUT_S: f64 = 50.0;
+/// The longest time for which a frame is assumed to wait in the receive queue of a shared modem.
+pub const MAX_RECEIVE_QUEUE_S: f64 = 60.0;
+/// A peer with a shared modem does not count as unresponsive this soon after the start of the session.
+pub const MODEM_START_TIMEOUT_S: f64 = 120.0;
+/// The session ends after this many further requests to an unresponsive peer.
+pub const FINAL_REQUEST_COUNT: u32 = 12;
+/// Those requests are this multiple of the probe interval apart.
+pub const FINAL_INTERVAL_FACTOR: f64 = 4.0;
+pub const MIN_FINAL_INTERVAL_S: f64 = 12.0;
+/// A peer that another node has found unresponsive gets a series of this length, if it has been silent for this long.
+pub const SUSPECT_SERIES_LENGTH: u32 = 3;
+pub const SUSPECT_SILENCE_S: f64 = 12.0;
+/// In response timeouts: the wait after the last request of a full series, of a suspect's, and if the peer is still heard.
+pub const VERDICT_TIMEOUTS: f64 = 0.6;
+pub const SUSPECT_VERDICT_TIMEOUTS: f64 = 0.8;
+pub const HEARD_VERDICT_TIMEOUTS: f64 = 3.0;
+
+// Pacing
+
+/// The share of a limit that is used. The rest absorbs clock error and scheduling delay in a real process.
+pub const RATE_MARGIN: f64 = 0.995;
+pub const UTILIZATION_MEMORY_S: f64 = 60.0;
+/// The line rate permits a burst of two frames. Half a frame is left for scheduling delay.
+pub const LINE_BURST_FRAMES: f64 = 1.5;
+/// Within this time after a start, the line rate's bucket saves up a full frame. A link that is saturated meanwhile
+/// would otherwise have to pause for it whenever its frames first grow.
+pub const LINE_SAVING_S: f64 = 120.0;
+/// A frame waits for this multiple of the tokens that the last one took, up to this share of the bucket's capacity.
+pub const FRAME_GROWTH_FACTOR: f64 = 1.25;
+pub const MAX_THRESHOLD_SHARE: f64 = 0.9;
+/// The share of a budget that its bucket holds. The rest is spread evenly over the window.
+pub const BUDGET_BURST_SHARE: f64 = 1.0 / 16.0;
+/// The share of that bucket that does not count as spare.
+pub const BUDGET_RESERVE_SHARE: f64 = 0.75;
+/// An interval between datagrams must exceed their wire time by this much to show that the second was not queued.
+pub const ARRIVAL_MARGIN_S: f64 = 0.1;
+/// A node waits for at most this many full frames of the peer before it offers one of its own.
+pub const MAX_YIELDED_TURNS: f64 = 2.5;
+pub const YIELD_MARGIN: f64 = 1.2;
+
+// Frame lengths and capacity
+
+/// The datagram length of a frame that has only a header.
+pub const EMPTY_FRAME_BYTES: usize = 11;
+/// The assumed length of a full frame on another link of the peer, with an overhead that this link may not have.
+pub const FULL_FRAME_BYTES: usize = 270;
+/// Added to the longest round trip that the configuration explains.
+pub const TIMEOUT_MARGIN_S: f64 = 0.5;
+/// The loss estimate starts as if this many frames had been delivered.
+pub const INITIAL_LOSS_SAMPLE_COUNT: f64 = 32.0;
+/// The target length of a frame, as airtime.
+pub const TARGET_FRAME_S: f64 = 3.0;
+/// The least target length of a frame, as a multiple of an empty frame.
+pub const TARGET_OVERHEAD_RATIO: f64 = 6.0;
+/// A half-duplex link is a radio. Each frame needs a preamble, so its target length is this many times longer.
+pub const RADIO_TARGET_FACTOR: f64 = 2.3;
+pub const MAX_RADIO_FRAME_BYTES: usize = 390;
+/// The mean space at the end of a full frame that the next message does not fit into.
+pub const UNFILLED_BYTES: usize = 12;
+/// The MTU of the ordinary link or modem with which others are compared.
+pub const ORDINARY_MTU_BYTES: usize = 200;
+/// The share of a radio's airtime that is set aside for fades, random loss, control records and frames that are not full.
+pub const RADIO_RESERVE: f64 = 0.3;
+/// An assumption, which makes long frames count as less efficient.
+pub const RADIO_BIT_ERROR_RATE: f64 = 5e-5;
+
+// Timeouts
+
+/// A lower bound on the datagram length of a frame.
+pub const SHORTEST_FRAME_BYTES: usize = EMPTY_FRAME_BYTES - 2;
+/// The datagram length of a frame with one or two messages.
+pub const TYPICAL_FRAME_BYTES: usize = 45;
+/// The scheduling delay of a real process, between reading its clock and reading or writing a datagram.
+pub const SCHEDULING_LAG_S: f64 = 0.1;
+/// A link with less loss than this sends no parity.
+pub const MIN_PARITY_LOSS: f64 = 0.002;
+/// In saturation intervals: the least idle time before a tail probe or a repeated loss report.
+pub const OPTIONAL_FRAME_INTERVALS: f64 = 2.0;
+/// On a half-duplex link an optional frame also blocks the peer, so it waits this many times longer.
+pub const HALF_DUPLEX_DELAY_FACTOR: f64 = 3.6;
+/// In saturation intervals: how long content waits for an acknowledgement, beyond the response timeout.
+pub const ACKNOWLEDGEMENT_INTERVALS: f64 = 16.0;
+/// In saturation intervals: how long after a frame advisory records wait for the next one.
+pub const ADVISORY_INTERVALS: f64 = 10.0;
+/// In saturation intervals: the least time between two probes of a silent peer.
+pub const PROBE_INTERVALS: f64 = 1.5;
+pub const MAX_PROBES_PER_TIMEOUT: f64 = 6.0;
+/// A peer that should have traffic may be silent for these seconds plus these saturation intervals.
+pub const BUSY_KEEP_ALIVE_S: f64 = 6.0;
+pub const BUSY_KEEP_ALIVE_INTERVALS: f64 = 12.0;
+/// The same for a peer from which no traffic is expected.
+pub const IDLE_KEEP_ALIVE_S: f64 = 120.0;
+pub const IDLE_KEEP_ALIVE_INTERVALS: f64 = 250.0;
+/// Each unanswered handshake multiplies the interval to the next by this.
+pub const DIAL_BACKOFF_FACTOR: f64 = 1.3;
+/// In saturation intervals: the limit of that backoff while the node has traffic, and while it has none.
+pub const URGENT_DIAL_INTERVALS: f64 = 10.0;
+pub const IDLE_DIAL_INTERVALS: f64 = 100.0;
+pub const MIN_DIAL_BACKOFF_LIMIT_S: f64 = 45.0;
+/// In response timeouts; see `PathEstimate::get_initiation_overlap_s`.
+pub const MIN_INITIATION_OVERLAP_TIMEOUTS: f64 = 0.7;
+
+// Measurement
+
+/// The loss estimate is the mean over about this many frames.
+pub const LOSS_MEMORY_FRAMES: f64 = 512.0;
+pub const ROUND_TRIP_MEMORY_SAMPLES: f64 = 8.0;
+/// A peer's shared modem may delay frames by this much before the sender slows down.
+pub const TOLERATED_RECEIVE_QUEUE_S: f64 = 5.0;
+/// From this round trip on, the receive queue of the peer's modem may be about to overflow.
+pub const OVERFLOW_WARNING_S: f64 = 0.75 * MAX_RECEIVE_QUEUE_S;
+pub const PEER_QUEUE_MEMORY_S: f64 = 300.0;
+/// On a half-duplex link, content waits for this share of the queueing time in a round trip.
+pub const HALF_DUPLEX_DRAIN_SHARE: f64 = 0.25;
+/// A late frame multiplies the widening of the reordering window by the factor, and adds the step.
+pub const REORDERING_GROWTH_FACTOR: f64 = 1.5;
+pub const REORDERING_STEP_S: f64 = 0.5;
+pub const MAX_EXTRA_REORDERING_S: f64 = 60.0;
+pub const REORDERING_DECAY_PER_FRAME: f64 = 0.998;
+/// A widened reordering window shrinks with this time constant, also on a link with few frames.
+pub const REORDERING_MEMORY_S: f64 = 2400.0;
+/// A shorter delay is not worth its bits, so the peer always allows for it.
+pub const MIN_REPORTED_DELAY_S: f64 = 2.0;
+/// A shorter possible wait for the shared modem is reported as part of the delay, and so does not slow the peer down.
+pub const MIN_RECEIVE_QUEUE_S: f64 = 5.0;
+/// The most that is reported for the shared modem's transmit queue, whose upper bound grows while the modem is busy.
+pub const MAX_TRANSMIT_WAIT_S: f64 = 30.0;
+/// The allowance for the wait behind a peer's frame that has not arrived yet.
+pub const UNOBSERVED_WAIT_S: f64 = 6.0;
+
+// Rate estimation
+
+/// Loss can only lengthen a round trip, so the shortest of this many is taken as the latency.
+pub const MEASUREMENT_COUNT: u32 = 3;
+/// The ratio of a long round trip to a short one.
+pub const JITTER_FACTOR: f64 = 1.6;
+pub const MIN_RATE_SHARE: f64 = 1.0 / 16.0;
+/// A round trip is late beyond this multiple of the response timeout.
+pub const LATE_FACTOR: f64 = 1.25;
+/// Beyond this multiple a single round trip pauses the link. Below it, two in a row are needed.
+pub const VERY_LATE_FACTOR: f64 = 2.5;
+/// The rate grows by this factor for each timely acknowledgement, or for each interval if they are rarer.
+pub const RATE_INCREASE: f64 = 1.15;
+pub const RATE_INCREASE_INTERVAL_S: f64 = 30.0;
+/// A queue reduces the rate by a factor between these two.
+pub const MIN_RATE_DECREASE: f64 = 0.4;
+pub const MAX_RATE_DECREASE: f64 = 0.8;
+/// The delay was a queue if the pause shortens the round trip to less than this share of the longest late one.
+pub const DRAINED_ROUND_TRIP_SHARE: f64 = 0.7;
+/// The new rate is then this share of the rate at which the queue drained.
+pub const DELIVERED_RATE_SHARE: f64 = 0.9;
+/// Timely round trips reduce `extra_delay_s` with a time constant of this many samples.
+pub const EXTRA_DELAY_MEMORY_SAMPLES: f64 = 16.0;
+
+// Sharing the peer's modem
+
+/// The limits of the correction by one round trip.
+pub const MIN_CORRECTION: f64 = 0.6;
+pub const MAX_CORRECTION: f64 = 1.25;
+/// The links of a modem can always divide this much of it equally.
+pub const GUARANTEED_SHARE: f64 = 0.6;
+/// The whole modem is available again this long after the last sign of a queue.
+pub const THROTTLE_TIMEOUT_S: f64 = 150.0;
+/// The longest pause after a frame, which is part of the healthy-path bound. A lower share shortens the frames instead.
+pub const MAX_PAUSE_S: f64 = 15.0;
+
+// Peer selection
+
+/// A modem with at most this many links keeps a session on each.
+pub const MAX_LINKS_WITHOUT_SELECTION: usize = 24;
+/// The number of sessions that a modem with more links keeps. Below `MIN_FULL_TARGET_BPS` it is the reduced one.
+pub const TARGET_PEERS: usize = 4;
+pub const REDUCED_TARGET_PEERS: usize = 2;
+pub const MIN_FULL_TARGET_BPS: f64 = 600.0;
+/// The probability that a link is selected grows with this power of its rate, times this weight if its peer is slow.
+pub const SELECTION_RATE_EXPONENT: i32 = 3;
+pub const SLOW_PEER_WEIGHT: f64 = 0.1;
+/// A selected peer is replaced after this many unanswered handshakes.
+pub const MAX_DIAL_COUNT: u32 = 3;
+/// While its trees span only a minority of the servers, a node selects one more peer at this interval.
+pub const EXPLORATION_INTERVAL_S: f64 = 120.0;
+/// The interval is at least the time that a modem needs for this many bits, since it learns of a majority no sooner.
+pub const EXPLORATION_INTERVAL_BITS: f64 = 36_000.0;
+/// A modem below this rate is slow: it has little capacity for relaying, and each session takes a noticeable share.
+pub const MIN_RELAY_BPS: f64 = 1000.0;
+/// In search of fast peers, a node with a slow modem exceeds its target by at most this many sessions.
+pub const MAX_EXTRA_PEERS: usize = 3;
+/// A node releases slow peers only for this long after its start. A later session may be the peer's only way in.
+pub const RELEASE_PERIOD_S: f64 = 600.0;
