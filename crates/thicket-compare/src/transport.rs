@@ -176,7 +176,12 @@ impl<'a, Packet> Transport<'a, Packet> {
         let link = &self.scenario.links[hop.link];
         let datagram_bytes = (segment.end - segment.start) as usize;
         let wire_bytes = link.get_wire_bytes(datagram_bytes);
-        let outcome = self.model.offer_frame(now_us, hop.link, hop.from, vec![0; datagram_bytes]);
+        let outcome = self.model.offer_frame(
+            now_us,
+            thicket_sim::scenario::Medium::Link(hop.link),
+            hop.from,
+            vec![0; datagram_bytes],
+        );
         // The lower limit makes time advance even if the transmit buffer refused the frame.
         let idle_us = self.model.get_busy_until_us(hop.link, hop.from).max(now_us + 1000);
         let sender = self.get_sender(hop);

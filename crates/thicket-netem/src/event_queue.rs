@@ -37,8 +37,13 @@ impl<T> PartialEq for Event<T> {
 impl<T> Eq for Event<T> {}
 
 /// Yields (time, value) in ascending order of time, and then of rank.
-#[derive(Default)]
 pub struct EventQueue<T>(BinaryHeap<Event<T>>);
+
+impl<T> Default for EventQueue<T> {
+    fn default() -> Self {
+        Self(BinaryHeap::new())
+    }
+}
 
 impl<T: Copy> EventQueue<T> {
     pub fn push(&mut self, time_us: u64, rank: u64, value: T) {

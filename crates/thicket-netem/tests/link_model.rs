@@ -1,7 +1,9 @@
 //! Compares the link model with its stated rates, delays and losses.
 
 use thicket_netem::link_model::{Arrival, DropReason, LinkModel};
-use thicket_netem::scenario::{Budget, Fade, FaultKind, HalfDuplex, Link, LinkDegradation, Modem, Node, Scenario};
+use thicket_netem::scenario::{
+    Budget, Fade, FaultKind, HalfDuplex, Link, LinkDegradation, Medium, Modem, Node, Scenario,
+};
 
 const SECOND: u64 = 1_000_000;
 const SAMPLE_COUNT: u64 = 20_000;
@@ -34,7 +36,7 @@ fn drain_arrivals(model: &mut LinkModel) -> Vec<Arrival> {
 /// Offers 100 bytes for each (time in ms, link, sender), and returns the arrival times in ms.
 fn exchange_frames(model: &mut LinkModel, offers: &[(u64, usize, usize)]) -> Vec<u64> {
     for &(time_ms, link, from) in offers {
-        model.offer_frame(time_ms * 1000, link, from, vec![0; 100]);
+        model.offer_frame(time_ms * 1000, Medium::Link(link), from, vec![0; 100]);
     }
     drain_arrivals(model).iter().map(|arrival| arrival.time_us / 1000).collect()
 }
@@ -43,7 +45,7 @@ fn exchange_frames(model: &mut LinkModel, offers: &[(u64, usize, usize)]) -> Vec
 fn sample_link(link: Link, datagram_bytes: usize) -> Vec<Arrival> {
     let mut model = build_model(link);
     for index in 0..SAMPLE_COUNT {
-        model.offer_frame(index * 10 * SECOND, 0, 0, vec![0; datagram_bytes]);
+        model.offer_frame(index * 10 * SECOND, Medium::Link(0), 0, vec![0; datagram_bytes]);
     }
     drain_arrivals(&mut model)
 }
@@ -57,7 +59,7 @@ fn assert_share(count: usize, expected_share: f64) {
 #[test]
 fn frame_takes_rounded_wire_size_at_line_rate_plus_latency() {
     let mut model = build_model(Link { frame_overhead_bytes: 6, block_bytes: 50, ..build_link(1) });
-    model.offer_frame(0, 0, 1, vec![7; 100]);
+    model.offer_frame(0, Medium::Link(0), 1, vec![7; 100]);
     assert_eq!(model.poll_timeout(), Some(2_500_000));
     assert_eq!(model.poll_arrival(2_499_999), None);
     let arrival = model.poll_arrival(2_500_000).unwrap();
@@ -123,8 +125,8 @@ fn corruption_flips_exactly_one_bit() {
 #[test]
 fn datagram_above_mtu_is_dropped_and_reported() {
     let mut model = build_model(build_link(1));
-    assert!(model.offer_frame(0, 0, 0, vec![0; 240]).violations.is_empty());
-    let outcome = model.offer_frame(0, 0, 1, vec![0; 241]);
+    assert!(model.offer_frame(0, Medium::Link(0), 0, vec![0; 240]).violations.is_empty());
+    let outcome = model.offer_frame(0, Medium::Link(0), 1, vec![0; 241]);
     assert!(outcome.violations.exceeds_mtu && outcome.drop_reason == Some(DropReason::ExceedsMtu));
     assert_eq!(drain_arrivals(&mut model).len(), 1);
 }
@@ -174,7 +176,8 @@ fn shared_modem_receives_at_its_own_rate_and_drops_after_60_seconds() {
 #[test]
 fn line_rate_permits_burst_of_two_full_frames() {
     let mut model = build_model(Link { mtu_bytes: 100, ..build_link(1) });
-    let mut exceeds_rate = |time_s| model.offer_frame(time_s * SECOND, 0, 0, vec![0; 100]).violations.exceeds_line_rate;
+    let mut exceeds_rate =
+        |time_s| model.offer_frame(time_s * SECOND, Medium::Link(0), 0, vec![0; 100]).violations.exceeds_line_rate;
     assert_eq!(
         [0, 0, 1, 2, 2, 99, 99, 99].map(&mut exceeds_rate),
         [false, false, false, false, true, false, false, true]
@@ -184,7 +187,8 @@ fn line_rate_permits_burst_of_two_full_frames() {
 #[test]
 fn budget_applies_to_every_sliding_window() {
     let mut model = build_model(Link { budget: Some(Budget { bytes: 200, window_s: 60.0 }), ..build_link(1) });
-    let mut exceeds_budget = |time_s| model.offer_frame(time_s * SECOND, 0, 0, vec![0; 100]).violations.exceeds_budget;
+    let mut exceeds_budget =
+        |time_s| model.offer_frame(time_s * SECOND, Medium::Link(0), 0, vec![0; 100]).violations.exceeds_budget;
     assert_eq!([0, 50, 60, 109].map(&mut exceeds_budget), [false, false, false, true]);
 }
 
@@ -192,7 +196,8 @@ fn budget_applies_to_every_sliding_window() {
 fn modem_limits_apply_to_sum_of_its_links() {
     let budget = Some(Budget { bytes: 500, window_s: 60.0 });
     let mut model = build_shared_model(build_link(1), 800, budget);
-    let [first, second, third] = [0, 1, 0].map(|link| model.offer_frame(0, link, 0, vec![0; 240]).violations);
+    let [first, second, third] =
+        [0, 1, 0].map(|link| model.offer_frame(0, Medium::Link(link), 0, vec![0; 240]).violations);
     assert!(first.is_empty() && second.is_empty());
     assert!(third.exceeds_line_rate && third.exceeds_budget);
 }
@@ -200,15 +205,15 @@ fn modem_limits_apply_to_sum_of_its_links() {
 #[test]
 fn one_way_cut_keeps_other_direction() {
     let mut model = build_model(build_link(1));
-    model.start_fault(0, &FaultKind::CutLink { link: 0, from: Some(1) });
+    model.start_fault(0, 0, &FaultKind::CutLink { link: 0, from: Some(1) });
     assert_eq!(exchange_frames(&mut model, &[(0, 0, 1), (500, 0, 0)]), [2500]);
 }
 
 #[test]
 fn short_cut_loses_frame_in_flight() {
     let mut model = build_model(build_link(1));
-    model.offer_frame(0, 0, 0, vec![0; 100]);
-    model.start_fault(0, &FaultKind::CutLink { link: 0, from: None });
+    model.offer_frame(0, Medium::Link(0), 0, vec![0; 100]);
+    model.start_fault(0, 0, &FaultKind::CutLink { link: 0, from: None });
     model.end_fault(SECOND / 2, 0);
     assert_eq!(drain_arrivals(&mut model), []);
     assert_eq!(model.get_counters(0)[0].cut_frames, 1);
@@ -217,8 +222,8 @@ fn short_cut_loses_frame_in_flight() {
 #[test]
 fn link_works_after_all_overlapping_cuts_end() {
     let mut model = build_model(build_link(1));
-    model.start_fault(0, &FaultKind::CutLink { link: 0, from: None });
-    model.start_fault(1, &FaultKind::Partition { nodes: vec![0, 2] });
+    model.start_fault(0, 0, &FaultKind::CutLink { link: 0, from: None });
+    model.start_fault(0, 1, &FaultKind::Partition { nodes: vec![0, 2] });
     model.end_fault(0, 0);
     assert_eq!(exchange_frames(&mut model, &[(0, 0, 0), (500, 1, 0)]), [2500]);
     model.end_fault(10 * SECOND, 1);
@@ -232,8 +237,8 @@ fn overlapping_degradations_combine_and_end_separately() {
         link: 0,
         degradation: LinkDegradation { bps, latency_ms, loss: None },
     };
-    model.start_fault(0, &build_fault(Some(400), Some(5000)));
-    model.start_fault(1, &build_fault(Some(200), None));
+    model.start_fault(0, 0, &build_fault(Some(400), Some(5000)));
+    model.start_fault(0, 1, &build_fault(Some(200), None));
     assert_eq!(exchange_frames(&mut model, &[(0, 0, 0)]), [9000]);
     model.end_fault(10 * SECOND, 0);
     assert_eq!(exchange_frames(&mut model, &[(10_000, 0, 0)]), [15_000]);

@@ -10,7 +10,7 @@ use super::ClusterFigures;
 use thicket_sim::history::{Delivery, FrameEvent, FrameRecord, HistoryEvent};
 use thicket_sim::link_model::LinkCounters;
 use thicket_sim::recorder::{HintOutcome, Recorder};
-use thicket_sim::scenario::Scenario;
+use thicket_sim::scenario::{Medium, Scenario};
 
 /// Far beyond any run, and low enough that adding an interval cannot overflow.
 pub(super) const MAX_TIME_US: u64 = 1 << 60;
@@ -146,12 +146,15 @@ impl Record {
             }
             Event::HintShown { node } => return recorder.record_hints(time_us, node, HintOutcome::Shown, 1),
             Event::Offer { link, from, bytes } => {
-                return recorder.record_frame(&FrameRecord { time_us, link, event: FrameEvent::Offer { from, bytes } });
+                return recorder.record_frame(&FrameRecord {
+                    time_us,
+                    event: FrameEvent::Offer { medium: Medium::Link(link), from, bytes, unasked: &[] },
+                });
             }
             Event::Arrive { link, to, ref messages } => {
                 let messages: Vec<_> = messages.iter().map(String::as_str).collect();
-                let event = FrameEvent::Arrive { to, messages: &messages, offered_us: None };
-                return recorder.record_frame(&FrameRecord { time_us, link, event });
+                let event = FrameEvent::Arrive { link, to, messages: &messages, offered_us: None };
+                return recorder.record_frame(&FrameRecord { time_us, event });
             }
             Event::Host(_) => return,
         };

@@ -78,7 +78,7 @@ impl LinkCommand {
                 for (fault_id, link, sender) in cuts {
                     // A repeated cut replaces the earlier one, so that one heal undoes it.
                     links.end_fault(now_us, fault_id);
-                    links.start_fault(fault_id, &FaultKind::CutLink { link, from: Some(sender) });
+                    links.start_fault(now_us, fault_id, &FaultKind::CutLink { link, from: Some(sender) });
                 }
             }
             Self::Heal { .. } => directions.for_each(|(fault_id, ..)| links.end_fault(now_us, fault_id)),

@@ -128,7 +128,7 @@ impl Emulator {
             let step = schedule.poll_step(now_us, |node| links.get_offered_wire_bytes(node))?;
             match step.phase {
                 FaultPhase::Snapshot => {}
-                FaultPhase::Start => links.start_fault(step.index, &scenario.faults[step.index].kind),
+                FaultPhase::Start => links.start_fault(model_time_us, step.index, &scenario.faults[step.index].kind),
                 FaultPhase::End => links.end_fault(model_time_us, step.index),
             }
             Some(step)
@@ -248,6 +248,6 @@ impl State {
 
     fn offer_frame(&mut self, time_us: u64, link: usize, from: usize, frame: Vec<u8>) {
         let model_time_us = self.advance_model(time_us);
-        self.links.offer_frame(model_time_us, link, from, frame);
+        self.links.offer_frame(model_time_us, self.links.get_media().get_medium(link), from, frame);
     }
 }

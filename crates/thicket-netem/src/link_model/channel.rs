@@ -12,7 +12,7 @@ use super::fade::FadeProcess;
 use super::modem::SharedModem;
 use crate::scenario::{Fade, Link, LinkDegradation};
 
-/// Totals for one direction of a link.
+/// Totals for one direction of a link, or for one station of a net.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkCounters {
     pub offered_frames: u64,
@@ -26,6 +26,8 @@ pub struct LinkCounters {
     pub lost_frames: u64,
     /// Lost to a cut or a partition.
     pub cut_frames: u64,
+    /// Lost on a net because the receiver, or another station that it hears, transmitted.
+    pub collided_frames: u64,
     /// Dropped by the transmit buffer or by the receiver's shared modem.
     pub overflow_frames: u64,
     pub duplicated_frames: u64,
@@ -44,6 +46,7 @@ impl LinkCounters {
         self.delivered_frames += other.delivered_frames;
         self.lost_frames += other.lost_frames;
         self.cut_frames += other.cut_frames;
+        self.collided_frames += other.collided_frames;
         self.overflow_frames += other.overflow_frames;
         self.duplicated_frames += other.duplicated_frames;
         self.corrupted_frames += other.corrupted_frames;
@@ -148,8 +151,11 @@ impl Channel {
         if link.bit_error_rate > 0.0 {
             success_probability *= (1.0 - link.bit_error_rate).powf(8.0 * wire_bytes as f64);
         }
-        !self.rng.random_bool(success_probability)
-            || self.fade_process.as_mut().is_some_and(|process| process.overlaps_interval(now_us, transmission))
+        !self.rng.random_bool(success_probability) || self.find_fade_start(now_us, transmission).is_some()
+    }
+
+    pub(super) fn find_fade_start(&mut self, now_us: u64, interval: &Range<u64>) -> Option<u64> {
+        self.fade_process.as_mut()?.find_fade_start(now_us, interval)
     }
 
     pub(super) fn draw_delay_us(&mut self, link: &Link) -> u64 {

@@ -21,8 +21,8 @@ impl FadeProcess {
         Self { settings, rng: Xoshiro256PlusPlus::seed_from_u64(seed), fades: VecDeque::new(), generated_until_us: 0 }
     }
 
-    /// Returns whether a fade overlaps `interval`, which must not start before `now_us`.
-    pub(super) fn overlaps_interval(&mut self, now_us: u64, interval: &Range<u64>) -> bool {
+    /// Returns the start of the first fade that overlaps `interval`, which must not start before `now_us`.
+    pub(super) fn find_fade_start(&mut self, now_us: u64, interval: &Range<u64>) -> Option<u64> {
         while self.fades.pop_front_if(|fade| fade.end <= now_us).is_some() {}
         while self.generated_until_us < interval.end {
             let start_us = self.generated_until_us + self.draw_exponential_us(self.settings.mean_interval_s);
@@ -31,7 +31,7 @@ impl FadeProcess {
                 self.fades.push_back(start_us..self.generated_until_us);
             }
         }
-        self.fades.iter().any(|fade| fade.start < interval.end && interval.start < fade.end)
+        self.fades.iter().find(|fade| fade.start < interval.end && interval.start < fade.end).map(|fade| fade.start)
     }
 
     fn draw_exponential_us(&mut self, mean_s: f64) -> u64 {

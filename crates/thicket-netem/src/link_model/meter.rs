@@ -2,12 +2,21 @@
 
 use std::collections::VecDeque;
 
-use crate::scenario::{Budget, Link, Node, convert_seconds_to_us};
+use crate::scenario::{Budget, Link, Media, Medium, Node, Scenario, convert_seconds_to_us};
 
 /// A rate in bps times a duration in microseconds gives millionths of a bit.
 const MICROBITS_PER_BYTE: u64 = 8_000_000;
 /// Absorbs the rounding of recorded times to milliseconds.
 const ROUNDING_TOLERANCE_BYTES: u64 = 1;
+
+/// A datagram of `bytes` that node `from` offered to `medium`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    pub time_us: u64,
+    pub medium: Medium,
+    pub from: usize,
+    pub bytes: usize,
+}
 
 /// The limits that one offer exceeded, on the link or on the sender's shared modem.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,7 +32,7 @@ impl OfferViolations {
     }
 }
 
-/// Meters one link direction or one shared modem.
+/// Meters one link direction, shared modem or station of a net.
 #[derive(Clone, Default)]
 struct Meter {
     /// Two frames of the largest wire size.
@@ -65,29 +74,38 @@ impl Meter {
     }
 }
 
-/// The meters of every link direction and shared modem.
+/// The meters of every link direction, shared modem and station of a net.
 pub struct OfferMeters {
     by_link: Vec<[Meter; 2]>,
     by_modem: Vec<Vec<Meter>>,
+    by_net: Vec<Vec<Meter>>,
 }
 
 impl OfferMeters {
-    pub fn new(nodes: &[Node], links: &[Link]) -> Self {
+    pub fn new(scenario: &Scenario, media: &Media) -> Self {
         let mut meters = Self {
-            by_link: vec![Default::default(); links.len()],
-            by_modem: nodes.iter().map(|node| vec![Meter::default(); node.modems.len()]).collect(),
+            by_link: vec![Default::default(); scenario.links.len()],
+            by_modem: scenario.nodes.iter().map(|node| vec![Meter::default(); node.modems.len()]).collect(),
+            by_net: media.nets.iter().map(|members| vec![Meter::default(); members.stations.len()]).collect(),
         };
-        for (link_index, link) in links.iter().enumerate() {
-            meters.update_burst(nodes, link_index, link);
+        for (link_index, link) in scenario.links.iter().enumerate() {
+            meters.update_burst(&scenario.nodes, media.get_medium(link_index), link);
         }
         meters
     }
 
-    /// Permits a burst of two of the largest frames of `link`, on the link and on its modems.
-    pub(crate) fn update_burst(&mut self, nodes: &[Node], link_index: usize, link: &Link) {
+    fn get_meters(&mut self, medium: Medium) -> &mut [Meter] {
+        match medium {
+            Medium::Link(link) => &mut self.by_link[link],
+            Medium::Net(net) => &mut self.by_net[net],
+        }
+    }
+
+    /// Permits a burst of two of the largest frames of `link`, on its `medium` and on its modems.
+    pub(super) fn update_burst(&mut self, nodes: &[Node], medium: Medium, link: &Link) {
         let burst_bytes = 2 * link.get_wire_bytes(link.mtu_bytes as usize);
-        for (direction, node) in link.get_ends().into_iter().enumerate() {
-            self.by_link[link_index][direction].burst_bytes = burst_bytes;
+        self.get_meters(medium).iter_mut().for_each(|meter| meter.burst_bytes = burst_bytes);
+        for node in link.get_ends() {
             if let Some(modem_index) = nodes[node].find_modem(link) {
                 let meter = &mut self.by_modem[node][modem_index];
                 meter.burst_bytes = meter.burst_bytes.max(burst_bytes);
@@ -95,29 +113,16 @@ impl OfferMeters {
         }
     }
 
-    pub fn record_offer(
-        &mut self,
-        now_us: u64,
-        nodes: &[Node],
-        link_index: usize,
-        link: &Link,
-        sender: usize,
-        datagram_bytes: usize,
-    ) -> OfferViolations {
-        let mut violations =
-            OfferViolations { exceeds_mtu: datagram_bytes > link.mtu_bytes as usize, ..Default::default() };
-        let wire_bytes = link.get_wire_bytes(datagram_bytes);
-        let link_meter = &mut self.by_link[link_index][link.get_direction(sender)];
-        link_meter.record_offer(now_us, wire_bytes, link.bps, link.budget, &mut violations);
-        if let Some(modem_index) = nodes[sender].find_modem(link) {
-            let modem = &nodes[sender].modems[modem_index];
-            self.by_modem[sender][modem_index].record_offer(
-                now_us,
-                wire_bytes,
-                modem.bps,
-                modem.budget,
-                &mut violations,
-            );
+    pub fn record_offer(&mut self, nodes: &[Node], links: &[Link], media: &Media, offer: Offer) -> OfferViolations {
+        let Offer { time_us, medium, from, bytes } = offer;
+        let link = &links[media.get_settings_link(medium)];
+        let mut violations = OfferViolations { exceeds_mtu: bytes > link.mtu_bytes as usize, ..Default::default() };
+        let wire_bytes = link.get_wire_bytes(bytes);
+        let transmitter = media.find_transmitter(links, medium, from).expect("the sender is attached to the medium");
+        self.get_meters(medium)[transmitter].record_offer(time_us, wire_bytes, link.bps, link.budget, &mut violations);
+        if let Some(modem_index) = nodes[from].find_modem(link) {
+            let (modem, meter) = (&nodes[from].modems[modem_index], &mut self.by_modem[from][modem_index]);
+            meter.record_offer(time_us, wire_bytes, modem.bps, modem.budget, &mut violations);
         }
         violations
     }

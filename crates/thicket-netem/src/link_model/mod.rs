@@ -1,25 +1,31 @@
 //! The emulated link layer, without I/O, clocks or unseeded randomness. `docs/scenarios.md` defines its behavior.
 //!
-//! A driver calls [`LinkModel::offer_frame`] for each datagram that a node sends, and [`LinkModel::poll_arrival`] at
+//! A driver calls [`LinkModel::offer_frame`] for each datagram that a node sends, and [`LinkModel::poll_output`] at
 //! the time that [`LinkModel::poll_timeout`] returns. Times are in microseconds and must not decrease between calls.
-//! Nodes and links are indexes into the scenario.
+//! Nodes, links and nets are indexes into the scenario.
 
 mod channel;
 mod fade;
 mod meter;
 mod modem;
+mod net;
+
+use std::ops::Range;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use slab::Slab;
 
 use crate::event_queue::EventQueue;
-use crate::scenario::{FaultKind, Link, LinkDegradation, MICROSECONDS_PER_SECOND, Node, Scenario, ValidationError};
+use crate::scenario::{
+    FaultKind, Link, LinkDegradation, MICROSECONDS_PER_SECOND, Media, Medium, Node, Scenario, ValidationError,
+};
 use channel::Channel;
 pub use channel::LinkCounters;
-pub use meter::OfferMeters;
-pub use meter::OfferViolations;
+pub use meter::{Offer, OfferMeters, OfferViolations};
 use modem::SharedModem;
+use net::NetChannel;
+pub use net::{ChannelAccess, NetCounters, Transmission};
 
 /// Returns the time that `wire_bytes` take at `bps`, rounded down so that a sender paced at `bps` builds no backlog.
 pub fn compute_serialization_us(wire_bytes: u64, bps: u32) -> u64 {
@@ -47,13 +53,19 @@ pub struct Arrival {
     pub propagation_us: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    Arrival(Arrival),
+    Transmission(Transmission),
+}
+
 /// The result of an offer, for the driver's records. A node must not learn it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OfferOutcome {
     /// The number of earlier offers on all links.
     pub frame_id: u64,
     pub violations: OfferViolations,
-    /// `None` if the frame is in flight. A cut or the receiver's modem may still drop it.
+    /// `None` if the frame is in flight. A cut or the receiver's modem may still drop it, and so may anything on a net.
     pub drop_reason: Option<DropReason>,
 }
 
@@ -63,6 +75,31 @@ pub enum DropReason {
     BufferOverflow,
     /// `loss`, `bit_error_rate` or `fade`.
     Loss,
+}
+
+#[derive(Clone)]
+struct OfferedFrame {
+    frame_id: u64,
+    from: usize,
+    offered_us: u64,
+    datagram: Vec<u8>,
+}
+
+/// At equal times, frames end first, so that a modem which waits for a carrier sees whether another frame follows.
+#[derive(Clone, Copy)]
+enum Event {
+    FrameEnd {
+        net: usize,
+        station: usize,
+    },
+    Access {
+        net: usize,
+        station: usize,
+    },
+    /// `key` is in [`LinkModel::frames`].
+    Arrival {
+        key: usize,
+    },
 }
 
 struct FrameInFlight {
@@ -75,7 +112,9 @@ pub struct LinkModel {
     nodes: Vec<Node>,
     /// Nominal settings, which faults do not change.
     links: Vec<Link>,
+    media: Media,
     channels: Vec<Channel>,
+    nets: Vec<NetChannel>,
     /// Indexed by node, then like [`Node::modems`].
     modems: Vec<Vec<SharedModem>>,
     meters: OfferMeters,
@@ -83,26 +122,30 @@ pub struct LinkModel {
     /// Link faults with their IDs, in order of their start.
     active_faults: Vec<(usize, FaultKind)>,
     frames: Slab<FrameInFlight>,
-    /// The keys of `frames`, ranked by frame ID.
-    events: EventQueue<usize>,
+    events: EventQueue<Event>,
     next_frame_id: u64,
 }
 
 impl LinkModel {
-    /// Uses the nodes and links of a valid `scenario`. The driver starts and ends its faults.
+    /// Uses the nodes, links and nets of a valid `scenario`. The driver starts and ends its faults.
     pub fn new(scenario: &Scenario, seed: u64) -> Self {
         let Scenario { nodes, links, .. } = scenario;
         // Each link has its own generator, so traffic on one link does not change the draws of another.
         let mut seed_rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let channels = links.iter().map(|link| Channel::new(link, seed_rng.random())).collect();
+        let media = Media::new(scenario);
+        let nets = scenario.nets.iter().zip(&media.nets);
         Self {
             nodes: nodes.clone(),
             links: links.clone(),
-            channels: links.iter().map(|link| Channel::new(link, seed_rng.random())).collect(),
+            channels,
+            nets: nets.map(|(net, members)| NetChannel::new(net, members, links, &mut seed_rng)).collect(),
             modems: nodes
                 .iter()
                 .map(|node| node.modems.iter().map(|modem| SharedModem::new(modem.bps)).collect())
                 .collect(),
-            meters: OfferMeters::new(nodes, links),
+            meters: OfferMeters::new(scenario, &media),
+            media,
             offered_wire_bytes_by_node: vec![0; nodes.len()],
             active_faults: Vec::new(),
             frames: Slab::new(),
@@ -111,15 +154,15 @@ impl LinkModel {
         }
     }
 
-    /// Meters and transmits a datagram from node `from`, which must be an end of the link.
+    /// Meters and transmits a datagram from node `from`, which must be attached to `medium`.
     ///
     /// An offer above the line rate or a budget is reported and still transmitted, unless the buffer overflows.
-    pub fn offer_frame(&mut self, now_us: u64, link_index: usize, from: usize, datagram: Vec<u8>) -> OfferOutcome {
-        let link = &self.links[link_index];
-        let wire_bytes = link.get_wire_bytes(datagram.len());
-        let violations = self.meters.record_offer(now_us, &self.nodes, link_index, link, from, datagram.len());
+    pub fn offer_frame(&mut self, now_us: u64, medium: Medium, from: usize, datagram: Vec<u8>) -> OfferOutcome {
+        let wire_bytes = self.get_settings(medium).get_wire_bytes(datagram.len());
+        let offer = Offer { time_us: now_us, medium, from, bytes: datagram.len() };
+        let violations = self.meters.record_offer(&self.nodes, &self.links, &self.media, offer);
         self.offered_wire_bytes_by_node[from] += wire_bytes;
-        let counters = &mut self.channels[link_index].directions[link.get_direction(from)].counters;
+        let counters = self.get_counters_mut(medium, from);
         counters.offered_frames += 1;
         counters.offered_datagram_bytes += datagram.len() as u64;
         counters.offered_wire_bytes += wire_bytes;
@@ -129,43 +172,54 @@ impl LinkModel {
 
         let frame_id = self.next_frame_id;
         self.next_frame_id += 1;
-        let drop_reason = match violations.exceeds_mtu {
-            true => Some(DropReason::ExceedsMtu),
-            false => self.transmit_frame(now_us, frame_id, link_index, from, datagram).err(),
+        let frame = OfferedFrame { frame_id, from, offered_us: now_us, datagram };
+        let drop_reason = match medium {
+            _ if violations.exceeds_mtu => Some(DropReason::ExceedsMtu),
+            Medium::Link(link_index) => self.transmit_frame(link_index, frame).err(),
+            Medium::Net(net) => self.enqueue_net_frame(net, frame).err(),
         };
+        if drop_reason == Some(DropReason::BufferOverflow) {
+            self.get_counters_mut(medium, from).overflow_frames += 1;
+        }
         OfferOutcome { frame_id, violations, drop_reason }
     }
 
-    /// Returns the time of the next event. [`Self::poll_arrival`] may return `None` then, if the frame is dropped or
-    /// must wait for a shared modem.
+    /// Returns the time of the next event. [`Self::poll_output`] may return `None` then, if a frame is dropped or
+    /// must wait for a modem.
     pub fn poll_timeout(&self) -> Option<u64> {
         self.events.peek().map(|(time_us, _)| time_us)
     }
 
-    /// Returns the next datagram that arrives at or before `now_us`, in order of arrival.
-    pub fn poll_arrival(&mut self, now_us: u64) -> Option<Arrival> {
+    /// Returns the next arrival or start of a net's frame at or before `now_us`, in order of time.
+    pub fn poll_output(&mut self, now_us: u64) -> Option<Output> {
         while self.poll_timeout()? <= now_us {
-            let (time_us, key) = self.events.pop()?;
-            let FrameInFlight { mut arrival, is_received } = self.frames.remove(key);
-            if is_received {
-                return Some(arrival);
+            let (time_us, event) = self.events.pop()?;
+            let output = match event {
+                Event::FrameEnd { net, station } => self.end_frame(time_us, net, station).map(Output::Transmission),
+                Event::Access { net, station } => self.attempt_access(time_us, net, station).map(Output::Transmission),
+                Event::Arrival { key } => self.complete_arrival(time_us, key).map(Output::Arrival),
+            };
+            if output.is_some() {
+                return output;
             }
-            if !self.receive_frame(&mut arrival) {
-                continue;
-            }
-            if arrival.time_us == time_us {
-                return Some(arrival);
-            }
-            self.schedule_frame(FrameInFlight { arrival, is_received: true });
         }
         None
+    }
+
+    /// Like [`Self::poll_output`], for a driver that does not record transmissions.
+    pub fn poll_arrival(&mut self, now_us: u64) -> Option<Arrival> {
+        loop {
+            if let Output::Arrival(arrival) = self.poll_output(now_us)? {
+                return Some(arrival);
+            }
+        }
     }
 
     /// Starts a valid `cut_link`, `partition` or `degrade_link` fault, and ignores a node fault.
     ///
     /// `fault_id` is any number that identifies it to [`Self::end_fault`]. Poll the arrivals that are due first: a cut
     /// loses every frame in flight. A degradation applies to the frames offered while it is active.
-    pub fn start_fault(&mut self, fault_id: usize, kind: &FaultKind) {
+    pub fn start_fault(&mut self, now_us: u64, fault_id: usize, kind: &FaultKind) {
         if matches!(kind, FaultKind::Node { .. }) {
             return;
         }
@@ -174,6 +228,7 @@ impl LinkModel {
         for (link_index, direction) in self.list_cut_directions(kind) {
             self.channels[link_index].directions[direction].active_cut_count += 1;
         }
+        self.wake_deferring_modems(now_us);
     }
 
     /// Ends the fault with `fault_id`, if it is active.
@@ -189,6 +244,7 @@ impl LinkModel {
     }
 
     /// Replaces a link's nominal settings for later offers, which are also metered against the new values.
+    /// On a net, the fields that its links share take effect once the net's first link has them.
     pub fn set_link(&mut self, link_index: usize, link: Link) -> Result<(), ValidationError> {
         link.validate(&self.nodes)?;
         let previous = &self.links[link_index];
@@ -199,10 +255,14 @@ impl LinkModel {
                 link.name
             )));
         }
+        if link.net != previous.net {
+            let (name, net, expected) = (&link.name, &link.net, &previous.net);
+            return Err(ValidationError(format!("net of link {name:?} is {net:?}, expected {expected:?}")));
+        }
         if link.fade != previous.fade {
             self.channels[link_index].set_fade(link.fade);
         }
-        self.meters.update_burst(&self.nodes, link_index, &link);
+        self.meters.update_burst(&self.nodes, self.media.get_medium(link_index), &link);
         self.links[link_index] = link;
         Ok(())
     }
@@ -210,6 +270,15 @@ impl LinkModel {
     /// Returns the nominal settings of all links.
     pub fn get_links(&self) -> &[Link] {
         &self.links
+    }
+
+    pub fn get_media(&self) -> &Media {
+        &self.media
+    }
+
+    /// Returns a link that has the rate, the frame format and the budget of `medium`.
+    pub fn get_settings(&self, medium: Medium) -> &Link {
+        &self.links[self.media.get_settings_link(medium)]
     }
 
     /// Returns the values that active `degrade_link` faults override. For each value, the latest fault wins.
@@ -238,31 +307,42 @@ impl LinkModel {
         (0..self.links.len()).map(|link_index| self.get_counters(link_index)).collect()
     }
 
-    /// Returns the wire bytes that `node` has offered on all its links, which determine `@busiest_relay`.
+    /// Returns the wire bytes that `node` has offered on all its media, which determine `@busiest_relay`.
     pub fn get_offered_wire_bytes(&self, node: usize) -> u64 {
         self.offered_wire_bytes_by_node[node]
     }
 
-    fn transmit_frame(
-        &mut self,
-        now_us: u64,
-        frame_id: u64,
-        link_index: usize,
-        from: usize,
-        mut datagram: Vec<u8>,
-    ) -> Result<(), DropReason> {
+    fn get_transmitter(&self, medium: Medium, node: usize) -> usize {
+        self.media.find_transmitter(&self.links, medium, node).expect("the node is attached to the medium")
+    }
+
+    fn get_counters_mut(&mut self, medium: Medium, from: usize) -> &mut LinkCounters {
+        let transmitter = self.get_transmitter(medium, from);
+        match medium {
+            Medium::Link(link) => &mut self.channels[link].directions[transmitter].counters,
+            Medium::Net(net) => &mut self.nets[net].counters.stations[transmitter],
+        }
+    }
+
+    fn transmit_frame(&mut self, link_index: usize, frame: OfferedFrame) -> Result<(), DropReason> {
+        let OfferedFrame { from, offered_us: now_us, .. } = frame;
         let (link, channel) = (&self.links[link_index], &mut self.channels[link_index]);
         let direction = link.get_direction(from);
-        let wire_bytes = link.get_wire_bytes(datagram.len());
+        let wire_bytes = link.get_wire_bytes(frame.datagram.len());
         let modem = self.nodes[from].find_modem(link).map(|index| &mut self.modems[from][index]);
-        let Some(transmission) = channel.schedule_transmission(now_us, link, direction, wire_bytes, modem) else {
-            channel.directions[direction].counters.overflow_frames += 1;
-            return Err(DropReason::BufferOverflow);
-        };
+        let transmission = channel.schedule_transmission(now_us, link, direction, wire_bytes, modem);
+        let transmission = transmission.ok_or(DropReason::BufferOverflow)?;
         if channel.draw_loss(now_us, link, wire_bytes, &transmission) {
             channel.directions[direction].counters.lost_frames += 1;
             return Err(DropReason::Loss);
         }
+        self.propagate_frame(link_index, frame, transmission);
+        Ok(())
+    }
+
+    fn propagate_frame(&mut self, link_index: usize, frame: OfferedFrame, transmission: Range<u64>) {
+        let OfferedFrame { frame_id, from, offered_us, mut datagram } = frame;
+        let (link, channel) = (&self.links[link_index], &mut self.channels[link_index]);
         let propagation_us = channel.draw_delay_us(link);
         let arrival = Arrival {
             time_us: transmission.end + propagation_us,
@@ -273,13 +353,25 @@ impl LinkModel {
             is_duplicate: false,
             is_corrupted: channel.draw_corruption(link, &mut datagram),
             datagram,
-            offered_us: now_us,
+            offered_us,
             transmit_start_us: transmission.start,
             transmit_end_us: transmission.end,
             propagation_us,
         };
         self.schedule_frame(FrameInFlight { arrival, is_received: false });
-        Ok(())
+    }
+
+    /// Returns `None` if the frame is dropped or must wait for a shared modem.
+    fn complete_arrival(&mut self, now_us: u64, key: usize) -> Option<Arrival> {
+        let FrameInFlight { mut arrival, is_received } = self.frames.remove(key);
+        if !is_received && !self.receive_frame(&mut arrival) {
+            return None;
+        }
+        if arrival.time_us == now_us {
+            return Some(arrival);
+        }
+        self.schedule_frame(FrameInFlight { arrival, is_received: true });
+        None
     }
 
     /// Applies cuts, the receiver's modem and `duplicate` at the end of propagation. Advances `arrival.time_us` to the
@@ -311,8 +403,17 @@ impl LinkModel {
     }
 
     fn schedule_frame(&mut self, frame: FrameInFlight) {
-        let Arrival { time_us, frame_id, .. } = frame.arrival;
-        self.events.push(time_us, frame_id, self.frames.insert(frame));
+        let (time_us, key) = (frame.arrival.time_us, self.frames.insert(frame));
+        self.schedule_event(time_us, Event::Arrival { key });
+    }
+
+    fn schedule_event(&mut self, time_us: u64, event: Event) {
+        let rank = match event {
+            Event::FrameEnd { .. } => 0,
+            Event::Access { .. } => 1,
+            Event::Arrival { key } => 2 + self.frames[key].arrival.frame_id,
+        };
+        self.events.push(time_us, rank, event);
     }
 
     /// Returns the (link, direction) pairs that `kind` cuts.

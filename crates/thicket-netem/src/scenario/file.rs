@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::fault::FaultJson;
 use super::validation::ActionValidator;
 use super::workload::ActionJson;
-use super::{Link, NameIndex, Node, Room, Scenario, ScenarioNames, ValidationError};
+use super::{Link, NameIndex, Net, Node, Room, Scenario, ScenarioNames, ValidationError};
 use crate::input::{FileError, parse_json, read_lines, read_text};
 
 const FORMAT_VERSION: u32 = 1;
@@ -27,6 +27,8 @@ struct ScenarioJson {
     drain_s: f64,
     nodes: Vec<Node>,
     links: Vec<Link<String>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    nets: Vec<Net>,
     #[serde(default)]
     rooms: Vec<Room<String>>,
     #[serde(default)]
@@ -46,6 +48,7 @@ impl ScenarioJson {
             drain_s: scenario.drain_s,
             nodes: scenario.nodes.clone(),
             links: scenario.links.iter().map(|link| link.with_ends(get_name(link.a), get_name(link.b))).collect(),
+            nets: scenario.nets.clone(),
             rooms: scenario.rooms.iter().map(convert_room).collect(),
             faults: scenario.faults.iter().map(|fault| FaultJson::from_fault(fault, scenario)).collect(),
         }
@@ -64,8 +67,8 @@ impl ScenarioJson {
             let nodes = room.nodes.iter().map(|name| node_names.resolve_name("an entry of nodes", name));
             Ok(Room { nodes: nodes.collect::<Result<_, _>>()?, name: room.name })
         })?;
-        let Self { name, duration_s, drain_s, nodes, .. } = self;
-        let mut scenario = Scenario { name, duration_s, drain_s, nodes, links, rooms, ..Scenario::default() };
+        let Self { name, duration_s, drain_s, nodes, nets, .. } = self;
+        let mut scenario = Scenario { name, duration_s, drain_s, nodes, links, nets, rooms, ..Scenario::default() };
         let names = ScenarioNames::new(&scenario);
         scenario.faults = convert_list("faults", self.faults, |fault| fault.into_fault(&names))?;
         scenario.validate()?;

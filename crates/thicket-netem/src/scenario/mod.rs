@@ -6,12 +6,14 @@
 mod fault;
 mod file;
 mod names;
+mod net;
 mod topology;
 mod validation;
 mod workload;
 
 pub use fault::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector};
 pub use names::{NameIndex, ScenarioNames};
+pub use net::{Media, Medium, Net, NetMembers, PERSISTENCE_RANGE, SLOT_RANGE_MS};
 pub use topology::{Budget, Fade, HalfDuplex, Link, Modem, Node, Room};
 pub use validation::ValidationError;
 pub use workload::{Action, ActionKind, MAX_BODY_BYTES, PresenceStatus, Priority};
@@ -37,6 +39,7 @@ pub struct Scenario {
     pub drain_s: f64,
     pub nodes: Vec<Node>,
     pub links: Vec<Link>,
+    pub nets: Vec<Net>,
     pub rooms: Vec<Room>,
     pub faults: Vec<Fault>,
     /// Sorted by time, including actions later than `duration_s`. Drivers use [`Scenario::get_actions`].
@@ -70,10 +73,10 @@ impl Scenario {
         Ok(())
     }
 
-    /// Returns, for each node, the indexes of its links in ascending order.
+    /// Returns, for each node, the indexes of its point-to-point links in ascending order.
     pub fn list_links_by_node(&self) -> Vec<Vec<usize>> {
         let mut links_by_node = vec![Vec::new(); self.nodes.len()];
-        for (index, link) in self.links.iter().enumerate() {
+        for (index, link) in self.links.iter().enumerate().filter(|(_, link)| link.net.is_none()) {
             links_by_node[link.a].push(index);
             links_by_node[link.b].push(index);
         }

@@ -32,6 +32,7 @@ impl NameIndex {
 pub struct ScenarioNames {
     pub nodes: NameIndex,
     pub links: NameIndex,
+    pub nets: NameIndex,
     pub rooms: NameIndex,
 }
 
@@ -40,6 +41,7 @@ impl ScenarioNames {
         Self {
             nodes: NameIndex::new("nodes", scenario.nodes.iter().map(|node| &node.name)),
             links: NameIndex::new("links", scenario.links.iter().map(|link| &link.name)),
+            nets: NameIndex::new("nets", scenario.nets.iter().map(|net| &net.name)),
             rooms: NameIndex::new("rooms", scenario.rooms.iter().map(|room| &room.name)),
         }
     }

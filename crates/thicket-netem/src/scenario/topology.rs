@@ -87,6 +87,9 @@ pub struct Link<NodeId = usize> {
     /// The name of a shared modem at one or both ends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub modem: Option<String>,
+    /// The name of the net on which the two ends hear each other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub net: Option<String>,
 }
 
 impl<NodeId> Link<NodeId> {
@@ -112,6 +115,7 @@ impl<NodeId> Link<NodeId> {
             budget: None,
             half_duplex: None,
             modem: None,
+            net: None,
         }
     }
 
@@ -137,6 +141,7 @@ impl<NodeId> Link<NodeId> {
             budget: self.budget,
             half_duplex: self.half_duplex,
             modem: self.modem.clone(),
+            net: self.net.clone(),
         }
     }
 

@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use rustc_hash::FxHashSet;
 
 use super::{
-    Action, ActionKind, Budget, Fault, FaultKind, Link, LinkDegradation, MAX_BODY_BYTES, Node, NodeFault, NodeSelector,
-    Scenario,
+    Action, ActionKind, Budget, Fault, FaultKind, Link, LinkDegradation, MAX_BODY_BYTES, Media, Net, NetMembers, Node,
+    NodeFault, NodeSelector, PERSISTENCE_RANGE, SLOT_RANGE_MS, Scenario,
 };
 
 /// About 32 years, so that sums of times in microseconds cannot overflow.
@@ -38,13 +38,39 @@ impl Scenario {
         }
         check_names("nodes", self.nodes.iter().map(|node| &node.name))?;
         check_names("links", self.links.iter().map(|link| &link.name))?;
+        check_names("nets", self.nets.iter().map(|net| &net.name))?;
         check_names("rooms", self.rooms.iter().map(|room| &room.name))?;
         check_list("nodes", &self.nodes, check_node)?;
-        check_list("links", &self.links, |link| check_link(link, &self.nodes))?;
+        check_list("links", &self.links, |link| check_link(link, &self.nodes).and(self.check_net_name(link)))?;
+        let nets = self.nets.iter().zip(Media::new(self).nets);
+        check_list("nets", nets, |(net, members)| self.check_net(net, &members))?;
         check_list("rooms", &self.rooms, |room| self.check_node_set(&room.nodes))?;
         check_list("faults", &self.faults, |fault| self.check_fault(fault))?;
         let mut validator = ActionValidator::new(self);
         check_list("workload", &self.workload, |action| validator.validate_action(action))
+    }
+
+    fn check_net_name(&self, link: &Link) -> Result<(), String> {
+        match &link.net {
+            Some(name) if self.find_net(link).is_none() => {
+                Err(format!("net is {name:?}, which is not in the scenario's nets"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_net(&self, net: &Net, members: &NetMembers) -> Result<(), String> {
+        check_range("persistence", net.persistence, PERSISTENCE_RANGE)?;
+        check_range("slot_ms", net.slot_ms, SLOT_RANGE_MS)?;
+        let first_index =
+            members.links.first().ok_or_else(|| format!("name is {:?}, which no link has as its net", net.name))?;
+        let mut seen_pairs = FxHashSet::default();
+        members.links.iter().map(|&index| &self.links[index]).try_for_each(|link| {
+            if !seen_pairs.insert((link.a.min(link.b), link.a.max(link.b))) {
+                return Err(format!("link {:?} has the same ends as an earlier link of this net", link.name));
+            }
+            check_net_settings(link, &self.links[*first_index])
+        })
     }
 
     fn check_node_set(&self, nodes: &[usize]) -> Result<(), String> {
@@ -80,6 +106,9 @@ impl Scenario {
             FaultKind::Partition { ref nodes } => self.check_node_set(nodes),
             FaultKind::DegradeLink { link, degradation } => {
                 check_index("link", link, self.links.len())?;
+                if let (Some(bps), Some(net)) = (degradation.bps, &self.links[link].net) {
+                    return Err(format!("bps is {bps}, but a fault cannot change the rate of net {net:?}"));
+                }
                 check_degradation(&degradation)
             }
             FaultKind::Node { node, fault: node_fault } => {
@@ -185,7 +214,33 @@ fn check_link(link: &Link, nodes: &[Node]) -> Result<(), String> {
     {
         return Err(format!("modem is {modem:?}, which neither {:?} nor {:?} lists", a.name, b.name));
     }
+    if let Some(net) = link.net.as_ref().filter(|_| link.modem.is_some() || link.half_duplex.is_some()) {
+        return Err(format!("net is {net:?}, so the link cannot have modem or half_duplex"));
+    }
     check_budget(link.budget)
+}
+
+/// Checks that `link` has the values of `other` in the fields that all links of a net share.
+fn check_net_settings(link: &Link, other: &Link) -> Result<(), String> {
+    let list_fields = |link: &Link| {
+        let budget = link.budget.map(|budget| format!("{} bytes in {} s", budget.bytes, budget.window_s));
+        [
+            ("bps", link.bps.to_string()),
+            ("frame_overhead_bytes", link.frame_overhead_bytes.to_string()),
+            ("mtu_bytes", link.mtu_bytes.to_string()),
+            ("block_bytes", link.block_bytes.to_string()),
+            ("preamble_ms", link.preamble_ms.to_string()),
+            ("buffer_bytes", link.buffer_bytes.to_string()),
+            ("budget", budget.unwrap_or("none".to_owned())),
+        ]
+    };
+    let mut fields = list_fields(link).into_iter().zip(list_fields(other));
+    fields.find(|(field, other_field)| field != other_field).map_or(Ok(()), |((field, value), (_, expected))| {
+        Err(format!(
+            "{field} of link {:?} is {value}, but link {:?} of the same net has {expected}",
+            link.name, other.name
+        ))
+    })
 }
 
 fn check_degradation(degradation: &LinkDegradation) -> Result<(), String> {

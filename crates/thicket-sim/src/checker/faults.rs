@@ -60,6 +60,18 @@ impl<'a> FaultTimeline<'a> {
         self.iter_faults_near(node, time_s - FAULT_LEAD_S, -FAULT_LEAD_S)
     }
 
+    /// Counts the faults up to `time_s` that make `node` start its protocol again.
+    pub(super) fn count_restarts(&self, node: usize, time_s: f64) -> usize {
+        let faults = self.faults_by_node[node].iter().filter(|(fault, _)| fault.at_s <= time_s);
+        // Under `disk_full` the protocol runs until its first write, and restarts after the fault's end.
+        let count_starts = |(fault, kind): &(&Fault, NodeFault)| match kind {
+            NodeFault::Pause | NodeFault::ClockJump { .. } => 0,
+            NodeFault::DiskFull => usize::from(fault.get_end_s() <= time_s),
+            NodeFault::Kill | NodeFault::Wipe | NodeFault::Restore { .. } => 1,
+        };
+        faults.map(count_starts).sum()
+    }
+
     /// Counts the faults of `link`, or of a node in `ends`, that are active at any time in `period_s`.
     pub(super) fn count_faults_during(&self, link: usize, ends: &[usize], period_s: &Range<f64>) -> usize {
         let [a, b] = self.scenario.links[link].get_ends();

@@ -8,10 +8,13 @@ use fixedbitset::FixedBitSet;
 
 use super::faults::FAULT_LEAD_S;
 use super::messages::get_or_insert_entry;
+use super::nets::NetChecker;
 use super::{CLOCK_TOLERANCE_US, Context, ViolationKind};
 use crate::history::{FrameEvent, FrameRecord};
-use crate::link_model::OfferMeters;
-use crate::scenario::{MICROSECONDS_PER_SECOND, NodeFault, convert_seconds_to_us, convert_us_to_seconds};
+use crate::link_model::{Offer, OfferMeters};
+use crate::scenario::{
+    MICROSECONDS_PER_SECOND, Media, Medium, NodeFault, Scenario, convert_seconds_to_us, convert_us_to_seconds,
+};
 
 /// A node that has lost its disk must try other links for this long before a message returns over a used one.
 const DETOUR_TIMEOUT_S: f64 = 900.0;
@@ -40,7 +43,9 @@ pub(super) struct Observation {
 
 pub(super) struct FrameChecker {
     redundancy: usize,
+    media: Media,
     meters: OfferMeters,
+    pub(super) nets: NetChecker,
     /// Offers minus arrivals, by link and direction.
     outstanding_frames: Vec<[u64; 2]>,
     /// The time of the last offer, by link and direction.
@@ -80,9 +85,12 @@ impl FrameChecker {
             }
         }
         pending_disk_losses.sort_by_key(|&disk_loss| Reverse(disk_loss));
+        let media = Media::new(scenario);
         Self {
             redundancy,
-            meters: OfferMeters::new(&scenario.nodes, &scenario.links),
+            meters: OfferMeters::new(scenario, &media),
+            media,
+            nets: NetChecker::new(scenario, redundancy),
             outstanding_frames: vec![[0; 2]; scenario.links.len()],
             last_offer_us: vec![[0; 2]; scenario.links.len()],
             last_disk_loss_us: vec![0; scenario.nodes.len()],
@@ -102,43 +110,60 @@ impl FrameChecker {
     }
 
     pub(super) fn record_frame(&mut self, context: &mut Context, record: &FrameRecord) {
-        let FrameRecord { time_us, link: link_index, event } = *record;
-        let (nodes, link) = (&context.scenario.nodes, &context.scenario.links[link_index]);
-        let describe_frame =
-            |from: usize| format!("link={} from={} t_ms={}", link.name, nodes[from].name, time_us / 1000);
+        let FrameRecord { time_us, event } = *record;
         self.advance_time(context, time_us);
         match event {
-            FrameEvent::Offer { from, bytes } => {
-                self.outstanding_frames[link_index][link.get_direction(from)] += 1;
-                self.last_offer_us[link_index][link.get_direction(from)] = time_us;
-                self.wire_bytes += link.get_wire_bytes(bytes);
-                let violations = self.meters.record_offer(time_us, nodes, link_index, link, from, bytes);
-                for (is_violated, kind) in [
-                    (violations.exceeds_mtu, ViolationKind::MtuExceeded),
-                    (violations.exceeds_line_rate, ViolationKind::LineRateExceeded),
-                    (violations.exceeds_budget, ViolationKind::BudgetExceeded),
-                ] {
-                    if is_violated {
-                        context.violations.add_violation(kind, || format!("{} bytes={bytes}", describe_frame(from)));
-                    }
+            FrameEvent::Offer { medium, from, bytes, unasked } => {
+                let offer = Offer { time_us, medium, from, bytes };
+                self.record_offer(context, offer);
+                if let Medium::Net(net) = medium {
+                    let settings = &context.scenario.links[self.media.get_settings_link(medium)];
+                    self.nets.wire_bytes += settings.get_wire_bytes(bytes);
+                    unasked.iter().for_each(|id| self.nets.record_unasked(context, time_us, net, from, id));
                 }
             }
-            FrameEvent::Arrive { to, messages, offered_us } => {
+            FrameEvent::Transmit { .. } => {}
+            FrameEvent::Arrive { link: link_index, to, messages, offered_us } => {
+                let link = &context.scenario.links[link_index];
                 let from = link.get_peer(to);
                 match &mut self.outstanding_frames[link_index][link.get_direction(from)] {
-                    0 => context.violations.add_violation(ViolationKind::ArrivalWithoutOffer, || describe_frame(from)),
+                    0 => context.violations.add_violation(ViolationKind::ArrivalWithoutOffer, || {
+                        describe_frame(context.scenario, Medium::Link(link_index), from, time_us)
+                    }),
                     frame_count => *frame_count -= 1,
                 }
                 let offered_us = offered_us.unwrap_or(self.last_offer_us[link_index][link.get_direction(from)]);
                 for message_id in messages {
                     let message = context.messages.intern_id(message_id);
                     get_or_insert_entry(&mut self.traces, message).receivers.grow_and_insert(to);
-                    self.pending_crossings.push_back((
-                        link_index,
-                        offered_us,
-                        Observation { time_us, node: to, message },
-                    ));
+                    let arrival = Observation { time_us, node: to, message };
+                    match self.media.get_medium(link_index) {
+                        Medium::Link(_) => self.pending_crossings.push_back((link_index, offered_us, arrival)),
+                        Medium::Net(net) => self.nets.record_arrival(net, message),
+                    }
                 }
+            }
+        }
+    }
+
+    fn record_offer(&mut self, context: &mut Context, offer: Offer) {
+        let (Offer { time_us, medium, from, bytes }, scenario) = (offer, context.scenario);
+        for &index in self.media.get_links(&medium) {
+            if let Some(direction) = self.media.find_transmitter(&scenario.links, Medium::Link(index), from) {
+                self.outstanding_frames[index][direction] += 1;
+                self.last_offer_us[index][direction] = time_us;
+            }
+        }
+        self.wire_bytes += scenario.links[self.media.get_settings_link(medium)].get_wire_bytes(bytes);
+        let violations = self.meters.record_offer(&scenario.nodes, &scenario.links, &self.media, offer);
+        for (is_violated, kind) in [
+            (violations.exceeds_mtu, ViolationKind::MtuExceeded),
+            (violations.exceeds_line_rate, ViolationKind::LineRateExceeded),
+            (violations.exceeds_budget, ViolationKind::BudgetExceeded),
+        ] {
+            if is_violated {
+                let describe_offer = || format!("{} bytes={bytes}", describe_frame(scenario, medium, from, time_us));
+                context.violations.add_violation(kind, describe_offer);
             }
         }
     }
@@ -272,4 +297,9 @@ impl FrameChecker {
             }),
         }
     }
+}
+
+fn describe_frame(scenario: &Scenario, medium: Medium, from: usize, time_us: u64) -> String {
+    let kind = if matches!(medium, Medium::Link(_)) { "link" } else { "net" };
+    format!("{kind}={} from={} t_ms={}", scenario.get_medium_name(medium), scenario.nodes[from].name, time_us / 1000)
 }

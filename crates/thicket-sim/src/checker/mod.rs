@@ -7,6 +7,7 @@ mod deliveries;
 mod faults;
 mod frames;
 mod messages;
+mod nets;
 mod replies;
 mod result;
 mod timing;
@@ -187,7 +188,11 @@ impl<'a> Checker<'a> {
         let lost_with_origin_disk = deliveries.check_final_state(&mut context, &final_components);
         let frames = frames.map(|mut frames| {
             frames.check_final_state(&mut context);
-            FrameFigures { crossings: frames.crossing_count, wire_bytes: frames.wire_bytes }
+            FrameFigures {
+                crossings: frames.crossing_count,
+                wire_bytes: frames.wire_bytes,
+                net_wire_bits_per_message: frames.nets.compute_bits_per_message(),
+            }
         });
         let mut aggregate = timing.into_aggregate(&context, |message, node| {
             deliveries.get_pair_status(&context, &final_components, message, node) == PairStatus::Missing

@@ -62,9 +62,12 @@ pub struct LatencyFigures {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct FrameFigures {
-    /// Arrivals of a message over a link.
+    /// Arrivals of a message over a point-to-point link.
     pub crossings: u64,
     pub wire_bytes: u64,
+    /// The bits offered to nets for each (net, message) pair that arrived.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub net_wire_bits_per_message: Option<u64>,
 }
 
 /// The messages sent in [`WINDOW_S`](super::WINDOW_S) seconds from `start_s`.

@@ -50,7 +50,9 @@ impl Promise {
             Self::Delivered => "Every reachable member shows each saved message unchanged, and no other server does.",
             Self::OrderedOnce => "A server shows each origin's messages in send order, each once.",
             Self::LostDisks => "A server with an empty or old disk reuses no ID and gets its history back.",
-            Self::Crossings => "A message arrives over a link at most as often as the configured redundancy.",
+            Self::Crossings => {
+                "A message crosses a link, or leaves a station unasked, at most as often as the configured redundancy."
+            }
             Self::Budgets => "No server offers more than an MTU, a line rate or a configured budget.",
             Self::HealthyPath => "Delivery over an idle, lossless path finishes within the stated bound.",
             Self::Overload => "A server drops hints before it refuses sends, and a refused send is never shown.",

@@ -10,6 +10,9 @@ pub(crate) use reader::FrameReader;
 pub use reader::{read_frames, read_history};
 pub use writer::RecordWriter;
 
+use crate::link_model::Transmission;
+use crate::scenario::Medium;
+
 pub const HISTORY_FILE_NAME: &str = "history.jsonl";
 pub const FRAMES_FILE_NAME: &str = "frames.jsonl";
 
@@ -59,17 +62,25 @@ pub struct Delivery<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FrameRecord<'a> {
     pub time_us: u64,
-    pub link: usize,
     pub event: FrameEvent<'a>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameEvent<'a> {
-    /// `bytes` is the datagram length.
-    Offer { from: usize, bytes: usize },
+    /// `bytes` is the datagram length. On a net, `unasked` holds the ID of each message whose transmission starts in
+    /// this frame without answering a request, if the driver knows them.
+    Offer { medium: Medium, from: usize, bytes: usize, unasked: &'a [&'a str] },
+    /// A frame starts its airtime on a net, with its preamble if it has one.
+    Transmit { net: usize, from: usize, bytes: usize, offered_us: u64, end_us: u64 },
     /// `messages` holds the ID of every message decoded from the frame, including those that `to` already has.
     /// `offered_us` is the time of the frame's offer, if the driver knows it.
-    Arrive { to: usize, messages: &'a [&'a str], offered_us: Option<u64> },
+    Arrive { link: usize, to: usize, messages: &'a [&'a str], offered_us: Option<u64> },
+}
+
+impl From<Transmission> for FrameRecord<'_> {
+    fn from(Transmission { net, from, bytes, offered_us, start_us, end_us }: Transmission) -> Self {
+        Self { time_us: start_us, event: FrameEvent::Transmit { net, from, bytes, offered_us, end_us } }
+    }
 }
 
 /// Returns the zlib CRC-32 of the UTF-8 encoding of `body`.

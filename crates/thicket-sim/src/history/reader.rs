@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use super::{Delivery, FrameEvent, FrameRecord, HistoryEvent, HistoryRecord};
 use crate::input::{FileError, LineReader, parse_json, read_lines, require_field};
-use crate::scenario::{NameIndex, Scenario, ScenarioNames};
+use crate::scenario::{Media, Medium, NameIndex, Scenario, ScenarioNames};
 
 /// A string that borrows from the line unless it has escapes. serde never borrows a bare `Cow` inside a container.
 #[derive(Deserialize)]
@@ -37,11 +37,15 @@ struct FrameJson<'a> {
     t_ms: f64,
     #[serde(borrow)]
     event: Text<'a>,
-    link: Text<'a>,
+    link: Option<Text<'a>>,
+    net: Option<Text<'a>>,
     from: Option<Text<'a>>,
     to: Option<Text<'a>>,
     bytes: Option<u32>,
     offered_ms: Option<f64>,
+    end_ms: Option<f64>,
+    #[serde(default)]
+    unasked: Vec<Text<'a>>,
     #[serde(default)]
     messages: Vec<Text<'a>>,
 }
@@ -105,6 +109,7 @@ pub fn read_frames(
 pub(crate) struct FrameReader<'a> {
     scenario: &'a Scenario,
     names: ScenarioNames,
+    media: Media,
     lines: LineReader,
     /// The time of the current line, if it was too late for the last call of `read_until`.
     pending_time_us: Option<u64>,
@@ -115,6 +120,7 @@ impl<'a> FrameReader<'a> {
         Ok(Self {
             scenario,
             names: ScenarioNames::new(scenario),
+            media: Media::new(scenario),
             lines: LineReader::open(path)?,
             pending_time_us: None,
         })
@@ -145,30 +151,43 @@ impl<'a> FrameReader<'a> {
     }
 
     fn parse_line(&self, handle_record: impl FnOnce(&FrameRecord)) -> Result<(), String> {
-        let Self { scenario, names, lines, .. } = self;
+        let Self { scenario, names, media, lines, .. } = self;
         let json: FrameJson = parse_json(lines.get_line())?;
-        let link = names.links.resolve_name("link", &json.link.0)?;
-        let resolve_end = |name: &Option<Text>, field: &str| {
+        let get_link = || resolve_field(&names.links, &json.link, "link");
+        let get_net = || resolve_field(&names.nets, &json.net, "net");
+        let get_bytes = || require_field(json.bytes, "bytes").map(|bytes| bytes as usize);
+        let resolve_end = |medium: Medium, name: &Option<Text>, field: &str| {
             let node = resolve_field(&names.nodes, name, field)?;
-            if scenario.links[link].get_ends().contains(&node) {
-                return Ok(node);
-            }
-            Err(format!("{field} is {:?}, which is not an end of link {:?}", scenario.nodes[node].name, json.link.0))
+            let role = if matches!(medium, Medium::Link(_)) { "an end of link" } else { "a station of net" };
+            media.find_transmitter(&scenario.links, medium, node).map(|_| node).ok_or_else(|| {
+                let (node_name, medium_name) = (&scenario.nodes[node].name, scenario.get_medium_name(medium));
+                format!("{field} is {node_name:?}, which is not {role} {medium_name:?}")
+            })
         };
-        let messages: Vec<&str> = json.messages.iter().map(|message_id| &*message_id.0).collect();
+        let [messages, unasked]: [Vec<&str>; 2] =
+            [&json.messages, &json.unasked].map(|ids| ids.iter().map(|message_id| &*message_id.0).collect());
         let event = match &*json.event.0 {
-            "offer" => FrameEvent::Offer {
-                from: resolve_end(&json.from, "from")?,
-                bytes: require_field(json.bytes, "bytes")? as usize,
+            "offer" => {
+                let medium = if json.net.is_some() { Medium::Net(get_net()?) } else { media.get_medium(get_link()?) };
+                let from = resolve_end(medium, &json.from, "from")?;
+                FrameEvent::Offer { medium, from, bytes: get_bytes()?, unasked: &unasked }
+            }
+            "transmit" => FrameEvent::Transmit {
+                net: get_net()?,
+                from: resolve_end(Medium::Net(get_net()?), &json.from, "from")?,
+                bytes: get_bytes()?,
+                offered_us: convert_time(require_field(json.offered_ms, "offered_ms")?)?,
+                end_us: convert_time(require_field(json.end_ms, "end_ms")?)?,
             },
-            "arrive" => FrameEvent::Arrive {
-                to: resolve_end(&json.to, "to")?,
-                messages: &messages,
-                offered_us: json.offered_ms.map(convert_time).transpose()?,
-            },
-            event => return Err(format!("event is {event:?}, expected offer or arrive")),
+            "arrive" => {
+                let link = get_link()?;
+                let to = resolve_end(Medium::Link(link), &json.to, "to")?;
+                let offered_us = json.offered_ms.map(convert_time).transpose()?;
+                FrameEvent::Arrive { link, to, messages: &messages, offered_us }
+            }
+            event => return Err(format!("event is {event:?}, expected offer, transmit or arrive")),
         };
-        handle_record(&FrameRecord { time_us: convert_time(json.t_ms)?, link, event });
+        handle_record(&FrameRecord { time_us: convert_time(json.t_ms)?, event });
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use super::{FrameEvent, FrameRecord, HistoryEvent, HistoryRecord};
 use crate::input::FileError;
-use crate::scenario::Scenario;
+use crate::scenario::{Medium, Scenario};
 
 /// Writes either `history.jsonl` or `frames.jsonl`. Call [`RecordWriter::finish`] to detect a failed final write.
 ///
@@ -16,6 +16,7 @@ pub struct RecordWriter<Output: Write = BufWriter<File>> {
     line: Line,
     node_names: Vec<String>,
     link_names: Vec<String>,
+    net_names: Vec<String>,
     room_names: Vec<String>,
 }
 
@@ -34,6 +35,7 @@ impl<Output: Write> RecordWriter<Output> {
             line: Line::default(),
             node_names: scenario.nodes.iter().map(|node| encode_name(&node.name)).collect(),
             link_names: scenario.links.iter().map(|link| encode_name(&link.name)).collect(),
+            net_names: scenario.nets.iter().map(|net| encode_name(&net.name)).collect(),
             room_names: scenario.rooms.iter().map(|room| encode_name(&room.name)).collect(),
         }
     }
@@ -86,15 +88,29 @@ impl<Output: Write> RecordWriter<Output> {
     pub fn write_frame(&mut self, record: &FrameRecord) -> io::Result<()> {
         let line = &mut self.line;
         match record.event {
-            FrameEvent::Offer { from, bytes } => {
+            FrameEvent::Offer { medium, from, bytes, unasked } => {
                 line.start_record(record.time_us, "offer");
-                line.add_json("link", &self.link_names[record.link]);
+                match medium {
+                    Medium::Link(link) => line.add_json("link", &self.link_names[link]),
+                    Medium::Net(net) => line.add_json("net", &self.net_names[net]),
+                }
                 line.add_json("from", &self.node_names[from]);
                 line.add_integer("bytes", bytes);
+                if !unasked.is_empty() {
+                    line.add_value("unasked", unasked)?;
+                }
             }
-            FrameEvent::Arrive { to, messages, offered_us } => {
+            FrameEvent::Transmit { net, from, bytes, offered_us, end_us } => {
+                line.start_record(record.time_us, "transmit");
+                line.add_json("net", &self.net_names[net]);
+                line.add_json("from", &self.node_names[from]);
+                line.add_integer("bytes", bytes);
+                line.add_integer("offered_ms", offered_us / 1000);
+                line.add_integer("end_ms", end_us / 1000);
+            }
+            FrameEvent::Arrive { link, to, messages, offered_us } => {
                 line.start_record(record.time_us, "arrive");
-                line.add_json("link", &self.link_names[record.link]);
+                line.add_json("link", &self.link_names[link]);
                 line.add_json("to", &self.node_names[to]);
                 line.add_value("messages", messages)?;
                 if let Some(offered_us) = offered_us {

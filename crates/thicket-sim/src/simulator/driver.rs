@@ -10,9 +10,9 @@ use thicket_core::{
 use super::observations::Observation;
 use super::{SimulationError, Simulator};
 use crate::history::{self, FrameEvent, FrameRecord, HistoryEvent};
-use crate::link_model::{Arrival, compute_serialization_us};
+use crate::link_model::{Arrival, Output, compute_serialization_us};
 use crate::recorder::HintOutcome;
-use crate::scenario::{self, ActionKind, MICROSECONDS_PER_SECOND, PresenceStatus};
+use crate::scenario::{self, ActionKind, MICROSECONDS_PER_SECOND, Medium, PresenceStatus};
 
 pub(super) const CLIENT_TIMEOUT_US: u64 = 30 * MICROSECONDS_PER_SECOND;
 /// The number of small datagrams that a default Linux socket buffer holds.
@@ -22,7 +22,14 @@ const MAX_EVENTS_PER_SECOND: u32 = 50_000;
 
 impl Simulator<'_> {
     pub(super) fn process_arrival(&mut self) -> Result<(), SimulationError> {
-        let Some(mut arrival) = self.links.poll_arrival(self.now_us) else { return Ok(()) };
+        let mut arrival = match self.links.poll_output(self.now_us) {
+            Some(Output::Arrival(arrival)) => arrival,
+            Some(Output::Transmission(transmission)) => {
+                self.add_observation(Observation::Transmission(transmission));
+                return Ok(());
+            }
+            None => return Ok(()),
+        };
         if self.arrival_filter.as_mut().is_some_and(|filter| !filter(&mut arrival)) {
             return Ok(());
         }
@@ -45,7 +52,7 @@ impl Simulator<'_> {
             self.healthy_paths.record_arrival(arrival, &self.links.get_counters(arrival.link));
         }
         // A copy made by `duplicate` yields messages only if the node dropped the original, which it then replaces.
-        if let Some(ids) = core.handle_datagram(Instant::from_micros(self.now_us), link_id, &arrival.datagram)
+        if let Some(ids) = core.handle_datagram(host.clock.get_instant(self.now_us), link_id, &arrival.datagram)
             && !(arrival.is_duplicate && ids.is_empty())
         {
             self.add_observation(Observation::Arrival(
@@ -65,8 +72,13 @@ impl Simulator<'_> {
             self.delays.record_arrival(self.now_us, id, arrival, can_show_log, &self.healthy_paths);
         }
         let messages: SmallVec<[&str; 16]> = ids.iter().map(|id| &*self.id_strings[id]).collect();
-        let event = FrameEvent::Arrive { to: arrival.to, messages: &messages, offered_us: Some(arrival.offered_us) };
-        self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link: arrival.link, event });
+        let event = FrameEvent::Arrive {
+            link: arrival.link,
+            to: arrival.to,
+            messages: &messages,
+            offered_us: Some(arrival.offered_us),
+        };
+        self.recorder.record_frame(&FrameRecord { time_us: self.now_us, event });
     }
 
     pub(super) fn process_timer(&mut self) -> Result<(), SimulationError> {
@@ -139,7 +151,7 @@ impl Simulator<'_> {
     }
 
     fn send_message(&mut self, line: usize, member_count: usize, draft: Draft) -> Result<(), SimulationError> {
-        let (node, now) = (self.scenario.workload[line].node, Instant::from_micros(self.now_us));
+        let (node, now) = (self.scenario.workload[line].node, self.get_instant(self.scenario.workload[line].node));
         let result = self.hosts[node].node.as_mut().map(|core| {
             let id = core.send_message(now, draft)?;
             core.commit(now)?;
@@ -165,7 +177,7 @@ impl Simulator<'_> {
 
     /// Commits the inputs of `node`, and processes its datagrams, events and timeout.
     pub(super) fn flush_node(&mut self, node: usize) -> Result<(), SimulationError> {
-        let now = Instant::from_micros(self.now_us);
+        let now = self.get_instant(node);
         let Some(core) = &mut self.hosts[node].node else { return Ok(()) };
         // After a failed commit the node rolls back and restarts by itself.
         let _ = core.commit(now);
@@ -183,7 +195,7 @@ impl Simulator<'_> {
             }
         }
         let timeout = self.get_node(node).map_or(Instant::NEVER, Node::poll_timeout);
-        self.set_timeout(node, timeout.as_micros());
+        self.set_timeout(node, self.hosts[node].clock.find_time_us(timeout));
         Ok(())
     }
 
@@ -196,7 +208,12 @@ impl Simulator<'_> {
 
     fn offer_frame(&mut self, node: usize, transmit: Transmit) {
         let link = self.hosts[node].link_indexes[transmit.link.0];
-        self.add_observation(Observation::FrameOffer { link, from: node, bytes: transmit.datagram.len() });
+        self.add_observation(Observation::FrameOffer {
+            medium: Medium::Link(link),
+            from: node,
+            bytes: transmit.datagram.len(),
+            unasked: Vec::new(),
+        });
         let settings = &self.links.get_links()[link];
         let wire_bytes = settings.get_wire_bytes(transmit.datagram.len());
         let frame_interval_s = self.get_node(node).map_or(0.0, |core| core.get_frame_interval_s(transmit.link));
@@ -204,7 +221,7 @@ impl Simulator<'_> {
         let serialization_us = compute_serialization_us(wire_bytes, settings.bps);
         let peer = settings.get_peer(node);
         self.check_failure_verdict(node, transmit.link);
-        let outcome = self.links.offer_frame(self.now_us, link, node, transmit.datagram);
+        let outcome = self.links.offer_frame(self.now_us, Medium::Link(link), node, transmit.datagram);
         self.healthy_paths.record_transmission_end(self.now_us, link, node, self.links.get_busy_until_us(link, node));
         let is_lost = outcome.drop_reason.is_some() || self.links.is_cut(link, node) || self.get_node(peer).is_none();
         for id in transmit.messages {

@@ -3,16 +3,13 @@
 use std::mem;
 
 use rand::RngExt;
-use thicket_core::{ConfigError, Instant, MemoryStorage, Node};
+use thicket_core::{ConfigError, MemoryStorage, Node};
 
 use super::observations::Observation;
 use super::{Disk, SimulationError, Simulator};
 use crate::fault_schedule::{FaultPhase, FaultStep};
 use crate::history::HistoryEvent;
-use crate::scenario::{FaultKind, Link, NodeFault, ValidationError, convert_us_to_seconds};
-
-/// The wall clock at time 0: 2027-01-01 00:00 UTC.
-const START_UNIX_TIME_S: f64 = 1_798_761_600.0;
+use crate::scenario::{FaultKind, Link, NodeFault, ValidationError};
 
 impl Simulator<'_> {
     pub(super) fn process_fault_step(&mut self) -> Result<(), SimulationError> {
@@ -27,7 +24,7 @@ impl Simulator<'_> {
             }
             FaultPhase::Start => {
                 self.add_observation(Observation::History(HistoryEvent::Fault { index, node }));
-                self.links.start_fault(index, &self.scenario.faults[index].kind);
+                self.links.start_fault(self.now_us, index, &self.scenario.faults[index].kind);
             }
             FaultPhase::End => self.links.end_fault(self.now_us, index),
         }
@@ -65,7 +62,9 @@ impl Simulator<'_> {
         let mut disk = host.detached_disk.clone();
         disk.contents = contents;
         disk.contents.is_full = host.condition.is_disk_full;
-        let now = Instant::from_micros(self.now_us);
+        host.clock.restart(self.now_us, &mut self.seed_rng);
+        self.links.reset_channel_access(node);
+        let now = host.clock.get_instant(self.now_us);
         host.node = Some(Node::new(host.config.clone(), disk, self.seed_rng.random(), now, unix_time_s)?);
         self.set_timeout(node, self.now_us);
         Ok(())
@@ -76,7 +75,7 @@ impl Simulator<'_> {
         let host = &mut self.hosts[node];
         host.socket_buffer.clear();
         if let Some(core) = host.node.take() {
-            self.stopped_totals.add_status(&core.get_status(Instant::from_micros(self.now_us)));
+            self.stopped_totals.add_status(&core.get_status(host.clock.get_instant(self.now_us)));
             host.detached_disk = core.into_storage();
         }
     }
@@ -85,7 +84,7 @@ impl Simulator<'_> {
     fn apply_condition(&mut self, node: usize) -> Result<(), SimulationError> {
         let condition = self.faults.get_condition(node);
         let previous = mem::replace(&mut self.hosts[node].condition, condition);
-        let unix_time_s = self.get_unix_time_s(node);
+        let (now, unix_time_s) = (self.get_instant(node), self.get_unix_time_s(node));
         match &mut self.hosts[node].node {
             _ if condition.is_stopped => self.stop_node(node),
             None if condition.is_paused => {}
@@ -93,7 +92,7 @@ impl Simulator<'_> {
             Some(core) => {
                 core.get_storage_mut().contents.is_full = condition.is_disk_full;
                 if condition.clock_offset_s != previous.clock_offset_s {
-                    core.set_wall_clock(Instant::from_micros(self.now_us), unix_time_s);
+                    core.set_wall_clock(now, unix_time_s);
                 }
             }
         }
@@ -133,6 +132,6 @@ impl Simulator<'_> {
     }
 
     fn get_unix_time_s(&self, node: usize) -> u64 {
-        (START_UNIX_TIME_S + convert_us_to_seconds(self.now_us) + self.hosts[node].condition.clock_offset_s) as u64
+        self.hosts[node].clock.get_unix_time_s(self.now_us, self.hosts[node].condition.clock_offset_s)
     }
 }

@@ -212,6 +212,7 @@ fn is_eligible(scenario: &Scenario, link: &Link) -> bool {
     let mut modems = nodes.into_iter().filter_map(|node| Some(&node.modems[node.find_modem(link)?]));
     link.loss + link.bit_error_rate + link.corrupt == 0.0
         && link.fade.is_none()
+        && link.net.is_none()
         && link.budget.is_none()
         && modems.all(|modem| modem.budget.is_none())
 }

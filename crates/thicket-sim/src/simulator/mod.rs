@@ -2,6 +2,7 @@
 //!
 //! The same scenario and options give the same records. Times are in microseconds.
 
+mod clock;
 mod delay;
 mod disk;
 mod driver;
@@ -35,6 +36,7 @@ use crate::node_config::build_node_configs;
 use crate::recorder::Recorder;
 use crate::report::{Driver, Report, RunInfo};
 use crate::scenario::{Fault, MICROSECONDS_PER_SECOND, Scenario, ValidationError};
+use clock::NodeClock;
 use delay::DelayTracer;
 pub use disk::Disk;
 
@@ -83,6 +85,7 @@ struct Host {
     config: Config,
     /// The scenario's index of each entry of `config.links`.
     link_indexes: Vec<usize>,
+    clock: NodeClock,
     /// `None` while the node is stopped.
     node: Option<Node<Disk>>,
     /// The disk of a stopped node. A running node owns the contents.
@@ -174,9 +177,11 @@ impl<'a> Simulator<'a> {
         let healthy_paths = HealthyPathChecker::new(scenario, configs[0].federation.clone(), options.redundancy);
         let (mut empty_disk, disk_clock_us) = (Disk::default(), Rc::new(Cell::new(0)));
         empty_disk.clock_us = scenario.faults.iter().any(Fault::is_disk_loss).then(|| disk_clock_us.clone());
+        let mut seed_rng = Xoshiro256PlusPlus::seed_from_u64(!options.seed);
         let hosts = configs.into_iter().zip(scenario.list_links_by_node()).map(|(config, link_indexes)| Host {
             config,
             link_indexes,
+            clock: if scenario.nets.is_empty() { NodeClock::default() } else { NodeClock::draw(&mut seed_rng) },
             node: None,
             detached_disk: empty_disk.clone(),
             condition: NodeCondition::default(),
@@ -204,7 +209,7 @@ impl<'a> Simulator<'a> {
             recorder: Recorder::new(scenario, CheckerOptions { redundancy: options.redundancy, has_frames: true }),
             delays: DelayTracer::new(scenario),
             healthy_paths,
-            seed_rng: Xoshiro256PlusPlus::seed_from_u64(!options.seed),
+            seed_rng,
             stopped_totals: ProtocolTotals::default(),
             arrival_filter: None,
             event_filter: None,
@@ -311,6 +316,11 @@ impl<'a> Simulator<'a> {
         self.now_us
     }
 
+    /// Returns the monotonic clock of `node`, which differs from the virtual time in a scenario with nets.
+    pub fn get_instant(&self, node: usize) -> Instant {
+        self.hosts[node].clock.get_instant(self.now_us)
+    }
+
     /// Returns `None` while the node is stopped.
     pub fn get_node(&self, node: usize) -> Option<&Node<Disk>> {
         self.hosts[node].node.as_ref()
@@ -324,14 +334,14 @@ impl<'a> Simulator<'a> {
     ) -> Result<Option<Output>, SimulationError> {
         let host = &mut self.hosts[node];
         let Some(core) = host.node.as_mut().filter(|_| !host.condition.is_paused) else { return Ok(None) };
-        let output = operation(core, Instant::from_micros(self.now_us));
+        let output = operation(core, host.clock.get_instant(self.now_us));
         self.flush_node(node)?;
         Ok(Some(output))
     }
 
     /// Returns `None` while the node is stopped.
     pub fn get_status(&self, node: usize) -> Option<Status> {
-        self.get_node(node).map(|core| core.get_status(Instant::from_micros(self.now_us)))
+        self.get_node(node).map(|core| core.get_status(self.get_instant(node)))
     }
 
     /// Returns the sum of the counters of all nodes, across restarts.

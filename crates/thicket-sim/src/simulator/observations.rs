@@ -7,7 +7,8 @@ use thicket_core::{Event, MessageId};
 
 use super::{SimulationError, Simulator};
 use crate::history::{FrameEvent, FrameRecord, HistoryEvent};
-use crate::link_model::Arrival;
+use crate::link_model::{Arrival, Transmission};
+use crate::scenario::Medium;
 
 pub(super) enum Observation {
     Send {
@@ -16,10 +17,12 @@ pub(super) enum Observation {
         member_count: usize,
     },
     FrameOffer {
-        link: usize,
+        medium: Medium,
         from: usize,
         bytes: usize,
+        unasked: Vec<MessageId>,
     },
+    Transmission(Transmission),
     MessageOffer {
         id: MessageId,
         to: usize,
@@ -62,10 +65,13 @@ impl Simulator<'_> {
     fn record_observation(&mut self, observation: Observation) {
         match observation {
             Observation::Send { line, id, member_count } => self.record_send(line, id, member_count),
-            Observation::FrameOffer { link, from, bytes } => {
-                let event = FrameEvent::Offer { from, bytes };
-                self.recorder.record_frame(&FrameRecord { time_us: self.now_us, link, event });
+            Observation::FrameOffer { medium, from, bytes, unasked } => {
+                let ids: Vec<_> = unasked.iter().map(MessageId::to_string).collect();
+                let unasked: Vec<_> = ids.iter().map(String::as_str).collect();
+                let event = FrameEvent::Offer { medium, from, bytes, unasked: &unasked };
+                self.recorder.record_frame(&FrameRecord { time_us: self.now_us, event });
             }
+            Observation::Transmission(transmission) => self.recorder.record_frame(&transmission.into()),
             Observation::MessageOffer { id, to, serialization_us } => {
                 self.delays.record_offer(self.now_us, id, to, serialization_us)
             }

@@ -6,7 +6,7 @@ use thicket_sim::history::{
     compute_body_crc32,
 };
 use thicket_sim::scenario::{
-    Action, ActionKind, Fault, FaultKind, Link, Node, NodeFault, NodeSelector, Priority, Room, Scenario,
+    Action, ActionKind, Fault, FaultKind, Link, Medium, Node, NodeFault, NodeSelector, Priority, Room, Scenario,
 };
 
 pub const SECOND: u64 = 1_000_000;
@@ -86,12 +86,12 @@ impl Run {
     }
 
     pub fn add_offer(self, time_s: u64, from: usize, bytes: usize) -> Self {
-        self.add_event(time_s, Event::Frame(FrameEvent::Offer { from, bytes }))
+        self.add_event(time_s, Event::Frame(FrameEvent::Offer { medium: Medium::Link(0), from, bytes, unasked: &[] }))
     }
 
     /// Adds the offer and the arrival of a frame with `line`.
     pub fn add_crossing(self, time_s: u64, to: usize, line: usize) -> Self {
-        let arrival = FrameEvent::Arrive { to, messages: &MESSAGE_IDS[line..=line], offered_us: None };
+        let arrival = FrameEvent::Arrive { link: 0, to, messages: &MESSAGE_IDS[line..=line], offered_us: None };
         self.add_offer(time_s - 1, ORIGIN + MEMBER - to, 20).add_event(time_s, Event::Frame(arrival))
     }
 
@@ -119,7 +119,7 @@ impl Run {
         for &(time_s, event) in &self.events {
             match event {
                 Event::History(event) => checker.record_history(&HistoryRecord { time_us: time_s * SECOND, event }),
-                Event::Frame(event) => checker.record_frame(&FrameRecord { time_us: time_s * SECOND, link: 0, event }),
+                Event::Frame(event) => checker.record_frame(&FrameRecord { time_us: time_s * SECOND, event }),
             }
         }
         checker
@@ -134,7 +134,7 @@ impl Run {
             let time_us = time_s * SECOND;
             match event {
                 Event::History(event) => history.write_history(&HistoryRecord { time_us, event }).unwrap(),
-                Event::Frame(event) => frames.write_frame(&FrameRecord { time_us, link: 0, event }).unwrap(),
+                Event::Frame(event) => frames.write_frame(&FrameRecord { time_us, event }).unwrap(),
             }
         }
         history.finish().and(frames.finish()).unwrap();

@@ -173,7 +173,7 @@ fn crossings_in_both_directions_count_against_redundancy() {
 #[test]
 fn message_in_flight_at_disk_loss_may_return_once_and_only_without_alternative() {
     let build_run = |return_s| {
-        let arrival = FrameEvent::Arrive { to: MEMBER, messages: &MESSAGE_IDS[1..], offered_us: None };
+        let arrival = FrameEvent::Arrive { link: 0, to: MEMBER, messages: &MESSAGE_IDS[1..], offered_us: None };
         let run = Run::new_saved().add_transfer(30, 0).add_offer(39, ORIGIN, 20).add_fault(40, ORIGIN, NodeFault::Wipe);
         let run = run.add_event(41, Event::Frame(arrival)).add_delivery(41, MEMBER, 1);
         let run = run.add_crossing(60, ORIGIN, 0).add_delivery(60, ORIGIN, 0);
@@ -202,7 +202,7 @@ fn crash_excuses_only_frame_that_arrived_just_before_it() {
 fn delivery_needs_arrival_and_arrival_needs_offer() {
     let late_arrival = deliver_first_line().add_save(1).add_delivery(30, MEMBER, 1).add_crossing(32, MEMBER, 1);
     late_arrival.assert_violations(&[ShownWithoutArrival]);
-    let arrival = Event::Frame(FrameEvent::Arrive { to: ORIGIN, messages: &[], offered_us: None });
+    let arrival = Event::Frame(FrameEvent::Arrive { link: 0, to: ORIGIN, messages: &[], offered_us: None });
     Run::new_delivered().add_event(40, arrival).assert_violations(&[ArrivalWithoutOffer]);
 }
 

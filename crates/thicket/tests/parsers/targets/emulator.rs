@@ -20,7 +20,7 @@ pub fn apply_link_command(input: &[u8]) -> bool {
     let result = command.apply_to_links(&SCENARIO, &mut links, 0);
     for (time_us, from, byte_count) in [(0, 0, 40), (1, 1, 0), (60_000_000, 0, 240)] {
         while links.poll_arrival(time_us).is_some() {}
-        links.offer_frame(time_us, 0, from, vec![0; byte_count]);
+        links.offer_frame(time_us, thicket_sim::scenario::Medium::Link(0), from, vec![0; byte_count]);
     }
     result.is_ok()
 }
