@@ -9,6 +9,9 @@ use crate::message::ServerId;
 /// The length of a handshake datagram, and so the smallest usable MTU.
 pub const MIN_MTU_BYTES: usize = 48;
 
+/// The most stations on one net.
+pub const MAX_NET_STATIONS: usize = 32;
+
 /// An X25519 key.
 pub type Key = [u8; 32];
 
@@ -56,6 +59,38 @@ impl LinkConfig {
     }
 }
 
+/// A member of a net.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Station {
+    pub server: ServerId,
+    pub public_key: Key,
+}
+
+/// The nominal properties of one radio frequency that several stations share. Nobody knows beforehand who hears whom.
+///
+/// The protocol takes turns by a schedule, so the driver sets the modem to transmit as soon as the channel is clear:
+/// a persistence of 1 and a slot time of 0.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NetConfig {
+    /// All stations, this one included, in ascending order of server. Every station has the same list.
+    pub stations: Vec<Station>,
+    pub bps: f64,
+    /// The mean delay from the last bit of a frame to its arrival.
+    pub latency: Duration,
+    /// The delay varies within `latency` x (1 ± `jitter`).
+    pub jitter: f64,
+    pub frame_overhead_bytes: usize,
+    pub mtu_bytes: usize,
+    /// The wire size is rounded up to a multiple of this.
+    pub block_bytes: usize,
+    /// The airtime before a frame that does not directly follow another one of the same station.
+    pub preamble: Duration,
+    /// Whether the modem waits while it hears another station. Only then may turns overlap.
+    pub has_carrier_sense: bool,
+    /// Applies to each station.
+    pub budget: Option<Budget>,
+}
+
 #[derive(Clone)]
 pub struct Config {
     pub server: ServerId,
@@ -65,6 +100,7 @@ pub struct Config {
     pub federation: Arc<Federation>,
     pub links: Vec<LinkConfig>,
     pub modems: Vec<ModemConfig>,
+    pub nets: Vec<NetConfig>,
     /// Names the model that codes this node's text: 0 for the first built-in model, otherwise a prefix of its hash.
     pub text_model: u32,
 }
@@ -100,7 +136,23 @@ impl Config {
             self.validate_link(link)
                 .map_err(|error| ConfigError { field: format!("links[{index}].{}", error.field), ..error })?;
         }
+        for (index, net) in self.nets.iter().enumerate() {
+            self.validate_net(net)
+                .map_err(|error| ConfigError { field: format!("nets[{index}].{}", error.field), ..error })?;
+        }
         Ok(())
+    }
+
+    fn validate_net(&self, net: &NetConfig) -> Result<(), ConfigError> {
+        let servers = Vec::from_iter(net.stations.iter().map(|station| station.server.0));
+        let is_valid = servers.is_sorted_by(|left, right| left < right) && servers.contains(&self.server.0);
+        check_value(is_valid, "stations", format_args!("{servers:?}"), "ascending, distinct and include this server")?;
+        let requirement = format_args!("at most {MAX_NET_STATIONS}");
+        check_value(servers.len() <= MAX_NET_STATIONS, "stations.count", servers.len(), requirement)?;
+        check_value(net.bps >= 1.0, "bps", net.bps, "at least 1")?;
+        check_value((0.0..=1.0).contains(&net.jitter), "jitter", net.jitter, "between 0 and 1")?;
+        check_value(net.mtu_bytes >= MIN_MTU_BYTES, "mtu_bytes", net.mtu_bytes, "at least 48")?;
+        check_value(net.block_bytes >= 1, "block_bytes", net.block_bytes, "at least 1")
     }
 
     fn validate_link(&self, link: &LinkConfig) -> Result<(), ConfigError> {

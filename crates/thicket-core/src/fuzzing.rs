@@ -180,6 +180,7 @@ pub(crate) fn build_config(node: usize, federation: &Arc<Federation>) -> Config 
         federation: federation.clone(),
         links: [LinkId(0), LinkId(1)].map(build_link).into(),
         modems: vec![ModemConfig { bps: 2000.0, budget: None }],
+        nets: Vec::new(),
         text_model: 0,
     }
 }

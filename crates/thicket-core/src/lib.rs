@@ -18,6 +18,7 @@ mod link_map;
 mod log;
 mod message;
 mod node;
+mod node_nets;
 mod prefetch;
 mod range_set;
 mod receipts;
@@ -32,12 +33,15 @@ mod trace;
 mod tree;
 mod wire;
 
-pub use config::{Budget, Config, ConfigError, Key, LinkConfig, MIN_MTU_BYTES, ModemConfig};
+pub use config::{
+    Budget, Config, ConfigError, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig, Station,
+};
 pub use event::{BusyReason, Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, MAX_REDUNDANCY, MAX_TREE_COUNT};
 pub use link::derive_public_key;
 pub use message::*;
 pub use node::{Node, Transmit};
+pub use node_nets::NetTransmit;
 pub use prefetch::prefetch_value;
 pub use receipts::Receipts;
 pub use status::*;

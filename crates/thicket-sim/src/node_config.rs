@@ -46,6 +46,7 @@ pub fn build_node_configs(
             federation: federation.clone(),
             links: links.collect(),
             modems: modems.iter().map(ModemConfig::to_core_config).collect(),
+            nets: Vec::new(),
             text_model: 0,
         };
         let node_name = &scenario.nodes[node].name;

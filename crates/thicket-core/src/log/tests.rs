@@ -19,6 +19,7 @@ fn build_config(server: u16) -> Config {
         federation: Arc::new(Federation::new(vec![vec![ServerId(0), ServerId(1)]], 1, 1).unwrap()),
         links: Vec::new(),
         modems: Vec::new(),
+        nets: Vec::new(),
         text_model: 0,
     }
 }

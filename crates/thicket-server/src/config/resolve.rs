@@ -38,6 +38,7 @@ impl ResolvedConfig {
             federation,
             links,
             modems,
+            nets: Vec::new(),
             text_model,
         };
         core.validate()?;
@@ -55,6 +56,7 @@ pub(super) fn validate_link(link: &LinkConfig, modem: Option<&ModemConfig>) -> R
         federation: Arc::new(Federation::new(Vec::new(), 1, 1)?),
         links: vec![link.to_core_config(ServerId(1), [0; 32], modems)],
         modems: modems.iter().map(ModemConfig::to_core_config).collect(),
+        nets: Vec::new(),
         text_model: 0,
     };
     config.validate().map_err(|error| ConfigError { field: error.field.replace("links[0].", ""), ..error })

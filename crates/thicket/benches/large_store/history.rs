@@ -97,6 +97,7 @@ pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usiz
             federation: federation.clone(),
             links: Vec::new(),
             modems: Vec::new(),
+            nets: Vec::new(),
             text_model: 0,
         };
         let mut node = Node::new(config, storage, generate_secret(), now, 0)?;
