@@ -43,13 +43,13 @@ async fn stream_events(
         Some(value) => Some(parse_cursor("Last-Event-ID", &String::from_utf8_lossy(value.as_bytes()))?),
         None => after.map(|after| parse_cursor("after", &after)).transpose()?,
     };
-    let position = service.open_feed(cursor).await?;
+    let position = service.feed.open_feed(cursor).await?;
     // An ID without data dispatches no event, but lets a client resume a stream that broke before its first message.
     let start = stream::iter([Ok(Event::default().id(position.cursor.to_string()))]);
     let batches =
         stream::unfold((service, session, position), move |(service, mut session, mut position)| async move {
             // After an error the stream ends, and the client learns the reason when it reconnects.
-            let updates = service.wait_for_updates(&mut session, &mut position).await.ok()?;
+            let updates = service.feed.wait_for_updates(&mut session, &mut position).await.ok()?;
             let mut events: Vec<_> = updates.entries.iter().map(|entry| format_entry(entry)).collect();
             if has_notices {
                 events.extend(updates.has_room_changes.then(|| Ok(Event::default().event("rooms").data("{}"))));
@@ -71,14 +71,14 @@ fn format_entry(entry: &Entry) -> EventResult {
 fn format_notice(service: &Service, notice: &Notice) -> Option<EventResult> {
     let (name, data) = match notice {
         Notice::Typing(room) => {
-            ("typing", json!({"room": service.format_room(*room), "users": service.list_typing_users(*room)}))
+            ("typing", json!({"room": service.rooms.format_room(*room), "users": service.hints.list_typing_users(*room)}))
         }
         Notice::Presence(presence) => ("presence", json!(presence)),
         Notice::Held { room, id } => {
-            ("held", json!({"room": service.format_room(*room), "message_id": id.to_string()}))
+            ("held", json!({"room": service.rooms.format_room(*room), "message_id": id.to_string()}))
         }
         Notice::Forwarded { id, .. } => ("forwarded", json!({"message_id": id.to_string()})),
-        Notice::Read { room, user } => ("read", json!({"room": service.format_room(*room), "user": user})),
+        Notice::Read { room, user } => ("read", json!({"room": service.rooms.format_room(*room), "user": user})),
         Notice::AccountData { .. } => return None,
         Notice::CatchingUp(is_catching_up) => ("status", json!({"catching_up": is_catching_up})),
     };

@@ -55,14 +55,14 @@ async fn send_message(
     headers: HeaderMap,
     JsonBody(NewMessage { body, priority }): JsonBody<NewMessage>,
 ) -> Result<(StatusCode, Json<MessageReference>)> {
-    let room = service.resolve_room(&session, &path.room)?;
+    let room = service.rooms.resolve_room(&session, &path.room)?;
     let idempotency_key = headers.get("idempotency-key").map(|value| {
         let key = str::from_utf8(value.as_bytes()).map(str::to_owned);
         key.map_err(|_| Error::Invalid(format!("Idempotency-Key is {value:?}, but must be UTF-8")))
     });
     let request =
         SendRequest { room, body, priority, key_scope: String::new(), idempotency_key: idempotency_key.transpose()? };
-    let id = service.send_message(&session, request).await?;
+    let id = service.sender.send_message(&session, request).await?;
     Ok((StatusCode::CREATED, Json(MessageReference { message_id: id.to_string() })))
 }
 
@@ -114,9 +114,9 @@ async fn list_messages(
     if limit == 0 {
         return Err(Error::Invalid("limit is 0, but must be at least 1".to_owned()));
     }
-    let (room, is_backward) = (service.resolve_room(&session, &path.room)?, parameters.before.is_some());
-    let catching_up = service.is_catching_up();
-    let mut page = service.read_room_page(&session, room, PageQuery::new(from, is_backward, limit)).await?;
+    let (room, is_backward) = (service.rooms.resolve_room(&session, &path.room)?, parameters.before.is_some());
+    let catching_up = service.feed.is_catching_up();
+    let mut page = service.history.read_room_page(&session, room, PageQuery::new(from, is_backward, limit)).await?;
     if is_backward {
         page.entries.reverse();
         (page.start, page.end) = (page.end, page.start);
@@ -147,8 +147,8 @@ async fn get_message(
     session: Session,
     Path(path): Path<MessagePath>,
 ) -> Result<Json<MessageView>> {
-    let room = service.resolve_room(&session, &path.room)?;
-    Ok(Json(service.find_message(&session, room, &path.message_id).await?.0))
+    let room = service.rooms.resolve_room(&session, &path.room)?;
+    Ok(Json(service.history.find_message(&session, room, &path.message_id).await?.0))
 }
 
 /// Get what is known of the delivery of one's own message
@@ -159,7 +159,7 @@ async fn get_delivery(
     session: Session,
     Path(path): Path<MessagePath>,
 ) -> Result<Json<DeliveryView>> {
-    service.get_delivery(&session, service.resolve_room(&session, &path.room)?, &path.message_id).await.map(Json)
+    service.deliveries.get_delivery(&session, service.rooms.resolve_room(&session, &path.room)?, &path.message_id).await.map(Json)
 }
 
 /// Ask the room's servers whether they have one's own urgent message
@@ -170,7 +170,7 @@ async fn request_delivery(
     session: Session,
     path: Path<MessagePath>,
 ) -> Result<Json<DeliveryView>> {
-    service.request_receipts(&session, service.resolve_room(&session, &path.0.room)?, &path.0.message_id).await?;
+    service.deliveries.request_receipts(&session, service.rooms.resolve_room(&session, &path.0.room)?, &path.0.message_id).await?;
     get_delivery(service, session, path).await
 }
 
@@ -183,8 +183,8 @@ async fn mark_read(
     Path(path): Path<RoomPath>,
     JsonBody(request): JsonBody<MessageReference>,
 ) -> Result<StatusCode> {
-    let room = service.resolve_room(&session, &path.room)?;
-    service.mark_read(&session, room, &request.message_id).await.map(|()| StatusCode::NO_CONTENT)
+    let room = service.rooms.resolve_room(&session, &path.room)?;
+    service.unread.mark_read(&session, room, &request.message_id).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -196,5 +196,5 @@ struct HeldList {
 /// Preview the messages that wait for earlier messages of their origin
 #[utoipa::path(get, path = "/v1/held", responses((status = OK, body = HeldList)))]
 async fn list_held_messages(State(service): ServiceState, session: Session) -> Result<Json<HeldList>> {
-    Ok(Json(HeldList { held: service.list_held_messages(&session).await? }))
+    Ok(Json(HeldList { held: service.history.list_held_messages(&session).await? }))
 }

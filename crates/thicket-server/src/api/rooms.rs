@@ -27,7 +27,7 @@ pub(super) fn list_routes() -> Routes {
 /// Parses `USER@SERVER`, or `USER` for a user of this server.
 fn parse_user(service: &Service, address: &str) -> Result<UserId> {
     let (user, server) = address.split_once('@').unwrap_or((address, &service.context.config.name));
-    service.resolve_user(user, server)
+    service.rooms.resolve_user(user, server)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -47,8 +47,8 @@ struct RoomSummary {
 /// List the rooms that the user has joined, is invited to, or can join
 #[utoipa::path(get, path = "/v1/rooms", responses((status = OK, body = RoomList)))]
 async fn list_rooms(State(service): ServiceState, session: Session) -> Result<Json<RoomList>> {
-    let rooms = service.list_rooms(&session);
-    let counts = service.count_unread(&session, rooms.iter().map(|room| room.id).collect()).await?;
+    let rooms = service.rooms.list_rooms(&session);
+    let counts = service.unread.count_unread(&session, rooms.iter().map(|room| room.id).collect()).await?;
     let summarize_room =
         |(room, UnreadCount { total, urgent })| RoomSummary { room, unread_count: total, unread_urgent_count: urgent };
     Ok(Json(RoomList { rooms: rooms.into_iter().zip(counts).map(summarize_room).collect() }))
@@ -81,8 +81,8 @@ async fn create_room(
     let invitees = request.invite.iter().map(|address| parse_user(&service, address)).collect::<Result<_>>()?;
     let access = request.access.unwrap_or(Access::InviteOnly);
     let description = Description { name: request.name, access, is_urgent: request.urgent };
-    let room = service.create_room(&mut session, description, invitees).await?;
-    Ok((StatusCode::CREATED, Json(service.describe_room(&session, room)?)))
+    let room = service.room_changes.create_room(&mut session, description, invitees).await?;
+    Ok((StatusCode::CREATED, Json(service.rooms.describe_room(&session, room)?)))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -101,10 +101,10 @@ async fn get_room(
     session: Session,
     Path(path): Path<RoomPath>,
 ) -> Result<Json<RoomDetails>> {
-    let room = service.describe_joined_room(&session, service.resolve_room(&session, &path.room)?)?;
+    let room = service.rooms.describe_joined_room(&session, service.rooms.resolve_room(&session, &path.room)?)?;
     Ok(Json(RoomDetails {
-        servers: service.list_room_servers(room.id),
-        members: service.list_members(&room).await?,
+        servers: service.rooms.list_room_servers(room.id),
+        members: service.rooms.list_members(&room).await?,
         room,
     }))
 }
@@ -115,8 +115,8 @@ async fn apply_change(
     path: RoomPath,
     change: Change,
 ) -> Result<StatusCode> {
-    let room = service.resolve_room(&session, &path.room)?;
-    service.change_room(&mut session, room, change).await.map(|()| StatusCode::NO_CONTENT)
+    let room = service.rooms.resolve_room(&session, &path.room)?;
+    service.room_changes.change_room(&mut session, room, change).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Join an open room, or accept an invitation
@@ -166,6 +166,6 @@ async fn set_typing(
     Path(path): Path<RoomPath>,
     JsonBody(request): JsonBody<TypingRequest>,
 ) -> Result<StatusCode> {
-    let room = service.resolve_room(&session, &path.room)?;
-    service.set_typing(&session, room, request.typing.unwrap_or(true)).await.map(|()| StatusCode::NO_CONTENT)
+    let room = service.rooms.resolve_room(&session, &path.room)?;
+    service.hints.set_typing(&session, room, request.typing.unwrap_or(true)).await.map(|()| StatusCode::NO_CONTENT)
 }

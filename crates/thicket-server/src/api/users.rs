@@ -44,20 +44,20 @@ async fn log_in(
     ConnectInfo(address): ConnectInfo<SocketAddr>,
     JsonBody(request): JsonBody<LoginRequest>,
 ) -> Result<Json<LoginResponse>> {
-    let credentials = service.log_in(address.ip(), request.user, request.password, None).await?;
+    let credentials = service.authenticator.log_in(address.ip(), request.user, request.password, None).await?;
     Ok(Json(LoginResponse { token: credentials.token, device: credentials.device }))
 }
 
 /// Revoke the request's token
 #[utoipa::path(post, path = "/v1/logout", responses((status = NO_CONTENT)))]
 async fn log_out(State(service): ServiceState, session: Session) -> Result<StatusCode> {
-    service.log_out(&session).await.map(|()| StatusCode::NO_CONTENT)
+    service.authenticator.log_out(&session).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Get the token's user
 #[utoipa::path(get, path = "/v1/me", responses((status = OK, body = UserAddress)))]
 async fn get_identity(State(service): ServiceState, session: Session) -> Result<Json<UserAddress>> {
-    service.get_own_address(&session).map(Json)
+    service.rooms.get_own_address(&session).map(Json)
 }
 
 /// Get the server's connectivity, catch-up progress and load
@@ -87,7 +87,7 @@ struct PresenceList {
 /// List the users whose presence is known
 #[utoipa::path(get, path = "/v1/presence", responses((status = OK, body = PresenceList)))]
 async fn list_presence(State(service): ServiceState, _: Session) -> Json<PresenceList> {
-    Json(PresenceList { users: service.list_presence() })
+    Json(PresenceList { users: service.hints.list_presence() })
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -104,5 +104,5 @@ async fn set_presence(
     session: Session,
     JsonBody(request): JsonBody<PresenceRequest>,
 ) -> Result<StatusCode> {
-    service.set_presence(&session, request.status).await.map(|()| StatusCode::NO_CONTENT)
+    service.hints.set_presence(&session, request.status).await.map(|()| StatusCode::NO_CONTENT)
 }

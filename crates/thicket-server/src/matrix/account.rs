@@ -73,16 +73,16 @@ async fn log_in(
     let user = parse_address(&name).map_or(name, |address| address.user).to_ascii_lowercase();
     let user_id = format_user_id(&user, &service.context.config.name);
     let device = request.device_id.filter(|device| !device.is_empty());
-    let credentials = service.log_in(peer.ip(), user, request.password, device).await?;
+    let credentials = service.authenticator.log_in(peer.ip(), user, request.password, device).await?;
     Ok(Json(json!({"user_id": user_id, "access_token": credentials.token, "device_id": credentials.device})))
 }
 
 async fn log_out(State(service): ServiceState, Client(session): Client) -> Reply {
-    service.log_out(&session).await.map(build_empty_reply)
+    service.authenticator.log_out(&session).await.map(build_empty_reply)
 }
 
 async fn get_identity(State(service): ServiceState, Client(session): Client) -> Reply {
-    Ok(Json(json!({"user_id": format_address(&service.get_own_address(&session)?), "device_id": session.device})))
+    Ok(Json(json!({"user_id": format_address(&service.rooms.get_own_address(&session)?), "device_id": session.device})))
 }
 
 async fn get_profile(_: Client, Path(user_id): Path<String>) -> Reply {
@@ -90,7 +90,7 @@ async fn get_profile(_: Client, Path(user_id): Path<String>) -> Reply {
 }
 
 async fn get_presence(State(service): ServiceState, _: Client, Path(user_id): Path<String>) -> Reply {
-    let presence = service.find_presence(&parse_address(&user_id)?);
+    let presence = service.hints.find_presence(&parse_address(&user_id)?);
     Ok(Json(format_presence(presence.map_or(Presence::Offline, |(status, _)| status))))
 }
 
@@ -106,7 +106,7 @@ async fn set_presence(
     JsonBody(request): JsonBody<PresenceRequest>,
 ) -> Reply {
     check_own_user_id(&service, &session, &user_id)?;
-    service.set_presence(&session, request.presence).await.map(build_empty_reply)
+    service.hints.set_presence(&session, request.presence).await.map(build_empty_reply)
 }
 
 async fn get_account_data(
@@ -115,7 +115,7 @@ async fn get_account_data(
     Path((user_id, data_type)): Path<(String, String)>,
 ) -> Reply {
     check_own_user_id(&service, &session, &user_id)?;
-    let content = service.list_account_data(&session).await?.remove(&data_type);
+    let content = service.account_data.list_account_data(&session).await?.remove(&data_type);
     content.map(Json).ok_or_else(|| Error::NotFound(format!("there is no account data of type {data_type:?}")))
 }
 
@@ -126,5 +126,5 @@ async fn put_account_data(
     JsonBody(content): JsonBody<Map<String, Value>>,
 ) -> Reply {
     check_own_user_id(&service, &session, &user_id)?;
-    service.put_account_data(&session, data_type, &content.into()).await.map(build_empty_reply)
+    service.account_data.put_account_data(&session, data_type, &content.into()).await.map(build_empty_reply)
 }

@@ -18,7 +18,7 @@ pub fn format_room_id(room: RoomId) -> String {
 pub fn parse_room_id(service: &Service, session: &Session, text: &str) -> Result<RoomId> {
     let local_part = text.split_once(':').map_or(text, |(local_part, _)| local_part);
     if let Some(name) = local_part.strip_prefix('#') {
-        return service.resolve_room(session, name);
+        return service.rooms.resolve_room(session, name);
     }
     let room = local_part.strip_prefix('!').and_then(|digits| u64::from_str_radix(digits, 16).ok());
     room.map(RoomId).ok_or_else(|| Error::NotFound(format!("room {text:?} is unknown")))
@@ -62,12 +62,12 @@ pub fn parse_address(user_id: &str) -> Result<UserAddress> {
 
 pub fn resolve_user_id(service: &Service, user_id: &str) -> Result<UserId> {
     let address = parse_address(user_id)?;
-    service.resolve_user(&address.user, &address.server)
+    service.rooms.resolve_user(&address.user, &address.server)
 }
 
 /// Fails unless `user_id` is the user of `session`.
 pub fn check_own_user_id(service: &Service, session: &Session, user_id: &str) -> Result<()> {
-    if parse_address(user_id)? != service.get_own_address(session)? {
+    if parse_address(user_id)? != service.rooms.get_own_address(session)? {
         return Err(Error::Forbidden(format!("user ID {user_id:?} is not the token's user")));
     }
     Ok(())

@@ -65,7 +65,7 @@ async fn send_message(
         key_scope: get_key_scope(&session, room),
         idempotency_key: Some(transaction_id),
     };
-    Ok(Json(json!({"event_id": format!("${}", service.send_message(&session, request).await?)})))
+    Ok(Json(json!({"event_id": format!("${}", service.sender.send_message(&session, request).await?)})))
 }
 
 #[derive(Deserialize)]
@@ -91,13 +91,13 @@ async fn list_messages(
     Path(room_id): Path<String>,
     Query(parameters): Query<PageParameters>,
 ) -> Reply {
-    let room = service.describe_joined_room(&session, parse_room_id(&service, &session, &room_id)?)?;
+    let room = service.rooms.describe_joined_room(&session, parse_room_id(&service, &session, &room_id)?)?;
     let parse_token =
         |token: Option<String>| token.filter(|token| !token.is_empty()).as_deref().map(parse_token_cursor).transpose();
     let (from, to) = (parse_token(parameters.from)?, parse_token(parameters.to)?);
     let is_backward = parameters.direction == Direction::Backward;
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT).clamp(1, MAX_PAGE_LIMIT);
-    let mut page = service.read_room_page(&session, room.id, PageQuery::new(from, is_backward, limit)).await?;
+    let mut page = service.history.read_room_page(&session, room.id, PageQuery::new(from, is_backward, limit)).await?;
     page.entries.retain(|entry| to.is_none_or(|to| (entry.cursor.position > to.position) == is_backward));
     let mut reply = json!({"start": page.start.to_string()});
     reply["chunk"] = page.entries.iter().map(|entry| json!(format_entry(&session, room.id, entry))).collect();
@@ -115,7 +115,7 @@ async fn get_event(
     Path((room_id, event_id)): Path<(String, String)>,
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
-    let (message, _) = service.find_message(&session, room, event_id.trim_start_matches('$')).await?;
+    let (message, _) = service.history.find_message(&session, room, event_id.trim_start_matches('$')).await?;
     Ok(Json(json!(format_message(&session, &message))))
 }
 
@@ -132,7 +132,7 @@ async fn set_typing(
 ) -> Reply {
     check_own_user_id(&service, &session, &user_id)?;
     let room = parse_room_id(&service, &session, &room_id)?;
-    service.set_typing(&session, room, request.typing).await.map(build_empty_reply)
+    service.hints.set_typing(&session, room, request.typing).await.map(build_empty_reply)
 }
 
 /// A receipt only clears the user's own unread count. It is not shown to others.
@@ -142,7 +142,7 @@ async fn post_receipt(
     Path((room_id, _, event_id)): Path<(String, String, String)>,
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
-    service.mark_read(&session, room, event_id.trim_start_matches('$')).await.map(build_empty_reply)
+    service.unread.mark_read(&session, room, event_id.trim_start_matches('$')).await.map(build_empty_reply)
 }
 
 async fn post_read_markers(

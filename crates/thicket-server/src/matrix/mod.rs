@@ -93,6 +93,6 @@ impl FromRequestParts<Arc<Service>> for Client {
         }
         let Query(Parameters { access_token, user }) = Query::from_request_parts(parts, service).await?;
         let token = find_bearer_token(&parts.headers).or(access_token.as_deref()).ok_or(Error::MissingToken)?;
-        service.authenticate_token(token, user.as_deref()).await.map(Self)
+        service.authenticator.authenticate_token(token, user.as_deref()).await.map(Self)
     }
 }

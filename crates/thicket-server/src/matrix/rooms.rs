@@ -77,7 +77,7 @@ async fn create_room(
     let description =
         Description { name, access, is_urgent: request.creation_content[PRIORITY_KEY] == json!(Priority::Urgent) };
     let invitees = request.invite.iter().map(|user_id| resolve_user_id(&service, user_id)).collect::<Result<_>>()?;
-    Ok(Json(json!({"room_id": format_room_id(service.create_room(&mut session, description, invitees).await?)})))
+    Ok(Json(json!({"room_id": format_room_id(service.room_changes.create_room(&mut session, description, invitees).await?)})))
 }
 
 async fn list_joined_rooms(Client(session): Client) -> Json<Value> {
@@ -90,7 +90,7 @@ async fn list_public_rooms(
     JsonBody(request): JsonBody<Value>,
 ) -> Json<Value> {
     let search_term = request["filter"]["generic_search_term"].as_str().unwrap_or_default().to_lowercase();
-    let mut rooms = service.list_rooms(&session);
+    let mut rooms = service.rooms.list_rooms(&session);
     rooms.retain(|room| room.access == Access::Open && room.name.to_lowercase().contains(&search_term));
     let format_room = |room: &RoomView| {
         json!({
@@ -107,7 +107,7 @@ async fn resolve_alias(State(service): ServiceState, Client(session): Client, Pa
 
 async fn apply_change(service: &Arc<Service>, mut session: Session, room_id: &str, change: Change) -> Reply {
     let room = parse_room_id(service, &session, room_id)?;
-    service.change_room(&mut session, room, change).await?;
+    service.room_changes.change_room(&mut session, room, change).await?;
     Ok(Json(json!({"room_id": format_room_id(room)})))
 }
 
@@ -136,10 +136,10 @@ async fn invite_user(
 
 /// Returns a joined room and its members, which for an open room include its recent senders.
 async fn load_room(service: &Arc<Service>, session: &Session, room_id: &str) -> Result<(RoomView, Vec<MemberView>)> {
-    let room = service.describe_joined_room(session, parse_room_id(service, session, room_id)?)?;
-    let mut members = service.list_members(&room).await?;
+    let room = service.rooms.describe_joined_room(session, parse_room_id(service, session, room_id)?)?;
+    let mut members = service.rooms.list_members(&room).await?;
     if room.access == Access::Open {
-        let page = service.read_room_page(session, room.id, PageQuery::new(None, true, RECENT_MESSAGE_COUNT)).await?;
+        let page = service.history.read_room_page(session, room.id, PageQuery::new(None, true, RECENT_MESSAGE_COUNT)).await?;
         let senders = list_senders(&page.entries).into_iter().filter(|user| user.server != service.context.config.name);
         members.extend(senders.map(|address| MemberView { address, membership: Membership::Joined }));
     }

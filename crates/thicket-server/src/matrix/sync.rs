@@ -148,7 +148,7 @@ async fn synchronize_client(
     Query(parameters): Query<SyncParameters>,
 ) -> Result<Json<SyncResponse>> {
     if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
-        service.report_activity(&session, status).await?;
+        service.hints.report_activity(&session, status).await?;
     }
     let (mut increment, mut known_rooms) = (None, Some(KnownRooms::new()));
     if !parameters.since.is_empty() {
@@ -169,7 +169,7 @@ async fn synchronize_client(
     }
     let (since, position, updates) = match increment {
         Some(increment) => increment,
-        None => (None, service.open_feed(None).await?, Updates::default()),
+        None => (None, service.feed.open_feed(None).await?, Updates::default()),
     };
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     let builder = ResponseBuilder { service, session, since, known_rooms, position, updates, timeline_limit };
@@ -189,7 +189,7 @@ async fn collect_updates(
     timeout: Duration,
 ) -> Result<Updates> {
     let mut deadline = Instant::now() + timeout;
-    let mut updates = service.read_updates(session, position).await?;
+    let mut updates = service.feed.read_updates(session, position).await?;
     while updates.entries.is_empty()
         && !updates.has_room_changes
         && updates.notices.iter().all(|notice| matches!(notice, Notice::Presence(_)))
@@ -197,7 +197,7 @@ async fn collect_updates(
         if !updates.notices.is_empty() {
             deadline = deadline.min(Instant::now() + PRESENCE_BATCHING_TIME);
         }
-        let Ok(later) = timeout_at(deadline, service.wait_for_updates(session, position)).await else { break };
+        let Ok(later) = timeout_at(deadline, service.feed.wait_for_updates(session, position)).await else { break };
         let later = later?;
         updates = Updates { notices: updates.notices.into_iter().chain(later.notices).collect(), ..later };
     }
@@ -252,7 +252,7 @@ impl ResponseBuilder {
         };
         let mut rooms = Rooms::default();
         for &id in self.session.rooms.keys().filter(|id| changes.members.contains_key(id) || self.has_updates(**id)) {
-            let Ok(room) = self.service.describe_room(&self.session, id) else { continue };
+            let Ok(room) = self.service.rooms.describe_room(&self.session, id) else { continue };
             let state_events =
                 changes.members.get(&id).map_or_else(Vec::new, |members| events::format_room_state(&room, members));
             if self.session.has_joined(id) {
@@ -263,7 +263,7 @@ impl ResponseBuilder {
             }
         }
         for &id in &changes.left {
-            let event = events::format_member(id, &self.service.get_own_address(&self.session)?, Membership::Left);
+            let event = events::format_member(id, &self.service.rooms.get_own_address(&self.session)?, Membership::Left);
             rooms.leave.insert(format_room_id(id), json!({"state": {"events": [event]}, "timeline": {"events": []}}));
         }
         Ok(SyncResponse {
@@ -279,18 +279,18 @@ impl ResponseBuilder {
         let concerns_room =
             |notice: &Notice| matches!(notice, Notice::Typing(room) | Notice::Read { room, .. } if *room == id);
         self.updates.notices.iter().any(concerns_room)
-            || self.updates.entries.iter().any(|entry| self.service.is_entry_in_room(entry, id))
+            || self.updates.entries.iter().any(|entry| self.service.history.is_entry_in_room(entry, id))
     }
 
     async fn find_room_changes(&self, state: &SyncState, is_full_state: bool) -> Result<RoomChanges> {
         let find_snapshot = |since: &SyncToken| lock_mutex(&state.snapshots).get(&since.snapshot_hash).cloned();
         let previous = self.since.as_ref().and_then(find_snapshot).unwrap_or_default();
-        let own_address = self.service.get_own_address(&self.session)?;
+        let own_address = self.service.rooms.get_own_address(&self.session)?;
         let (mut changes, mut snapshot) = (RoomChanges::default(), Snapshot::new());
         let direct_rooms = changes.direct_rooms.insert(BTreeMap::new());
         for &id in self.session.rooms.keys() {
-            let Ok(room) = self.service.describe_room(&self.session, id) else { continue };
-            let mut members = self.service.list_members(&room).await?;
+            let Ok(room) = self.service.rooms.describe_room(&self.session, id) else { continue };
+            let mut members = self.service.rooms.list_members(&room).await?;
             if room.access == Access::Open && members.len() > MAX_SYNCED_MEMBER_COUNT {
                 members.retain(|member| member.address == own_address);
             }
@@ -308,7 +308,7 @@ impl ResponseBuilder {
         }
         changes.left = match &self.known_rooms {
             Some(rooms) => rooms.keys().copied().collect(),
-            None => self.service.list_disclosed_rooms(&self.session),
+            None => self.service.rooms.list_disclosed_rooms(&self.session),
         };
         changes.left.retain(|id| !snapshot.contains_key(id));
         changes.known_rooms = Some(list_known_rooms(&snapshot));
@@ -326,17 +326,17 @@ impl ResponseBuilder {
         let Self { service, session, .. } = self;
         let (entries, previous_cursor): (Vec<_>, _) = match self.since.as_ref().filter(|_| !is_new) {
             Some(since) => {
-                let entries = self.updates.entries.iter().filter(|entry| service.is_entry_in_room(entry, room.id));
+                let entries = self.updates.entries.iter().filter(|entry| service.history.is_entry_in_room(entry, room.id));
                 (entries.cloned().collect(), since.position.cursor)
             }
             None => {
                 let query = PageQuery::new(Some(self.position.cursor), true, self.timeline_limit);
-                let page = service.read_room_page(session, room.id, query).await?;
+                let page = service.history.read_room_page(session, room.id, query).await?;
                 (page.entries.into_iter().rev().collect(), page.end)
             }
         };
-        let unread = service.count_unread(session, vec![room.id]).await?[0];
-        let typing_users = service.list_typing_users(room.id);
+        let unread = service.unread.count_unread(session, vec![room.id]).await?[0];
+        let typing_users = service.hints.list_typing_users(room.id);
         let typing = EphemeralEvent::Typing { user_ids: typing_users.iter().map(format_address).collect() };
         let mut active_users = events::list_senders(&entries);
         active_users.extend(typing_users);
@@ -362,7 +362,7 @@ impl ResponseBuilder {
             let state_events = rooms.join.values().flat_map(|room| &room.state.events);
             let users: BTreeSet<_> =
                 state_events.filter_map(|event| parse_address(event.state_key.as_ref()?).ok()).collect();
-            let find_view = |address| Some(PresenceView { status: self.service.find_presence(&address)?.0, address });
+            let find_view = |address| Some(PresenceView { status: self.service.hints.find_presence(&address)?.0, address });
             return users.into_iter().filter_map(find_view).map(|view| format_event(&view)).collect();
         }
         let format_notice =
@@ -375,7 +375,7 @@ impl ResponseBuilder {
         let is_same_process = self.since.as_ref().is_some_and(|since| since.process_tag == state.process_tag);
         let has_changed = self.updates.notices.iter().any(|notice| matches!(notice, Notice::AccountData { .. }));
         let mut contents = if has_changed || !is_same_process {
-            self.service.list_account_data(&self.session).await?
+            self.service.account_data.list_account_data(&self.session).await?
         } else {
             BTreeMap::new()
         };

@@ -1,19 +1,21 @@
 //! Runs the service's queries and writes outside the async worker threads.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use thicket_store::ReaderPool;
 use thicket_store::rusqlite::{self, Connection};
 use tokio::sync::oneshot;
 
-use super::{Error, Result, Service, lock_mutex};
+use super::{Error, Result, lock_mutex};
+use crate::driver::NodeHandle;
 
 /// Sends its own result.
-type Lookup = Box<dyn FnOnce(&Service, &Connection) + Send>;
+type Lookup = Box<dyn FnOnce(&Connection) + Send>;
 
 #[derive(Default)]
-pub(super) struct LookupQueue {
+struct LookupQueue {
     pending: Vec<Lookup>,
-    /// Whether a task is running [`Service::drain_lookups`].
+    /// Whether a task is running [`Database::drain_lookups`].
     is_draining: bool,
 }
 
@@ -24,35 +26,55 @@ impl LookupQueue {
     }
 }
 
-impl Service {
+pub(super) struct Database {
+    node: NodeHandle,
+    readers: ReaderPool,
+    lookups: Mutex<LookupQueue>,
+}
+
+impl Database {
+    pub fn new(node: NodeHandle, readers: ReaderPool) -> Self {
+        Self { node, readers, lookups: Mutex::default() }
+    }
+
     /// Runs `query` on one snapshot of the committed data, on a blocking thread.
-    pub(super) async fn read_database<T: Send + 'static>(
-        self: &Arc<Self>,
-        query: impl FnOnce(&Self, &Connection) -> rusqlite::Result<T> + Send + 'static,
+    pub async fn read<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let service = self.clone();
-        let task = move || service.context.readers.read(|connection| query(&service, connection));
-        Ok(tokio::task::spawn_blocking(task).await??)
+        let readers = self.readers.clone();
+        Ok(tokio::task::spawn_blocking(move || readers.read(query)).await??)
+    }
+
+    /// Like [`Self::read`], for a `query` that borrows `part`.
+    pub async fn read_with<P: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        part: &Arc<P>,
+        query: impl FnOnce(&P, &Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let part = part.clone();
+        self.read(move |connection| query(&part, connection)).await
     }
 
     /// Returns once the writes of `statements` are durable.
-    pub(super) async fn write_database<T: Send + 'static>(
+    pub async fn write<T: Send + 'static>(
         &self,
         statements: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
-        Ok(self.context.node.call(|node, _| node.get_storage_mut().write(statements)).await??)
+        Ok(self.node.call(|node, _| node.get_storage_mut().write(statements)).await??)
     }
 
-    /// Like [`Self::read_database`], for a short query that hundreds of clients make at once. Concurrent lookups share a
+    /// Like [`Self::read_with`], for a short query that hundreds of clients make at once. Concurrent lookups share a
     /// thread and a snapshot, which cost more than the queries. The snapshot is never older than the call.
-    pub(super) async fn run_lookup<T: Send + 'static>(
+    pub async fn run_lookup<P: Send + Sync + 'static, T: Send + 'static>(
         self: &Arc<Self>,
-        query: impl FnOnce(&Self, &Connection) -> rusqlite::Result<T> + Send + 'static,
+        part: &Arc<P>,
+        query: impl FnOnce(&P, &Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (sender, receiver) = oneshot::channel();
+        let (part, (sender, receiver)) = (part.clone(), oneshot::channel());
         let was_draining = {
             let mut queue = lock_mutex(&self.lookups);
-            queue.pending.push(Box::new(|service, connection| drop(sender.send(query(service, connection)))));
+            queue.pending.push(Box::new(move |connection| drop(sender.send(query(&part, connection)))));
             std::mem::replace(&mut queue.is_draining, true)
         };
         if !was_draining {
@@ -65,8 +87,8 @@ impl Service {
     async fn drain_lookups(self: Arc<Self>) {
         let take_batch = || lock_mutex(&self.lookups).take_batch();
         while let Some(batch) = take_batch() {
-            let result = self.read_database(|service, connection| {
-                batch.into_iter().for_each(|lookup| lookup(service, connection));
+            let result = self.read(|connection| {
+                batch.into_iter().for_each(|lookup| lookup(connection));
                 Ok(())
             });
             if let Err(error) = result.await {

@@ -7,18 +7,30 @@ use std::time::Duration;
 use thicket_core::{Priority, Receipts, RoomId, ServerId};
 use thicket_store::client::messages::SentMessage;
 
-use super::{DeliveryView, Error, Result, Service, Session};
+use super::{DeliveryView, Error, History, Result, Rooms, Session};
+use crate::ServerContext;
 
 const QUERY_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
-impl Service {
+/// Answers which servers have a message.
+pub struct Deliveries {
+    context: ServerContext,
+    rooms: Arc<Rooms>,
+    history: Arc<History>,
+}
+
+impl Deliveries {
+    pub(super) fn new(context: ServerContext, rooms: Arc<Rooms>, history: Arc<History>) -> Self {
+        Self { context, rooms, history }
+    }
+
     async fn find_own_message(
-        self: &Arc<Self>,
+        &self,
         session: &Session,
         room: RoomId,
         message_id: &str,
     ) -> Result<(SentMessage, Priority)> {
-        let (user, (message, _)) = (session.get_user()?, self.find_message(session, room, message_id).await?);
+        let (user, (message, _)) = (session.get_user()?, self.history.find_message(session, room, message_id).await?);
         match message.sent_message {
             Some(sent) if *sent.user == **user => Ok((sent, message.priority)),
             _ => Err(Error::Forbidden(format!("this server has no record that {user:?} sent message {message_id}"))),
@@ -26,7 +38,7 @@ impl Service {
     }
 
     /// Starts a query over the links, unless one is in progress.
-    pub async fn request_receipts(self: &Arc<Self>, session: &Session, room: RoomId, message_id: &str) -> Result<()> {
+    pub async fn request_receipts(&self, session: &Session, room: RoomId, message_id: &str) -> Result<()> {
         let (SentMessage { id, .. }, Priority::Urgent) = self.find_own_message(session, room, message_id).await? else {
             return Err(Error::Invalid(format!(
                 "message {message_id} is not urgent, so its delivery cannot be queried"
@@ -40,7 +52,7 @@ impl Service {
     }
 
     pub async fn get_delivery(
-        self: &Arc<Self>,
+        &self,
         session: &Session,
         room: RoomId,
         message_id: &str,
@@ -53,7 +65,7 @@ impl Service {
         let list_names =
             |servers: BTreeSet<ServerId>| Vec::from_iter(servers.into_iter().map(|id| roster.get_server_name(id)));
         let (confirmed, missing) = (list_names(receipts.stored), list_names(receipts.missing));
-        let mut unanswered = self.list_room_servers(room);
+        let mut unanswered = self.rooms.list_room_servers(room);
         unanswered.retain(|name| !confirmed.contains(name) && !missing.contains(name));
         Ok(DeliveryView { forwarded: is_forwarded, confirmed, missing, unanswered, in_progress: !receipts.is_final })
     }

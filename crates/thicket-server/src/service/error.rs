@@ -7,7 +7,7 @@ use thicket_core::directory::ChangeError;
 use thicket_core::{BusyReason, SendError, StorageError};
 use thicket_store::timeline::Cursor;
 
-use crate::driver::CallError;
+use crate::driver::{CallError, Clock};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -40,6 +40,18 @@ pub enum Error {
 }
 
 impl Error {
+    /// `clock` converts the retry time to real time.
+    pub(super) fn from_send_error(error: SendError, clock: &Clock) -> Self {
+        match error {
+            SendError::Busy { reason, retry_after } => {
+                Self::Busy { reason, retry_after: clock.convert_to_real(retry_after) }
+            }
+            SendError::NotInRoom(_) => Self::Forbidden(error.to_string()),
+            SendError::InvalidDraft(message) => Self::Invalid(message),
+            SendError::Storage(error) => error.into(),
+        }
+    }
+
     pub fn get_status_code(&self) -> StatusCode {
         match self {
             Self::Invalid(_) => StatusCode::BAD_REQUEST,
@@ -88,19 +100,6 @@ impl From<ChangeError> for Error {
             ChangeError::UnavailableId(_) => Self::Conflict(error.to_string()),
             ChangeError::UnknownRoom => Self::NotFound(error.to_string()),
             ChangeError::NotMember(_) | ChangeError::NotInvited(_) => Self::Forbidden(error.to_string()),
-        }
-    }
-}
-
-impl super::Service {
-    pub(super) fn convert_send_error(&self, error: SendError) -> Error {
-        match error {
-            SendError::Busy { reason, retry_after } => {
-                Error::Busy { reason, retry_after: self.context.node.get_clock().convert_to_real(retry_after) }
-            }
-            SendError::NotInRoom(_) => Error::Forbidden(error.to_string()),
-            SendError::InvalidDraft(message) => Error::Invalid(message),
-            SendError::Storage(error) => error.into(),
         }
     }
 }

@@ -7,9 +7,11 @@ use thicket_core::{MessageId, RoomId};
 use thicket_store::client::accounts::get_access_version;
 use thicket_store::client::messages::SentMessage;
 use thicket_store::timeline::Cursor;
+use tokio::sync::watch;
 
 use super::session::AccessVersion;
-use super::{Entry, Item, MessageView, PageQuery, PresenceView, Result, Service, Session};
+use super::{Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, RecentMessages, Result, Rooms, Session};
+use crate::ServerContext;
 
 const ENTRY_CAPACITY: usize = 256;
 const NOTICE_CAPACITY: usize = 1024;
@@ -52,22 +54,22 @@ impl Notice {
     }
 }
 
-pub(super) struct Feed {
+struct FeedState {
     /// `entries` holds every entry after `start`, up to `end`.
     start: Cursor,
-    pub end: Cursor,
-    pub entries: VecDeque<Arc<Entry>>,
+    end: Cursor,
+    entries: VecDeque<Arc<Entry>>,
     /// The messages whose `forwarded` flag may be set in the database and not yet in `entries`.
     stale_flag_ids: BTreeSet<MessageId>,
     notices: VecDeque<Notice>,
     /// The number of notices ever published.
     notice_count: u64,
     access_version: AccessVersion,
-    pub is_catching_up: bool,
+    is_catching_up: bool,
 }
 
-impl Feed {
-    pub fn new(end: Cursor) -> Self {
+impl FeedState {
+    fn new(end: Cursor) -> Self {
         let (entries, stale_flag_ids, notices, access_version) = Default::default();
         Self {
             start: end,
@@ -129,13 +131,47 @@ impl Updates {
     }
 }
 
-impl Service {
+/// Publishes entries and notices, and wakes the clients that wait for them.
+pub struct Feed {
+    context: ServerContext,
+    database: Arc<Database>,
+    rooms: Arc<Rooms>,
+    authenticator: Arc<Authenticator>,
+    history: Arc<History>,
+    recent_messages: Arc<RecentMessages>,
+    state: watch::Sender<FeedState>,
+    publishing_lock: tokio::sync::Mutex<()>,
+}
+
+impl Feed {
+    pub(super) fn new(context: ServerContext, database: Arc<Database>, rooms: Arc<Rooms>, authenticator: Arc<Authenticator>, history: Arc<History>, recent_messages: Arc<RecentMessages>, end: Cursor) -> Self {
+        Self { context, database, rooms, authenticator, history, recent_messages, state: watch::Sender::new(FeedState::new(end)), publishing_lock: tokio::sync::Mutex::default() }
+    }
+
+    pub(super) fn get_end(&self) -> Cursor {
+        self.state.borrow().end
+    }
+
+    /// Returns the entries in memory after `position`, oldest first.
+    pub(super) fn list_recent_entries(&self, position: u64) -> Vec<Arc<Entry>> {
+        let entries = &self.state.borrow().entries;
+        entries.range(entries.partition_point(|entry| entry.cursor.position <= position)..).cloned().collect()
+    }
+
+    /// Publishes a notice if the value changes.
+    pub(super) fn set_catching_up(&self, is_catching_up: bool) {
+        if is_catching_up != self.is_catching_up() {
+            self.state.send_modify(|state| state.is_catching_up = is_catching_up);
+            self.publish_notice(Notice::CatchingUp(is_catching_up));
+        }
+    }
+
     pub fn is_catching_up(&self) -> bool {
-        self.feed.borrow().is_catching_up
+        self.state.borrow().is_catching_up
     }
 
     pub(super) fn publish_notice(&self, notice: Notice) {
-        self.feed.send_modify(|feed| {
+        self.state.send_modify(|feed| {
             if feed.notices.len() == NOTICE_CAPACITY {
                 feed.notices.pop_front();
             }
@@ -147,7 +183,7 @@ impl Service {
     /// Call this before the `forwarded` flags of `ids` are written. Clients then read these messages from the database,
     /// until [`Self::publish_forwarded_flags`].
     pub(super) fn invalidate_forwarded_flags(&self, ids: BTreeSet<MessageId>) {
-        self.feed.send_if_modified(|feed| {
+        self.state.send_if_modified(|feed| {
             feed.stale_flag_ids = ids;
             false
         });
@@ -157,7 +193,7 @@ impl Service {
     pub(super) async fn publish_forwarded_flags(&self, messages: impl Iterator<Item = SentMessage>) {
         // A concurrent `publish_timeline` may be about to add entries from a snapshot that precedes the write.
         let _guard = self.publishing_lock.lock().await;
-        self.feed.send_if_modified(|feed| {
+        self.state.send_if_modified(|feed| {
             feed.update_stale_flags();
             false
         });
@@ -168,21 +204,21 @@ impl Service {
     pub(super) async fn publish_timeline(self: &Arc<Self>) -> Result<()> {
         let _guard = self.publishing_lock.lock().await;
         loop {
-            let end = self.feed.borrow().end;
+            let end = self.state.borrow().end;
             // Both are from one snapshot, so no client gets an entry that was saved after it lost access.
-            let snapshot = self.read_database(move |service, connection| {
-                let page = service.query_page(connection, &PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT))?;
+            let snapshot = self.database.read_with(self, move |feed, connection| {
+                let page = feed.history.query_page(connection, &PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT))?;
                 for entry in page.iter().flat_map(|page| &page.entries) {
                     if let Item::Message(message) = &entry.item {
-                        service.refresh_recent_messages(connection, message.room_id)?;
+                        feed.recent_messages.refresh_room(connection, message.room_id)?;
                     }
                 }
                 Ok((page, get_access_version(connection)?))
             });
             let (page, account_version) = snapshot.await?;
             let page = page?;
-            let access_version = AccessVersion { accounts: account_version, directory: self.get_directory_version() };
-            self.feed.send_if_modified(|feed| {
+            let access_version = AccessVersion { accounts: account_version, directory: self.rooms.get_directory_version() };
+            self.state.send_if_modified(|feed| {
                 let previous = (feed.end, feed.access_version);
                 (feed.end, feed.access_version) = (page.end, access_version);
                 feed.entries.extend(page.entries);
@@ -198,34 +234,34 @@ impl Service {
 
     /// Returns the position after `cursor`, or after the timeline if there is none, and after all notices so far.
     pub async fn open_feed(self: &Arc<Self>, cursor: Option<Cursor>) -> Result<FeedPosition> {
-        let cursor = self.read_page(PageQuery::new(cursor, true, 0)).await?.start;
-        Ok(FeedPosition { cursor, notice_count: self.feed.borrow().notice_count })
+        let cursor = self.history.read_page(PageQuery::new(cursor, true, 0)).await?.start;
+        Ok(FeedPosition { cursor, notice_count: self.state.borrow().notice_count })
     }
 
     /// Returns what `session` can see after `position`, and advances both. Cancelling it loses no entry or notice.
     pub async fn read_updates(self: &Arc<Self>, session: &mut Session, position: &mut FeedPosition) -> Result<Updates> {
         let (recent_entries, feed_end, access_version) = {
-            let feed = self.feed.borrow();
+            let feed = self.state.borrow();
             (feed.list_entries_after(position.cursor), feed.end, feed.access_version)
         };
         let previous_version = session.access_version;
-        self.refresh_session(session, access_version).await?;
+        self.authenticator.refresh_session(session, access_version).await?;
         let rooms = session.list_joined_rooms();
         let (mut entries, cursor) = match recent_entries {
             Some(entries) => (entries, feed_end),
             None => {
                 let query = PageQuery::new(Some(position.cursor), false, BATCH_MESSAGE_COUNT);
-                let page = self.read_page(PageQuery { rooms: Some(rooms.clone()), ..query }).await?;
+                let page = self.history.read_page(PageQuery { rooms: Some(rooms.clone()), ..query }).await?;
                 // Beyond the feed's end there may be messages of a room that `session` does not have yet.
                 let last = std::cmp::max_by_key(feed_end, position.cursor, |cursor| cursor.position);
                 (page.entries, std::cmp::min_by_key(page.end, last, |cursor| cursor.position))
             }
         };
         entries.retain(|entry| {
-            entry.cursor.position <= cursor.position && rooms.iter().any(|&room| self.is_entry_in_room(entry, room))
+            entry.cursor.position <= cursor.position && rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room))
         });
 
-        let feed = self.feed.borrow();
+        let feed = self.state.borrow();
         let unread_count = feed.notice_count.saturating_sub(position.notice_count) as usize;
         let notices = feed.notices.range(feed.notices.len().saturating_sub(unread_count)..);
         let notices: Vec<_> = notices.filter(|notice| notice.is_visible(session)).cloned().collect();
@@ -242,7 +278,7 @@ impl Service {
         session: &mut Session,
         position: &mut FeedPosition,
     ) -> Result<Updates> {
-        let mut changes = self.feed.subscribe();
+        let mut changes = self.state.subscribe();
         loop {
             let updates = self.read_updates(session, position).await?;
             if !updates.is_empty() {

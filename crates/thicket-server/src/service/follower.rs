@@ -81,12 +81,12 @@ impl Follower {
     fn handle_event(&mut self, event: Event) {
         self.is_feed_stale |= matches!(event, Event::Shown(..) | Event::Gap(_) | Event::Forwarded(_));
         match event {
-            Event::Shown(message, _) => self.service.clear_typing(&message),
+            Event::Shown(message, _) => self.service.hints.clear_typing(&message),
             Event::Held(message) if message.kind == MessageKind::Text => {
-                self.service.publish_notice(Notice::Held { room: message.room, id: message.id });
+                self.service.feed.publish_notice(Notice::Held { room: message.room, id: message.id });
             }
             Event::Forwarded(id) => drop(self.forwarded_ids.insert(id)),
-            Event::Hint(hint) => self.service.receive_hint(&hint),
+            Event::Hint(hint) => self.service.hints.receive_hint(&hint),
             _ => {}
         }
     }
@@ -97,29 +97,26 @@ impl Follower {
 
     async fn publish_changes(&mut self) -> Result<()> {
         if self.is_feed_stale {
-            self.service.publish_timeline().await?;
+            self.service.feed.publish_timeline().await?;
             self.is_feed_stale = false;
         }
-        self.service.update_changed_subscriptions().await?;
+        self.service.room_changes.update_changed_subscriptions().await?;
         self.write_pending_rows(BODY_BATCH_COUNT).await
     }
 
     async fn run_tick(&mut self) -> Result<()> {
-        self.service.expire_hints();
+        self.service.hints.expire_hints();
         let is_catching_up = self.service.context.node.inspect(|node, _| node.is_catching_up()).await?;
-        if is_catching_up != self.service.is_catching_up() {
-            self.service.feed.send_modify(|feed| feed.is_catching_up = is_catching_up);
-            self.service.publish_notice(Notice::CatchingUp(is_catching_up));
-        }
+        self.service.feed.set_catching_up(is_catching_up);
         // No event reports a change of the lineage.
-        drop(self.service.lock_room_changes().await?);
+        drop(self.service.room_changes.lock_room_changes().await?);
         self.scan_unforwarded_messages().await
     }
 
     /// Only sets flags, because the node's answer can revert to false after a restart.
     async fn scan_unforwarded_messages(&mut self) -> Result<()> {
         let Some(start) = self.scan_start else { return Ok(()) };
-        let query = self.service.read_database(move |_, connection| {
+        let query = self.service.database.read(move |connection| {
             messages::list_unforwarded_ids(connection, start, SCAN_BATCH_COUNT + 1)
         });
         let mut ids = query.await?;
@@ -136,23 +133,15 @@ impl Follower {
 
     /// Writes only if a message was forwarded or at least `min_body_count` bodies are not cached.
     async fn write_pending_rows(&mut self, min_body_count: usize) -> Result<()> {
-        let entries: Vec<_> = {
-            let feed = self.service.feed.borrow();
-            feed.entries
-                .iter()
-                .rev()
-                .take_while(|entry| entry.cursor.position > self.cached_position)
-                .cloned()
-                .collect()
-        };
+        let entries = self.service.feed.list_recent_entries(self.cached_position);
         if entries.len() < min_body_count && self.forwarded_ids.is_empty() {
             return Ok(());
         }
-        self.cached_position = entries.first().map_or(self.cached_position, |entry| entry.cursor.position);
+        self.cached_position = entries.last().map_or(self.cached_position, |entry| entry.cursor.position);
         let forwarded_ids = self.forwarded_ids.clone();
-        self.service.invalidate_forwarded_flags(forwarded_ids.clone());
-        let forwarded = self.service.write_database(move |connection| {
-            for entry in entries.iter().rev() {
+        self.service.feed.invalidate_forwarded_flags(forwarded_ids.clone());
+        let forwarded = self.service.database.write(move |connection| {
+            for entry in &entries {
                 if let Item::Message(message) = &entry.item
                     && !message.undecodable
                 {
@@ -162,7 +151,7 @@ impl Follower {
             let mark_message = |id| messages::mark_forwarded(connection, id).and(messages::find_by_id(connection, id));
             forwarded_ids.into_iter().map(mark_message).collect::<Result<Vec<_>, _>>()
         });
-        self.service.publish_forwarded_flags(forwarded.await?.into_iter().flatten()).await;
+        self.service.feed.publish_forwarded_flags(forwarded.await?.into_iter().flatten()).await;
         self.forwarded_ids.clear();
         Ok(())
     }

@@ -7,7 +7,8 @@ use thicket_store::client::messages;
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
 
-use super::{Entry, Error, GapView, Item, MessageView, Result, Service, Session, lock_mutex};
+use super::{Database, Entry, Error, GapView, Item, MessageView, Result, Rooms, Session};
+use crate::ServerContext;
 
 /// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
 const MAX_PAGE_BYTES: usize = 256 * 1024;
@@ -47,14 +48,25 @@ pub(super) fn get_end_cursor(connection: &Connection) -> rusqlite::Result<Cursor
     timeline::get_cursor(connection, timeline::get_last_position(connection)?)
 }
 
-impl Service {
+/// Builds the views of stored messages.
+pub struct History {
+    context: ServerContext,
+    database: Arc<Database>,
+    rooms: Arc<Rooms>,
+}
+
+impl History {
+    pub(super) fn new(context: ServerContext, database: Arc<Database>, rooms: Arc<Rooms>) -> Self {
+        Self { context, database, rooms }
+    }
+
     pub async fn read_room_page(self: &Arc<Self>, session: &Session, room: RoomId, query: PageQuery) -> Result<Page> {
-        self.describe_joined_room(session, room)?;
+        self.rooms.describe_joined_room(session, room)?;
         self.read_page(PageQuery { rooms: Some(vec![room]), ..query }).await
     }
 
     pub(super) async fn read_page(self: &Arc<Self>, query: PageQuery) -> Result<Page> {
-        self.read_database(move |service, connection| service.query_page(connection, &query)).await?
+        self.database.read_with(self, move |history, connection| history.query_page(connection, &query)).await?
     }
 
     pub(super) fn query_page(&self, connection: &Connection, query: &PageQuery) -> rusqlite::Result<Result<Page>> {
@@ -87,7 +99,7 @@ impl Service {
                 let next_position = row.position - u64::from(query.is_backward);
                 *(if query.is_backward { &mut positions.end } else { &mut positions.start }) = next_position + 1;
                 if let (None, TimelineItem::Message(message, _)) = (&query.rooms, &row.item) {
-                    lock_mutex(&self.directory).apply_message(message);
+                    self.rooms.lock_directory().apply_message(message);
                 }
                 let Some(entry) = self.build_entry(connection, row)? else { continue };
                 if let Item::Message(message) = &entry.item {
@@ -115,7 +127,7 @@ impl Service {
     pub fn is_entry_in_room(&self, entry: &Entry, room: RoomId) -> bool {
         match &entry.item {
             Item::Message(message) => message.room_id == room,
-            Item::Gap(gap) => self.is_server_in_room(gap.origin_id, room),
+            Item::Gap(gap) => self.rooms.is_server_in_room(gap.origin_id, room),
         }
     }
 
@@ -155,7 +167,7 @@ impl Service {
         let sent_message = if is_own { messages::find_by_id(connection, message.id)? } else { None };
         Ok(MessageView {
             message_id: message.id.to_string(),
-            room: self.format_room(message.room),
+            room: self.rooms.format_room(message.room),
             origin: self.context.node.get_roster().get_server_name(message.id.log.origin),
             user: message.user.to_string(),
             undecodable: body.is_err(),
@@ -178,9 +190,9 @@ impl Service {
         room: RoomId,
         message_id: &str,
     ) -> Result<(MessageView, Cursor)> {
-        self.describe_joined_room(session, room)?;
+        self.rooms.describe_joined_room(session, room)?;
         let id = message_id.parse::<MessageId>().map_err(|error| Error::Invalid(error.to_string()))?;
-        let entry = self.read_database(move |service, connection| {
+        let entry = self.database.read_with(self, move |history, connection| {
             let position = timeline::find_position(connection, id)?.unwrap_or(0);
             let query = TimelineQuery {
                 rooms: Some(&[room]),
@@ -188,7 +200,7 @@ impl Service {
                 is_newest_first: false,
                 limit: 1,
             };
-            timeline::read_rows(connection, &query)?.pop().map_or(Ok(None), |row| service.build_entry(connection, row))
+            timeline::read_rows(connection, &query)?.pop().map_or(Ok(None), |row| history.build_entry(connection, row))
         });
         match entry.await? {
             Some(Entry { cursor, item: Item::Message(message) }) => Ok((*message, cursor)),
@@ -202,8 +214,8 @@ impl Service {
         held.retain(|message| message.kind == MessageKind::Text && session.has_joined(message.room));
         held.sort_by_key(|message| message.priority != thicket_core::Priority::Urgent);
         held.truncate(MAX_HELD_COUNT);
-        self.read_database(move |service, connection| {
-            held.iter().map(|message| service.build_message_view(connection, message, None)).collect()
+        self.database.read_with(self, move |history, connection| {
+            held.iter().map(|message| history.build_message_view(connection, message, None)).collect()
         })
         .await
     }

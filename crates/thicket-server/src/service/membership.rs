@@ -1,79 +1,38 @@
 //! Changes rooms, and keeps the node's subscriptions equal to the directory.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use thicket_core::directory::{
-    Access, Change, Description, Directory, HistoryScope, Lineage, Membership, Plan, UserId,
+    Access, Change, Description, HistoryScope, Membership, Plan, UserId,
 };
-use thicket_core::{Instant, Message, RoomId, SendError, ServerId, StorageError};
+use thicket_core::{Instant, Message, RoomId, SendError, StorageError};
 use thicket_store::client::rooms;
 
 use super::session::AccessVersion;
-use super::{Error, Result, Service, Session, lock_mutex};
+use super::{Authenticator, Error, Feed, Result, Rooms, Session};
+use crate::ServerContext;
 use crate::driver::SqliteNode;
 
-pub(super) struct DirectoryState {
-    /// Holds only committed records.
-    pub directory: Directory,
-    /// The rooms whose subscription may differ from `directory`, each with the version of its last change.
-    changed_rooms: BTreeMap<RoomId, u64>,
-    version: u64,
+/// Serializes the changes to rooms.
+pub struct RoomChanges {
+    context: ServerContext,
+    rooms: Arc<Rooms>,
+    authenticator: Arc<Authenticator>,
+    feed: Arc<Feed>,
+    /// Held from planning a room change until its records are applied.
+    room_change_lock: tokio::sync::Mutex<()>,
 }
 
-impl DirectoryState {
-    pub fn new(server: ServerId) -> Self {
-        Self { directory: Directory::new(server), changed_rooms: BTreeMap::new(), version: 0 }
-    }
-
-    pub fn apply_message(&mut self, message: &Message) {
-        if let Some(room) = self.directory.apply_message(message) {
-            self.mark_changed(room);
-        } else if self.directory.apply_own_text(message) {
-            self.version += 1;
-        }
-    }
-
-    /// `lineage` is `None` while the node is stopped.
-    fn set_lineage(&mut self, lineage: Option<Lineage>) {
-        let rooms = lineage.map(|lineage| self.directory.set_lineage(lineage));
-        rooms.into_iter().flatten().for_each(|room| self.mark_changed(room));
-    }
-
-    fn mark_changed(&mut self, room: RoomId) {
-        self.version += 1;
-        self.changed_rooms.insert(room, self.version);
-    }
-}
-
-impl Service {
-    pub(super) fn get_directory_version(&self) -> u64 {
-        lock_mutex(&self.directory).version
-    }
-
-    pub(super) async fn load_directory(self: &Arc<Self>) -> Result<()> {
-        self.read_database(|service, connection| {
-            let apply_message = |message| lock_mutex(&service.directory).apply_message(&message);
-            rooms::scan_directory_records(connection, service.context.server_id, apply_message)?;
-            let directory = &mut lock_mutex(&service.directory).directory;
-            for room in rooms::list_created_timeline_rooms(connection)? {
-                if directory.lacks_local_users(room) {
-                    for name in rooms::list_authors(connection, service.context.server_id, room)? {
-                        directory.record_author(room, name.into());
-                    }
-                }
-            }
-            Ok(())
-        })
-        .await?;
-        self.lock_room_changes().await.map(drop)
+impl RoomChanges {
+    pub(super) fn new(context: ServerContext, rooms: Arc<Rooms>, authenticator: Arc<Authenticator>, feed: Arc<Feed>) -> Self {
+        Self { context, rooms, authenticator, feed, room_change_lock: tokio::sync::Mutex::default() }
     }
 
     /// Takes `room_change_lock`, and gives the directory the node's current lineage.
     pub(super) async fn lock_room_changes(&self) -> Result<tokio::sync::MutexGuard<'_, ()>> {
         let guard = self.room_change_lock.lock().await;
         let lineage = self.context.node.inspect(|node, _| node.get_lineage()).await?;
-        lock_mutex(&self.directory).set_lineage(lineage);
+        self.rooms.lock_directory().set_lineage(lineage);
         Ok(guard)
     }
 
@@ -84,12 +43,12 @@ impl Service {
         description: Description,
         invitees: Vec<UserId>,
     ) -> Result<RoomId> {
-        let visible_rooms = self.list_rooms(session);
+        let visible_rooms = self.rooms.list_rooms(session);
         if let (Access::Direct, [peer]) = (description.access, &invitees[..]) {
-            let address = self.get_address(peer.server, &peer.name);
+            let address = self.rooms.get_address(peer.server, &peer.name);
             let (name, user) = (format!("{}@{}", address.user, address.server), session.get_user()?);
             let is_member =
-                |room| lock_mutex(&self.directory).directory.get_local_membership(room, user) == Membership::Joined;
+                |room| self.rooms.lock_directory().directory.get_local_membership(room, user) == Membership::Joined;
             let existing = visible_rooms
                 .iter()
                 .find(|room| room.access == Access::Direct && room.name == name && is_member(room.id));
@@ -108,22 +67,22 @@ impl Service {
     pub async fn change_room(self: &Arc<Self>, session: &mut Session, room: RoomId, change: Change) -> Result<()> {
         let access = match &change {
             Change::Create { description, .. } => description.access,
-            _ => self.describe_room(session, room)?.access,
+            _ => self.rooms.describe_room(session, room)?.access,
         };
         if access == Access::Open && matches!(change, Change::Invite(_)) {
             return Err(thicket_core::directory::ChangeError::OpenRoom.into());
         }
         // A task of its own, so that a client that disconnects cannot release the lock in the middle of the change.
-        let (service, user) = (self.clone(), session.get_user()?.clone());
+        let (changes, user) = (self.clone(), session.get_user()?.clone());
         tokio::spawn(async move {
-            let _guard = service.lock_room_changes().await?;
-            let result = service.commit_change(room, user, change, access == Access::Open).await;
-            service.update_subscription(room, HistoryScope::Recent).await?;
-            service.publish_timeline().await?;
+            let _guard = changes.lock_room_changes().await?;
+            let result = changes.commit_change(room, user, change, access == Access::Open).await;
+            changes.update_subscription(room, HistoryScope::Recent).await?;
+            changes.feed.publish_timeline().await?;
             result
         })
         .await??;
-        self.refresh_session(session, AccessVersion { accounts: i64::MAX, directory: u64::MAX }).await
+        self.authenticator.refresh_session(session, AccessVersion { accounts: i64::MAX, directory: u64::MAX }).await
     }
 
     /// Writes the records of `change` and, if `has_member_row`, the user's row of `room_members`, in one transaction.
@@ -131,7 +90,7 @@ impl Service {
         let is_leaving = change == Change::Leave;
         let plan = room
             .is_created()
-            .then(|| lock_mutex(&self.directory).directory.plan_change(room, &user, change))
+            .then(|| self.rooms.lock_directory().directory.plan_change(room, &user, change))
             .transpose()?;
         self.commit_records(move |node, now| {
             let local_users = node.get_storage_mut().read(|connection| rooms::list_room_users(connection, room))?;
@@ -156,25 +115,25 @@ impl Service {
         let (lineage, outcome) =
             self.context.node.call(|node, now| (node.get_lineage(), send_records(node, now))).await?;
         let (records, result) = outcome?;
-        lock_mutex(&self.directory).set_lineage(lineage);
-        records.iter().for_each(|record| lock_mutex(&self.directory).apply_message(record));
-        result.map_err(|error| self.convert_send_error(error))
+        self.rooms.lock_directory().set_lineage(lineage);
+        records.iter().for_each(|record| self.rooms.lock_directory().apply_message(record));
+        result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))
     }
 
     /// Makes the node follow the records that have arrived. After an error, the next call resumes.
     pub(super) async fn update_changed_subscriptions(&self) -> Result<()> {
-        if lock_mutex(&self.directory).changed_rooms.is_empty() {
+        if self.rooms.lock_directory().changed_rooms.is_empty() {
             return Ok(());
         }
         let _guard = self.lock_room_changes().await?;
-        let changed_rooms = lock_mutex(&self.directory).changed_rooms.clone();
+        let changed_rooms = self.rooms.lock_directory().changed_rooms.clone();
         for (room, version) in changed_rooms {
             match self.reconcile_room(room).await {
                 Err(Error::Busy { .. }) => continue,
                 result => result?,
             }
             // A concurrent `publish_timeline` may have applied another record of the room.
-            let changed_rooms = &mut lock_mutex(&self.directory).changed_rooms;
+            let changed_rooms = &mut self.rooms.lock_directory().changed_rooms;
             if changed_rooms.get(&room) == Some(&version) {
                 changed_rooms.remove(&room);
             }
@@ -184,7 +143,7 @@ impl Service {
 
     /// Sends the records that recovered ones have made necessary, and updates the node's subscription to `room`.
     async fn reconcile_room(&self, room: RoomId) -> Result<()> {
-        let corrections: Option<Plan> = lock_mutex(&self.directory).directory.plan_corrections(room);
+        let corrections: Option<Plan> = self.rooms.lock_directory().directory.plan_corrections(room);
         let result = match corrections {
             Some(plan) => self.commit_records(|node, now| Ok(plan.send_records(node, now))).await,
             None => Ok(()),
@@ -199,7 +158,7 @@ impl Service {
 
     /// Returns whether `room` has rows in `room_members` although the server has left it.
     async fn update_subscription(&self, room: RoomId, scope: HistoryScope) -> Result<bool> {
-        let subscription = lock_mutex(&self.directory).directory.get_subscription(room, scope);
+        let subscription = self.rooms.lock_directory().directory.get_subscription(room, scope);
         let operation = move |node: &mut SqliteNode, now: Instant| -> Result<bool, StorageError> {
             let stored_origins =
                 node.get_storage_mut().read(|connection| rooms::list_fetched_origins(connection, room))?;

@@ -1,13 +1,19 @@
 //! The chat service, over which the native API and the Matrix API are thin layers.
+//!
+//! Each part owns its state, and holds only parts that [`Service::start`] creates before it.
 
+mod account_data;
+mod authentication;
 mod database;
 mod delivery;
+mod directory_state;
 mod error;
 mod feed;
 mod follower;
 mod hints;
 mod history;
 mod membership;
+mod recent_messages;
 mod rooms;
 mod sending;
 mod session;
@@ -16,57 +22,66 @@ mod views;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use account_data::AccountData;
+use authentication::Authenticator;
+use database::Database;
+use delivery::Deliveries;
 pub(crate) use error::{Error, Result};
+use feed::Feed;
 pub(crate) use feed::{FeedPosition, Notice, Updates};
+use hints::Hints;
+use history::History;
 pub(crate) use history::PageQuery;
+use membership::RoomChanges;
+use recent_messages::RecentMessages;
+use rooms::Rooms;
 pub(crate) use sending::SendRequest;
+use sending::Sender;
 pub(crate) use session::Session;
-use tokio::sync::watch;
+use unread::Unread;
 pub(crate) use unread::UnreadCount;
 pub(crate) use views::*;
 
 use crate::ServerContext;
-use crate::accounts::{LoginLimiter, PasswordVerifier, TokenHash, hash_token};
+use crate::accounts::hash_token;
 
 pub(crate) struct Service {
     pub context: ServerContext,
-    service_tokens: Vec<TokenHash>,
-    lookups: Mutex<database::LookupQueue>,
-    password_verifier: PasswordVerifier,
-    login_limiter: Mutex<LoginLimiter>,
-    directory: Mutex<membership::DirectoryState>,
-    /// Held from planning a room change until its records are applied.
-    room_change_lock: tokio::sync::Mutex<()>,
-    hints: Mutex<hints::Hints>,
-    recent_messages: Mutex<unread::RecentMessages>,
-    feed: watch::Sender<feed::Feed>,
-    publishing_lock: tokio::sync::Mutex<()>,
+    database: Arc<Database>,
+    pub rooms: Arc<Rooms>,
+    pub authenticator: Arc<Authenticator>,
+    pub history: Arc<History>,
+    pub feed: Arc<Feed>,
+    pub room_changes: Arc<RoomChanges>,
+    pub unread: Arc<Unread>,
+    pub hints: Hints,
+    pub sender: Sender,
+    pub deliveries: Deliveries,
+    pub account_data: AccountData,
 }
 
 impl Service {
     /// Returns the service, and the future that keeps it up to date until shutdown.
     pub async fn start(context: ServerContext) -> anyhow::Result<(Arc<Self>, impl Future<Output = ()>)> {
         let events = context.node.subscribe_events();
+        let service_tokens = context.config.client.load_service_tokens()?.iter().map(|token| hash_token(token)).collect();
+        let database = Arc::new(Database::new(context.node.clone(), context.readers.clone()));
+        let rooms = Arc::new(Rooms::new(context.clone(), database.clone()));
+        let authenticator = Arc::new(Authenticator::new(database.clone(), rooms.clone(), service_tokens));
+        let history = Arc::new(History::new(context.clone(), database.clone(), rooms.clone()));
+        let recent_messages = Arc::new(RecentMessages::new(context.server_id));
+        let feed = Arc::new(Feed::new(context.clone(), database.clone(), rooms.clone(), authenticator.clone(), history.clone(), recent_messages.clone(), database.read(history::get_end_cursor).await?));
         let service = Arc::new(Self {
-            service_tokens: context
-                .config
-                .client
-                .load_service_tokens()?
-                .iter()
-                .map(|token| hash_token(token))
-                .collect(),
-            lookups: Mutex::default(),
-            password_verifier: PasswordVerifier::default(),
-            login_limiter: Mutex::default(),
-            directory: Mutex::new(membership::DirectoryState::new(context.server_id)),
-            room_change_lock: tokio::sync::Mutex::default(),
-            hints: Mutex::default(),
-            recent_messages: Mutex::default(),
-            feed: watch::Sender::new(feed::Feed::new(context.readers.read(history::get_end_cursor)?)),
-            publishing_lock: tokio::sync::Mutex::default(),
-            context,
+            room_changes: Arc::new(RoomChanges::new(context.clone(), rooms.clone(), authenticator.clone(), feed.clone())),
+            unread: Arc::new(Unread::new(database.clone(), history.clone(), feed.clone(), recent_messages)),
+            hints: Hints::new(context.clone(), rooms.clone(), feed.clone()),
+            sender: Sender::new(context.clone(), rooms.clone(), feed.clone()),
+            deliveries: Deliveries::new(context.clone(), rooms.clone(), history.clone()),
+            account_data: AccountData::new(database.clone(), feed.clone()),
+            context, database, rooms, authenticator, history, feed,
         });
-        service.load_directory().await?;
+        service.rooms.load_directory().await?;
+        drop(service.room_changes.lock_room_changes().await?);
         Ok((service.clone(), follower::follow_node(service, events)))
     }
 

@@ -1,15 +1,53 @@
 //! Looks up rooms and their members, among the configured rooms and in the directory.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use thicket_core::directory::{Access, Membership, UserId, get_creator};
 use thicket_core::{RoomId, ServerId};
 use thicket_store::client::rooms;
 
-use super::{Error, MemberView, Result, RoomView, Service, Session, UserAddress, lock_mutex};
+use super::directory_state::DirectoryState;
+use super::{Database, Error, MemberView, Result, RoomView, Session, UserAddress, lock_mutex};
+use crate::ServerContext;
 
-impl Service {
+/// Owns the directory.
+pub struct Rooms {
+    context: ServerContext,
+    database: Arc<Database>,
+    directory: Mutex<DirectoryState>,
+}
+
+impl Rooms {
+    pub(super) fn new(context: ServerContext, database: Arc<Database>) -> Self {
+        Self { directory: Mutex::new(DirectoryState::new(context.server_id)), context, database }
+    }
+
+    pub(super) fn lock_directory(&self) -> MutexGuard<'_, DirectoryState> {
+        lock_mutex(&self.directory)
+    }
+
+    pub(super) fn get_directory_version(&self) -> u64 {
+        self.lock_directory().version
+    }
+
+    pub(super) async fn load_directory(self: &Arc<Self>) -> Result<()> {
+        self.database.read_with(self, move |lookup, connection| {
+            let apply_message = |message| lookup.lock_directory().apply_message(&message);
+            rooms::scan_directory_records(connection, lookup.context.server_id, apply_message)?;
+            let directory = &mut lookup.lock_directory().directory;
+            for room in rooms::list_created_timeline_rooms(connection)? {
+                if directory.lacks_local_users(room) {
+                    for name in rooms::list_authors(connection, lookup.context.server_id, room)? {
+                        directory.record_author(room, name.into());
+                    }
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// Returns the identifier of `room` in the native API: a configured room's name, or `CREATOR-NONCE`.
     pub fn format_room(&self, room: RoomId) -> String {
         match room.get_configured_index() {
@@ -56,7 +94,7 @@ impl Service {
         let roster = self.context.node.get_roster();
         let configured =
             roster.rooms.iter().enumerate().filter(|(_, room)| room.servers.contains(&self.context.config.name));
-        let directory = &lock_mutex(&self.directory).directory;
+        let directory = &self.lock_directory().directory;
         let created = directory.list_rooms().map(|(id, _)| id).filter(|&id| directory.is_subscribed(id));
         let rooms = configured.map(|(index, _)| RoomId::from_configured_index(index)).chain(created);
         rooms.map(|room| (room, Membership::Joined)).collect()
@@ -65,13 +103,13 @@ impl Service {
     /// `open_rooms` are the user's configured and open rooms.
     pub(super) fn list_user_rooms(&self, user: &Arc<str>, open_rooms: Vec<RoomId>) -> BTreeMap<RoomId, Membership> {
         let open_rooms = open_rooms.into_iter().map(|room| (room, Membership::Joined));
-        lock_mutex(&self.directory).directory.list_private_rooms(user).chain(open_rooms).collect()
+        self.lock_directory().directory.list_private_rooms(user).chain(open_rooms).collect()
     }
 
     /// Lists the rooms that `session` has joined, is invited to, or can join.
     pub fn list_rooms(&self, session: &Session) -> Vec<RoomView> {
         let configured = (0..self.context.node.get_roster().rooms.len()).map(RoomId::from_configured_index);
-        let created: Vec<_> = lock_mutex(&self.directory).directory.list_rooms().map(|(id, _)| id).collect();
+        let created: Vec<_> = self.lock_directory().directory.list_rooms().map(|(id, _)| id).collect();
         configured.chain(created).filter_map(|room| self.find_room_view(session, room)).collect()
     }
 
@@ -80,7 +118,7 @@ impl Service {
         let mut rooms: BTreeSet<_> = self.list_rooms(session).iter().map(|room| room.id).collect();
         if let Some(name) = session.user.clone() {
             let user = UserId { server: self.context.server_id, name };
-            let directory = &lock_mutex(&self.directory).directory;
+            let directory = &self.lock_directory().directory;
             rooms.extend(directory.list_rooms().filter_map(|(id, room)| room.get_membership(&user).map(|_| id)));
         }
         rooms.into_iter().collect()
@@ -107,7 +145,7 @@ impl Service {
             let room = roster.rooms.get(index).filter(|room| room.servers.contains(&self.context.config.name))?;
             (room.name.clone(), Access::Open, room.urgent, room.servers.len())
         } else {
-            let directory = &lock_mutex(&self.directory).directory;
+            let directory = &self.lock_directory().directory;
             let room = directory.get_room(id)?;
             let description = room.get_description()?;
             let name = if description.access == Access::Direct {
@@ -131,7 +169,7 @@ impl Service {
             return roster.rooms.get(index).map(|room| room.servers.clone()).unwrap_or_default();
         }
         let servers =
-            lock_mutex(&self.directory).directory.get_room(room).map_or_else(BTreeSet::new, |room| room.list_servers());
+            self.lock_directory().directory.get_room(room).map_or_else(BTreeSet::new, |room| room.list_servers());
         servers.into_iter().map(|server| roster.get_server_name(server)).collect()
     }
 
@@ -141,15 +179,15 @@ impl Service {
     }
 
     /// Lists all users of a private room, and the local users of any other.
-    pub async fn list_members(self: &Arc<Self>, room: &RoomView) -> Result<Vec<MemberView>> {
+    pub async fn list_members(&self, room: &RoomView) -> Result<Vec<MemberView>> {
         let id = room.id;
         let build_view =
             |server, name: &str, membership| MemberView { address: self.get_address(server, name), membership };
         if room.access == Access::Open {
-            let names = self.read_database(move |_, connection| rooms::list_room_users(connection, id)).await?;
+            let names = self.database.read(move |connection| rooms::list_room_users(connection, id)).await?;
             return Ok(names.iter().map(|name| build_view(self.context.server_id, name, Membership::Joined)).collect());
         }
-        let directory = &lock_mutex(&self.directory).directory;
+        let directory = &self.lock_directory().directory;
         let users = directory.get_room(id).into_iter().flat_map(|room| room.list_users());
         Ok(users.map(|(user, membership)| build_view(user.server, &user.name, membership)).collect())
     }

@@ -8,7 +8,8 @@ use thicket_core::{Draft, MessageId, MessageKind, Priority, RoomId, SendError};
 use thicket_store::client::messages::{self, SentMessage};
 use thicket_store::timeline;
 
-use super::{Error, Result, Service, Session, lock_mutex};
+use super::{Error, Feed, Result, Rooms, Session};
+use crate::ServerContext;
 use crate::driver::SqliteNode;
 
 const MAX_KEY_BYTES: usize = 255;
@@ -44,18 +45,29 @@ impl SendRequest {
     }
 }
 
-impl Service {
+/// Saves the messages of clients.
+pub struct Sender {
+    context: ServerContext,
+    rooms: Arc<Rooms>,
+    feed: Arc<Feed>,
+}
+
+impl Sender {
+    pub(super) fn new(context: ServerContext, rooms: Arc<Rooms>, feed: Arc<Feed>) -> Self {
+        Self { context, rooms, feed }
+    }
+
     /// Returns once the message and its idempotency key are durable.
-    pub async fn send_message(self: &Arc<Self>, session: &Session, request: SendRequest) -> Result<MessageId> {
+    pub async fn send_message(&self, session: &Session, request: SendRequest) -> Result<MessageId> {
         request.validate()?;
         let request_hash = request.compute_hash();
         let SendRequest { room, body, priority, key_scope, idempotency_key } = request;
-        let priority = if self.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
+        let priority = if self.rooms.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
         let (user, codec) = (session.get_user()?.clone(), self.context.codec.clone());
         let (payload, body) = tokio::task::spawn_blocking(move || (codec.encode_text(&body), body)).await?;
         let payload = payload.map_err(|error| Error::Invalid(format!("body: {error}")))?;
 
-        let implicit_join = lock_mutex(&self.directory).directory.plan_implicit_join(room, &user, priority);
+        let implicit_join = self.rooms.lock_directory().directory.plan_implicit_join(room, &user, priority);
         let operation = move |node: &mut SqliteNode, now| -> Result<SentMessage, SendError> {
             if let Some(key) = &idempotency_key
                 && let Some(sent) = node
@@ -83,7 +95,7 @@ impl Service {
             })?;
             Ok(sent)
         };
-        let sent = self.context.node.call(operation).await?.map_err(|error| self.convert_send_error(error))?;
+        let sent = self.context.node.call(operation).await?.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))?;
         if sent.request_hash != request_hash {
             let key = sent.idempotency_key.unwrap_or_default();
             return Err(Error::Conflict(format!(
@@ -92,7 +104,7 @@ impl Service {
             )));
         }
         // Lets the sender's next read see the message. It is saved whether or not this succeeds.
-        self.publish_timeline().await.ok();
+        self.feed.publish_timeline().await.ok();
         Ok(sent.id)
     }
 }
