@@ -61,9 +61,11 @@ pub fn restore_backup(
     let path = data_directory.join(DATABASE_FILE_NAME);
     let copy = create_temporary_file(&path)?;
     let message_count = copy_database(backup_path, copy.path())?;
-    open_connection(copy.path(), OpenFlags::SQLITE_OPEN_READ_WRITE)
-        .map_err(|cause| OpenError::from_sqlite(backup_path, cause))
-        .and_then(|connection| claim_database(&connection, backup_path, identity))?;
+    let convert_error = |cause| OpenError::from_sqlite(backup_path, cause);
+    let connection = open_connection(copy.path(), OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
+    schema::upgrade_schema(&connection, schema::check_version(&connection, backup_path)?).map_err(convert_error)?;
+    claim_database(&connection, backup_path, identity)?;
+    drop(connection);
     if unsent_policy == UnsentPolicy::Protect {
         match count_newer_messages(&path, copy.path(), identity.id) {
             // Damage is the usual reason for a restore.
@@ -98,9 +100,10 @@ fn count_newer_messages(path: &Path, backup_path: &Path, origin: ServerId) -> Re
     connection.query_row(query, parameters, |row| row.get(0)).map_err(convert_error)
 }
 
-/// Copies one snapshot of `source_path` to the empty file `copy_path`, verifies both and upgrades the copy.
+/// Copies one snapshot of `source_path` to the empty file `copy_path`, and verifies both. The copy keeps
+/// the schema version, so that the release that wrote the source can restore it.
 /// Returns the number of messages.
-pub(crate) fn copy_database(source_path: &Path, copy_path: &Path) -> Result<u64, OpenError> {
+fn copy_database(source_path: &Path, copy_path: &Path) -> Result<u64, OpenError> {
     let convert_error = |cause| OpenError::from_sqlite(source_path, cause);
     // SQLite would delete the write-ahead log of an empty file.
     if fs::metadata(source_path).map_err(|cause| OpenError::from_io(source_path, cause))?.len() == 0 {
@@ -121,7 +124,9 @@ pub(crate) fn copy_database(source_path: &Path, copy_path: &Path) -> Result<u64,
 
     let copy = open_connection(copy_path, OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
     run_check(&copy, "PRAGMA quick_check(1)")?;
-    schema::upgrade_schema(&copy, version).and_then(|()| verify_messages(&copy)).map_err(convert_error)
+    // The messages are decoded from the current schema, and dropping the transaction undoes the upgrade.
+    let transaction = copy.unchecked_transaction().map_err(convert_error)?;
+    schema::apply_migrations(&transaction, version).and_then(|()| verify_messages(&transaction)).map_err(convert_error)
 }
 
 /// Checks the checksum of every message, and returns their number.

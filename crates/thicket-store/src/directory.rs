@@ -2,22 +2,19 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
 use rusqlite::{Connection, OpenFlags};
 use tempfile::NamedTempFile;
 
-use crate::backup::copy_database;
 use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
 use crate::{OpenError, schema};
 
 pub const DATABASE_FILE_NAME: &str = "thicket.db";
 
 const OPENING_LOCK_FILE_NAME: &str = "opening.lock";
-/// A fixed name, so that interrupted upgrades do not accumulate copies.
-const UPGRADE_FILE_NAME: &str = "upgrade.tmp";
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
@@ -59,7 +56,7 @@ pub(crate) fn list_database_files(data_directory: &Path) -> io::Result<Vec<Strin
 
 /// Opens the database for writing. Creates it only if `data_directory` holds no part of an earlier one.
 ///
-/// Creating or rewriting the database needs the directory's lock, which this takes unless `directory_lock` is given.
+/// Creating or upgrading the database needs the directory's lock, which this takes unless `directory_lock` is given.
 pub(crate) fn open_database(data_directory: &Path, directory_lock: Option<&File>) -> Result<Connection, OpenError> {
     let ensure_lock = || directory_lock.is_none().then(|| lock_directory(data_directory)).transpose();
     let path = data_directory.join(DATABASE_FILE_NAME);
@@ -78,10 +75,8 @@ pub(crate) fn open_database(data_directory: &Path, directory_lock: Option<&File>
     // Closing a rejected database must not copy its write-ahead log into it.
     connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(convert_error)?;
     let version = schema::check_version(&connection, &path)?;
-    if version < schema::PAGE_CHECKSUM_VERSION {
-        ensure_lock().and_then(|_lock| rewrite_database(connection, &path))?;
-        return open_database(data_directory, directory_lock);
-    }
+    // A running server of an earlier release could not use the upgraded tables.
+    let _lock = if version < schema::SCHEMA_VERSION { ensure_lock()? } else { None };
     connection
         .execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8388608")
         .and_then(|()| schema::upgrade_schema(&connection, version))
@@ -111,44 +106,6 @@ pub(crate) fn enable_write_ahead_log(path: &Path) -> Result<(), OpenError> {
     open_connection(path, OpenFlags::SQLITE_OPEN_READ_WRITE)
         .and_then(|connection| connection.execute_batch("PRAGMA journal_mode = WAL"))
         .map_err(|cause| OpenError::from_sqlite(path, cause))
-}
-
-/// Atomically replaces the database at `path`, which `connection` has open, by a verified copy in the current format.
-fn rewrite_database(connection: Connection, path: &Path) -> Result<(), OpenError> {
-    let convert_error = |cause| OpenError::from_io(path, cause);
-    let convert_sqlite_error = |cause| OpenError::from_sqlite(path, cause);
-    let get_data_version =
-        || connection.query_row("PRAGMA data_version", [], |row| row.get::<_, i64>(0)).map_err(convert_sqlite_error);
-    let copied_version = get_data_version()?;
-    let directory = get_parent_directory(path);
-    // A file that cannot be removed is reported by the creation below.
-    _ = fs::remove_file(directory.join(UPGRADE_FILE_NAME));
-    _ = fs::remove_file(directory.join(format!("{UPGRADE_FILE_NAME}-journal")));
-    let copy = tempfile::Builder::new().prefix(UPGRADE_FILE_NAME).rand_bytes(0).tempfile_in(directory);
-    let copy = copy.map_err(convert_error)?;
-    copy_database(path, copy.path())?;
-    enable_write_ahead_log(copy.path())?;
-    // The exclusive lock lasts until `connection` closes, and is refused while another one has the log open.
-    connection
-        .execute_batch("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT")
-        .map_err(convert_sqlite_error)?;
-    if get_data_version()? != copied_version {
-        return Err(OpenError::Locked { path: directory.to_owned() });
-    }
-    // Leaving WAL mode checkpoints and deletes the log, which must not be applied to the copy.
-    connection.execute_batch("PRAGMA journal_mode = MEMORY").map_err(convert_sqlite_error)?;
-    let replace_file = || {
-        // An administrator's command may be the first to open the database.
-        let metadata = fs::metadata(path)?;
-        if metadata.uid() != copy.as_file().metadata()?.uid() {
-            fchown(copy.as_file(), Some(metadata.uid()), Some(metadata.gid()))?;
-        }
-        copy.as_file().sync_all()?;
-        File::open(directory)?.sync_all()?;
-        copy.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    replace_file().map_err(convert_error)
 }
 
 fn get_parent_directory(path: &Path) -> &Path {

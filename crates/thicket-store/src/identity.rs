@@ -42,13 +42,8 @@ pub(crate) fn claim_database(connection: &Connection, path: &Path, identity: &Se
     match find_owner(connection).map_err(convert_error)? {
         Some(owner) if !owner.is_same_server(identity) => return Err(build_error(owner.to_string())),
         Some(owner) if owner.coalition_key.is_some() || owner == *identity => return Ok(()),
-        // The roster has gained a coalition key.
-        Some(_) => {}
-        None => {
-            if let Some(origin) = find_sender(connection).map_err(convert_error)?.filter(|&id| id != identity.id) {
-                return Err(build_error(format!("the server with ID {}", origin.0)));
-            }
-        }
+        // The database is new, or the roster has gained a coalition key.
+        _ => {}
     }
     let parameters = params![identity.id.0, identity.name, identity.coalition_key];
     connection.execute("REPLACE INTO owner VALUES (0, ?, ?, ?)", parameters).map(drop).map_err(convert_error)
@@ -57,9 +52,4 @@ pub(crate) fn claim_database(connection: &Connection, path: &Path, identity: &Se
 fn find_owner(connection: &Connection) -> rusqlite::Result<Option<ServerIdentity>> {
     let row = connection.query_row("SELECT server, name, coalition_key FROM owner", [], |row| row.try_into());
     row.map(|(id, name, coalition_key)| ServerIdentity { id: ServerId(id), name, coalition_key }).optional()
-}
-
-/// Returns the origin of a message that a local client sent. Schema version 1 has no other record of its server.
-fn find_sender(connection: &Connection) -> rusqlite::Result<Option<ServerId>> {
-    connection.query_row("SELECT log >> 32 FROM sent_messages", [], |row| row.get(0).map(ServerId)).optional()
 }

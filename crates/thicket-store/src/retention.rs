@@ -44,7 +44,7 @@ pub fn find_text_batch(
     row_ids: RangeInclusive<i64>,
     limit: u32,
 ) -> rusqlite::Result<TextBatch> {
-    let sql = "SELECT id, log, sequence FROM messages WHERE id BETWEEN ? AND ? AND kind = 0 ORDER BY id LIMIT ?";
+    let sql = "SELECT id, log, sequence FROM messages WHERE id BETWEEN ? AND ? AND is_expiring ORDER BY id LIMIT ?";
     let mut statement = connection.prepare(sql)?;
     let mut rows = statement.query([*row_ids.start(), *row_ids.end(), limit.into()])?;
     let mut batch = TextBatch::default();

@@ -209,8 +209,8 @@ impl Storage for SqliteStorage {
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {
         let statements = [
             "DELETE FROM timeline WHERE position IN
-             (SELECT timeline_position FROM messages WHERE log = ? AND sequence < ? AND kind = 0)",
-            "DELETE FROM messages WHERE log = ? AND sequence < ? AND kind = 0",
+             (SELECT timeline_position FROM messages WHERE log = ? AND sequence < ? AND is_expiring)",
+            "DELETE FROM messages WHERE log = ? AND sequence < ? AND is_expiring",
         ];
         self.write(|connection| {
             let parameters = params![encode_log(log), end];

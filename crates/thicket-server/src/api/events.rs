@@ -70,9 +70,10 @@ fn format_entry(entry: &Entry) -> EventResult {
 
 fn format_notice(service: &Service, notice: &Notice) -> Option<EventResult> {
     let (name, data) = match notice {
-        Notice::Typing(room) => {
-            ("typing", json!({"room": service.rooms.format_room(*room), "users": service.hints.list_typing_users(*room)}))
-        }
+        Notice::Typing(room) => (
+            "typing",
+            json!({"room": service.rooms.format_room(*room), "users": service.hints.list_typing_users(*room)}),
+        ),
         Notice::Presence(presence) => ("presence", json!(presence)),
         Notice::Held { room, id } => {
             ("held", json!({"room": service.rooms.format_room(*room), "message_id": id.to_string()}))

@@ -159,7 +159,11 @@ async fn get_delivery(
     session: Session,
     Path(path): Path<MessagePath>,
 ) -> Result<Json<DeliveryView>> {
-    service.deliveries.get_delivery(&session, service.rooms.resolve_room(&session, &path.room)?, &path.message_id).await.map(Json)
+    service
+        .deliveries
+        .get_delivery(&session, service.rooms.resolve_room(&session, &path.room)?, &path.message_id)
+        .await
+        .map(Json)
 }
 
 /// Ask the room's servers whether they have one's own urgent message
@@ -170,7 +174,10 @@ async fn request_delivery(
     session: Session,
     path: Path<MessagePath>,
 ) -> Result<Json<DeliveryView>> {
-    service.deliveries.request_receipts(&session, service.rooms.resolve_room(&session, &path.0.room)?, &path.0.message_id).await?;
+    service
+        .deliveries
+        .request_receipts(&session, service.rooms.resolve_room(&session, &path.0.room)?, &path.0.message_id)
+        .await?;
     get_delivery(service, session, path).await
 }
 

@@ -113,7 +113,10 @@ impl FromRequestParts<Arc<Service>> for Session {
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
         let Query(ActingUser { user }) = Query::from_request_parts(parts, service).await?;
-        service.authenticator.authenticate_token(find_bearer_token(&parts.headers).ok_or(Error::MissingToken)?, user.as_deref()).await
+        service
+            .authenticator
+            .authenticate_token(find_bearer_token(&parts.headers).ok_or(Error::MissingToken)?, user.as_deref())
+            .await
     }
 }
 

@@ -77,7 +77,9 @@ async fn create_room(
     let description =
         Description { name, access, is_urgent: request.creation_content[PRIORITY_KEY] == json!(Priority::Urgent) };
     let invitees = request.invite.iter().map(|user_id| resolve_user_id(&service, user_id)).collect::<Result<_>>()?;
-    Ok(Json(json!({"room_id": format_room_id(service.room_changes.create_room(&mut session, description, invitees).await?)})))
+    Ok(Json(
+        json!({"room_id": format_room_id(service.room_changes.create_room(&mut session, description, invitees).await?)}),
+    ))
 }
 
 async fn list_joined_rooms(Client(session): Client) -> Json<Value> {
@@ -139,7 +141,8 @@ async fn load_room(service: &Arc<Service>, session: &Session, room_id: &str) -> 
     let room = service.rooms.describe_joined_room(session, parse_room_id(service, session, room_id)?)?;
     let mut members = service.rooms.list_members(&room).await?;
     if room.access == Access::Open {
-        let page = service.history.read_room_page(session, room.id, PageQuery::new(None, true, RECENT_MESSAGE_COUNT)).await?;
+        let page =
+            service.history.read_room_page(session, room.id, PageQuery::new(None, true, RECENT_MESSAGE_COUNT)).await?;
         let senders = list_senders(&page.entries).into_iter().filter(|user| user.server != service.context.config.name);
         members.extend(senders.map(|address| MemberView { address, membership: Membership::Joined }));
     }

@@ -263,7 +263,8 @@ impl ResponseBuilder {
             }
         }
         for &id in &changes.left {
-            let event = events::format_member(id, &self.service.rooms.get_own_address(&self.session)?, Membership::Left);
+            let event =
+                events::format_member(id, &self.service.rooms.get_own_address(&self.session)?, Membership::Left);
             rooms.leave.insert(format_room_id(id), json!({"state": {"events": [event]}, "timeline": {"events": []}}));
         }
         Ok(SyncResponse {
@@ -326,7 +327,8 @@ impl ResponseBuilder {
         let Self { service, session, .. } = self;
         let (entries, previous_cursor): (Vec<_>, _) = match self.since.as_ref().filter(|_| !is_new) {
             Some(since) => {
-                let entries = self.updates.entries.iter().filter(|entry| service.history.is_entry_in_room(entry, room.id));
+                let entries =
+                    self.updates.entries.iter().filter(|entry| service.history.is_entry_in_room(entry, room.id));
                 (entries.cloned().collect(), since.position.cursor)
             }
             None => {
@@ -362,7 +364,8 @@ impl ResponseBuilder {
             let state_events = rooms.join.values().flat_map(|room| &room.state.events);
             let users: BTreeSet<_> =
                 state_events.filter_map(|event| parse_address(event.state_key.as_ref()?).ok()).collect();
-            let find_view = |address| Some(PresenceView { status: self.service.hints.find_presence(&address)?.0, address });
+            let find_view =
+                |address| Some(PresenceView { status: self.service.hints.find_presence(&address)?.0, address });
             return users.into_iter().filter_map(find_view).map(|view| format_event(&view)).collect();
         }
         let format_notice =

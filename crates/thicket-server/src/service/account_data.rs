@@ -28,12 +28,7 @@ impl AccountData {
         Ok(rows.into_iter().filter_map(|(data_type, content)| Some((data_type, content.parse().ok()?))).collect())
     }
 
-    pub async fn put_account_data(
-        &self,
-        session: &Session,
-        data_type: String,
-        content: &Value,
-    ) -> Result<()> {
+    pub async fn put_account_data(&self, session: &Session, data_type: String, content: &Value) -> Result<()> {
         let user = session.get_user()?.clone();
         let (content, notice) = (content.to_string(), Notice::AccountData { user: user.clone() });
         let byte_count = self.database.write(move |connection| {

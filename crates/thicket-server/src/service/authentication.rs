@@ -27,7 +27,13 @@ pub struct Authenticator {
 
 impl Authenticator {
     pub(super) fn new(database: Arc<Database>, rooms: Arc<Rooms>, service_tokens: Vec<TokenHash>) -> Self {
-        Self { database, rooms, service_tokens, password_verifier: PasswordVerifier::default(), login_limiter: Mutex::default() }
+        Self {
+            database,
+            rooms,
+            service_tokens,
+            password_verifier: PasswordVerifier::default(),
+            login_limiter: Mutex::default(),
+        }
     }
 
     /// `acting_user` is the user for whom a service token acts.

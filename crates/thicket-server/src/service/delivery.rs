@@ -51,12 +51,7 @@ impl Deliveries {
         is_running.await?.then_some(()).ok_or(refusal)
     }
 
-    pub async fn get_delivery(
-        &self,
-        session: &Session,
-        room: RoomId,
-        message_id: &str,
-    ) -> Result<DeliveryView> {
+    pub async fn get_delivery(&self, session: &Session, room: RoomId, message_id: &str) -> Result<DeliveryView> {
         let (SentMessage { id, is_forwarded, .. }, _) = self.find_own_message(session, room, message_id).await?;
         let receipts = self.context.node.inspect(move |node, _| node.get_receipts(id).cloned()).await?;
         let own_receipt =

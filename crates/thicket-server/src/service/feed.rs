@@ -10,7 +10,10 @@ use thicket_store::timeline::Cursor;
 use tokio::sync::watch;
 
 use super::session::AccessVersion;
-use super::{Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, RecentMessages, Result, Rooms, Session};
+use super::{
+    Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, RecentMessages, Result, Rooms,
+    Session,
+};
 use crate::ServerContext;
 
 const ENTRY_CAPACITY: usize = 256;
@@ -144,8 +147,25 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub(super) fn new(context: ServerContext, database: Arc<Database>, rooms: Arc<Rooms>, authenticator: Arc<Authenticator>, history: Arc<History>, recent_messages: Arc<RecentMessages>, end: Cursor) -> Self {
-        Self { context, database, rooms, authenticator, history, recent_messages, state: watch::Sender::new(FeedState::new(end)), publishing_lock: tokio::sync::Mutex::default() }
+    pub(super) fn new(
+        context: ServerContext,
+        database: Arc<Database>,
+        rooms: Arc<Rooms>,
+        authenticator: Arc<Authenticator>,
+        history: Arc<History>,
+        recent_messages: Arc<RecentMessages>,
+        end: Cursor,
+    ) -> Self {
+        Self {
+            context,
+            database,
+            rooms,
+            authenticator,
+            history,
+            recent_messages,
+            state: watch::Sender::new(FeedState::new(end)),
+            publishing_lock: tokio::sync::Mutex::default(),
+        }
     }
 
     pub(super) fn get_end(&self) -> Cursor {
@@ -207,7 +227,8 @@ impl Feed {
             let end = self.state.borrow().end;
             // Both are from one snapshot, so no client gets an entry that was saved after it lost access.
             let snapshot = self.database.read_with(self, move |feed, connection| {
-                let page = feed.history.query_page(connection, &PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT))?;
+                let page =
+                    feed.history.query_page(connection, &PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT))?;
                 for entry in page.iter().flat_map(|page| &page.entries) {
                     if let Item::Message(message) = &entry.item {
                         feed.recent_messages.refresh_room(connection, message.room_id)?;
@@ -217,7 +238,8 @@ impl Feed {
             });
             let (page, account_version) = snapshot.await?;
             let page = page?;
-            let access_version = AccessVersion { accounts: account_version, directory: self.rooms.get_directory_version() };
+            let access_version =
+                AccessVersion { accounts: account_version, directory: self.rooms.get_directory_version() };
             self.state.send_if_modified(|feed| {
                 let previous = (feed.end, feed.access_version);
                 (feed.end, feed.access_version) = (page.end, access_version);
@@ -258,7 +280,8 @@ impl Feed {
             }
         };
         entries.retain(|entry| {
-            entry.cursor.position <= cursor.position && rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room))
+            entry.cursor.position <= cursor.position
+                && rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room))
         });
 
         let feed = self.state.borrow();

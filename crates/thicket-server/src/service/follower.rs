@@ -116,9 +116,10 @@ impl Follower {
     /// Only sets flags, because the node's answer can revert to false after a restart.
     async fn scan_unforwarded_messages(&mut self) -> Result<()> {
         let Some(start) = self.scan_start else { return Ok(()) };
-        let query = self.service.database.read(move |connection| {
-            messages::list_unforwarded_ids(connection, start, SCAN_BATCH_COUNT + 1)
-        });
+        let query = self
+            .service
+            .database
+            .read(move |connection| messages::list_unforwarded_ids(connection, start, SCAN_BATCH_COUNT + 1));
         let mut ids = query.await?;
         let next_start = if ids.len() > SCAN_BATCH_COUNT { ids.pop() } else { None };
         // While storage fails, every answer is false. Unlike `inspect`, `call` then fails, so the batch is retried.

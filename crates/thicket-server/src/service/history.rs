@@ -214,9 +214,10 @@ impl History {
         held.retain(|message| message.kind == MessageKind::Text && session.has_joined(message.room));
         held.sort_by_key(|message| message.priority != thicket_core::Priority::Urgent);
         held.truncate(MAX_HELD_COUNT);
-        self.database.read_with(self, move |history, connection| {
-            held.iter().map(|message| history.build_message_view(connection, message, None)).collect()
-        })
-        .await
+        self.database
+            .read_with(self, move |history, connection| {
+                held.iter().map(|message| history.build_message_view(connection, message, None)).collect()
+            })
+            .await
     }
 }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use thicket_core::directory::{
-    Access, Change, Description, HistoryScope, Membership, Plan, UserId,
-};
+use thicket_core::directory::{Access, Change, Description, HistoryScope, Membership, Plan, UserId};
 use thicket_core::{Instant, Message, RoomId, SendError, StorageError};
 use thicket_store::client::rooms;
 
@@ -24,7 +22,12 @@ pub struct RoomChanges {
 }
 
 impl RoomChanges {
-    pub(super) fn new(context: ServerContext, rooms: Arc<Rooms>, authenticator: Arc<Authenticator>, feed: Arc<Feed>) -> Self {
+    pub(super) fn new(
+        context: ServerContext,
+        rooms: Arc<Rooms>,
+        authenticator: Arc<Authenticator>,
+        feed: Arc<Feed>,
+    ) -> Self {
         Self { context, rooms, authenticator, feed, room_change_lock: tokio::sync::Mutex::default() }
     }
 

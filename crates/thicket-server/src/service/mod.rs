@@ -64,21 +64,40 @@ impl Service {
     /// Returns the service, and the future that keeps it up to date until shutdown.
     pub async fn start(context: ServerContext) -> anyhow::Result<(Arc<Self>, impl Future<Output = ()>)> {
         let events = context.node.subscribe_events();
-        let service_tokens = context.config.client.load_service_tokens()?.iter().map(|token| hash_token(token)).collect();
+        let service_tokens =
+            context.config.client.load_service_tokens()?.iter().map(|token| hash_token(token)).collect();
         let database = Arc::new(Database::new(context.node.clone(), context.readers.clone()));
         let rooms = Arc::new(Rooms::new(context.clone(), database.clone()));
         let authenticator = Arc::new(Authenticator::new(database.clone(), rooms.clone(), service_tokens));
         let history = Arc::new(History::new(context.clone(), database.clone(), rooms.clone()));
         let recent_messages = Arc::new(RecentMessages::new(context.server_id));
-        let feed = Arc::new(Feed::new(context.clone(), database.clone(), rooms.clone(), authenticator.clone(), history.clone(), recent_messages.clone(), database.read(history::get_end_cursor).await?));
+        let feed = Arc::new(Feed::new(
+            context.clone(),
+            database.clone(),
+            rooms.clone(),
+            authenticator.clone(),
+            history.clone(),
+            recent_messages.clone(),
+            database.read(history::get_end_cursor).await?,
+        ));
         let service = Arc::new(Self {
-            room_changes: Arc::new(RoomChanges::new(context.clone(), rooms.clone(), authenticator.clone(), feed.clone())),
+            room_changes: Arc::new(RoomChanges::new(
+                context.clone(),
+                rooms.clone(),
+                authenticator.clone(),
+                feed.clone(),
+            )),
             unread: Arc::new(Unread::new(database.clone(), history.clone(), feed.clone(), recent_messages)),
             hints: Hints::new(context.clone(), rooms.clone(), feed.clone()),
             sender: Sender::new(context.clone(), rooms.clone(), feed.clone()),
             deliveries: Deliveries::new(context.clone(), rooms.clone(), history.clone()),
             account_data: AccountData::new(database.clone(), feed.clone()),
-            context, database, rooms, authenticator, history, feed,
+            context,
+            database,
+            rooms,
+            authenticator,
+            history,
+            feed,
         });
         service.rooms.load_directory().await?;
         drop(service.room_changes.lock_room_changes().await?);

@@ -41,7 +41,8 @@ impl RecentMessages {
         if let Some(messages) = self.find_messages(room, last_position) {
             return Ok(messages);
         }
-        let messages: Summaries = rooms::list_recent_messages(connection, self.server_id, room, MAX_UNREAD_COUNT)?.into();
+        let messages: Summaries =
+            rooms::list_recent_messages(connection, self.server_id, room, MAX_UNREAD_COUNT)?.into();
         lock_mutex(&self.cache).put(room, (last_position, messages.clone()));
         Ok(messages)
     }

@@ -32,20 +32,21 @@ impl Rooms {
     }
 
     pub(super) async fn load_directory(self: &Arc<Self>) -> Result<()> {
-        self.database.read_with(self, move |lookup, connection| {
-            let apply_message = |message| lookup.lock_directory().apply_message(&message);
-            rooms::scan_directory_records(connection, lookup.context.server_id, apply_message)?;
-            let directory = &mut lookup.lock_directory().directory;
-            for room in rooms::list_created_timeline_rooms(connection)? {
-                if directory.lacks_local_users(room) {
-                    for name in rooms::list_authors(connection, lookup.context.server_id, room)? {
-                        directory.record_author(room, name.into());
+        self.database
+            .read_with(self, move |lookup, connection| {
+                let apply_message = |message| lookup.lock_directory().apply_message(&message);
+                rooms::scan_directory_records(connection, lookup.context.server_id, apply_message)?;
+                let directory = &mut lookup.lock_directory().directory;
+                for room in rooms::list_created_timeline_rooms(connection)? {
+                    if directory.lacks_local_users(room) {
+                        for name in rooms::list_authors(connection, lookup.context.server_id, room)? {
+                            directory.record_author(room, name.into());
+                        }
                     }
                 }
-            }
-            Ok(())
-        })
-        .await
+                Ok(())
+            })
+            .await
     }
 
     /// Returns the identifier of `room` in the native API: a configured room's name, or `CREATOR-NONCE`.

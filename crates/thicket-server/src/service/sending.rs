@@ -95,7 +95,12 @@ impl Sender {
             })?;
             Ok(sent)
         };
-        let sent = self.context.node.call(operation).await?.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))?;
+        let sent = self
+            .context
+            .node
+            .call(operation)
+            .await?
+            .map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))?;
         if sent.request_hash != request_hash {
             let key = sent.idempotency_key.unwrap_or_default();
             return Err(Error::Conflict(format!(

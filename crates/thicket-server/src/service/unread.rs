@@ -40,7 +40,12 @@ pub struct Unread {
 }
 
 impl Unread {
-    pub(super) fn new(database: Arc<Database>, history: Arc<History>, feed: Arc<Feed>, recent_messages: Arc<RecentMessages>) -> Self {
+    pub(super) fn new(
+        database: Arc<Database>,
+        history: Arc<History>,
+        feed: Arc<Feed>,
+        recent_messages: Arc<RecentMessages>,
+    ) -> Self {
         Self { database, history, feed, recent_messages }
     }
 
@@ -50,18 +55,22 @@ impl Unread {
             return Ok(counts);
         }
         let session = session.clone();
-        self.database.run_lookup(self, move |unread, connection| {
-            let Some(user) = &session.user else { return Ok(vec![UnreadCount::default(); room_ids.len()]) };
-            let read_positions = rooms::list_read_positions(connection, user)?;
-            let count_room = |room| match session.has_joined(room) {
-                true => {
-                    Ok(count_messages(&unread.recent_messages.load_messages(connection, room)?, user, room, &read_positions))
-                }
-                false => Ok(UnreadCount::default()),
-            };
-            room_ids.into_iter().map(count_room).collect()
-        })
-        .await
+        self.database
+            .run_lookup(self, move |unread, connection| {
+                let Some(user) = &session.user else { return Ok(vec![UnreadCount::default(); room_ids.len()]) };
+                let read_positions = rooms::list_read_positions(connection, user)?;
+                let count_room = |room| match session.has_joined(room) {
+                    true => Ok(count_messages(
+                        &unread.recent_messages.load_messages(connection, room)?,
+                        user,
+                        room,
+                        &read_positions,
+                    )),
+                    false => Ok(UnreadCount::default()),
+                };
+                room_ids.into_iter().map(count_room).collect()
+            })
+            .await
     }
 
     fn count_cached_unread(&self, session: &Session, room: RoomId) -> Option<UnreadCount> {
@@ -73,9 +82,11 @@ impl Unread {
 
     /// Marks the messages of `room` up to `message_id` as read.
     pub async fn mark_read(self: &Arc<Self>, session: &Session, room: RoomId, message_id: &str) -> Result<()> {
-        let (user, (_, cursor)) = (session.get_user()?.clone(), self.history.find_message(session, room, message_id).await?);
+        let (user, (_, cursor)) =
+            (session.get_user()?.clone(), self.history.find_message(session, room, message_id).await?);
         let notice = Notice::Read { room, user: user.clone() };
-        self.database.write(move |connection| rooms::advance_read_position(connection, &user, room, cursor.position))
+        self.database
+            .write(move |connection| rooms::advance_read_position(connection, &user, room, cursor.position))
             .await?;
         self.feed.publish_notice(notice);
         Ok(())

@@ -1,16 +1,17 @@
 //! The database of every released schema version must stay readable, its coded text included.
 //!
-//! `THICKET_WRITE_FIXTURE=1 cargo test -p thicket-server fixture` writes the fixture of the current version. Never
-//! rewrite the fixture of a released version: add a migration instead.
+//! `THICKET_WRITE_FIXTURE=1 cargo test -p thicket-server fixture` writes the fixture of the current version: run it
+//! for a release, and raise `LAST_RELEASED_VERSION`. Never rewrite the fixture of a released version; add a migration instead.
 
 use std::fs;
 use std::path::Path;
 
 use thicket_server::Server;
-use thicket_store::{DATABASE_FILE_NAME, SCHEMA_VERSION, create_backup};
+use thicket_store::{DATABASE_FILE_NAME, FIRST_SCHEMA_VERSION, SCHEMA_VERSION, create_backup};
 
 use crate::support::*;
 
+const LAST_RELEASED_VERSION: u32 = 2;
 const TEXTS: [&str; 3] = ["Convoy 7 arrives at 14:35 with 40 tents", "Besoin d'eau à l'école", "نحتاج إلى طبيب 🚑"];
 
 async fn write_fixture(directory: &Path) {
@@ -46,7 +47,7 @@ async fn server_continues_from_fixture_of_every_schema_version() {
     }
     let new_deployment = Deployment::new(SINGLE_CAMP);
     let expected_schema = list_schema_names(&new_deployment.start_server("hq").await);
-    for directory in (1..=SCHEMA_VERSION).map(get_directory) {
+    for directory in (FIRST_SCHEMA_VERSION..=LAST_RELEASED_VERSION).map(get_directory) {
         let deployment = Deployment::new(SINGLE_CAMP);
         let config = deployment.load_config("hq");
         fs::copy(directory.join("roster.toml"), &config.roster_file).unwrap();

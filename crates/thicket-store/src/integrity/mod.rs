@@ -4,5 +4,6 @@ mod page;
 mod vfs;
 mod wal;
 
+pub use page::write_checksum as write_page_checksum;
 pub(crate) use vfs::{open_connection, reserve_page_trailer};
 pub(crate) use wal::check_write_ahead_log;

@@ -15,9 +15,8 @@ use super::page::{PAGE_BYTES, Page, TRAILER_BYTES, has_valid_checksum, write_che
 
 const VFS_NAME: &CStr = c"thicket-checksum";
 const DATABASE_HEADER_BYTES: usize = 100;
-/// The offsets of two fields of the database header.
+/// The offset of a field of the database header.
 const RESERVED_BYTES_OFFSET: usize = 20;
-const USER_VERSION_OFFSET: usize = 60;
 
 /// Opens the existing file `path` through this VFS. `access` is `SQLITE_OPEN_READ_ONLY` or `SQLITE_OPEN_READ_WRITE`.
 pub fn open_connection(path: &Path, access: OpenFlags) -> rusqlite::Result<Connection> {
@@ -59,7 +58,7 @@ struct ChecksumFile {
 enum FileKind {
     Database,
     WriteAheadLog,
-    /// A temporary file, a rollback journal, or a database of schema version 1 or its log.
+    /// A temporary file or a rollback journal.
     Unchecked,
 }
 
@@ -146,30 +145,14 @@ unsafe extern "C" fn open_file(
         if code != ffi::SQLITE_OK {
             return code;
         }
-        let mut kind = FileKind::Unchecked;
-        if flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
-            let mut header = [0u8; DATABASE_HEADER_BYTES];
-            let code = call_inner!(file, xRead, header.as_mut_ptr().cast(), header.len() as c_int, 0);
-            if !is_buffer_filled(code) {
-                call_inner!(file, xClose);
-                return code;
-            }
-            if !is_version_1(&header) {
-                kind = FileKind::Database;
-            }
-        } else if flags & ffi::SQLITE_OPEN_WAL != 0
-            && get_kind(ffi::sqlite3_database_file_object(name)) == FileKind::Database
-        {
-            kind = FileKind::WriteAheadLog;
-        }
+        let kind = match flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) {
+            ffi::SQLITE_OPEN_MAIN_DB => FileKind::Database,
+            ffi::SQLITE_OPEN_WAL => FileKind::WriteAheadLog,
+            _ => FileKind::Unchecked,
+        };
         file.cast::<ChecksumFile>().write(ChecksumFile { base: sqlite3_file { pMethods: &FILE_METHODS }, kind });
         ffi::SQLITE_OK
     }
-}
-
-/// Tests two fields, so that damage to one cannot disable the checksums.
-fn is_version_1(header: &[u8; DATABASE_HEADER_BYTES]) -> bool {
-    header[RESERVED_BYTES_OFFSET] == 0 && header[USER_VERSION_OFFSET..].starts_with(&1u32.to_be_bytes())
 }
 
 /// A short read fills the rest of its buffer with zeros.

@@ -1,4 +1,4 @@
-//! Creates the tables and checks the schema version.
+//! Creates the tables, checks the schema version and upgrades an older database.
 
 use std::path::Path;
 
@@ -6,15 +6,25 @@ use rusqlite::Connection;
 
 use crate::OpenError;
 
-/// Entry `n` upgrades schema version `n` to `n + 1`. A released entry never changes.
-const MIGRATIONS: [&str; 2] =
-    [concat!(include_str!("transport.sql"), include_str!("client.sql")), include_str!("owner.sql")];
+/// The version of the first release.
+pub const FIRST_SCHEMA_VERSION: u32 = 2;
+
+/// The scripts of each version from [`FIRST_SCHEMA_VERSION`] on, in order. A released version never changes.
+const MIGRATIONS: [&[&str]; 2] = [
+    &[
+        include_str!("version_2/transport.sql"),
+        include_str!("version_2/client.sql"),
+        include_str!("version_2/owner.sql"),
+    ],
+    &[
+        include_str!("version_3/kinds.sql"),
+        include_str!("version_3/causal_order.sql"),
+        include_str!("version_3/relations.sql"),
+    ],
+];
 
 /// Stored in SQLite's `user_version`.
-pub const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
-
-/// The first version whose pages have checksums. An older database is upgraded by copying it.
-pub(crate) const PAGE_CHECKSUM_VERSION: u32 = 2;
+pub const SCHEMA_VERSION: u32 = FIRST_SCHEMA_VERSION + MIGRATIONS.len() as u32 - 1;
 
 /// Stored in SQLite's `application_id`.
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"THKT");
@@ -24,7 +34,7 @@ pub(crate) fn check_version(connection: &Connection, path: &Path) -> Result<u32,
     let (application_id, version): (i32, u32) = connection
         .query_row("SELECT * FROM pragma_application_id, pragma_user_version", [], |row| row.try_into())
         .map_err(|cause| OpenError::from_sqlite(path, cause))?;
-    if application_id != APPLICATION_ID {
+    if application_id != APPLICATION_ID || version < FIRST_SCHEMA_VERSION {
         return Err(OpenError::from_damage(path, "the file is not a Thicket database"));
     }
     if version > SCHEMA_VERSION {
@@ -39,8 +49,14 @@ pub(crate) fn upgrade_schema(connection: &Connection, version: u32) -> rusqlite:
         return Ok(());
     }
     let transaction = connection.unchecked_transaction()?;
-    MIGRATIONS[version as usize..].iter().try_for_each(|migration| transaction.execute_batch(migration))?;
-    transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
-    transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+    apply_migrations(&transaction, version)?;
     transaction.commit()
+}
+
+/// Runs the scripts of the versions after `version` in the caller's transaction.
+pub(crate) fn apply_migrations(connection: &Connection, version: u32) -> rusqlite::Result<()> {
+    let applied_count = (version + 1).saturating_sub(FIRST_SCHEMA_VERSION) as usize;
+    MIGRATIONS[applied_count..].concat().into_iter().try_for_each(|script| connection.execute_batch(script))?;
+    connection.pragma_update(None, "application_id", APPLICATION_ID)?;
+    connection.pragma_update(None, "user_version", SCHEMA_VERSION)
 }

@@ -1,6 +1,5 @@
 //! A database belongs to one server.
 
-use thicket_store::client::messages::{SentMessage, insert_sent_message};
 use thicket_store::{OpenError, create_backup, restore_backup};
 
 use super::*;
@@ -36,17 +35,4 @@ fn coalition_key_is_recorded_once_roster_has_one() {
     let results = [None, Some([7; 32]), None, Some([8; 32])]
         .map(|coalition_key| storage.claim_database(&ServerIdentity { coalition_key, ..create_identity() }).is_ok());
     assert_eq!(results, [true, true, true, false]);
-}
-
-#[test]
-fn database_without_owner_belongs_to_origin_of_its_sent_messages() {
-    let (_directory, mut storage) = create_storage();
-    let (user, key_scope, idempotency_key, request_hash, is_forwarded) = Default::default();
-    let message =
-        SentMessage { id: create_message(1).id, user, key_scope, idempotency_key, request_hash, is_forwarded };
-    storage.write(|connection| insert_sent_message(connection, &message)).unwrap();
-    storage.commit().unwrap();
-    let error = storage.claim_database(&ServerIdentity { id: ServerId(4), ..create_identity() }).unwrap_err();
-    assert!(error.to_string().contains("belongs to the server with ID 3"), "{error}");
-    storage.claim_database(&create_identity()).unwrap();
 }

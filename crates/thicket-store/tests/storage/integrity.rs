@@ -16,11 +16,11 @@ const LOG_FILE_NAME: &str = "thicket.db-wal";
 const FRAME_BYTES: usize = 24 + 4096;
 
 /// Returns the database and its log, as a crash would leave them.
-pub fn read_files(directory: &Path) -> [Vec<u8>; 2] {
+fn read_files(directory: &Path) -> [Vec<u8>; 2] {
     [DATABASE_FILE_NAME, LOG_FILE_NAME].map(|name| fs::read(directory.join(name)).unwrap_or_default())
 }
 
-pub fn write_files(database: &[u8], log: &[u8]) -> TempDir {
+fn write_files(database: &[u8], log: &[u8]) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join(DATABASE_FILE_NAME), database).unwrap();
     fs::write(directory.path().join(LOG_FILE_NAME), log).unwrap();

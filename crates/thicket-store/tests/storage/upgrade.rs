@@ -1,83 +1,83 @@
-//! The upgrade from schema version 1, whose pages have no checksums.
+//! The upgrade from the schema of the first release.
 
 use std::fs;
+use std::path::Path;
 
-use tempfile::TempDir;
 use thicket_store::rusqlite::types::Value;
-use thicket_store::{DATABASE_FILE_NAME, OpenError, restore_backup};
+use thicket_store::{
+    DATABASE_FILE_NAME, FIRST_SCHEMA_VERSION, OpenError, SCHEMA_VERSION, create_backup, restore_backup,
+};
 
-use super::failures::flip_payload_bit;
-use super::integrity::{read_files, write_files};
 use super::*;
 
-const VERSION_1_DATABASE: &[u8] = include_bytes!("../../../thicket-server/tests/fixtures/schema-1/thicket.db");
+const VERSION_2_DATABASE: &[u8] = include_bytes!("../../../thicket-server/tests/fixtures/schema-2/thicket.db");
 
-/// Returns a database with a committed transaction in its write-ahead log, and the connection that wrote it.
-fn open_version_1_database() -> (TempDir, Connection) {
-    let directory = write_files(VERSION_1_DATABASE, &[]);
+fn create_version_2_directory() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join(DATABASE_FILE_NAME), VERSION_2_DATABASE).unwrap();
+    directory
+}
+
+/// Returns the owner of the fixture.
+fn read_identity() -> ServerIdentity {
+    let directory = create_version_2_directory();
     let connection = Connection::open(directory.path().join(DATABASE_FILE_NAME)).unwrap();
-    let sql = "PRAGMA journal_mode = WAL; INSERT INTO state VALUES (x'ff', CAST('payload 42' AS BLOB))";
-    connection.execute_batch(sql).unwrap();
-    (directory, connection)
+    let row = connection.query_row("SELECT server, name, coalition_key FROM owner", [], |row| row.try_into());
+    let (id, name, coalition_key) = row.unwrap();
+    ServerIdentity { id: ServerId(id), name, coalition_key }
 }
 
-/// Returns the rows of every table of schema version 1.
-fn dump_rows(connection: &Connection) -> Vec<Vec<Value>> {
-    let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name != 'owner' ORDER BY name";
-    let mut rows = Vec::new();
-    for table in connection.prepare(sql).unwrap().query_map([], |row| row.get::<_, String>(0)).unwrap() {
-        let mut statement = connection.prepare(&format!("SELECT * FROM {}", table.unwrap())).unwrap();
-        let column_count = statement.column_count();
-        let table_rows =
-            statement.query_map([], |row| (0..column_count).map(|index| row.get::<_, Value>(index)).collect());
-        rows.extend(table_rows.unwrap().map(Result::<Vec<_>, _>::unwrap));
+fn read_version(path: &Path) -> u32 {
+    Connection::open(path).unwrap().pragma_query_value(None, "user_version", |row| row.get(0)).unwrap()
+}
+
+/// Asserts that the database in `data_directory` has the current schema and every message, account and timeline row
+/// of the fixture.
+fn assert_upgraded(data_directory: &Path) {
+    let source = create_version_2_directory();
+    let [expected, actual] =
+        [source.path(), data_directory].map(|path| Connection::open(path.join(DATABASE_FILE_NAME)).unwrap());
+    assert_eq!(read_version(&data_directory.join(DATABASE_FILE_NAME)), SCHEMA_VERSION);
+    for table in ["messages", "timeline", "timeline_epochs", "state", "users", "sent_messages", "decoded_bodies"] {
+        let sql = "SELECT group_concat(name) FROM pragma_table_info(?)";
+        let columns: String = expected.query_row(sql, [table], |row| row.get(0)).unwrap();
+        let [expected_rows, actual_rows] = [&expected, &actual].map(|connection| {
+            let mut statement = connection.prepare(&format!("SELECT {columns} FROM {table} ORDER BY 1")).unwrap();
+            let column_count = statement.column_count();
+            let rows = statement.query_map([], |row| (0..column_count).map(|index| row.get(index)).collect());
+            rows.unwrap().map(Result::unwrap).collect::<Vec<Vec<Value>>>()
+        });
+        assert_eq!(actual_rows, expected_rows, "table {table}");
     }
-    rows
 }
 
 #[test]
-fn upgrade_after_crash_keeps_every_row_and_adds_checksums() {
-    let (source, connection) = open_version_1_database();
-    let [database, log] = read_files(source.path());
-    let directory = write_files(&database, &log);
-    fs::write(directory.path().join("upgrade.tmp"), "the copy of an interrupted upgrade").unwrap();
+fn upgrade_keeps_every_row() {
+    let directory = create_version_2_directory();
     SqliteStorage::open(directory.path()).unwrap().close().unwrap();
-    assert_eq!(dump_rows(&open_writer(directory.path())), dump_rows(&connection));
-    assert!(!directory.path().join("upgrade.tmp").exists());
-
-    let [mut database, _] = read_files(directory.path());
-    flip_payload_bit(&mut database);
-    assert!(SqliteStorage::open(write_files(&database, &[]).path()).unwrap().load_state().is_err());
+    assert_upgraded(directory.path());
 }
 
 #[test]
-fn restore_of_version_1_backup_keeps_every_row() {
-    let (source, target) = (write_files(VERSION_1_DATABASE, &[]), tempfile::tempdir().unwrap());
-    let backup_path = source.path().join(DATABASE_FILE_NAME);
-    restore_backup(&backup_path, target.path(), &create_identity(), UnsentPolicy::Protect).unwrap();
-    assert!(fs::read(&backup_path).unwrap() == VERSION_1_DATABASE, "the backup was modified");
-    assert_eq!(dump_rows(&open_writer(target.path())), dump_rows(&Connection::open(backup_path).unwrap()));
+fn backup_keeps_schema_version_and_restore_upgrades_it() {
+    let (source, target) = (create_version_2_directory(), tempfile::tempdir().unwrap());
+    let backup_path = source.path().join("backup.db");
+    create_backup(source.path(), &backup_path).unwrap();
+    restore_backup(&backup_path, target.path(), &read_identity(), UnsentPolicy::Protect).unwrap();
+    assert_eq!(read_version(&backup_path), FIRST_SCHEMA_VERSION);
+    assert_eq!(read_version(&source.path().join(DATABASE_FILE_NAME)), FIRST_SCHEMA_VERSION);
+    assert_upgraded(target.path());
 }
 
 #[test]
-fn upgrade_is_refused_while_other_connection_is_open() {
-    let (directory, connection) = open_version_1_database();
-    let error = SqliteStorage::open(directory.path()).err().unwrap();
-    assert!(error.to_string().contains("locked"), "{error}");
-    connection.execute("INSERT INTO state VALUES (x'fe', x'00')", []).unwrap();
-    let expected = dump_rows(&connection);
-    drop(connection);
-    assert_eq!(dump_rows(&open_writer(directory.path())), expected);
-}
-
-#[test]
-fn upgrade_reports_index_that_disagrees_with_its_table_and_modifies_nothing() {
-    let (source, connection) = open_version_1_database();
-    let sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'timeline_by_room'";
-    let page_number: u32 = connection.query_row(sql, [], |row| row.get(0)).unwrap();
-    let [mut database, log] = read_files(source.path());
-    database[page_number as usize * 4096 - 1] ^= 1;
-    let directory = write_files(&database, &log);
-    assert!(matches!(SqliteStorage::open(directory.path()), Err(OpenError::Damaged { .. })));
-    assert!(read_files(directory.path()) == [database, log], "a file was modified");
+fn command_does_not_upgrade_database_of_running_server() {
+    let directory = create_version_2_directory();
+    let server_lock = fs::File::open(directory.path()).unwrap();
+    server_lock.lock().unwrap();
+    let error = open_shared_connection(directory.path(), &read_identity()).unwrap_err();
+    assert!(matches!(error, OpenError::Locked { .. }), "{error}");
+    assert_eq!(read_version(&directory.path().join(DATABASE_FILE_NAME)), FIRST_SCHEMA_VERSION);
+    drop(server_lock);
+    open_shared_connection(directory.path(), &read_identity()).unwrap();
+    assert_upgraded(directory.path());
 }

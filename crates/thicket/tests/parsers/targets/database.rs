@@ -13,7 +13,6 @@ use thicket_store::{
     DATABASE_FILE_NAME, ServerIdentity, SqliteStorage, create_backup, list_roster_payloads, retention,
 };
 
-const VERSION_1_DATABASE: &[u8] = include_bytes!("../../../../thicket-server/tests/fixtures/schema-1/thicket.db");
 const VERSION_2_DATABASE: &[u8] = include_bytes!("../../../../thicket-server/tests/fixtures/schema-2/thicket.db");
 const PAGE_BYTES: usize = 4096;
 
@@ -71,16 +70,17 @@ fn edit_rows(connection: &Connection, edits: &[u8]) -> Result<()> {
     Ok(())
 }
 
-/// Upgrades and reads a file of schema version 1. Each 4 bytes of `edits` are a page, a 16-bit offset from its end,
+/// Upgrades and reads a file of schema version 2. Each 4 bytes of `edits` are a page, a 16-bit offset from its end,
 /// where its rows are, and a mask of bits to flip. Returns whether every read succeeded.
 pub fn read_edited_file(edits: &[u8]) -> bool {
-    let mut bytes = VERSION_1_DATABASE.to_vec();
+    let mut bytes = VERSION_2_DATABASE.to_vec();
     let pages = bytes.as_chunks_mut::<PAGE_BYTES>().0;
     for &[page_index, high_byte, low_byte, mask] in edits.as_chunks().0 {
         // The top 3 bits are a shift, which makes small offsets frequent.
         let offset = (usize::from(u16::from_be_bytes([high_byte, low_byte])) % PAGE_BYTES) >> (high_byte >> 5);
         pages[usize::from(page_index) % pages.len()][PAGE_BYTES - 1 - offset] ^= mask;
     }
+    pages.iter_mut().for_each(thicket_store::write_page_checksum);
     let directory = write_database(&bytes);
     SqliteStorage::open(directory.path()).is_ok_and(|storage| read_tables(storage, directory.path()))
 }
