@@ -58,5 +58,10 @@ impl OpenError {
 }
 
 pub(crate) fn convert_error(cause: rusqlite::Error) -> StorageError {
-    StorageError(cause.to_string())
+    let description = cause.to_string();
+    match cause.sqlite_error_code() {
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => StorageError::Damaged(description),
+        Some(ErrorCode::DiskFull) => StorageError::Full(description),
+        _ => StorageError::Other(description),
+    }
 }

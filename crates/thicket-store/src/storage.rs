@@ -57,7 +57,11 @@ impl SqliteStorage {
         self.roll_back();
         let is_blocked =
             self.read(|connection| connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0)))?;
-        if is_blocked { Err(StorageError("another connection blocks the checkpoint".to_owned())) } else { Ok(()) }
+        if is_blocked {
+            Err(StorageError::Other("another connection blocks the checkpoint".to_owned()))
+        } else {
+            Ok(())
+        }
     }
 
     pub fn create_reader_pool(&self) -> ReaderPool {
@@ -85,7 +89,8 @@ impl SqliteStorage {
         let result = query(&self.connection).map_err(convert_error);
         // SQLite may roll back by itself after an I/O error, even in a read.
         if had_transaction && self.connection.is_autocommit() {
-            self.write_error.get_or_insert_with(|| StorageError("a failed read ended the transaction".to_owned()));
+            self.write_error
+                .get_or_insert_with(|| StorageError::Other("a failed read ended the transaction".to_owned()));
         }
         result
     }

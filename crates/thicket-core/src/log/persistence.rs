@@ -73,7 +73,7 @@ fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
 }
 
 fn describe_error(error: impl Display) -> StorageError {
-    StorageError(format!("the stored protocol state is damaged: {error}"))
+    StorageError::Damaged(format!("the stored protocol state is damaged: {error}"))
 }
 
 /// Decodes the state of log `id`, and checks the bounds on which the arithmetic with its sequence numbers relies.
@@ -125,7 +125,7 @@ impl Logs {
                 StateKey::Version => {
                     let version: u32 = postcard::from_bytes(&value).map_err(describe_error)?;
                     if version > STATE_VERSION {
-                        return Err(StorageError(format!(
+                        return Err(StorageError::Damaged(format!(
                             "the protocol state has version {version}, but this build reads up to {STATE_VERSION}"
                         )));
                     }

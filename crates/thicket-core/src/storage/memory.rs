@@ -116,7 +116,7 @@ impl Storage for MemoryStorage {
 
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {
         let (rows, Ok(index)) = self.find_row(message.id) else {
-            return Err(StorageError(format!("message {} is not stored", message.id)));
+            return Err(StorageError::Other(format!("message {} is not stored", message.id)));
         };
         let is_new = !std::mem::replace(&mut rows[index].is_shown, true);
         if is_new {
@@ -151,7 +151,7 @@ impl Storage for MemoryStorage {
             || !self.uncommitted_deletions.is_empty()
             || self.timeline.len() > self.committed_timeline_length;
         if self.is_full && has_writes {
-            return Err(StorageError("the disk is full".to_owned()));
+            return Err(StorageError::Full("the disk is full".to_owned()));
         }
         if self.recent_state.len() >= STATE_BATCH_LENGTH {
             self.state.extend(self.recent_state.drain(..));

@@ -13,7 +13,13 @@ use crate::message::{Delivery, Gap, LogId, Message};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("storage failed: {0}")]
-pub struct StorageError(pub String);
+pub enum StorageError {
+    /// Stored data is unreadable or inconsistent, so a retry fails too.
+    Damaged(String),
+    /// The disk has no space. Reads still succeed.
+    Full(String),
+    Other(String),
+}
 
 /// A key and its value, both opaque to the store.
 pub type StateEntry = (Vec<u8>, Vec<u8>);

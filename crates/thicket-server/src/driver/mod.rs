@@ -134,7 +134,7 @@ impl Driver {
             // A later input of the batch may have failed, rolled this call back, and left a transaction that commits.
             complete(match &commit_result {
                 Ok(()) if rollback_count != final_rollback_count => {
-                    Err(StorageError("the transaction was rolled back after a failed write".to_owned()))
+                    Err(StorageError::Other("the transaction was rolled back after a failed write".to_owned()))
                 }
                 result => result.clone(),
             });

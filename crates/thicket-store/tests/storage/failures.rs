@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use thicket_core::StorageError;
 use thicket_store::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION};
 
 use super::*;
@@ -63,7 +64,7 @@ fn write_ahead_log_survives_missing_or_empty_database() {
 fn flipped_payload_bit_is_an_error() {
     let directory = create_damaged_directory(|bytes| flip_payload_bit(bytes));
     let error = SqliteStorage::open(directory.path()).unwrap().read_messages(LOG, 0..100, 100).unwrap_err();
-    assert!(error.0.contains("malformed"), "{error}");
+    assert!(matches!(error, StorageError::Damaged(_)), "{error}");
 }
 
 #[test]
@@ -73,7 +74,7 @@ fn changed_payload_in_valid_page_is_an_error() {
     let sql = "UPDATE messages SET payload = CAST('qayload 42' AS BLOB) WHERE sequence = 42";
     open_writer(directory.path()).execute(sql, []).unwrap();
     let error = storage.read_messages(LOG, 0..100, 100).unwrap_err();
-    assert!(error.0.contains("3-9f3a01c2-42 does not match its checksum"), "{error}");
+    assert!(error.to_string().contains("3-9f3a01c2-42 does not match its checksum"), "{error}");
 }
 
 #[test]
@@ -100,7 +101,7 @@ fn full_database_fails_whole_transaction_and_recovers() {
     // SQLite raises this limit to the current size, and then reports the same error as for a full disk.
     storage.read(|connection| connection.pragma_update(None, "max_page_count", 1)).unwrap();
     let error = (10..10_000).find_map(|sequence| storage.insert_message(&create_message(sequence)).err()).unwrap();
-    assert!(error.0.contains("disk is full"), "{error}");
+    assert!(matches!(error, StorageError::Full(_)), "{error}");
     assert_eq!(storage.put_state(b"key", b"value"), Err(error.clone()));
     assert_eq!(storage.commit(), Err(error));
     storage.roll_back();
