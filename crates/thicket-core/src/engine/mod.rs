@@ -4,6 +4,7 @@ mod prefetch;
 mod receiving;
 mod status;
 mod tick;
+mod trees;
 
 use std::sync::Arc;
 
@@ -219,17 +220,6 @@ impl Engine {
         self.update_shedding(now);
         self.logs.events.extend(self.hints.take_drop_event());
         self.logs.save(store);
-    }
-
-    fn update_trees(&mut self, now: Instant, store: &mut Store) {
-        let updated_trees = self.forest.apply_changes(now, &mut self.links);
-        let (replicator, mut context) = self.split_context(now, store);
-        for tree in updated_trees {
-            if let Some(parent) = context.forest.get_new_parent(tree) {
-                replicator.prepare_graft(&mut context, tree, parent);
-            }
-            context.forest.send_updates(context.links, tree);
-        }
     }
 
     /// Returns whether every neighbour has said what it knows of this node's earlier logs, or has had time to.

@@ -53,7 +53,7 @@ impl Engine {
         let summary = self.links[link].read_frame(now, number, plaintext)?;
         if !summary.outcomes.is_empty() {
             self.forest.set_responsive(now, link, true);
-            self.forest.record_acknowledgement(&self.links, link, number);
+            self.forest.record_acknowledgement(link, number, self.links.get_acknowledged_position(link));
             let (replicator, mut context) = self.split_context(now, store);
             replicator.handle_outcomes(&mut context, link, &summary.outcomes);
         }
@@ -90,11 +90,11 @@ impl Engine {
             (Record::Congestion(changes), _) => self.admission.handle_changes(link, &changes),
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
             (Record::Release, _) => self.links.handle_release(link),
-            (Record::Load(load), _) => self.forest.handle_load(&mut self.links, link, load),
+            (Record::Load(load), _) => self.forest.handle_load(link, load),
             (Record::Tree(tree, record), _) => {
                 let is_graft = matches!(record, TreeRecord::Graft { .. });
                 let old_rooms = self.forest.get_child_rooms(tree, link).filter(|_| is_graft).cloned();
-                self.forest.handle_record(now, &mut self.links, link, tree, record)?;
+                self.forest.handle_record(now, link, tree, record)?;
                 if let Some(old_rooms) = old_rooms {
                     let (replicator, mut context) = self.split_context(now, store);
                     replicator.handle_added_rooms(&mut context, link, tree, &old_rooms);
@@ -129,7 +129,7 @@ impl Engine {
                 "the peer has other configured rooms, tree_count or redundancy: digest {federation_digest:08x}, not {own_digest:08x}"
             ));
         } else {
-            self.forest.add_neighbor(now, link, self.config.links[link.0].peer);
+            self.forest.add_neighbor(now, link, self.config.links[link.0].peer, self.build_link_profile(now, link));
             let (replicator, mut context) = self.split_context(now, store);
             replicator.start_session(&mut context, link);
         }

@@ -60,7 +60,7 @@ impl Engine {
     }
 
     fn maintain_trees(&mut self, now: Instant, store: &mut Store) {
-        self.forest.rebalance_trees(now, &mut self.links, |link| self.replicator.get_queue_delay_s(now, link));
+        self.rebalance_trees(now);
         let (Services { catch_up, .. }, mut context) = self.split_services(now, store);
         catch_up.update_progress(&mut context);
         self.update_trees(now, store);

@@ -29,6 +29,10 @@ impl Logs {
         self.retirement.servers.contains(&self[index].id.origin)
     }
 
+    pub fn count_retired_servers(&self) -> usize {
+        self.retirement.servers.len()
+    }
+
     pub fn list_retired_logs(&self) -> impl Iterator<Item = LogIndex> {
         self.retirement.servers.iter().flat_map(|&server| self.list_origin_logs(server)).copied()
     }

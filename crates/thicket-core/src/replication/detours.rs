@@ -20,8 +20,6 @@ use crate::time::Instant;
 use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::LogRecord;
 
-/// A detour that has stalled for this long changes the tree, which can move a large subtree onto a slow link.
-const AVOIDANCE_DELAY_S: f64 = 60.0;
 /// A detour that has stalled for this long is abandoned.
 const DETOUR_TIMEOUT_S: f64 = 900.0;
 /// The timeout starts again in each session, so short sessions would otherwise withhold a message for ever.
@@ -187,9 +185,6 @@ impl Replicator {
                 context.send_record(link, LogRecord::Resume { log: name, sequence });
                 detour.withholding_links.remove(&link);
                 detour.stalled_s = 0.0;
-            }
-            for link in blocking_links.into_iter().filter(|_| is_stalled && detour.stalled_s >= AVOIDANCE_DELAY_S) {
-                context.forest.request_avoidance(context.now, context.links, link, context.get_tree(log, 0));
             }
             if !detour.withholding_links.is_empty() {
                 self.detours.active.insert((log, sequence), detour);

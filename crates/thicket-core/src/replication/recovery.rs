@@ -258,7 +258,6 @@ impl Replicator {
             self.channels.list_mut(log).iter_mut().filter(|channel| context.links.is_responsive(channel.link));
         let mut searches: Vec<_> =
             channels.filter_map(|channel| Some((channel.link, channel.search.as_mut()?))).collect();
-        searches.sort_by_key(|(link, _)| context.forest.is_avoided(*link, context.get_tree(log, 0)));
         let (mut unassigned, mut assignments) = (missing.clone(), Vec::new());
         searches.iter().for_each(|(_, search)| unassigned.subtract(&search.fetching));
         for (link, search) in &mut searches {

@@ -202,9 +202,9 @@ mod tests {
         let store = &mut Store { error: None, storage: MemoryStorage::default() };
         let logs = &mut Logs::load(now, config, store, || 1).unwrap().0;
         let (links, forest) = (&mut Links::new(now, config), &mut Forest::new(now, config));
-        forest.add_neighbor(now, CHILD_LINK, child);
+        forest.add_neighbor(now, CHILD_LINK, child, Default::default());
         let graft = TreeRecord::Graft { servers: vec![child], rooms: Vec::new() };
-        forest.handle_record(now, links, CHILD_LINK, 0, graft).unwrap();
+        forest.handle_record(now, CHILD_LINK, 0, graft).unwrap();
 
         let target = FlowTarget { log: logs.get_current(), replica: 0, is_unfiltered: false };
         let context = Context { now, config, links, logs, forest, store };

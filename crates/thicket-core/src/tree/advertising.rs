@@ -7,23 +7,17 @@ use super::metric::{
     WEIGHT_SCALE,
 };
 use super::neighbors::Route;
-use super::{Forest, LinkList};
-use crate::link::Links;
+use super::tuning::*;
+use super::{Action, Forest, LinkList};
 use crate::message::LinkId;
 use crate::time::Instant;
-use crate::wire::control::{Load, MAX_NOVELTY, Record, Summary, TreeRecord};
-
-/// The share of a link's rate that changes of cost may use.
-const SUMMARY_BUDGET: f64 = 0.04;
-/// The sustained rate of a radio link is a small part of its line rate, and would allow an update only every few minutes.
-const RADIO_SUMMARY_BUDGET: f64 = 0.18;
-const SUMMARY_BITS: f64 = 34.0;
+use crate::wire::control::{Load, MAX_MARGINAL_SHARE, Record, Summary, TreeRecord};
 
 fn is_summary_outdated(old: Summary, new: Summary) -> bool {
     old.delay.abs_diff(new.delay) >= 3
         || old.price.abs_diff(new.price) >= 3
         || old.traffic.abs_diff(new.traffic) >= 4
-        || old.novelty.abs_diff(new.novelty) >= 2
+        || old.marginal_share.abs_diff(new.marginal_share) >= 2
 }
 
 fn is_load_outdated(old: Load, new: Load) -> bool {
@@ -50,11 +44,11 @@ impl Forest {
         }
         let exclusive_bps = tree.children.get(&link).map_or(0.0, |child| child.exclusive_bps);
         summary.traffic = TRAFFIC_SCALE.encode((tree.bps - exclusive_bps).max(0.0));
-        summary.novelty = (MAX_NOVELTY * self.neighbors[&link].novelties[index]).round() as u8;
+        summary.marginal_share = (MAX_MARGINAL_SHARE * self.neighbors[&link].marginal_shares[index]).round() as u8;
         summary
     }
 
-    pub(super) fn advertise_root(&mut self, links: &mut Links, index: usize) {
+    pub(super) fn advertise_root(&mut self, index: usize) {
         let (root, parents) = (self.trees[index].root, self.trees[index].list_parents());
         let outdated = self.neighbors.iter().filter(|(_, neighbor)| neighbor.advertised_routes[index].root != root);
         let outdated: LinkList = outdated.map(|(&link, _)| link).filter(|link| !parents.contains(link)).collect();
@@ -62,42 +56,36 @@ impl Forest {
         if outdated.is_empty() || root.is_some() && parents.is_empty() && !self.is_root(index) {
             return;
         }
-        let summary = root
-            .map(|_| self.build_summary(index, self.estimate_current_parent(links, &self.compute_loads(links), index)));
-        let label = self.trees[index].label;
+        let summary =
+            root.map(|_| self.build_summary(index, self.estimate_current_parent(&self.compute_loads(), index)));
+        let rank = self.trees[index].rank;
         for link in outdated {
             let summary = summary.map(|summary| self.adapt_summary(summary, index, link));
             self.neighbors.entry(link).and_modify(|neighbor| {
-                neighbor.advertised_routes[index] = Route { root, summary, label, requested_label: 0 }
+                neighbor.advertised_routes[index] = Route { root, summary, rank, requested_rank: 0 }
             });
-            let root_record = TreeRecord::Root(root.map(|root| (root, label)));
+            let root_record = TreeRecord::Root(root.map(|root| (root, rank)));
             for record in std::iter::once(root_record).chain(summary.map(TreeRecord::Summary)) {
-                links.enqueue_record(link, Record::Tree(index, record));
+                self.actions.push(Action::Send(link, Record::Tree(index, record)));
             }
         }
     }
 
-    fn build_load(&self, links: &Links, loads: &Loads, link: LinkId) -> Load {
-        let [_, Usage { demand, frame_count }] = loads.get_modem_usage(links, link);
+    fn build_load(&self, loads: &Loads, link: LinkId) -> Load {
+        let [_, Usage { demand, frame_count }] = loads.get_modem_usage(&self.links, link);
         Load {
-            link_rate: RATE_SCALE
-                .encode(links[link].path.get_sustained_bps() * self.neighbors[&link].rate_share)
-                .max(1),
-            modem_rate: links.get_modem_bps(link).map_or(0, |bps| RATE_SCALE.encode(bps).max(1)),
-            modem_traffic: links.get_modem_bps(link).map_or(0, |bps| UTILIZATION_SCALE.encode(demand.bps / bps)),
+            link_rate: RATE_SCALE.encode(self.links[&link].sustained_bps * self.neighbors[&link].rate_share).max(1),
+            modem_rate: self.links[&link].get_modem_send_bps().map_or(0, |bps| RATE_SCALE.encode(bps).max(1)),
+            modem_traffic: self.links[&link]
+                .get_modem_send_bps()
+                .map_or(0, |bps| UTILIZATION_SCALE.encode(demand.bps / bps)),
             modem_frames: FRAME_COUNT_SCALE.encode(frame_count),
-            frame_interval: INTERVAL_SCALE.encode(loads.compute_frame_interval_s(links, link)),
+            frame_interval: INTERVAL_SCALE.encode(loads.compute_frame_interval_s(&self.links, link)),
             modem_weight: WEIGHT_SCALE.encode(demand.weight),
         }
     }
 
-    pub(super) fn advertise_metrics(
-        &mut self,
-        now: Instant,
-        links: &mut Links,
-        loads: &Loads,
-        estimates: &[Option<ParentEstimate>],
-    ) {
+    pub(super) fn advertise_metrics(&mut self, now: Instant, loads: &Loads, estimates: &[Option<ParentEstimate>]) {
         let summaries: Vec<_> =
             (0..self.trees.len()).map(|index| self.build_summary(index, estimates[index])).collect();
         // Without traffic the costs still drift, and nobody moves because of them.
@@ -105,7 +93,7 @@ impl Forest {
         let due =
             self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_responsive && neighbor.next_summary_at <= now);
         for link in due.map(|(&link, _)| link).collect::<LinkList>() {
-            let load = self.build_load(links, loads, link);
+            let load = self.build_load(loads, link);
             let summaries: Vec<_> = summaries
                 .iter()
                 .enumerate()
@@ -127,19 +115,18 @@ impl Forest {
                 }
             }
             if !records.is_empty() {
-                let path = &links[link].path;
-                let bits = records.len() as f64 * SUMMARY_BITS + path.get_frame_overhead_bits() / 2.0;
-                let modem_share_bps = links.get_modem_bps(link).unwrap_or(f64::INFINITY) / path.sharing_count as f64;
+                let path = &self.links[&link];
+                let bits = records.len() as f64 * SUMMARY_BITS + path.frame_overhead_bits / 2.0;
+                let modem_share_bps =
+                    path.modem.map_or(f64::INFINITY, |modem| modem.send_bps / modem.link_count as f64);
                 let peer_share_bps = path
                     .peer_modem
                     .map_or(f64::INFINITY, |modem| f64::from(modem.line_bps) / f64::from(modem.link_count));
-                let bps = path.get_sustained_bps().min(modem_share_bps).min(peer_share_bps);
-                let budget = if path.is_half_duplex() { RADIO_SUMMARY_BUDGET } else { SUMMARY_BUDGET };
+                let bps = path.sustained_bps.min(modem_share_bps).min(peer_share_bps);
+                let budget = if path.is_half_duplex { RADIO_SUMMARY_BUDGET } else { SUMMARY_BUDGET };
                 neighbor.next_summary_at = now.add_seconds(bits / (budget * bps));
             }
-            for record in records {
-                links.enqueue_record(link, record);
-            }
+            self.actions.extend(records.into_iter().map(|record| Action::Send(link, record)));
         }
     }
 }

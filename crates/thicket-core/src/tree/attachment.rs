@@ -3,31 +3,17 @@
 //! A node never grafts onto a server of its own subtree, and it leaves its parent if it finds itself in a child's
 //! subtree, so a loop is rare and short. A route to a root that the node has lost may be stale. It is used only if it
 //! is shorter than the lost one, or after the root has answered a `Verify` along it. An orphan that still has that
-//! root also needs a feasible parent; see `labels`.
+//! root also needs a feasible parent; see `feasibility`.
 
 use smallvec::SmallVec;
 
 use super::election::{compare_roots, compute_root_key};
-use super::labels::compute_initial_label;
-use super::{Forest, LinkList};
-use crate::link::Links;
+use super::feasibility::compute_initial_rank;
+use super::tuning::*;
+use super::{Action, Forest, LinkList};
 use crate::message::{LinkId, ServerId};
 use crate::time::Instant;
 use crate::wire::control::{Record, Root, TreeRecord};
-
-/// An orphan waits this long for its best candidate to be confirmed, before it takes a worse one or tells its subtree.
-pub(super) const VERIFY_TIMEOUT_S: f64 = 16.0;
-const STABLE_CHECK_INTERVAL_S: f64 = 60.0;
-const CONFIRMATION_LIFETIME_S: f64 = 20.0;
-/// Moves in the subtree can make a node appear in a child's interest for a while without a loop.
-const LOOP_TIMEOUT_S: f64 = 45.0;
-/// Without traffic the estimates stop changing, so moves that undo each other would continue for ever.
-const MAX_IDLE_MOVES: u32 = 4;
-/// Voluntary moves end this long after the last message or change of a neighbour. A slow radio spaces its moves so
-/// widely that `MAX_IDLE_MOVES` in every tree would last for half a day.
-const IDLE_MOVE_TIMEOUT_S: f64 = 7200.0;
-const CHECK_INTERVAL_S: f64 = 2.0;
-const MAX_LOST_ROOTS: usize = 8;
 
 #[derive(Default)]
 pub struct Attachment {
@@ -142,18 +128,18 @@ impl Forest {
         self.trees[index].root.is_some_and(|root| root.server == self.server)
     }
 
-    pub(super) fn update_attachment(&mut self, now: Instant, links: &mut Links, index: usize) {
+    pub(super) fn update_attachment(&mut self, now: Instant, index: usize) {
         let tree = &mut self.trees[index];
         if let Some((previous, _)) = tree.previous_parent.take_if(|(_, deadline)| *deadline <= now)
-            && tree.parent.is_some_and(|parent| !links.is_processed(parent, tree.graft_position))
+            && tree.parent.is_some_and(|parent| self.neighbors[&parent].acknowledged_position < tree.graft_position)
         {
             tree.previous_parent = Some((previous, now.add_seconds(CHECK_INTERVAL_S)));
         }
         tree.attachment.confirmations.retain(|(_, time)| now.get_seconds_since(*time) < CONFIRMATION_LIFETIME_S);
 
         self.break_loop(now, index);
-        self.inherit_root(now, links, index);
-        let has_candidates = self.seek_better_root(now, links, index);
+        self.inherit_root(now, index);
+        let has_candidates = self.attach_to_better_root(now, index);
         let is_root = self.is_root(index);
         let tree = &mut self.trees[index];
         let detached_s = now.get_seconds_since(tree.attachment.detached_at);
@@ -186,28 +172,28 @@ impl Forest {
         }
     }
 
-    fn inherit_root(&mut self, now: Instant, links: &Links, index: usize) {
+    fn inherit_root(&mut self, now: Instant, index: usize) {
         let tree = &mut self.trees[index];
         let Some(parent) = tree.parent else { return };
         let route = self.neighbors[&parent].routes[index];
         // A parent that is a child, or that leads to this node, is the start of a loop.
         if tree.children.contains_key(&parent) || route.root.is_some_and(|root| root.server == self.server) {
             self.abandon_link(now, index, parent);
-            return self.inherit_root(now, links, index);
+            return self.inherit_root(now, index);
         }
         let root_order = compare_roots(route.root, tree.root, index);
         if root_order.is_lt() {
             tree.attachment.record_loss(now, tree.root);
         }
         if root_order.is_ne() {
-            tree.label = compute_initial_label(links, parent, route.label);
+            tree.rank = compute_initial_rank(&self.links[&parent], route.rank);
         }
         tree.root = route.root;
         tree.depth = route.summary.map_or(tree.depth, |summary| summary.depth.saturating_add(1));
     }
 
     /// Grafts onto a neighbour with a better root, or asks it to verify its route. Returns whether there is one.
-    fn seek_better_root(&mut self, now: Instant, links: &mut Links, index: usize) -> bool {
+    fn attach_to_better_root(&mut self, now: Instant, index: usize) -> bool {
         let tree = &self.trees[index];
         let is_orphan = tree.parent.is_none() && !self.is_root(index);
         let own_root = tree.root.filter(|_| !is_orphan);
@@ -218,10 +204,10 @@ impl Forest {
         if candidates.is_empty() {
             return false;
         }
-        let loads = self.compute_loads(links);
-        candidates.retain(|candidate| !self.is_deferred(now, links, &loads, candidate.link));
+        let loads = self.compute_loads();
+        candidates.retain(|candidate| !self.is_deferred(now, &loads, candidate.link));
         candidates.sort_by_cached_key(|candidate| {
-            let cost = self.estimate_parent(links, &loads, index, candidate.link).cost;
+            let cost = self.estimate_parent(&loads, index, candidate.link).cost;
             (std::cmp::Reverse(compute_root_key(candidate.root, index)), cost.to_bits())
         });
         let has_same_root = |candidate: &Candidate| tree.root.is_some_and(|root| root.server == candidate.root.server);
@@ -236,7 +222,7 @@ impl Forest {
         let preferred = &candidates[..trusted_index.unwrap_or(candidates.len())];
         let infeasible = preferred.iter().filter(|candidate| is_infeasible(candidate));
         for link in infeasible.map(|candidate| candidate.link).collect::<LinkList>() {
-            self.request_feasibility(links, index, link);
+            self.request_feasibility(index, link);
         }
 
         let tree = &mut self.trees[index];
@@ -246,7 +232,7 @@ impl Forest {
             let sent_at = verifications.iter().find(|(link, _)| *link == candidate.link).map(|(_, time)| *time);
             if sent_at.is_none() {
                 verifications.push((candidate.link, now));
-                links.enqueue_record(candidate.link, Record::Tree(index, TreeRecord::Verify));
+                self.actions.push(Action::Send(candidate.link, Record::Tree(index, TreeRecord::Verify)));
             }
             is_waiting |= now.get_seconds_since(sent_at.unwrap_or(now)) < VERIFY_TIMEOUT_S / 2.0;
         }
@@ -257,42 +243,24 @@ impl Forest {
                 tree.attachment.record_verify(old_parent);
             }
             (tree.parent, tree.previous_parent) = (Some(link), None);
-            self.inherit_root(now, links, index);
+            self.inherit_root(now, index);
         }
         true
     }
 
-    pub(super) fn answer_verifications(&mut self, links: &mut Links, index: usize) {
+    pub(super) fn answer_verifications(&mut self, index: usize) {
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let attachment = &mut tree.attachment;
         let new_confirmations = std::mem::take(&mut attachment.new_confirmations);
         if is_root || tree.parent.is_some_and(|parent| new_confirmations.contains(&parent)) {
             attachment.forwarded_to = None;
             for link in attachment.verifying_peers.drain(..).filter(|link| self.neighbors.contains_key(link)) {
-                links.enqueue_record(link, Record::Tree(index, TreeRecord::Confirm));
+                self.actions.push(Action::Send(link, Record::Tree(index, TreeRecord::Confirm)));
             }
         } else if let Some(parent) = tree.parent.filter(|_| !attachment.verifying_peers.is_empty())
             && attachment.forwarded_to.replace(parent) != Some(parent)
         {
-            links.enqueue_record(parent, Record::Tree(index, TreeRecord::Verify));
+            self.actions.push(Action::Send(parent, Record::Tree(index, TreeRecord::Verify)));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use super::*;
-    use crate::federation::Federation;
-
-    #[test]
-    fn idle_node_stops_moving_until_neighbor_changes() {
-        let config = crate::fuzzing::build_config(0, &Arc::new(Federation::new(Vec::new(), 1, 1).unwrap()));
-        let [start, later] = [0.0, IDLE_MOVE_TIMEOUT_S].map(|time_s| Instant::default().add_seconds(time_s));
-        let mut forest = Forest::new(start, &config);
-        assert_eq!([start, later].map(|now| forest.may_move(now, 0)), [true, false]);
-        forest.add_neighbor(later, LinkId(0), ServerId(1));
-        assert!(forest.may_move(later, 0));
     }
 }

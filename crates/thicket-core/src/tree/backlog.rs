@@ -2,17 +2,9 @@
 //! in proportion to their spare capacity, and other nodes avoid parents that are catching up.
 
 use super::Forest;
-use super::metric::{MESSAGE_BITS, Resource};
+use super::metric::Resource;
+use super::tuning::*;
 use crate::message::{LinkId, RoomId};
-
-/// The live delay that one second of catch-up is worth.
-const DELAY_PER_CATCH_UP_S: f64 = 0.1;
-/// A catch-up of this length is not worth a move.
-const IGNORED_CATCH_UP_S: f64 = 200.0;
-/// The share of a link's rate that full frames leave for messages.
-const PAYLOAD_SHARE: f64 = 0.85;
-/// A full link is taken to have this share spare, so that the result is finite.
-const MIN_SPARE_SHARE: f64 = 0.1;
 
 impl Forest {
     /// Records that the parent in tree `index` owes `owed_count` sequence numbers, of all rooms.

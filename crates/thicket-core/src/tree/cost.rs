@@ -3,44 +3,20 @@
 use smallvec::SmallVec;
 
 use super::Forest;
-use super::balance::MIN_RATE_SHARE;
 use super::loads::{Loads, get_slowness};
 use super::metric::{
-    DELAY_SCALE, Demand, FRAME_COUNT_SCALE, MESSAGE_BITS, PRICE_SCALE, RATE_SCALE, Resource, TRAFFIC_SCALE,
-    UTILIZATION_SCALE, Usage, WEIGHT_SCALE, estimate_frame_count,
+    DELAY_SCALE, Demand, FRAME_COUNT_SCALE, PRICE_SCALE, RATE_SCALE, Resource, TRAFFIC_SCALE, UTILIZATION_SCALE, Usage,
+    WEIGHT_SCALE, estimate_frame_count,
 };
-use crate::link::Links;
+use super::profile::LinkProfiles;
+use super::tuning::*;
 use crate::message::LinkId;
-use crate::wire::control::{MAX_NOVELTY, Summary};
-
-/// How much the queueing time counts on a link, on this node's modem and on the parent's modem.
-const LINK_QUEUEING_FACTOR: f64 = 2.6;
-const RECEIVER_QUEUEING_FACTOR: f64 = 2.0;
-const SENDER_QUEUEING_FACTOR: f64 = 0.8;
-/// On a radio, a slow message waits for several rounds of the parent's modem, because frames are often lost.
-const RADIO_LINK_QUEUEING_FACTOR: f64 = 1.8;
-const RADIO_SENDER_QUEUEING_FACTOR: f64 = 4.0;
-/// The slowest messages see jitter and resends, and are longer than average.
-const LATENCY_FACTOR: f64 = 2.0;
-const SERIALIZATION_FACTOR: f64 = 1.6;
-/// The price of added traffic above the parent is a stale, linear estimate. At full weight it causes oscillation.
-const UPSTREAM_PRICE_FACTOR: f64 = 0.35;
-/// The share of the catch-up delay that children see. It is small because they add no load for rooms that are fetched anyway.
-const INHERITED_BACKLOG_SHARE: f64 = 0.3;
-/// A link that advertises at least this share of the rate of this node's modem is not the bottleneck.
-const MODEM_LIMITED_RATE_RATIO: f64 = 0.9 * MIN_RATE_SHARE;
-/// At most this share of a parent's traffic is assumed to be for the rooms of this node's subtree.
-const MAX_SHARED_TRAFFIC_SHARE: f64 = 0.9;
-/// A price is the slope of the queueing time over a step of this share of the rate.
-const PRICE_STEP_SHARE: f64 = 0.1;
-const MAX_PRICE_STEP_BPS: f64 = 30.0;
-/// A price includes at least this share of the parent's.
-const MIN_INHERITED_PRICE_SHARE: f64 = 0.1;
+use crate::wire::control::{MAX_MARGINAL_SHARE, Summary};
 
 /// Returns how much the queue of a link of `link_bps` counts beside that of this node's modem. If a slow modem causes the
 /// queue, moving to another link would not shorten it, and the move's records would lengthen it.
-fn get_link_relevance(links: &Links, link: LinkId, link_bps: f64) -> f64 {
-    let rate_ratio = links.get_receiver_bps(link).map_or(0.0, |receiver_bps| link_bps / receiver_bps);
+fn get_link_relevance(links: &LinkProfiles, link: LinkId, link_bps: f64) -> f64 {
+    let rate_ratio = links[&link].get_modem_receive_bps().map_or(0.0, |receiver_bps| link_bps / receiver_bps);
     // A sender reduces the rate that it advertises whatever the cause of its queue is.
     1.0 - get_slowness(links, link) * (rate_ratio / MODEM_LIMITED_RATE_RATIO).min(1.0)
 }
@@ -57,12 +33,12 @@ pub(super) struct ParentEstimate {
 
 impl Forest {
     /// Returns what a message passes on its way in over `link`, the link first, each without the load of tree `index`.
-    fn list_resources(&self, links: &Links, loads: &Loads, index: usize, link: LinkId) -> SmallVec<[Resource; 3]> {
-        let (path, load) = (&links[link].path, self.neighbors[&link].load);
+    fn list_resources(&self, loads: &Loads, index: usize, link: LinkId) -> SmallVec<[Resource; 3]> {
+        let (path, load) = (&self.links[&link], self.neighbors[&link].load);
         let (current, own, parent) =
             (loads.links.get(&link).copied().unwrap_or_default(), loads.trees[index], self.trees[index].parent);
         let remaining = current.inbound.add_scaled(own, -f64::from(parent == Some(link)));
-        let frame_overhead_bits = path.get_frame_overhead_bits();
+        let frame_overhead_bits = path.frame_overhead_bits;
         let make_resource = |bps, frame_overhead_bits, other: Usage, factor| {
             let demand = Demand { weight: other.demand.weight + remaining.weight, ..other.demand };
             Resource { bps, frame_overhead_bits, link_bps: remaining.bps, other: Usage { demand, ..other }, factor }
@@ -79,12 +55,12 @@ impl Forest {
             )
         };
 
-        let bps = if load.link_rate == 0 { path.get_sustained_bps() } else { RATE_SCALE.decode(load.link_rate) };
-        let reverse = if path.is_half_duplex() { current.outbound } else { Demand::default() };
-        let link_factor = if path.is_half_duplex() {
+        let bps = if load.link_rate == 0 { path.sustained_bps } else { RATE_SCALE.decode(load.link_rate) };
+        let reverse = if path.is_half_duplex { current.outbound } else { Demand::default() };
+        let link_factor = if path.is_half_duplex {
             RADIO_LINK_QUEUEING_FACTOR
         } else {
-            LINK_QUEUEING_FACTOR * get_link_relevance(links, link, bps)
+            LINK_QUEUEING_FACTOR * get_link_relevance(&self.links, link, bps)
         };
         let mut resources = SmallVec::new();
         resources.push(make_resource(
@@ -93,24 +69,18 @@ impl Forest {
             Usage { demand: reverse, frame_count: estimate_frame_count(reverse.bps, frame_overhead_bits, bps) },
             link_factor,
         ));
-        if let Some(modem_bps) = links.get_receiver_bps(link) {
-            let [mut total, _] = loads.get_modem_usage(links, link);
+        if let Some(modem_bps) = self.links[&link].get_modem_receive_bps() {
+            let [mut total, _] = loads.get_modem_usage(&self.links, link);
             if let Some(parent) = parent
-                .filter(|&parent| parent != link && links[parent].path.get_config().modem == path.get_config().modem)
+                .filter(|&parent| parent != link && self.links[&parent].get_modem_index() == path.get_modem_index())
             {
-                let count_frames =
-                    |bps| estimate_frame_count(bps, links[parent].path.get_empty_frame_bits(), modem_bps);
+                let count_frames = |bps| estimate_frame_count(bps, self.links[&parent].empty_frame_bits, modem_bps);
                 let parent_demand = loads.links[&parent].inbound;
                 total.frame_count -=
                     count_frames(parent_demand.bps) - count_frames(parent_demand.add_scaled(own, -1.0).bps);
                 total.demand = total.demand.add_scaled(own, -1.0);
             }
-            resources.push(make_modem_resource(
-                modem_bps,
-                path.get_empty_frame_bits(),
-                total,
-                RECEIVER_QUEUEING_FACTOR,
-            ));
+            resources.push(make_modem_resource(modem_bps, path.empty_frame_bits, total, RECEIVER_QUEUEING_FACTOR));
         }
         if load.modem_rate > 0 {
             let sender_bps = RATE_SCALE.decode(load.modem_rate);
@@ -121,27 +91,26 @@ impl Forest {
             let total = Usage { demand, frame_count: FRAME_COUNT_SCALE.decode(load.modem_frames) };
             let line_bps = path.peer_modem.map_or(sender_bps, |modem| modem.line_bps.into());
             let overhead_bits = path.get_empty_frame_s(line_bps) * sender_bps;
-            let factor = if path.is_half_duplex() { RADIO_SENDER_QUEUEING_FACTOR } else { SENDER_QUEUEING_FACTOR };
+            let factor = if path.is_half_duplex { RADIO_SENDER_QUEUEING_FACTOR } else { SENDER_QUEUEING_FACTOR };
             resources.push(make_modem_resource(sender_bps, overhead_bits, total, factor));
         }
         resources
     }
 
-    pub(super) fn estimate_current_parent(&self, links: &Links, loads: &Loads, index: usize) -> Option<ParentEstimate> {
-        self.trees[index].parent.map(|parent| self.estimate_parent(links, loads, index, parent))
+    pub(super) fn estimate_current_parent(&self, loads: &Loads, index: usize) -> Option<ParentEstimate> {
+        self.trees[index].parent.map(|parent| self.estimate_parent(loads, index, parent))
     }
 
     pub(super) fn get_summary(&self, index: usize, link: LinkId) -> Summary {
         self.neighbors[&link].routes[index].summary.unwrap_or_default()
     }
 
-    pub(super) fn estimate_parent(&self, links: &Links, loads: &Loads, index: usize, link: LinkId) -> ParentEstimate {
+    pub(super) fn estimate_parent(&self, loads: &Loads, index: usize, link: LinkId) -> ParentEstimate {
         let (resources, demand, summary) =
-            (self.list_resources(links, loads, index, link), loads.trees[index], self.get_summary(index, link));
-        let path = &links[link].path;
+            (self.list_resources(loads, index, link), loads.trees[index], self.get_summary(index, link));
+        let path = &self.links[&link];
         let serialization_s = (resources[0].frame_overhead_bits + MESSAGE_BITS) / resources[0].bps;
-        let transit_s =
-            LATENCY_FACTOR * path.get_config().latency.as_secs_f64() + SERIALIZATION_FACTOR * serialization_s;
+        let transit_s = LATENCY_FACTOR * path.latency_s + SERIALIZATION_FACTOR * serialization_s;
         if self.federation.ignores_load {
             let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s;
             return ParentEstimate { delay_s, cost: demand.weight * delay_s, price: 0.0 };
@@ -149,14 +118,15 @@ impl Forest {
         let queueing_s: f64 = resources.iter().map(|resource| resource.compute_queueing_s(demand.bps)).sum();
         let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s + queueing_s;
         let backlog_delay_s = self.compute_backlog_delay_s(index, link, &resources[0])
-            * get_link_relevance(links, link, resources[0].bps);
+            * get_link_relevance(&self.links, link, resources[0].bps);
         let (delay_s, backlog_cost) =
             (delay_s.max(INHERITED_BACKLOG_SHARE * backlog_delay_s), demand.weight * backlog_delay_s);
 
         // The parent has to fetch the rooms that it would not carry otherwise.
-        let (novelty, upstream_price) = (f64::from(summary.novelty) / MAX_NOVELTY, PRICE_SCALE.decode(summary.price));
-        let novel_bps =
-            (novelty * demand.bps).max(demand.bps - MAX_SHARED_TRAFFIC_SHARE * TRAFFIC_SCALE.decode(summary.traffic));
+        let (marginal_share, upstream_price) =
+            (f64::from(summary.marginal_share) / MAX_MARGINAL_SHARE, PRICE_SCALE.decode(summary.price));
+        let marginal_bps = (marginal_share * demand.bps)
+            .max(demand.bps - MAX_SHARED_TRAFFIC_SHARE * TRAFFIC_SCALE.decode(summary.traffic));
         let external_cost: f64 = resources.iter().map(|resource| resource.compute_external_cost(demand.bps)).sum();
         let get_price = |resource: &Resource| {
             let step_bps = (PRICE_STEP_SHARE * resource.bps).min(MAX_PRICE_STEP_BPS);
@@ -164,15 +134,16 @@ impl Forest {
                 * (resource.compute_queueing_s(demand.bps + step_bps) - resource.compute_queueing_s(demand.bps))
                 / step_bps
         };
-        let cost =
-            demand.weight * delay_s + external_cost + backlog_cost + UPSTREAM_PRICE_FACTOR * novel_bps * upstream_price;
+        let cost = demand.weight * delay_s
+            + external_cost
+            + backlog_cost
+            + UPSTREAM_PRICE_FACTOR * marginal_bps * upstream_price;
         ParentEstimate {
             delay_s,
-            cost: cost * (1.0 + loads.get_dispersal_penalty(links, link))
-                + self.neighbors[&link].get_avoidance_cost(index),
+            cost: cost * (1.0 + loads.get_dispersal_penalty(&self.links, link)),
             price: resources.iter().map(get_price).sum::<f64>()
                 + backlog_cost / (UPSTREAM_PRICE_FACTOR * demand.bps.max(1.0))
-                + novelty.max(MIN_INHERITED_PRICE_SHARE) * upstream_price,
+                + marginal_share.max(MIN_INHERITED_PRICE_SHARE) * upstream_price,
         }
     }
 }

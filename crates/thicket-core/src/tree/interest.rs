@@ -88,14 +88,23 @@ struct GraftVersion {
 pub struct GraftHistory(SmallVec<[GraftVersion; 1]>);
 
 impl GraftHistory {
-    pub fn record_graft(&mut self, position: u64, rooms: Arc<RoomSet>) {
-        self.0.push(GraftVersion { rooms, position, first_frame: u64::MAX });
+    pub fn record_graft(&mut self, rooms: Arc<RoomSet>) {
+        self.0.push(GraftVersion { rooms, position: u64::MAX, first_frame: u64::MAX });
+    }
+
+    /// Sets the stream position of the oldest graft that has none.
+    pub fn set_next_position(&mut self, position: u64) {
+        if let Some(version) = self.0.iter_mut().find(|version| version.position == u64::MAX) {
+            version.position = position;
+        }
     }
 
     /// Records which grafts are acknowledged as of the parent's frame `frame_number`.
-    pub fn record_acknowledgement(&mut self, frame_number: u64, is_processed: impl Fn(u64) -> bool) {
-        for version in
-            self.0.iter_mut().filter(|version| version.first_frame == u64::MAX && is_processed(version.position))
+    pub fn record_acknowledgement(&mut self, frame_number: u64, acknowledged_position: u64) {
+        for version in self
+            .0
+            .iter_mut()
+            .filter(|version| version.first_frame == u64::MAX && version.position <= acknowledged_position)
         {
             version.first_frame = frame_number;
         }
@@ -135,16 +144,18 @@ mod tests {
         let (room, mut rooms) = (RoomId::from_configured_index(3), RoomSet::default());
         rooms.insert(room);
         let mut history = GraftHistory::default();
-        history.record_graft(1, Arc::default());
-        history.record_acknowledgement(5, |_| true);
-        history.record_graft(2, Arc::new(rooms));
+        history.record_graft(Arc::default());
+        history.set_next_position(1);
+        history.record_acknowledgement(5, 1);
+        history.record_graft(Arc::new(rooms));
+        history.set_next_position(2);
         assert!(!history.get_certain_rooms(9).contains(room));
 
-        history.record_acknowledgement(9, |_| true);
+        history.record_acknowledgement(9, 2);
         assert!(!history.get_certain_rooms(8).contains(room));
         assert!(history.get_certain_rooms(9).contains(room));
 
-        history.record_graft(3, Arc::default());
+        history.record_graft(Arc::default());
         assert!(!history.get_certain_rooms(10).contains(room));
     }
 }

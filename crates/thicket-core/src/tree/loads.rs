@@ -3,26 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::Forest;
-use super::metric::{Demand, INTERVAL_SCALE, MESSAGE_BITS, Usage, estimate_frame_count};
-use crate::link::Links;
+use super::metric::{Demand, INTERVAL_SCALE, Usage, estimate_frame_count};
+use super::profile::LinkProfiles;
+use super::tuning::*;
 use crate::link_map::LinkMap;
 use crate::message::LinkId;
-
-/// A server's weight grows with this power of its delay, because the aim is the 99th percentile and not the mean.
-const TAIL_EXPONENT: f64 = 0.6;
-/// That delay is taken as a ratio to a typical one, within limits.
-const TYPICAL_DELAY_S: f64 = 20.0;
-const MIN_DELAY_RATIO: f64 = 0.6;
-const MAX_DELAY_RATIO: f64 = 3.0;
-/// Frame overhead may take this share of the rate that messages leave free on a receiving modem.
-const RECEIVER_OVERHEAD_SHARE: f64 = 0.5;
-/// It may always take this share of the modem's whole rate.
-const MIN_RECEIVER_OVERHEAD_SHARE: f64 = 0.1;
-/// The code of the longest frame interval that a receiver requests, 36 s.
-const MAX_INTERVAL_CODE: u8 = 26;
-/// A receiver that takes this long for an empty frame has the full penalty; see [`Loads::get_dispersal_penalty`].
-const SLOW_EMPTY_FRAME_S: f64 = 3.0;
-const MAX_DISPERSAL_PENALTY: f64 = 1.0;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct LinkDemand {
@@ -41,16 +26,20 @@ pub(super) struct Loads {
 }
 
 impl Loads {
-    fn list_modem_demands(&self, links: &Links, modem: Option<usize>) -> impl Iterator<Item = (&LinkId, &LinkDemand)> {
-        self.links.iter().filter(move |(link, _)| links[**link].path.get_config().modem == modem)
+    fn list_modem_demands(
+        &self,
+        links: &LinkProfiles,
+        modem: Option<usize>,
+    ) -> impl Iterator<Item = (&LinkId, &LinkDemand)> {
+        self.links.iter().filter(move |(link, _)| links[*link].get_modem_index() == modem)
     }
 
     /// Returns the interval between the frames of each link at which the shared modem of `link` can receive them all.
     ///
     /// A sender with spare airtime puts each message in a frame of its own. Several such senders overload a receiver
     /// with frame overhead alone.
-    pub fn compute_frame_interval_s(&self, links: &Links, link: LinkId) -> f64 {
-        let (Some(modem_bps), modem) = (links.get_receiver_bps(link), links[link].path.get_config().modem) else {
+    pub fn compute_frame_interval_s(&self, links: &LinkProfiles, link: LinkId) -> f64 {
+        let (Some(modem_bps), modem) = (links[&link].get_modem_receive_bps(), links[&link].get_modem_index()) else {
             return 0.0;
         };
         let payload_bps = self.get_modem_usage(links, link)[0].demand.bps;
@@ -59,7 +48,7 @@ impl Loads {
         let sum_overhead_bps = |interval_s: f64| {
             self.list_modem_demands(links, modem)
                 .map(|(&other, demand)| {
-                    links[other].path.get_empty_frame_bits() / interval_s.hypot(MESSAGE_BITS / demand.inbound.bps)
+                    links[&other].empty_frame_bits / interval_s.hypot(MESSAGE_BITS / demand.inbound.bps)
                 })
                 .sum::<f64>()
         };
@@ -71,10 +60,10 @@ impl Loads {
 
     /// Returns the inbound and the outbound usage of the shared modem of `link`, or none if it has no such modem.
     /// The outbound traffic is the traffic of `link` that would take as much airtime.
-    pub fn get_modem_usage(&self, links: &Links, link: LinkId) -> [Usage; 2] {
-        let usage = links[link].path.get_config().modem.and_then(|modem| self.modems.get(&modem));
+    pub fn get_modem_usage(&self, links: &LinkProfiles, link: LinkId) -> [Usage; 2] {
+        let usage = links[&link].get_modem_index().and_then(|modem| self.modems.get(&modem));
         let [inbound, mut outbound] = usage.copied().unwrap_or_default();
-        outbound.demand.bps *= links.get_modem_bps(link).unwrap_or(0.0);
+        outbound.demand.bps *= links[&link].get_modem_send_bps().unwrap_or(0.0);
         [inbound, outbound]
     }
 
@@ -82,8 +71,8 @@ impl Loads {
     ///
     /// A slow receiver is best served by one parent, whose frames are full and cannot overflow it. The round model shows
     /// that gain only for the last tree that leaves a link, so single moves would never reach it.
-    pub fn get_dispersal_penalty(&self, links: &Links, link: LinkId) -> f64 {
-        let modem @ Some(_) = links[link].path.get_config().modem else { return 0.0 };
+    pub fn get_dispersal_penalty(&self, links: &LinkProfiles, link: LinkId) -> f64 {
+        let modem @ Some(_) = links[&link].get_modem_index() else { return 0.0 };
         let sharing = self.list_modem_demands(links, modem);
         let main = sharing.max_by(|(_, left), (_, right)| left.inbound.bps.total_cmp(&right.inbound.bps));
         if main.is_some_and(|(&main, _)| main != link) {
@@ -95,8 +84,8 @@ impl Loads {
 }
 
 /// Returns 1 for a shared modem that needs [`SLOW_EMPTY_FRAME_S`] to receive an empty frame, and nearly 0 for a fast one.
-pub(super) fn get_slowness(links: &Links, link: LinkId) -> f64 {
-    let frame_s = links.get_receiver_bps(link).map_or(0.0, |bps| links[link].path.get_empty_frame_bits() / bps);
+pub(super) fn get_slowness(links: &LinkProfiles, link: LinkId) -> f64 {
+    let frame_s = links[&link].get_modem_receive_bps().map_or(0.0, |bps| links[&link].empty_frame_bits / bps);
     (frame_s / SLOW_EMPTY_FRAME_S).min(1.0).powi(2)
 }
 
@@ -113,13 +102,14 @@ impl Forest {
         }
         for (link, neighbor) in self.neighbors.iter_mut() {
             let carried_rooms = tree.children.get(link).map_or(&*tree.rooms, |child| &child.other_rooms);
-            neighbor.novelties[index] = self.federation.get_configured_rooms(neighbor.server).map_or(0.0, |rooms| {
-                traffic.sum_bps(rooms.iter_difference(carried_rooms)) / traffic.sum_bps(rooms.iter()).max(1e-9)
-            });
+            neighbor.marginal_shares[index] =
+                self.federation.get_configured_rooms(neighbor.server).map_or(0.0, |rooms| {
+                    traffic.sum_bps(rooms.iter_difference(carried_rooms)) / traffic.sum_bps(rooms.iter()).max(1e-9)
+                });
         }
     }
 
-    pub(super) fn compute_loads(&self, links: &Links) -> Loads {
+    pub(super) fn compute_loads(&self) -> Loads {
         let mut loads = Loads { trees: Vec::with_capacity(self.trees.len()), ..Loads::default() };
         for (index, tree) in self.trees.iter().enumerate() {
             let urgency = (tree.delay_s / TYPICAL_DELAY_S).clamp(MIN_DELAY_RATIO, MAX_DELAY_RATIO).powf(TAIL_EXPONENT);
@@ -143,15 +133,17 @@ impl Forest {
             }
         }
         for (&link, demand) in loads.links.iter() {
-            let path = &links[link].path;
-            let (Some(modem), Some(receiver_bps), Some(sender_bps)) =
-                (path.get_config().modem, links.get_receiver_bps(link), links.get_modem_bps(link))
-            else {
+            let path = &self.links[&link];
+            let (Some(modem), Some(receiver_bps), Some(sender_bps)) = (
+                path.get_modem_index(),
+                self.links[&link].get_modem_receive_bps(),
+                self.links[&link].get_modem_send_bps(),
+            ) else {
                 continue;
             };
             let [inbound, outbound] = loads.modems.entry(modem).or_default();
             inbound.demand = inbound.demand.add_scaled(demand.inbound, 1.0);
-            inbound.frame_count += estimate_frame_count(demand.inbound.bps, path.get_empty_frame_bits(), receiver_bps);
+            inbound.frame_count += estimate_frame_count(demand.inbound.bps, path.empty_frame_bits, receiver_bps);
             let airtime = Demand { bps: demand.outbound.bps / sender_bps, ..demand.outbound };
             let overhead_bits = path.get_empty_frame_s(receiver_bps) * sender_bps;
             outbound.demand = outbound.demand.add_scaled(airtime, 1.0);

@@ -1,19 +1,6 @@
 //! The delay model of a link or modem, and the logarithmic codes in which its results are advertised.
 
-/// The length of a typical round, in units of the time that one frame's overhead takes.
-const TYPICAL_ROUND_FRAMES: f64 = 14.0;
-/// The share of a rate that full frames, resends and control records leave for messages.
-const USABLE_SHARE: f64 = 0.77;
-/// Above this utilization the delay is continued as a power of this degree. It stays finite, and traffic still
-/// moves from a greater overload to a smaller one.
-const MAX_UTILIZATION: f64 = 0.76;
-const OVERLOAD_EXPONENT: f64 = 3.0;
-/// The share of a round that a message waits for its frame.
-const ROUND_SHARE: f64 = 0.43;
-/// It also waits for as many messages as the utilization, up to this.
-const MAX_MESSAGES_AHEAD: f64 = 1.5;
-/// The assumed size of a message with its header.
-pub const MESSAGE_BITS: f64 = 160.0;
+use super::tuning::*;
 
 /// Maps the values from 0 to about `unit` x 2^(63 / `steps_per_doubling`) to 6-bit codes.
 pub struct LogScale {

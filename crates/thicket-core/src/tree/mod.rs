@@ -1,40 +1,45 @@
 //! The spanning trees: who this node's parent and children are in each, and what their subtrees subscribe to.
 //!
+//! [`Forest`] takes the neighbours' records and a [`LinkProfile`] of each link, and returns a list of [`Action`].
 //! The trees only tell `replication` whom to ask. A transient loop or a second root costs time, never a message.
 
 mod advertising;
 mod attachment;
-mod avoidance;
 mod backlog;
 mod balance;
 mod cost;
 mod election;
+mod feasibility;
+mod grafts;
 mod interest;
-mod labels;
 mod loads;
 mod metric;
 mod moves;
 mod neighbors;
 mod prefetch;
-mod subscriptions;
+mod profile;
+#[cfg(test)]
+mod tests;
 mod traffic;
+mod tuning;
 
 use std::sync::Arc;
 
 use interest::Interest;
 use neighbors::Neighbor;
+use profile::LinkProfiles;
+pub use profile::{LinkProfile, ModemProfile};
 use smallvec::SmallVec;
 use traffic::TrafficEstimate;
 
 use crate::config::Config;
 use crate::federation::Federation;
-use crate::link::Links;
 use crate::link_map::LinkMap;
 use crate::message::{LinkId, Message, MessageKind, RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::status::TreeStatus;
 use crate::time::Instant;
-use crate::wire::control::Root;
+use crate::wire::control::{Record, Root, TreeRecord};
 
 /// The messages that a node misses in a longer partition than this are catch-up, however recent they are.
 const LONG_PARTITION_S: f64 = 300.0;
@@ -42,6 +47,39 @@ const LONG_PARTITION_S: f64 = 300.0;
 const ALL_TREES: u32 = u32::MAX;
 
 pub type LinkList = SmallVec<[LinkId; 8]>;
+
+/// What the trees ask of the link layer and of `replication`.
+#[derive(Debug, PartialEq)]
+pub enum Action {
+    Send(LinkId, Record),
+    /// Send `record`, and pass its stream position to [`Forest::record_graft_position`]. `is_first` makes this node a child.
+    Graft {
+        link: LinkId,
+        tree: usize,
+        record: TreeRecord,
+        is_first: bool,
+    },
+    /// The parent on `link` is about to be replaced in `tree`.
+    PrepareMove {
+        link: LinkId,
+        tree: usize,
+    },
+    /// The least seconds between frames that are not full, which the peer's modem can receive.
+    SetFrameInterval(LinkId, f64),
+    /// The seconds by which the link goes ahead of others on its shared modem.
+    SetBacklogLead(LinkId, f64),
+}
+
+impl Action {
+    fn get_link(&self) -> LinkId {
+        let (Self::Send(link, _)
+        | Self::Graft { link, .. }
+        | Self::PrepareMove { link, .. }
+        | Self::SetFrameInterval(link, _)
+        | Self::SetBacklogLead(link, _)) = self;
+        *link
+    }
+}
 
 #[derive(Default)]
 struct Child {
@@ -58,8 +96,8 @@ struct Child {
 struct Tree {
     root: Option<Root>,
     depth: u32,
-    /// No descendant has a greater label; see `labels`.
-    label: u32,
+    /// No descendant has a greater rank; see `feasibility`.
+    rank: u32,
     parent: Option<LinkId>,
     /// The parent before a voluntary move, which keeps supplying until this time while the new path fills.
     previous_parent: Option<(LinkId, Instant)>,
@@ -75,7 +113,7 @@ struct Tree {
     /// The estimated size of the messages that the parent owes.
     backlog_bits: f64,
     /// The interest that each parent has been sent.
-    subscriptions: LinkMap<Interest>,
+    sent_interests: LinkMap<Interest>,
     attachment: attachment::Attachment,
     /// No voluntary move happens before this time.
     hold_until: Instant,
@@ -98,6 +136,10 @@ pub struct Forest {
     own_interest: Interest,
     trees: Vec<Tree>,
     neighbors: LinkMap<Neighbor>,
+    links: LinkProfiles,
+    actions: Vec<Action>,
+    /// The servers that have not been retired.
+    server_count: usize,
     traffic: TrafficEstimate,
     /// Bit sets of the trees whose inputs have changed, and of those that `replication` has to examine.
     stale_trees: u32,
@@ -129,6 +171,9 @@ impl Forest {
             own_interest,
             trees: std::iter::repeat_with(make_tree).take(config.federation.tree_count).collect(),
             neighbors: LinkMap::default(),
+            links: LinkMap::default(),
+            actions: Vec::new(),
+            server_count: config.federation.get_founder_count(),
             traffic: TrafficEstimate::new(config),
             stale_trees: ALL_TREES,
             changed_trees: 0,
@@ -149,6 +194,13 @@ impl Forest {
         self.stale_trees = ALL_TREES;
     }
 
+    /// Sets the number of servers that have not been retired, of which a majority is more than half.
+    pub fn set_server_count(&mut self, server_count: usize) {
+        if std::mem::replace(&mut self.server_count, server_count) != server_count {
+            self.stale_trees = ALL_TREES;
+        }
+    }
+
     /// Counts a live message toward the estimate of its room's traffic.
     pub fn record_message(&mut self, now: Instant, message: &Message) {
         let index = self.federation.get_tree(message.id.log.origin, 0);
@@ -163,16 +215,15 @@ impl Forest {
     }
 
     /// Acts on the inputs since the last call, and on the timers of `attachment`.
-    /// Returns the trees that the caller must pass to [`Self::send_updates`].
-    pub fn apply_changes(&mut self, now: Instant, links: &mut Links) -> Vec<usize> {
+    pub fn apply_changes(&mut self, now: Instant) {
         let (stale_trees, mut updated_trees) = (std::mem::take(&mut self.stale_trees), Vec::new());
         if stale_trees == 0 && now < self.next_check_at {
-            return updated_trees;
+            return;
         }
         for index in 0..self.trees.len() {
             if stale_trees >> index & 1 == 1 || self.trees[index].attachment.check_at <= now {
                 self.update_interest(index);
-                self.update_attachment(now, links, index);
+                self.update_attachment(now, index);
                 updated_trees.push(index);
             }
         }
@@ -182,19 +233,16 @@ impl Forest {
             self.rejoined_at = now;
         }
         self.next_check_at = self.trees.iter().map(|tree| tree.attachment.check_at).min().unwrap_or(Instant::NEVER);
-        updated_trees
+        for index in updated_trees {
+            self.send_grafts(index);
+            self.advertise_root(index);
+            self.update_rank(index);
+            self.answer_verifications(index);
+        }
     }
 
-    /// Returns the parent in tree `index` if it has not been sent a `Graft` yet.
-    pub fn get_new_parent(&self, index: usize) -> Option<LinkId> {
-        self.trees[index].parent.filter(|link| !self.trees[index].subscriptions.contains_key(link))
-    }
-
-    pub fn send_updates(&mut self, links: &mut Links, index: usize) {
-        self.update_subscriptions(links, index);
-        self.advertise_root(links, index);
-        self.update_label(links, index);
-        self.answer_verifications(links, index);
+    pub fn take_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
     }
 
     pub fn get_timeout(&self) -> Instant {
@@ -264,7 +312,7 @@ impl Forest {
         self.trees.iter().any(|tree| tree.parent == Some(link))
     }
 
-    /// Returns whether no tree of this node spans more than half of the founding servers.
+    /// Returns whether no tree of this node spans more than half of the servers.
     pub fn is_in_minority(&self) -> bool {
         !self.trees.iter().any(|tree| tree.root.is_some_and(|root| root.has_majority))
     }

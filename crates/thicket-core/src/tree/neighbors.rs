@@ -5,8 +5,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::interest::GraftHistory;
 use super::metric::INTERVAL_SCALE;
-use super::{ALL_TREES, Forest};
-use crate::link::Links;
+use super::{ALL_TREES, Action, Forest, LinkProfile};
 use crate::message::{LinkId, RoomId, ServerId};
 use crate::time::Instant;
 use crate::wire::bits::{DecodeResult, check_below};
@@ -20,16 +19,16 @@ const MAX_GRAFTED_ROOMS: usize = 1 << 18;
 pub(super) struct Route {
     pub root: Option<Root>,
     pub summary: Option<Summary>,
-    pub label: u32,
-    /// The label that the other end has asked for with an unanswered `Raise`, or 0. A `Root` or a first `Graft` cancels it.
-    pub requested_label: u32,
+    pub rank: u32,
+    /// The rank that the other end has asked for with an unanswered `Raise`, or 0. A `Root` or a first `Graft` cancels it.
+    pub requested_rank: u32,
 }
 
 impl Route {
-    pub fn set_label(&mut self, label: u32) {
-        self.label = label;
-        if label >= self.requested_label {
-            self.requested_label = 0;
+    pub fn set_rank(&mut self, rank: u32) {
+        self.rank = rank;
+        if rank >= self.requested_rank {
+            self.requested_rank = 0;
         }
     }
 }
@@ -47,15 +46,14 @@ pub(super) struct Neighbor {
     /// The bit set of the trees for which [`GraftHistory::is_stable`] is false.
     pub unstable_grafts: u32,
     /// By tree: the share of the traffic of the peer's own rooms that this node would not carry without the peer.
-    pub novelties: Vec<f64>,
+    pub marginal_shares: Vec<f64>,
     pub load: Load,
     pub advertised_load: Load,
     pub next_summary_at: Instant,
     /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
     pub rate_share: f64,
-    /// The bit set of the trees that should use another link, and until when.
-    pub avoided_trees: u32,
-    pub avoided_until: Instant,
+    /// The stream position up to which the peer has acknowledged this node's records.
+    pub acknowledged_position: u64,
     /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
     pub own_rooms: IndexSet<RoomId, FxBuildHasher>,
     pub peer_rooms: IndexSet<RoomId, FxBuildHasher>,
@@ -75,7 +73,7 @@ impl Forest {
             .map_or(0.0, |neighbor| now.get_seconds_since(neighbor.changed_at.max(self.rejoined_at)))
     }
 
-    pub fn add_neighbor(&mut self, now: Instant, link: LinkId, server: ServerId) {
+    pub fn add_neighbor(&mut self, now: Instant, link: LinkId, server: ServerId, profile: LinkProfile) {
         let neighbor = Neighbor {
             server,
             is_responsive: true,
@@ -88,22 +86,28 @@ impl Forest {
             advertised_load: Load::default(),
             next_summary_at: now,
             rate_share: 1.0,
-            avoided_trees: 0,
-            avoided_until: now,
-            novelties: vec![0.0; self.trees.len()],
+            acknowledged_position: 0,
+            marginal_shares: vec![0.0; self.trees.len()],
             own_rooms: IndexSet::default(),
             peer_rooms: IndexSet::default(),
         };
         self.neighbors.insert(link, neighbor);
+        self.set_link_profile(link, profile);
         self.stale_trees = ALL_TREES;
+    }
+
+    /// Call it for each link that has or seeks a session before [`Self::rebalance_trees`], and when a modem has changed.
+    pub fn set_link_profile(&mut self, link: LinkId, profile: LinkProfile) {
+        *self.links.entry(link).or_default() = profile;
     }
 
     pub fn remove_neighbor(&mut self, now: Instant, link: LinkId) {
         self.set_responsive(now, link, false);
         self.neighbors.remove(&link);
+        self.actions.retain(|action| action.get_link() != link);
         for tree in &mut self.trees {
             tree.children.remove(&link);
-            tree.subscriptions.remove(&link);
+            tree.sent_interests.remove(&link);
         }
     }
 
@@ -121,28 +125,21 @@ impl Forest {
         true
     }
 
-    pub fn handle_load(&mut self, links: &mut Links, link: LinkId, load: Load) {
-        links[link].frame_interval_s = INTERVAL_SCALE.decode(load.frame_interval);
+    pub fn handle_load(&mut self, link: LinkId, load: Load) {
+        self.actions.push(Action::SetFrameInterval(link, INTERVAL_SCALE.decode(load.frame_interval)));
         self.neighbors.entry(link).and_modify(|neighbor| neighbor.load = load);
     }
 
-    pub fn handle_record(
-        &mut self,
-        now: Instant,
-        links: &mut Links,
-        link: LinkId,
-        index: usize,
-        record: TreeRecord,
-    ) -> DecodeResult<()> {
+    pub fn handle_record(&mut self, now: Instant, link: LinkId, index: usize, record: TreeRecord) -> DecodeResult<()> {
         let (Some(neighbor), tree) = (self.neighbors.get_mut(&link), &mut self.trees[index]) else { return Ok(()) };
         self.stale_trees |= 1 << index;
         match record {
             TreeRecord::Root(None) => neighbor.routes[index] = Route::default(),
-            TreeRecord::Root(Some((root, label))) => {
-                neighbor.routes[index] = Route { root: Some(root), label, ..Route::default() };
+            TreeRecord::Root(Some((root, rank))) => {
+                neighbor.routes[index] = Route { root: Some(root), rank, ..Route::default() };
             }
-            TreeRecord::Label(label) => neighbor.routes[index].set_label(label),
-            TreeRecord::Raise(label) => neighbor.advertised_routes[index].requested_label = label,
+            TreeRecord::Rank(rank) => neighbor.routes[index].set_rank(rank),
+            TreeRecord::Raise(rank) => neighbor.advertised_routes[index].requested_rank = rank,
             TreeRecord::Summary(summary) => neighbor.routes[index].summary = Some(summary),
             TreeRecord::Graft { servers, rooms } => {
                 neighbor.peer_rooms.extend(&rooms);
@@ -155,7 +152,7 @@ impl Forest {
                 if is_new_child {
                     // A child has no route of its own to offer, and advertises none until it prunes.
                     neighbor.routes[index] = Route::default();
-                    self.refuse_if_overloaded(links, link, index);
+                    self.refuse_if_overloaded(link, index);
                 }
             }
             TreeRecord::Prune => {
@@ -163,7 +160,6 @@ impl Forest {
                 self.changed_trees |= 1 << index;
             }
             TreeRecord::Refuse => self.undo_move(link, index),
-            TreeRecord::Avoid => neighbor.avoid_tree(now, index),
             TreeRecord::Verify => tree.attachment.record_verify(link),
             TreeRecord::Confirm => tree.attachment.record_confirm(now, link),
         }

@@ -39,7 +39,7 @@ impl Forest {
         for neighbor in self.neighbors.values() {
             prefetch_value(neighbor.routes.as_slice());
             prefetch_value(neighbor.advertised_routes.as_slice());
-            prefetch_value(neighbor.novelties.as_slice());
+            prefetch_value(neighbor.marginal_shares.as_slice());
         }
     }
 }

@@ -5,27 +5,12 @@
 
 use rustc_hash::FxHashMap;
 
-use super::metric::MESSAGE_BITS;
+use super::tuning::*;
 use crate::config::Config;
 use crate::message::{Message, RoomId};
 use crate::prefetch::prefetch_value;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
-
-/// The time constant with which observations fade.
-const MEMORY_S: f64 = 900.0;
-/// The assumption that a tree is average counts as much as this many observed messages.
-const TREE_PRIOR_MESSAGES: f64 = 80.0;
-/// The assumed send rate of a server before anything is observed.
-const PRIOR_MESSAGES_PER_S: f64 = 0.022;
-/// A federation on half-duplex radios can carry only this share of that rate.
-const RADIO_PRIOR_SHARE: f64 = 0.3;
-/// A room's assumed traffic grows with this power of its member count.
-const PRIOR_SIZE_EXPONENT: f64 = 1.5;
-/// The guess counts as much as an observation of this length.
-const PRIOR_WEIGHT_S: f32 = 20.0;
-const QUIET_TIMEOUT_S: f64 = 60.0;
-const HEADER_BITS: usize = 38;
 
 #[derive(Clone, Copy)]
 struct RoomRate {

@@ -19,7 +19,7 @@ use crate::range_set::OPEN_END;
 const METRIC_BITS: u32 = 6;
 const CAPACITY_CLASS_BITS: u32 = 5;
 const HOP_COUNT_BITS: u32 = 2;
-const NOVELTY_BITS: u32 = 3;
+const MARGINAL_SHARE_BITS: u32 = 3;
 /// The orders of the Exp-Golomb codes.
 const TYPE_CODE_ORDER: u32 = 1;
 const VERSION_ORDER: u32 = 1;
@@ -27,7 +27,7 @@ const RATE_ORDER: u32 = 10;
 const LINK_COUNT_ORDER: u32 = 2;
 const DEPTH_ORDER: u32 = 2;
 const AGE_ORDER: u32 = 6;
-const LABEL_ORDER: u32 = 8;
+const RANK_ORDER: u32 = 8;
 const ROOM_COUNT_ORDER: u32 = 0;
 const SEQUENCE_ORDER: u32 = 4;
 const INDEX_ORDER: u32 = 6;
@@ -182,7 +182,7 @@ impl BatchCoder {
                 text_model: read_text_model(reader)?,
             },
             type_code::CANCEL => LogRecord::Cancel { flow: self.read_flow(reader)? },
-            type_code::SUMMARY..=type_code::CONFIRM | type_code::AVOID | type_code::RAISE | type_code::LABEL => {
+            type_code::SUMMARY..=type_code::CONFIRM | type_code::RAISE | type_code::RANK => {
                 let tree = reader.read_bounded(self.tree_count)? as usize;
                 return Ok(Record::Tree(tree, decode_tree_record(code, reader)?));
             }
@@ -268,11 +268,11 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
     match record {
         TreeRecord::Root(root) => {
             writer.write_flag(root.is_some());
-            if let Some((root, label)) = root {
+            if let Some((root, rank)) = root {
                 write_server(root.server, writer);
                 writer.write_bits(root.capacity_class, CAPACITY_CLASS_BITS);
                 writer.write_flag(root.has_majority);
-                writer.write_golomb(*label, LABEL_ORDER);
+                writer.write_golomb(*rank, RANK_ORDER);
             }
         }
         TreeRecord::Summary(summary) => {
@@ -280,15 +280,15 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
             for code in [summary.delay, summary.price, summary.traffic] {
                 writer.write_bits(code, METRIC_BITS);
             }
-            writer.write_bits(summary.novelty, NOVELTY_BITS);
+            writer.write_bits(summary.marginal_share, MARGINAL_SHARE_BITS);
         }
         TreeRecord::Graft { servers, rooms } => {
             write_servers(servers, writer);
             writer.write_golomb(rooms.len() as u32, ROOM_COUNT_ORDER);
             rooms.iter().for_each(|&room| write_created_room(room, writer));
         }
-        TreeRecord::Raise(label) | TreeRecord::Label(label) => writer.write_golomb(*label, LABEL_ORDER),
-        TreeRecord::Prune | TreeRecord::Avoid | TreeRecord::Refuse | TreeRecord::Verify | TreeRecord::Confirm => {}
+        TreeRecord::Raise(rank) | TreeRecord::Rank(rank) => writer.write_golomb(*rank, RANK_ORDER),
+        TreeRecord::Prune | TreeRecord::Refuse | TreeRecord::Verify | TreeRecord::Confirm => {}
     }
 }
 
@@ -299,7 +299,7 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
             delay: reader.read_bits(METRIC_BITS)? as u8,
             price: reader.read_bits(METRIC_BITS)? as u8,
             traffic: reader.read_bits(METRIC_BITS)? as u8,
-            novelty: reader.read_bits(NOVELTY_BITS)? as u8,
+            marginal_share: reader.read_bits(MARGINAL_SHARE_BITS)? as u8,
         }),
         type_code::GRAFT => TreeRecord::Graft {
             servers: read_servers(reader)?,
@@ -313,14 +313,13 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
                 capacity_class: reader.read_bits(CAPACITY_CLASS_BITS)? as u8,
                 has_majority: reader.read_flag()?,
             };
-            TreeRecord::Root(Some((root, reader.read_golomb(LABEL_ORDER)?)))
+            TreeRecord::Root(Some((root, reader.read_golomb(RANK_ORDER)?)))
         }
         type_code::ROOT => TreeRecord::Root(None),
         type_code::PRUNE => TreeRecord::Prune,
         type_code::REFUSE => TreeRecord::Refuse,
-        type_code::AVOID => TreeRecord::Avoid,
-        type_code::RAISE => TreeRecord::Raise(reader.read_golomb(LABEL_ORDER)?),
-        type_code::LABEL => TreeRecord::Label(reader.read_golomb(LABEL_ORDER)?),
+        type_code::RAISE => TreeRecord::Raise(reader.read_golomb(RANK_ORDER)?),
+        type_code::RANK => TreeRecord::Rank(reader.read_golomb(RANK_ORDER)?),
         type_code::VERIFY => TreeRecord::Verify,
         _ => TreeRecord::Confirm,
     })

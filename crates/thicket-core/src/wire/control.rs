@@ -52,7 +52,7 @@ pub struct ModemSharing {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum TreeRecord {
-    /// The sender's root has changed. Unless it has none, the record also has its label, and a `Summary` follows.
+    /// The sender's root has changed. Unless it has none, the record also has its rank, and a `Summary` follows.
     Root(Option<(Root, u32)>),
     Summary(Summary),
     /// Makes the sender a child, and toggles servers and run-time rooms in the interest of its subtree.
@@ -64,14 +64,12 @@ pub enum TreeRecord {
     Prune,
     /// The sender is overloaded, and asks the child that has just grafted to return to its previous parent.
     Refuse,
-    /// Whichever end is the child should choose another parent for a while, if it has one.
-    Avoid,
     /// Asks for a `Confirm` from the root.
     Verify,
     Confirm,
-    /// Asks for a `Label` of at least this value; see `tree::labels`.
+    /// Asks for a `Rank` of at least this value; see `tree::feasibility`.
     Raise(u32),
-    Label(u32),
+    Rank(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,8 +81,8 @@ pub struct Root {
     pub has_majority: bool,
 }
 
-/// The value of [`Summary::novelty`] for a share of 1.
-pub const MAX_NOVELTY: f64 = 7.0;
+/// The value of [`Summary::marginal_share`] for a share of 1.
+pub const MAX_MARGINAL_SHARE: f64 = 7.0;
 
 /// The sender's path to the root. `delay`, `price` and `traffic` are logarithms below 64; see `tree::metric`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,7 +93,7 @@ pub struct Summary {
     /// The traffic that the sender carries apart from the receiver's subtree.
     pub traffic: u8,
     /// The share of the receiver's own rooms' traffic that is not part of `traffic`, in sevenths.
-    pub novelty: u8,
+    pub marginal_share: u8,
 }
 
 /// The state of the sender's transmitter for this link. All fields are logarithms below 64; see `tree::metric`.

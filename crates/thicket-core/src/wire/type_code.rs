@@ -39,10 +39,9 @@ pub const SEEK_RESULT: u32 = 33;
 pub const UNAVAILABLE: u32 = 34;
 pub const SKIPPED: u32 = 37;
 pub const FAILURE: u32 = 38;
-pub const AVOID: u32 = 39;
 pub const RECEIPT: u32 = 40;
 pub const RAISE: u32 = 41;
-pub const LABEL: u32 = 42;
+pub const RANK: u32 = 42;
 
 pub fn get_type_code(record: &Record) -> u32 {
     match record {
@@ -59,9 +58,8 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Tree(_, TreeRecord::Refuse) => REFUSE,
         Record::Tree(_, TreeRecord::Verify) => VERIFY,
         Record::Tree(_, TreeRecord::Confirm) => CONFIRM,
-        Record::Tree(_, TreeRecord::Avoid) => AVOID,
         Record::Tree(_, TreeRecord::Raise(_)) => RAISE,
-        Record::Tree(_, TreeRecord::Label(_)) => LABEL,
+        Record::Tree(_, TreeRecord::Rank(_)) => RANK,
         Record::Load(_) => LOAD,
         Record::Log(LogRecord::Extent { .. }) => EXTENT,
         Record::Log(LogRecord::NameDigest { .. }) => NAME_DIGEST,

@@ -68,18 +68,6 @@ fn message_in_flight_at_disk_loss_is_withheld_after_its_receiver_restarts() {
 }
 
 #[test]
-fn wiped_origin_changes_parent_if_no_other_neighbor_holds_message_in_flight() {
-    let mut scenario = build_network(1200, [(0, 2), (0, 1), (1, 2), (2, 3), (2, 4), (2, 5)]);
-    scenario.links[1].bps = 300;
-    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, "in flight");
-    scenario.add_node_fault(START_S + 1.0, Some(10.0), 0, NodeFault::Wipe);
-    let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, START_S + 1200.0);
-    assert_eq!([1, 2].map(|peer| get_link_status(&simulator, peer, 0).counters.sent_messages), [1, 0]);
-    assert_convergence(simulator);
-}
-
-#[test]
 fn message_stays_withheld_while_its_detour_outlasts_timeout() {
     // Node 0 relays from node 3 to node 1. Its detour through node 2 needs over 640 s for the message.
     let mut scenario = build_network(2000, [(0, 1), (0, 2), (0, 3), (1, 2), (1, 4), (1, 5), (1, 6)]);
@@ -107,15 +95,6 @@ fn run_origin_wipe_during_long_message(scenario: &mut Scenario) -> Simulator<'_>
     let mut simulator = start_simulator(scenario);
     run_until_second(&mut simulator, wipe_s + 3600.0);
     simulator
-}
-
-#[test]
-fn detour_waits_for_message_to_reach_other_neighbor_over_slow_link() {
-    let mut scenario = build_network(1200, [(0, 2), (0, 1), (1, 2), (2, 3), (2, 4), (2, 5)]);
-    scenario.links[1..3].iter_mut().for_each(|link| link.bps = 100);
-    let simulator = run_origin_wipe_during_long_message(&mut scenario);
-    assert_eq!([1, 2].map(|peer| get_link_status(&simulator, peer, 0).counters.sent_messages), [1, 0]);
-    assert_convergence(simulator);
 }
 
 #[test]

@@ -52,11 +52,6 @@ impl PathEstimate {
         self.get_wire_bits(EMPTY_FRAME_BYTES)
     }
 
-    /// Returns the time for which an empty frame occupies a transmitter of `modem_bps`.
-    pub fn get_empty_frame_s(&self, modem_bps: f64) -> f64 {
-        self.get_preamble_s() + self.get_empty_frame_bits() / modem_bps
-    }
-
     /// Returns what a frame costs beyond its items, as bits at the line rate.
     pub fn get_frame_overhead_bits(&self) -> f64 {
         let key_up_s = self.get_preamble_s() + self.get_turnaround_s() / 2.0;

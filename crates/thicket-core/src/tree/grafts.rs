@@ -4,19 +4,29 @@ use std::sync::Arc;
 
 use super::interest::Interest;
 use super::neighbors::Route;
-use super::{Forest, LinkList};
-use crate::link::Links;
+use super::{Action, Forest, LinkList};
 use crate::message::{LinkId, RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::wire::control::{Record, TreeRecord};
 
 impl Forest {
-    /// Records which grafts the peer's frame `frame_number` acknowledges.
-    pub fn record_acknowledgement(&mut self, links: &Links, link: LinkId, frame_number: u64) {
+    /// Records the stream `position` at which the record of an [`Action::Graft`] was sent.
+    pub fn record_graft_position(&mut self, link: LinkId, index: usize, position: u64) {
         let Some(neighbor) = self.neighbors.get_mut(&link) else { return };
+        neighbor.grafts[index].set_next_position(position);
+        let tree = &mut self.trees[index];
+        if tree.parent == Some(link) {
+            tree.graft_position = tree.graft_position.min(position);
+        }
+    }
+
+    /// Records that the peer's frame `frame_number` acknowledges the records up to `acknowledged_position`.
+    pub fn record_acknowledgement(&mut self, link: LinkId, frame_number: u64, acknowledged_position: u64) {
+        let Some(neighbor) = self.neighbors.get_mut(&link) else { return };
+        neighbor.acknowledged_position = acknowledged_position;
         for (index, history) in neighbor.grafts.iter_mut().enumerate() {
             if neighbor.unstable_grafts >> index & 1 == 1 {
-                history.record_acknowledgement(frame_number, |position| links.is_processed(link, position));
+                history.record_acknowledgement(frame_number, acknowledged_position);
                 if history.is_stable() {
                     neighbor.unstable_grafts &= !(1 << index);
                 }
@@ -44,35 +54,33 @@ impl Forest {
         }
     }
 
-    pub(super) fn update_subscriptions(&mut self, links: &mut Links, index: usize) {
+    pub(super) fn send_grafts(&mut self, index: usize) {
         let tree = &mut self.trees[index];
         let parents = tree.list_parents();
-        for link in tree.subscriptions.keys().copied().filter(|link| !parents.contains(link)).collect::<LinkList>() {
-            tree.subscriptions.remove(&link);
-            links.enqueue_record(link, Record::Tree(index, TreeRecord::Prune));
+        for link in tree.sent_interests.keys().copied().filter(|link| !parents.contains(link)).collect::<LinkList>() {
+            tree.sent_interests.remove(&link);
+            self.actions.push(Action::Send(link, Record::Tree(index, TreeRecord::Prune)));
             self.changed_trees |= 1 << index;
         }
         for (&link, neighbor) in self.neighbors.iter_mut().filter(|(link, _)| parents.contains(link)) {
-            let subscription = tree.subscriptions.entry(link).or_insert_with(|| {
+            let sent = tree.sent_interests.entry(link).or_insert_with(|| {
                 neighbor.advertised_routes[index] = Route::default();
                 self.changed_trees |= 1 << index;
                 Interest::default()
             });
-            while let Some(TreeRecord::Graft { servers, rooms }) = subscription.build_graft(&tree.interest) {
-                let is_first = subscription.count_servers() == 0;
-                subscription.apply_graft(&servers, &rooms);
+            while let Some(TreeRecord::Graft { servers, rooms }) = sent.build_graft(&tree.interest) {
+                let is_first = sent.count_servers() == 0;
+                sent.apply_graft(&servers, &rooms);
                 neighbor.own_rooms.extend(&rooms);
-                let position = links.enqueue_record(link, Record::Tree(index, TreeRecord::Graft { servers, rooms }));
+                let record = TreeRecord::Graft { servers, rooms };
+                self.actions.push(Action::Graft { link, tree: index, record, is_first });
                 if is_first {
-                    tree.graft_position = position;
+                    tree.graft_position = u64::MAX;
                 }
-                let is_complete = subscription.joined_rooms == tree.interest.joined_rooms;
-                let rooms = if is_complete {
-                    tree.rooms.clone()
-                } else {
-                    Arc::new(subscription.build_room_set(&self.federation))
-                };
-                neighbor.grafts[index].record_graft(position, rooms);
+                let is_complete = sent.joined_rooms == tree.interest.joined_rooms;
+                let rooms =
+                    if is_complete { tree.rooms.clone() } else { Arc::new(sent.build_room_set(&self.federation)) };
+                neighbor.grafts[index].record_graft(rooms);
                 neighbor.unstable_grafts |= 1 << index;
             }
         }

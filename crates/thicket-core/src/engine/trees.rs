@@ -1,0 +1,63 @@
+//! Passes the state of the links to the trees, and carries out their actions.
+
+use super::Engine;
+use crate::message::LinkId;
+use crate::storage::Store;
+use crate::time::Instant;
+use crate::tree::{Action, LinkProfile, ModemProfile};
+use crate::wire::control::{LogRecord, Record};
+
+impl Engine {
+    pub(super) fn build_link_profile(&self, now: Instant, link: LinkId) -> LinkProfile {
+        let path = &self.links[link].path;
+        let build_modem_profile = |index| {
+            let (send_bps, receive_bps) = self.links.get_modem_bps(link).zip(self.links.get_receiver_bps(link))?;
+            Some(ModemProfile { index, send_bps, receive_bps, link_count: path.sharing_count })
+        };
+        LinkProfile {
+            sustained_bps: path.get_sustained_bps(),
+            latency_s: path.get_config().latency.as_secs_f64(),
+            empty_frame_bits: path.get_empty_frame_bits(),
+            frame_overhead_bits: path.get_frame_overhead_bits(),
+            preamble_s: path.get_preamble_s(),
+            is_half_duplex: path.is_half_duplex(),
+            modem: path.get_config().modem.and_then(build_modem_profile),
+            peer_modem: path.peer_modem,
+            queue_delay_s: self.replicator.get_queue_delay_s(now, link),
+        }
+    }
+
+    /// Lets the trees revise their estimates and move to cheaper parents.
+    pub(super) fn rebalance_trees(&mut self, now: Instant) {
+        for link in self.links.get_active().to_vec() {
+            self.forest.set_link_profile(link, self.build_link_profile(now, link));
+        }
+        let server_count = self.config.federation.get_founder_count().max(self.logs.count_origins());
+        self.forest.set_server_count(server_count.saturating_sub(self.logs.count_retired_servers()));
+        self.forest.rebalance_trees(now);
+    }
+
+    pub(super) fn update_trees(&mut self, now: Instant, store: &mut Store) {
+        self.forest.apply_changes(now);
+        for action in self.forest.take_actions() {
+            match action {
+                Action::Send(link, record) => {
+                    self.links.enqueue_record(link, record);
+                }
+                Action::Graft { link, tree, record, is_first } => {
+                    if is_first {
+                        let (replicator, mut context) = self.split_context(now, store);
+                        replicator.prepare_graft(&mut context, tree, link);
+                    }
+                    let position = self.links.enqueue_record(link, Record::Tree(tree, record));
+                    self.forest.record_graft_position(link, tree, position);
+                }
+                Action::PrepareMove { link, tree } => {
+                    self.links.enqueue_record(link, Record::Log(LogRecord::Flush { tree }));
+                }
+                Action::SetFrameInterval(link, interval_s) => self.links[link].frame_interval_s = interval_s,
+                Action::SetBacklogLead(link, lead_s) => self.links[link].backlog_lead_s = lead_s,
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! What the trees know of a link. The engine copies it from the link layer.
+
+use crate::link_map::LinkMap;
+use crate::wire::control::ModemSharing;
+
+/// The properties of one link that the choice of a parent depends on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkProfile {
+    /// The rate of an ordinary link that would carry as many messages as this one.
+    pub sustained_bps: f64,
+    pub latency_s: f64,
+    /// The wire size of a frame without content.
+    pub empty_frame_bits: f64,
+    /// `empty_frame_bits`, plus the preamble and turnaround as bits at the line rate.
+    pub frame_overhead_bits: f64,
+    pub preamble_s: f64,
+    pub is_half_duplex: bool,
+    /// This node's modem, if other links share it.
+    pub modem: Option<ModemProfile>,
+    pub peer_modem: Option<ModemSharing>,
+    /// How long the next live message has waited for the link.
+    pub queue_delay_s: f64,
+}
+
+/// A shared modem of this node, as one of its links sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct ModemProfile {
+    /// Equal for the links that share the modem.
+    pub index: usize,
+    /// The rate that it would sustain on this link alone.
+    pub send_bps: f64,
+    /// Its line rate. No budget or preamble reduces what it receives.
+    pub receive_bps: f64,
+    pub link_count: usize,
+}
+
+pub(super) type LinkProfiles = LinkMap<LinkProfile>;
+
+impl LinkProfile {
+    /// Returns the time for which an empty frame occupies a transmitter of `modem_bps`.
+    pub(super) fn get_empty_frame_s(&self, modem_bps: f64) -> f64 {
+        self.preamble_s + self.empty_frame_bits / modem_bps
+    }
+
+    pub(super) fn get_modem_index(&self) -> Option<usize> {
+        self.modem.map(|modem| modem.index)
+    }
+
+    pub(super) fn get_modem_send_bps(&self) -> Option<f64> {
+        self.modem.map(|modem| modem.send_bps)
+    }
+
+    pub(super) fn get_modem_receive_bps(&self) -> Option<f64> {
+        self.modem.map(|modem| modem.receive_bps)
+    }
+}

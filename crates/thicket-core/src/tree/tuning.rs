@@ -1,0 +1,190 @@
+//! The tuning constants of the trees, by the file that uses them. `journal/tree-balance.md` has the measurements.
+
+// Repair and merging: `attachment`.
+
+/// An orphan waits this long for its best candidate to be confirmed, before it takes a worse one or tells its subtree.
+pub const VERIFY_TIMEOUT_S: f64 = 16.0;
+pub const STABLE_CHECK_INTERVAL_S: f64 = 60.0;
+pub const CONFIRMATION_LIFETIME_S: f64 = 20.0;
+/// Moves in the subtree can make a node appear in a child's interest for a while without a loop.
+pub const LOOP_TIMEOUT_S: f64 = 45.0;
+/// Without traffic the estimates stop changing, so moves that undo each other would continue for ever.
+pub const MAX_IDLE_MOVES: u32 = 4;
+/// Voluntary moves end this long after the last message or change of a neighbour. A slow radio spaces its moves so
+/// widely that `MAX_IDLE_MOVES` in every tree would last for half a day.
+pub const IDLE_MOVE_TIMEOUT_S: f64 = 7200.0;
+pub const CHECK_INTERVAL_S: f64 = 2.0;
+pub const MAX_LOST_ROOTS: usize = 8;
+
+// Election of a root: `election`.
+
+pub const CLASSES_PER_DOUBLING: u8 = 2;
+/// The class of 8,192 bps. More capacity does not make a better root.
+pub const MAX_CAPACITY_CLASS: u8 = 26;
+pub const PRIORITY_STEPS_PER_CLASS: u32 = 8;
+/// A node without a root waits `CLAIM_DELAY_S` times the square root of its deficit to this priority before it claims.
+pub const IMMEDIATE_CLAIM_PRIORITY: u32 = PRIORITY_STEPS_PER_CLASS * MAX_CAPACITY_CLASS as u32 + 6;
+pub const CLAIM_DELAY_S: f64 = 3.6;
+/// After the loss of a root, a slow node waits this much longer for each priority, since the root is probably still alive.
+pub const LOST_ROOT_DELAY_S: f64 = 2.0;
+pub const MAX_LOST_ROOT_DELAY_S: f64 = 90.0;
+/// A deficit of up to this many steps adds no such delay.
+pub const LOST_ROOT_EXEMPT_PRIORITY_STEPS: u32 = 16;
+/// A root keeps its majority for this long after its tree has shrunk, while orphaned subtrees return.
+pub const MAJORITY_TIMEOUT_S: f64 = 120.0;
+pub const MAX_MAJORITY_TIMEOUT_DOUBLINGS: u32 = 5;
+
+// Feasibility ranks: `feasibility`.
+
+/// A root starts with this rank, and exceeds a child's request by as much.
+pub const ROOT_RANK: u32 = 255;
+/// A node starts below its parent by `MIN_RANK_STEP` plus the seconds that `RANK_STEP_BITS` take on their link. Nodes
+/// with a fast path from the root, which are the likely targets of moves, then tend to be feasible without a request.
+pub const MIN_RANK_STEP: f64 = 4.0;
+pub const RANK_STEP_BITS: f64 = 2000.0;
+
+// The traffic estimate: `traffic`.
+
+/// The time constant with which observations fade.
+pub const MEMORY_S: f64 = 900.0;
+/// The assumption that a tree is average counts as much as this many observed messages.
+pub const TREE_PRIOR_MESSAGES: f64 = 80.0;
+/// The assumed send rate of a server before anything is observed.
+pub const PRIOR_MESSAGES_PER_S: f64 = 0.022;
+/// A federation on half-duplex radios can carry only this share of that rate.
+pub const RADIO_PRIOR_SHARE: f64 = 0.3;
+/// A room's assumed traffic grows with this power of its member count.
+pub const PRIOR_SIZE_EXPONENT: f64 = 1.5;
+/// The guess counts as much as an observation of this length.
+pub const PRIOR_WEIGHT_S: f32 = 20.0;
+pub const QUIET_TIMEOUT_S: f64 = 60.0;
+pub const HEADER_BITS: usize = 38;
+
+// The queueing model: `metric`.
+
+/// The length of a typical round, in units of the time that one frame's overhead takes.
+pub const TYPICAL_ROUND_FRAMES: f64 = 14.0;
+/// The share of a rate that full frames, resends and control records leave for messages.
+pub const USABLE_SHARE: f64 = 0.77;
+/// Above this utilization the delay is continued as a power of this degree. It stays finite, and traffic still
+/// moves from a greater overload to a smaller one.
+pub const MAX_UTILIZATION: f64 = 0.76;
+pub const OVERLOAD_EXPONENT: f64 = 3.0;
+/// The share of a round that a message waits for its frame.
+pub const ROUND_SHARE: f64 = 0.43;
+/// It also waits for as many messages as the utilization, up to this.
+pub const MAX_MESSAGES_AHEAD: f64 = 1.5;
+/// The assumed size of a message with its header.
+pub const MESSAGE_BITS: f64 = 160.0;
+
+// Loads of links and modems: `loads`.
+
+/// A server's weight grows with this power of its delay, because the aim is the 99th percentile and not the mean.
+pub const TAIL_EXPONENT: f64 = 0.6;
+/// That delay is taken as a ratio to a typical one, within limits.
+pub const TYPICAL_DELAY_S: f64 = 20.0;
+pub const MIN_DELAY_RATIO: f64 = 0.6;
+pub const MAX_DELAY_RATIO: f64 = 3.0;
+/// Frame overhead may take this share of the rate that messages leave free on a receiving modem.
+pub const RECEIVER_OVERHEAD_SHARE: f64 = 0.5;
+/// It may always take this share of the modem's whole rate.
+pub const MIN_RECEIVER_OVERHEAD_SHARE: f64 = 0.1;
+/// The code of the longest frame interval that a receiver requests, 36 s.
+pub const MAX_INTERVAL_CODE: u8 = 26;
+/// A receiver that takes this long for an empty frame has the full penalty; see `Loads::get_dispersal_penalty`.
+pub const SLOW_EMPTY_FRAME_S: f64 = 3.0;
+pub const MAX_DISPERSAL_PENALTY: f64 = 1.0;
+
+// The cost of a parent: `cost`.
+
+/// How much the queueing time counts on a link, on this node's modem and on the parent's modem.
+pub const LINK_QUEUEING_FACTOR: f64 = 2.6;
+pub const RECEIVER_QUEUEING_FACTOR: f64 = 2.0;
+pub const SENDER_QUEUEING_FACTOR: f64 = 0.8;
+/// On a radio, a slow message waits for several rounds of the parent's modem, because frames are often lost.
+pub const RADIO_LINK_QUEUEING_FACTOR: f64 = 1.8;
+pub const RADIO_SENDER_QUEUEING_FACTOR: f64 = 4.0;
+/// The slowest messages see jitter and resends, and are longer than average.
+pub const LATENCY_FACTOR: f64 = 2.0;
+pub const SERIALIZATION_FACTOR: f64 = 1.6;
+/// The price of added traffic above the parent is a stale, linear estimate. At full weight it causes oscillation.
+pub const UPSTREAM_PRICE_FACTOR: f64 = 0.35;
+/// The share of the catch-up delay that children see. It is small because they add no load for rooms that are fetched anyway.
+pub const INHERITED_BACKLOG_SHARE: f64 = 0.3;
+/// A link that advertises at least this share of the rate of this node's modem is not the bottleneck.
+pub const MODEM_LIMITED_RATE_RATIO: f64 = 0.9 * MIN_RATE_SHARE;
+/// At most this share of a parent's traffic is assumed to be for the rooms of this node's subtree.
+pub const MAX_SHARED_TRAFFIC_SHARE: f64 = 0.9;
+/// A price is the slope of the queueing time over a step of this share of the rate.
+pub const PRICE_STEP_SHARE: f64 = 0.1;
+pub const MAX_PRICE_STEP_BPS: f64 = 30.0;
+/// A price includes at least this share of the parent's.
+pub const MIN_INHERITED_PRICE_SHARE: f64 = 0.1;
+
+// Catch-up in that cost: `backlog`.
+
+/// The live delay that one second of catch-up is worth.
+pub const DELAY_PER_CATCH_UP_S: f64 = 0.1;
+/// A catch-up of this length is not worth a move.
+pub const IGNORED_CATCH_UP_S: f64 = 200.0;
+/// The share of a link's rate that full frames leave for messages.
+pub const PAYLOAD_SHARE: f64 = 0.85;
+/// A full link is taken to have this share spare, so that the result is finite.
+pub const MIN_SPARE_SHARE: f64 = 0.1;
+
+// When to move: `balance`.
+
+/// A move must save this share of the present cost, plus the time that its requests take on the new link.
+pub const MIN_RELATIVE_GAIN: f64 = 0.18;
+/// On a radio, the estimates are older and a move costs more.
+pub const MIN_RADIO_GAIN: f64 = 0.42;
+pub const MOVE_BITS_PER_LOG: f64 = 20.0;
+pub const MIN_MOVED_LOGS: usize = 8;
+/// The required gain rises by this times the share of servers that report a delay. In a general overload a move only
+/// shifts a queue, and costs bytes.
+pub const OVERLOAD_GAIN: f64 = 3.0;
+/// Servers on radios report a delay long before an overload.
+pub const RADIO_OVERLOAD_GAIN: f64 = 0.6;
+/// The factor by which the memory of earlier moves fades at each call of `rebalance`.
+pub const MOVE_PENALTY_DECAY: f64 = 0.98;
+/// A target is asked for its rank this long before a hold ends, so that the round trip does not delay the move.
+pub const RANK_REQUEST_LEAD_S: f64 = 30.0;
+/// A link counts as congested when messages wait this long, plus the time that a full frame takes.
+pub const CONGESTED_QUEUE_S: f64 = 15.0;
+pub const FULL_FRAME_BITS: f64 = 2000.0;
+/// The factors by which the advertised rate of a link changes at each call of `rebalance`.
+pub const RATE_SHARE_DECREASE: f64 = 0.985;
+pub const RATE_SHARE_INCREASE: f64 = 1.0015;
+/// The least share of its rate that a link advertises. A radio link's queue is mostly due to its modem, whose load is known.
+pub const MIN_RATE_SHARE: f64 = 0.5;
+pub const MIN_RADIO_RATE_SHARE: f64 = 0.7;
+/// See `Forest::update_backlog_leads`: the lead for each server beyond the link, and as a share of the queue's age.
+pub const LEAD_PER_SERVER_S: f64 = 8.0;
+pub const QUEUE_LEAD_SHARE: f64 = 0.25;
+/// A modem above this utilization refuses a graft, if it is `REFUSAL_MARGIN` above what the child was told.
+pub const REFUSAL_UTILIZATION: f64 = 0.35;
+pub const REFUSAL_MARGIN: f64 = 0.08;
+/// See `Forest::is_deferred`. A radio link is deferred by the time that these bits take more than on the fastest link.
+pub const DEFERRAL_BITS: f64 = 7000.0;
+pub const MIN_DEFERRED_PENALTY: f64 = 0.5;
+pub const START_PERIOD_S: f64 = 270.0;
+/// Each tree's traffic is recomputed at one in this many calls of `rebalance`.
+pub const TRAFFIC_UPDATE_PERIOD: usize = 3;
+
+// Moves: `moves`.
+
+/// The least time between two moves in the same tree.
+pub const HOLD_S: f64 = 35.0;
+/// After a move onto a half-duplex link or a shared modem, where its records delay other traffic, the node makes no
+/// other for the time that this many bits take on that link.
+pub const SHARED_HOLD_BITS: f64 = 5000.0;
+/// The old parent keeps supplying for this long, while the subscription spreads above the new one.
+pub const PREPARATION_S: f64 = 16.0;
+
+// Summaries: `advertising`.
+
+/// The share of a link's rate that changes of cost may use.
+pub const SUMMARY_BUDGET: f64 = 0.04;
+/// The sustained rate of a radio link is a small part of its line rate, and would allow an update only every few minutes.
+pub const RADIO_SUMMARY_BUDGET: f64 = 0.18;
+pub const SUMMARY_BITS: f64 = 34.0;
