@@ -1,16 +1,17 @@
 //! Derives each node's protocol configuration from a scenario.
 //!
 //! Node `i` is `ServerId(i)`, room `i` is `RoomId::from_configured_index(i)`, and a node's links are in the order of
-//! [`Scenario::list_links_by_node`]. A node is not told the other links, the loss rates, the faults or the workload.
+//! [`Scenario::list_links_by_node`], its nets in that of [`Media::list_nets`].
+//! A node is not told the other links, the loss rates, the faults or the workload.
 
 use std::sync::Arc;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use thicket_core::{Config, ConfigError, Federation, Key, ServerId, derive_public_key};
+use thicket_core::{Config, ConfigError, Federation, Key, NetConfig, ServerId, Station, derive_public_key};
 use thicket_server::config::{LinkConfig, ModemConfig};
 
-use crate::scenario::{Link, Scenario};
+use crate::scenario::{Link, Media, Medium, Scenario};
 
 /// Returns the configuration of every node. The keys are derived from `seed`, so they are not secret.
 pub fn build_node_configs(
@@ -32,6 +33,7 @@ pub fn build_node_configs(
     let private_keys: Vec<Key> = scenario.nodes.iter().map(|_| rng.random()).collect();
     let public_keys: Vec<Key> = private_keys.iter().map(derive_public_key).collect();
 
+    let media = Media::new(scenario);
     let build_config = |(node, link_indexes): (usize, Vec<usize>)| {
         let modems = &scenario.nodes[node].modems;
         let links = link_indexes.iter().map(|&index| {
@@ -46,7 +48,11 @@ pub fn build_node_configs(
             federation: federation.clone(),
             links: links.collect(),
             modems: modems.iter().map(ModemConfig::to_core_config).collect(),
-            nets: Vec::new(),
+            nets: media
+                .list_nets(node)
+                .into_iter()
+                .map(|net| build_net_config(scenario, &media, net, &public_keys))
+                .collect(),
             text_model: 0,
         };
         let node_name = &scenario.nodes[node].name;
@@ -54,6 +60,26 @@ pub fn build_node_configs(
         Ok(config)
     };
     scenario.list_links_by_node().into_iter().enumerate().map(build_config).collect()
+}
+
+fn build_net_config(scenario: &Scenario, media: &Media, net: usize, public_keys: &[Key]) -> NetConfig {
+    let link = &scenario.links[media.get_settings_link(Medium::Net(net))];
+    let (latency_ms, jitter) = media.nets[net].compute_nominal_delay(&scenario.links);
+    let settings = LinkConfig { latency_ms, jitter, ..build_link_config(scenario, link.a, link) };
+    let settings = settings.to_core_config(ServerId(0), Key::default(), &[]);
+    let build_station = |&node: &usize| Station { server: ServerId(node as u16), public_key: public_keys[node] };
+    NetConfig {
+        stations: media.nets[net].stations.iter().map(build_station).collect(),
+        bps: settings.bps,
+        latency: settings.latency,
+        jitter,
+        frame_overhead_bytes: settings.frame_overhead_bytes,
+        mtu_bytes: settings.mtu_bytes,
+        block_bytes: settings.block_bytes,
+        preamble: settings.preamble,
+        has_carrier_sense: scenario.nets[net].has_carrier_sense(),
+        budget: settings.budget,
+    }
 }
 
 /// Returns the settings of `link` as the configuration file of `node` has them, without an adapter.

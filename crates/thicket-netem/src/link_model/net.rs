@@ -17,6 +17,11 @@ pub struct ChannelAccess {
     pub slot_ms: u32,
 }
 
+impl ChannelAccess {
+    /// Transmits as soon as the channel is clear, which suits a protocol that has its own schedule.
+    pub const IMMEDIATE: Self = Self { persistence: 1.0, slot_ms: 0 };
+}
+
 /// A frame that station `from` has started to transmit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transmission {

@@ -11,6 +11,8 @@ pub const PERSISTENCE_RANGE: RangeInclusive<f64> = 1.0 / 256.0..=1.0;
 /// The range of KISS command 3.
 pub const SLOT_RANGE_MS: RangeInclusive<u32> = 0..=2550;
 
+const MAX_USABLE_CARRIER_DETECT_MS: u32 = 1000;
+
 /// What a node offers a frame to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,6 +48,11 @@ impl Net {
             carrier_detect_ms: get_default_carrier_detect_ms(),
         }
     }
+
+    /// Returns whether the modems hear a carrier soon enough for a node to rely on it.
+    pub fn has_carrier_sense(&self) -> bool {
+        self.carrier_detect_ms <= MAX_USABLE_CARRIER_DETECT_MS
+    }
 }
 
 fn get_default_slot_ms() -> u32 {
@@ -71,6 +78,20 @@ impl NetMembers {
     /// Returns the index of `node` in `stations`.
     pub fn find_station(&self, node: usize) -> Option<usize> {
         self.stations.binary_search(&node).ok()
+    }
+
+    /// Returns a `latency_ms` and a `jitter` whose range covers the delays of all the net's links.
+    pub fn compute_nominal_delay(&self, links: &[Link]) -> (u32, f64) {
+        let links = || self.links.iter().map(|&index| &links[index]);
+        let first = links().next().expect("a valid net has a link");
+        if links().all(|link| (link.latency_ms, link.jitter) == (first.latency_ms, first.jitter)) {
+            return (first.latency_ms, first.jitter);
+        }
+        let list_delays_ms =
+            |sign: f64| links().map(move |link| f64::from(link.latency_ms) * (1.0 + sign * link.jitter));
+        let (min_ms, max_ms) = (list_delays_ms(-1.0).fold(f64::MAX, f64::min), list_delays_ms(1.0).fold(0.0, f64::max));
+        let latency_ms = min_ms.midpoint(max_ms).ceil().max(1.0);
+        (latency_ms as u32, 1.0 - min_ms / latency_ms)
     }
 }
 

@@ -93,7 +93,7 @@ impl FuzzCase {
         Self {
             mode,
             scenario,
-            options: SimulatorOptions { seed, tree_count, redundancy, raw_text, ignores_load: false },
+            options: SimulatorOptions { seed, tree_count, redundancy, raw_text, ..SimulatorOptions::default() },
         }
     }
 

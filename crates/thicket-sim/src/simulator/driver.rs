@@ -45,14 +45,18 @@ impl Simulator<'_> {
 
     /// Passes a datagram to its receiver now, if the receiver is running.
     pub fn deliver_datagram(&mut self, arrival: &Arrival) -> Result<(), SimulationError> {
-        let host = &mut self.hosts[arrival.to];
+        let (now, host) = (self.get_instant(arrival.to), &mut self.hosts[arrival.to]);
         let link_id = host.get_link_id(arrival.link);
         let Some(core) = &mut host.node else { return Ok(()) };
         if self.now_us < self.healthy_paths.end_us {
             self.healthy_paths.record_arrival(arrival, &self.links.get_counters(arrival.link));
         }
+        let ids = match self.links.get_media().get_medium(arrival.link) {
+            Medium::Link(_) => core.handle_datagram(now, link_id, &arrival.datagram),
+            Medium::Net(net) => self.handle_net_datagram(net, arrival),
+        };
         // A copy made by `duplicate` yields messages only if the node dropped the original, which it then replaces.
-        if let Some(ids) = core.handle_datagram(host.clock.get_instant(self.now_us), link_id, &arrival.datagram)
+        if let Some(ids) = ids
             && !(arrival.is_duplicate && ids.is_empty())
         {
             self.add_observation(Observation::Arrival(
@@ -186,6 +190,10 @@ impl Simulator<'_> {
             self.count_activity(node)?;
             self.offer_frame(node, transmit);
         }
+        while let Some(transmit) = self.hosts[node].node.as_mut().and_then(|core| core.poll_net_transmit(now)) {
+            self.count_activity(node)?;
+            self.offer_net_frame(node, transmit);
+        }
         while let Some(event) = self.hosts[node].node.as_mut().and_then(Node::poll_event) {
             match &mut self.event_filter {
                 Some(filter) => {
@@ -207,7 +215,11 @@ impl Simulator<'_> {
     }
 
     fn offer_frame(&mut self, node: usize, transmit: Transmit) {
-        let link = self.hosts[node].link_indexes[transmit.link.0];
+        let host = &self.hosts[node];
+        let Some(&link) = host.link_indexes.get(transmit.link.0) else {
+            let station_link = host.station_links[transmit.link.0 - host.link_indexes.len()];
+            return self.offer_station_frame(node, station_link, transmit);
+        };
         self.add_observation(Observation::FrameOffer {
             medium: Medium::Link(link),
             from: node,

@@ -63,9 +63,9 @@ impl Simulator<'_> {
         disk.contents = contents;
         disk.contents.is_full = host.condition.is_disk_full;
         host.clock.restart(self.now_us, &mut self.seed_rng);
-        self.links.reset_channel_access(node);
         let now = host.clock.get_instant(self.now_us);
         host.node = Some(Node::new(host.config.clone(), disk, self.seed_rng.random(), now, unix_time_s)?);
+        self.configure_modems(node);
         self.set_timeout(node, self.now_us);
         Ok(())
     }

@@ -111,7 +111,7 @@ impl Simulator<'_> {
 pub fn add_to_trees(trees: &mut [Tree], node: usize, link_indexes: &[usize], statuses: &[TreeStatus]) {
     for (tree, tree_status) in trees.iter_mut().zip(statuses) {
         match tree_status.parent {
-            Some(link) => tree.links.push(link_indexes[link.0]),
+            Some(link) => tree.links.extend(link_indexes.get(link.0)),
             None => tree.roots.push(node),
         }
     }

@@ -46,7 +46,7 @@ struct Transmitter {
 
 pub(super) struct HealthyPathChecker<'a> {
     scenario: &'a Scenario,
-    /// Nothing is checked from this time on: the start of the first fault, or 0 if no link is eligible.
+    /// Nothing is checked from this time on: the start of the first fault, or 0 with nets or without an eligible link.
     pub(super) end_us: u64,
     is_link_eligible: Vec<bool>,
     /// Like [`Transmitter::paced_until_us`], by link and direction.
@@ -67,7 +67,7 @@ impl<'a> HealthyPathChecker<'a> {
         let first_fault_us = scenario.faults.iter().map(Fault::get_start_us).fold(u64::MAX, u64::min);
         Self {
             scenario,
-            end_us: if is_link_eligible.contains(&true) { first_fault_us } else { 0 },
+            end_us: if is_link_eligible.contains(&true) && scenario.nets.is_empty() { first_fault_us } else { 0 },
             is_link_eligible,
             paced_until_us: vec![[0; 2]; scenario.links.len()],
             receiver_waits: ReceiverWaits::new(scenario),
@@ -212,7 +212,6 @@ fn is_eligible(scenario: &Scenario, link: &Link) -> bool {
     let mut modems = nodes.into_iter().filter_map(|node| Some(&node.modems[node.find_modem(link)?]));
     link.loss + link.bit_error_rate + link.corrupt == 0.0
         && link.fade.is_none()
-        && link.net.is_none()
         && link.budget.is_none()
         && modems.all(|modem| modem.budget.is_none())
 }

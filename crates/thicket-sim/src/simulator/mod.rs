@@ -10,6 +10,7 @@ mod faults;
 mod figures;
 mod gaps;
 mod healthy_path;
+mod nets;
 mod observations;
 mod receiver_wait;
 mod text;
@@ -42,6 +43,7 @@ pub use disk::Disk;
 
 pub use figures::{SimulatorFigures, TailLink, add_to_trees};
 use healthy_path::HealthyPathChecker;
+use nets::{StationLink, replace_nets_by_links};
 use observations::Observation;
 use text::TextCache;
 pub use totals::ProtocolTotals;
@@ -60,11 +62,21 @@ pub struct SimulatorOptions {
     pub raw_text: bool,
     /// See [`thicket_core::Federation::ignores_load`].
     pub ignores_load: bool,
+    /// Runs the point-to-point protocol between every two stations of a net. It is off because its frames collide and
+    /// each serves one receiver; turn it on to measure the net protocol's gain. See `journal/net-baselines.md`.
+    pub has_links_on_nets: bool,
 }
 
 impl Default for SimulatorOptions {
     fn default() -> Self {
-        Self { seed: 1, tree_count: DEFAULT_TREE_COUNT, redundancy: 1, raw_text: false, ignores_load: false }
+        Self {
+            seed: 1,
+            tree_count: DEFAULT_TREE_COUNT,
+            redundancy: 1,
+            raw_text: false,
+            ignores_load: false,
+            has_links_on_nets: false,
+        }
     }
 }
 
@@ -85,6 +97,10 @@ struct Host {
     config: Config,
     /// The scenario's index of each entry of `config.links`.
     link_indexes: Vec<usize>,
+    /// The scenario's index of each of the node's nets.
+    net_indexes: Vec<usize>,
+    /// With [`SimulatorOptions::has_links_on_nets`], the entries of `config.links` after those of `link_indexes`.
+    station_links: Vec<StationLink>,
     clock: NodeClock,
     /// `None` while the node is stopped.
     node: Option<Node<Disk>>,
@@ -178,9 +194,17 @@ impl<'a> Simulator<'a> {
         let (mut empty_disk, disk_clock_us) = (Disk::default(), Rc::new(Cell::new(0)));
         empty_disk.clock_us = scenario.faults.iter().any(Fault::is_disk_loss).then(|| disk_clock_us.clone());
         let mut seed_rng = Xoshiro256PlusPlus::seed_from_u64(!options.seed);
-        let hosts = configs.into_iter().zip(scenario.list_links_by_node()).map(|(config, link_indexes)| Host {
+        let links = LinkModel::new(scenario, options.seed);
+        let net_indexes = (0..scenario.nodes.len()).map(|node| links.get_media().list_nets(node));
+        let media = scenario.list_links_by_node().into_iter().zip(net_indexes);
+        let hosts = configs.into_iter().zip(media).map(|(mut config, (link_indexes, net_indexes))| Host {
+            station_links: match options.has_links_on_nets {
+                true => replace_nets_by_links(&mut config, &net_indexes),
+                false => Vec::new(),
+            },
             config,
             link_indexes,
+            net_indexes,
             clock: if scenario.nets.is_empty() { NodeClock::default() } else { NodeClock::draw(&mut seed_rng) },
             node: None,
             detached_disk: empty_disk.clone(),
@@ -196,7 +220,7 @@ impl<'a> Simulator<'a> {
             now_us: 0,
             disk_clock_us,
             hosts: hosts.collect(),
-            links: LinkModel::new(scenario, options.seed),
+            links,
             faults: FaultSchedule::new(scenario),
             snapshots: FxHashMap::default(),
             timers: EventQueue::default(),

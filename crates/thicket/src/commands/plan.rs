@@ -56,7 +56,7 @@ impl Command {
             tree_count: file.tree_count.unwrap_or(DEFAULT_TREE_COUNT),
             is_tracing: false,
         };
-        run_scenario(SimRunArguments { run, raw_text: false, ignores_load: false })
+        run_scenario(SimRunArguments { run, raw_text: false, ignores_load: false, has_links_on_nets: false })
     }
 }
 

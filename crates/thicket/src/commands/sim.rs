@@ -26,6 +26,9 @@ pub struct SimRunArguments {
     /// Choose the fastest paths whatever their load, to measure what balancing gains
     #[arg(long = "ignore-load")]
     pub(super) ignores_load: bool,
+    /// Run the point-to-point protocol between the stations of each net, to measure what the net protocol gains
+    #[arg(long = "links-on-nets")]
+    pub(super) has_links_on_nets: bool,
 }
 
 impl Command {
@@ -37,7 +40,8 @@ impl Command {
     }
 }
 
-pub(super) fn run_scenario(SimRunArguments { run, raw_text, ignores_load }: SimRunArguments) -> anyhow::Result<()> {
+pub(super) fn run_scenario(arguments: SimRunArguments) -> anyhow::Result<()> {
+    let SimRunArguments { run, raw_text, ignores_load, has_links_on_nets } = arguments;
     let scenario = run.load_scenario()?;
     let progress = create_progress_bar(scenario.get_duration_us() / MICROSECONDS_PER_SECOND, "s");
     let options = SimulatorOptions {
@@ -46,6 +50,7 @@ pub(super) fn run_scenario(SimRunArguments { run, raw_text, ignores_load }: SimR
         redundancy: run.redundancy,
         raw_text,
         ignores_load,
+        has_links_on_nets,
     };
     let mut simulator = Simulator::new(&scenario, options)?;
     simulator.create_files(&run.output_directory, run.is_tracing)?;
