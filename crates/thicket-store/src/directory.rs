@@ -10,7 +10,8 @@ use rusqlite::{Connection, OpenFlags};
 use tempfile::NamedTempFile;
 
 use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
-use crate::{OpenError, schema};
+use crate::replacement::{complete_replacement, find_replacement};
+use crate::{OpenError, recovery, schema};
 
 pub const DATABASE_FILE_NAME: &str = "thicket.db";
 
@@ -60,21 +61,15 @@ pub(crate) fn list_database_files(data_directory: &Path) -> io::Result<Vec<Strin
 pub(crate) fn open_database(data_directory: &Path, directory_lock: Option<&File>) -> Result<Connection, OpenError> {
     let ensure_lock = || directory_lock.is_none().then(|| lock_directory(data_directory)).transpose();
     let path = data_directory.join(DATABASE_FILE_NAME);
-    match list_database_files(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?.first() {
-        None => ensure_lock().and_then(|_lock| create_database(&path))?,
-        Some(name) if name == DATABASE_FILE_NAME => {}
-        Some(name) => return Err(OpenError::from_damage(&path, format!("the file is missing, but {name} exists"))),
+    let convert_io_error = |cause| OpenError::from_io(&path, cause);
+    if find_replacement(data_directory).map_err(convert_io_error)?.is_some() {
+        ensure_lock().and_then(|_lock| complete_replacement(data_directory))?;
     }
-    // SQLite would treat an empty file as a new database and delete its write-ahead log.
-    if fs::metadata(&path).is_ok_and(|metadata| metadata.len() == 0) {
-        return Err(OpenError::from_damage(&path, "the file is empty"));
+    if list_database_files(data_directory).map_err(convert_io_error)?.is_empty() {
+        ensure_lock().and_then(|_lock| create_database(&path))?;
     }
+    let (connection, version) = open_existing_database(data_directory)?;
     let convert_error = |cause| OpenError::from_sqlite(&path, cause);
-    check_write_ahead_log(&path)?;
-    let connection = open_connection(&path, OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
-    // Closing a rejected database must not copy its write-ahead log into it.
-    connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(convert_error)?;
-    let version = schema::check_version(&connection, &path)?;
     // A running server of an earlier release could not use the upgraded tables.
     let _lock = if version < schema::SCHEMA_VERSION { ensure_lock()? } else { None };
     connection
@@ -86,6 +81,26 @@ pub(crate) fn open_database(data_directory: &Path, directory_lock: Option<&File>
     Ok(connection)
 }
 
+/// Returns a connection that does not checkpoint when it closes, and the schema version. Modifies no file.
+pub(crate) fn open_existing_database(data_directory: &Path) -> Result<(Connection, u32), OpenError> {
+    let path = data_directory.join(DATABASE_FILE_NAME);
+    let file_names = list_database_files(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?;
+    if let Some(name) = file_names.first().filter(|name| *name != DATABASE_FILE_NAME) {
+        return Err(OpenError::from_damage(&path, format!("the file is missing, but {name} exists")));
+    }
+    // SQLite would treat an empty file as a new database and delete its write-ahead log.
+    if fs::metadata(&path).is_ok_and(|metadata| metadata.len() == 0) {
+        return Err(OpenError::from_damage(&path, "the file is empty"));
+    }
+    let convert_error = |cause| OpenError::from_sqlite(&path, cause);
+    check_write_ahead_log(&path)?;
+    let connection = open_connection(&path, OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
+    // Closing a rejected database must not copy its write-ahead log into it.
+    connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(convert_error)?;
+    let version = schema::check_version(&connection, &path)?;
+    Ok((connection, version))
+}
+
 /// Builds the database under another name, so that a file at `path` without a schema always means damage.
 fn create_database(path: &Path) -> Result<(), OpenError> {
     let file = create_temporary_file(path)?;
@@ -93,7 +108,8 @@ fn create_database(path: &Path) -> Result<(), OpenError> {
         .and_then(|connection| {
             reserve_page_trailer(&connection)?;
             connection.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF")?;
-            schema::upgrade_schema(&connection, 0)
+            schema::upgrade_schema(&connection, 0)?;
+            recovery::initialize_database(&connection)
         })
         .map_err(|cause| OpenError::from_sqlite(path, cause))?;
     enable_write_ahead_log(file.path())?;

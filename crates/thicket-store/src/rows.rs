@@ -88,8 +88,18 @@ pub(crate) fn compute_checksum(message: &Message) -> u32 {
     hasher.finalize()
 }
 
-/// Returns the distinct payloads of all stored [`MessageKind::Roster`] messages, whether shown or held.
+/// Returns the distinct payloads of all stored [`MessageKind::Roster`] messages, whether shown or held, and of those
+/// that a restore carried over.
 pub fn list_roster_payloads(connection: &Connection) -> rusqlite::Result<Vec<Vec<u8>>> {
-    let mut statement = connection.prepare("SELECT DISTINCT payload FROM messages WHERE kind = 2")?;
+    // `thicket roster show` reads a database that may not have been upgraded yet.
+    let mut statement = connection.prepare(match connection.table_exists(None, "restored_roster_updates")? {
+        true => "SELECT payload FROM messages WHERE kind = 2 UNION SELECT payload FROM restored_roster_updates",
+        false => "SELECT DISTINCT payload FROM messages WHERE kind = 2",
+    })?;
     statement.query_map([], |row| row.get(0))?.collect()
+}
+
+/// Returns whether a stored [`MessageKind::Roster`] message has `payload`, so that other servers get it too.
+pub fn has_roster_message(connection: &Connection, payload: &[u8]) -> rusqlite::Result<bool> {
+    connection.prepare("SELECT 1 FROM messages WHERE kind = 2 AND payload = ?")?.exists([payload])
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use thicket_core::{Draft, LinkId, MessageKind, Priority, RoomId, SendError, ServerId};
-use thicket_store::list_roster_payloads;
+use thicket_store::{has_roster_message, list_roster_payloads};
 
 use super::{Driver, NodeHandle};
 use crate::config::ResolvedConfig;
@@ -45,7 +45,7 @@ impl NodeHandle {
     /// Sends a verified update to every server. Returns `false` if the federation already carries it.
     pub(crate) async fn publish_roster_update(&self, payload: Vec<u8>) -> Result<bool> {
         let result = self.call(|node, now| -> Result<bool, SendError> {
-            if node.get_storage_mut().read(list_roster_payloads)?.contains(&payload) {
+            if node.get_storage_mut().read(|connection| has_roster_message(connection, &payload))? {
                 return Ok(false);
             }
             let (room, kind, priority) = (RoomId::FEDERATION, MessageKind::Roster, Priority::Urgent);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use thicket_core::{Event, LogId, MessageId, MessageKind, ServerId};
 use thicket_store::client::messages;
+use thicket_store::recovery::{finish_recovery, is_recovering};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::MissedTickBehavior;
@@ -107,6 +108,9 @@ impl Follower {
     async fn run_tick(&mut self) -> Result<()> {
         self.service.hints.expire_hints();
         let is_catching_up = self.service.context.node.inspect(|node, _| node.is_catching_up()).await?;
+        if self.service.feed.is_catching_up() && !is_catching_up && self.service.database.read(is_recovering).await? {
+            self.service.database.write(finish_recovery).await?;
+        }
         self.service.feed.set_catching_up(is_catching_up);
         // No event reports a change of the lineage.
         drop(self.service.room_changes.lock_room_changes().await?);

@@ -20,6 +20,7 @@ const MIGRATIONS: [&[&str]; 2] = [
         include_str!("version_3/kinds.sql"),
         include_str!("version_3/causal_order.sql"),
         include_str!("version_3/relations.sql"),
+        include_str!("version_3/recovery.sql"),
     ],
 ];
 
@@ -45,9 +46,6 @@ pub(crate) fn check_version(connection: &Connection, path: &Path) -> Result<u32,
 
 /// Upgrades a database from `version`, which is 0 for an empty one, in one transaction.
 pub(crate) fn upgrade_schema(connection: &Connection, version: u32) -> rusqlite::Result<()> {
-    if version == SCHEMA_VERSION {
-        return Ok(());
-    }
     let transaction = connection.unchecked_transaction()?;
     apply_migrations(&transaction, version)?;
     transaction.commit()
@@ -55,6 +53,9 @@ pub(crate) fn upgrade_schema(connection: &Connection, version: u32) -> rusqlite:
 
 /// Runs the scripts of the versions after `version` in the caller's transaction.
 pub(crate) fn apply_migrations(connection: &Connection, version: u32) -> rusqlite::Result<()> {
+    if version == SCHEMA_VERSION {
+        return Ok(());
+    }
     let applied_count = (version + 1).saturating_sub(FIRST_SCHEMA_VERSION) as usize;
     MIGRATIONS[applied_count..].concat().into_iter().try_for_each(|script| connection.execute_batch(script))?;
     connection.pragma_update(None, "application_id", APPLICATION_ID)?;

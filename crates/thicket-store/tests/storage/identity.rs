@@ -24,7 +24,7 @@ fn database_and_backup_of_other_server_are_refused() {
         ] {
             assert!(matches!(error, Some(OpenError::ForeignDatabase { .. })), "{identity}: {error:?}");
         }
-        assert_eq!(target.path().read_dir().unwrap().count(), 0);
+        assert!(target.path().read_dir().unwrap().all(|entry| entry.unwrap().file_name() == "opening.lock"));
     }
     restore_backup(&backup_path, target.path(), &create_identity(), UnsentPolicy::Protect).unwrap();
 }

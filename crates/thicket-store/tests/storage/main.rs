@@ -5,6 +5,7 @@ mod conformance;
 mod failures;
 mod identity;
 mod integrity;
+mod recovery;
 mod timeline;
 mod upgrade;
 

@@ -9,6 +9,10 @@ use thicket_store::UnsentPolicy;
 use super::operator_client::ConfigArgument;
 use crate::output::print_line;
 
+const ACCOUNTS_KEPT: &str = "kept the current users, tokens, memberships and idempotency keys";
+const ACCOUNTS_REVERTED: &str = "the current accounts could not be read, so they are those of the backup and every token \
+    is revoked. Repeat any later `thicket user disable`, `reset` or `leave` before you start the server";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -42,6 +46,7 @@ impl RestoreArguments {
         let summary =
             thicket_store::restore_backup(&self.source.backup_file, &config.data_directory, &identity, policy)?;
         print_line!("restored {} messages; the server fetches newer ones when it starts", summary.message_count)?;
+        print_line!("{}", if summary.has_current_accounts { ACCOUNTS_KEPT } else { ACCOUNTS_REVERTED })?;
         if let Some(directory) = summary.replaced_directory {
             print_line!("the previous database is in {}", directory.display())?;
         }

@@ -1,0 +1,55 @@
+//! Replaces the database of a locked data directory and keeps the previous one, safely across a power cut.
+//!
+//! The new database first moves into the directory that will keep the previous one. From then on, the next process
+//! that opens the data directory completes an interrupted replacement.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tempfile::NamedTempFile;
+
+use crate::directory::{enable_write_ahead_log, list_database_files, persist_file};
+use crate::{DATABASE_FILE_NAME, OpenError};
+
+const REPLACEMENT_FILE_NAME: &str = "replacement.db";
+
+/// Creates the subdirectory for [`replace_database`], with a name that starts with `prefix`.
+pub(crate) fn create_archive_directory(data_directory: &Path, prefix: &str) -> io::Result<PathBuf> {
+    let directory = tempfile::Builder::new().prefix(prefix).tempdir_in(data_directory)?.keep();
+    File::open(data_directory)?.sync_all()?;
+    Ok(directory)
+}
+
+/// Moves the database's files to `archive_directory`, and installs the closed database `replacement`.
+pub(crate) fn replace_database(
+    data_directory: &Path,
+    archive_directory: &Path,
+    replacement: NamedTempFile,
+) -> Result<(), OpenError> {
+    enable_write_ahead_log(replacement.path())?;
+    persist_file(replacement, &archive_directory.join(REPLACEMENT_FILE_NAME))?;
+    complete_replacement(data_directory)
+}
+
+/// Does nothing unless a replacement has begun. The caller holds the data directory's lock.
+pub(crate) fn complete_replacement(data_directory: &Path) -> Result<(), OpenError> {
+    let move_files = || {
+        let Some(archive_directory) = find_replacement(data_directory)? else { return Ok(()) };
+        let sync_directories =
+            || [&archive_directory, data_directory].iter().try_for_each(|path| File::open(path)?.sync_all());
+        for name in list_database_files(data_directory)? {
+            fs::rename(data_directory.join(&name), archive_directory.join(&name))?;
+        }
+        sync_directories()?;
+        fs::rename(archive_directory.join(REPLACEMENT_FILE_NAME), data_directory.join(DATABASE_FILE_NAME))?;
+        sync_directories()
+    };
+    move_files().map_err(|cause| OpenError::from_io(data_directory, cause))
+}
+
+/// Returns the subdirectory that holds a database which is not installed yet.
+pub(crate) fn find_replacement(data_directory: &Path) -> io::Result<Option<PathBuf>> {
+    let paths = fs::read_dir(data_directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    Ok(paths.into_iter().find(|path| path.join(REPLACEMENT_FILE_NAME).exists()))
+}

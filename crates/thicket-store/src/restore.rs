@@ -1,0 +1,115 @@
+//! Restores a backup into a stopped server's data directory.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use rusqlite::{Connection, OpenFlags};
+use thicket_core::{LogId, MessageKind, ServerId};
+
+use crate::backup::copy_database;
+use crate::directory::{
+    DATABASE_FILE_NAME, create_temporary_file, list_database_files, lock_directory, lock_opening,
+    open_existing_database,
+};
+use crate::identity::claim_database;
+use crate::integrity::open_connection;
+use crate::replacement::{complete_replacement, create_archive_directory, replace_database};
+use crate::rows::{encode_kind, encode_log};
+use crate::{OpenError, ServerIdentity, recovery, schema};
+
+/// What a restore does if the previous database has messages of its own server that the backup lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnsentPolicy {
+    /// Fail, since it may have their only copy. Also fail if they cannot be counted, unless that database is missing,
+    /// empty or damaged.
+    Protect,
+    Discard,
+}
+
+#[derive(Debug)]
+pub struct RestoreSummary {
+    pub message_count: u64,
+    /// Where the previous database was moved, if there was one.
+    pub replaced_directory: Option<PathBuf>,
+    /// Whether the accounts are those of the previous database. Otherwise they are the backup's, without any token.
+    pub has_current_accounts: bool,
+}
+
+/// Verifies `backup_path` and installs a copy of it in `data_directory`. The previous database is kept.
+///
+/// Fails if the backup belongs to another server than `identity`.
+pub fn restore_backup(
+    backup_path: &Path,
+    data_directory: &Path,
+    identity: &ServerIdentity,
+    unsent_policy: UnsentPolicy,
+) -> Result<RestoreSummary, OpenError> {
+    let _locks = (lock_opening(data_directory)?, lock_directory(data_directory)?);
+    complete_replacement(data_directory)?;
+    let path = data_directory.join(DATABASE_FILE_NAME);
+    let copy = create_temporary_file(&path)?;
+    let message_count = copy_database(backup_path, copy.path())?;
+    let convert_error = |cause| OpenError::from_sqlite(backup_path, cause);
+    let mut restored = open_connection(copy.path(), OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
+    schema::upgrade_schema(&restored, schema::check_version(&restored, backup_path)?).map_err(convert_error)?;
+    claim_database(&restored, backup_path, identity)?;
+
+    let has_previous =
+        !list_database_files(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?.is_empty();
+    let replaced = has_previous.then(|| open_replaced_database(data_directory)).transpose();
+    let newer_count = |replaced: &Option<Connection>| {
+        let count = replaced.as_ref().map_or(Ok(0), |replaced| count_newer_messages(replaced, &restored, identity.id));
+        count.map_err(|cause| OpenError::from_sqlite(&path, cause))
+    };
+    let (newer_count, replaced) = match replaced {
+        Ok(replaced) => (newer_count(&replaced), replaced),
+        Err(cause) => (Err(cause), None),
+    };
+    match (unsent_policy, newer_count) {
+        // Damage is the usual reason for a restore.
+        (UnsentPolicy::Discard, _) | (_, Ok(0) | Err(OpenError::Damaged { .. })) => {}
+        (_, Ok(count)) => return Err(OpenError::UnsentMessages { path, count }),
+        (_, Err(cause)) => return Err(OpenError::ComparisonFailed { cause: cause.into() }),
+    }
+    let has_current_accounts = secure_restored_database(replaced, &mut restored).map_err(convert_error)?;
+    drop(restored);
+
+    let archive_directory =
+        create_archive_directory(data_directory, "replaced-").map_err(|cause| OpenError::from_io(&path, cause))?;
+    replace_database(data_directory, &archive_directory, copy)?;
+    let replaced_directory = fs::remove_dir(&archive_directory).is_err().then_some(archive_directory);
+    Ok(RestoreSummary { message_count, replaced_directory, has_current_accounts })
+}
+
+/// Returns a connection that sees the current schema in a transaction which is never committed.
+fn open_replaced_database(data_directory: &Path) -> Result<Connection, OpenError> {
+    let (connection, version) = open_existing_database(data_directory)?;
+    let upgrade = || connection.execute_batch("BEGIN").and_then(|()| schema::apply_migrations(&connection, version));
+    upgrade().map_err(|cause| OpenError::from_sqlite(&data_directory.join(DATABASE_FILE_NAME), cause))?;
+    Ok(connection)
+}
+
+/// Returns whether the accounts of `replaced` were carried over. If they cannot be, every token is revoked.
+fn secure_restored_database(replaced: Option<Connection>, restored: &mut Connection) -> rusqlite::Result<bool> {
+    let mut carry_over = |replaced: Connection| {
+        let transaction = restored.transaction()?;
+        let is_current = recovery::carry_over_state(&replaced, &transaction)?;
+        transaction.commit().map(|()| is_current)
+    };
+    let is_current = replaced.is_some_and(|replaced| carry_over(replaced).unwrap_or(false));
+    if !is_current {
+        recovery::revoke_all_tokens(restored)?;
+    }
+    recovery::begin_recovery(restored)?;
+    Ok(is_current)
+}
+
+/// Counts the messages of `origin`, other than lineage records, that are in `replaced` and not in `restored`.
+fn count_newer_messages(replaced: &Connection, restored: &Connection, origin: ServerId) -> rusqlite::Result<i64> {
+    let mut own_ids = replaced.prepare("SELECT log, sequence FROM messages WHERE log BETWEEN ? AND ? AND kind != ?")?;
+    let mut lookup = restored.prepare("SELECT 1 FROM messages WHERE log = ? AND sequence = ?")?;
+    let [first_log, last_log] = [0, u32::MAX].map(|incarnation| encode_log(LogId { origin, incarnation }));
+    own_ids
+        .query_map((first_log, last_log, encode_kind(MessageKind::Lineage)), |row| <(i64, u32)>::try_from(row))?
+        .try_fold(0, |count, id| Ok(count + i64::from(!lookup.exists(id?)?)))
+}

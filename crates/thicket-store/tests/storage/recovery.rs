@@ -1,0 +1,136 @@
+//! A restore or a rollback returns no access that was taken away.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use thicket_store::client::accounts::{self, find_token, find_user};
+use thicket_store::client::messages::{SentMessage, find_by_key, insert_sent_message};
+use thicket_store::client::rooms::{list_user_rooms, set_member};
+use thicket_store::recovery::{finish_recovery, handle_rollback};
+use thicket_store::{DATABASE_FILE_NAME, RestoreSummary, create_backup, list_roster_payloads, restore_backup};
+
+use super::*;
+
+struct Fixture {
+    directory: tempfile::TempDir,
+    data_directory: PathBuf,
+    backup_path: PathBuf,
+}
+
+impl Fixture {
+    /// The backup has the users `amina` and `omar`, each with a token and in room 1.
+    fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let [data_directory, backup_path] = ["data", "backup.db"].map(|name| directory.path().join(name));
+        let connection = open_writer(&data_directory);
+        for name in ["amina", "omar"] {
+            add_user(&connection, name);
+        }
+        finish_recovery(&connection).unwrap();
+        create_backup(&data_directory, &backup_path).unwrap();
+        Self { directory, data_directory, backup_path }
+    }
+
+    fn restore(&self, backup_path: &Path) -> (RestoreSummary, Connection) {
+        let summary = restore_backup(backup_path, &self.data_directory, &create_identity(), UnsentPolicy::Discard);
+        (summary.unwrap(), open_writer(&self.data_directory))
+    }
+}
+
+fn add_user(connection: &Connection, name: &str) {
+    accounts::insert_user(connection, name, None).unwrap();
+    accounts::insert_token(connection, name.as_bytes(), name, "phone").unwrap();
+    set_member(connection, name, RoomId(1), true).unwrap();
+}
+
+fn has_token(connection: &Connection, name: &str) -> bool {
+    find_token(connection, name.as_bytes()).unwrap().is_some()
+}
+
+fn record_key(connection: &Connection, sequence: u32, key: &str, is_forwarded: bool) {
+    let (id, user, idempotency_key) = (create_message(sequence).id, "amina".to_owned(), Some(key.to_owned()));
+    let sent = SentMessage { id, user, key_scope: String::new(), idempotency_key, request_hash: 0, is_forwarded };
+    insert_sent_message(connection, &sent).unwrap();
+}
+
+#[test]
+fn restore_keeps_later_revocations_accounts_keys_and_roster_updates() {
+    let fixture = Fixture::new();
+    let mut storage = SqliteStorage::open(&fixture.data_directory).unwrap();
+    let update = Message { kind: MessageKind::Roster, ..Message::clone(&create_message(9)) };
+    storage.insert_message(&Arc::new(update.clone())).unwrap();
+    storage.commit().unwrap();
+    let connection = open_writer(&fixture.data_directory);
+    accounts::set_disabled(&connection, "omar", true).unwrap();
+    accounts::delete_tokens(&connection, "omar", None).unwrap();
+    set_member(&connection, "amina", RoomId(1), false).unwrap();
+    add_user(&connection, "lena");
+    record_key(&connection, 1, "forwarded", true);
+    record_key(&connection, 2, "discarded", false);
+    drop((connection, storage));
+
+    let (summary, connection) = fixture.restore(&fixture.backup_path);
+    assert!(summary.has_current_accounts);
+    assert_eq!(handle_rollback(&connection).unwrap(), None);
+    assert_eq!(["amina", "omar", "lena"].map(|name| has_token(&connection, name)), [true, false, true]);
+    assert!(find_user(&connection, "omar").unwrap().unwrap().is_disabled);
+    assert_eq!(list_user_rooms(&connection, "amina").unwrap(), []);
+    assert_eq!(list_roster_payloads(&connection).unwrap(), [update.payload.bytes]);
+    let has_key = |key| find_by_key(&connection, "amina", "", key).unwrap().is_some();
+    assert_eq!(["forwarded", "discarded"].map(has_key), [true, true]);
+    finish_recovery(&connection).unwrap();
+    assert_eq!(["forwarded", "discarded"].map(has_key), [true, false]);
+}
+
+#[test]
+fn restore_revokes_every_token_unless_previous_database_is_later_state_of_backup() {
+    let remove_directory = |path: &Path| fs::remove_dir_all(path).unwrap();
+    let changes: [&dyn Fn(&Path); 3] =
+        [&remove_directory, &|path| fs::write(path.join(DATABASE_FILE_NAME), [0; 8192]).unwrap(), &|path| {
+            remove_directory(path);
+            ["ivo", "lena", "tess"].iter().for_each(|name| add_user(&open_writer(path), name));
+        }];
+    for change_directory in changes {
+        let fixture = Fixture::new();
+        change_directory(&fixture.data_directory);
+        let (summary, connection) = fixture.restore(&fixture.backup_path);
+        assert!(!summary.has_current_accounts);
+        assert!(find_user(&connection, "amina").unwrap().is_some() && !has_token(&connection, "amina"));
+    }
+}
+
+#[test]
+fn restore_does_not_carry_over_accounts_that_are_older_than_backup() {
+    let fixture = Fixture::new();
+    accounts::set_disabled(&open_writer(&fixture.data_directory), "omar", true).unwrap();
+    let later_path = fixture.directory.path().join("later.db");
+    create_backup(&fixture.data_directory, &later_path).unwrap();
+    fs::copy(&fixture.backup_path, fixture.data_directory.join(DATABASE_FILE_NAME)).unwrap();
+    let (_, connection) = fixture.restore(&later_path);
+    assert!(find_user(&connection, "omar").unwrap().unwrap().is_disabled);
+}
+
+#[test]
+fn unexpected_rollback_revokes_every_token() {
+    let fixture = Fixture::new();
+    let connection = open_writer(&fixture.data_directory);
+    assert_eq!(handle_rollback(&connection).unwrap(), Some(2));
+    assert!(!has_token(&connection, "amina"));
+}
+
+#[test]
+fn start_completes_restore_that_was_interrupted_between_its_renames() {
+    for is_previous_moved in [false, true] {
+        let fixture = Fixture::new();
+        add_user(&open_writer(&fixture.data_directory), "lena");
+        let archive_directory = fixture.data_directory.join("replaced-1");
+        fs::create_dir(&archive_directory).unwrap();
+        fs::copy(&fixture.backup_path, archive_directory.join("replacement.db")).unwrap();
+        if is_previous_moved {
+            let [from, to] = [&fixture.data_directory, &archive_directory].map(|path| path.join(DATABASE_FILE_NAME));
+            fs::rename(from, to).unwrap();
+        }
+        let [installed, kept] = [&fixture.data_directory, &archive_directory].map(|path| open_writer(path));
+        assert!(has_token(&installed, "amina") && !has_token(&installed, "lena") && has_token(&kept, "lena"));
+    }
+}
