@@ -5,7 +5,6 @@ use std::ops::Index;
 use smallvec::SmallVec;
 
 use crate::message::LinkId;
-use crate::prefetch::prefetch_value;
 
 /// Behaves like a `BTreeMap<LinkId, T>`, but a search reads no memory outside the map.
 pub(crate) struct LinkMap<T> {
@@ -75,11 +74,6 @@ impl<T> LinkMap<T> {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&LinkId, &mut T)> {
         self.links.iter().zip(&mut self.values)
-    }
-
-    pub fn prefetch_entries(&self) {
-        prefetch_value(self.links.as_slice());
-        prefetch_value(self.values.as_slice());
     }
 }
 

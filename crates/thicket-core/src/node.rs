@@ -133,7 +133,6 @@ impl<S: Storage + 'static> Node<S> {
     }
 
     pub fn handle_timeout(&mut self, _now: Instant) {
-        self.engine.iter().for_each(|engine| engine.prefetch_common_state());
         self.has_uncommitted_input = true;
     }
 

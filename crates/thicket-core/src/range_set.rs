@@ -4,8 +4,6 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use crate::prefetch::prefetch_value;
-
 /// The end of a range that has no upper bound. It is never a valid sequence number.
 pub(crate) const OPEN_END: u32 = u32::MAX;
 
@@ -48,10 +46,6 @@ impl RangeSet {
     /// Iterates over the maximal ranges in ascending order.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Range<u32>> + ExactSizeIterator {
         self.0.chunks_exact(2).map(|pair| pair[0]..pair[1])
-    }
-
-    pub fn prefetch_end(&self) {
-        self.0.last().map(prefetch_value);
     }
 
     pub fn get_first(&self) -> Option<Range<u32>> {

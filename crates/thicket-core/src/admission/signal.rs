@@ -152,8 +152,6 @@ impl Signal {
 
     /// Recomputes the levels from the queues and the neighbours' tables, and sends the changes that are due.
     pub fn update_levels(&mut self, context: &mut Context, replicator: &Replicator) {
-        context.forest.prefetch_tree_links();
-        self.exchanges.prefetch_entries();
         let own_tree = context.config.federation.get_tree(context.config.server, 0);
         self.outbound_delay_s = self.get_outbound_delay_s(context, replicator, own_tree);
         let reports = self.collect_reports(context);

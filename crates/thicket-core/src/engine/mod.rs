@@ -1,6 +1,5 @@
 //! Connects the parts of the protocol for one run of a node, from a start to a crash or a storage failure.
 
-mod prefetch;
 mod receiving;
 mod status;
 mod tick;
@@ -251,7 +250,6 @@ impl Engine {
     pub fn poll_transmit(&mut self, now: Instant, store: &mut Store, minute: u32) -> Option<Transmit> {
         loop {
             let (_, link) = self.find_next_sender(now).filter(|(send_at, _)| *send_at <= now)?;
-            self.prefetch_for_sending(link);
             if self.links[link].session.as_ref().is_some_and(|session| session.has_failed()) {
                 self.end_session(now, link);
                 self.next_tick_at = now;

@@ -18,7 +18,6 @@ impl Engine {
         link: LinkId,
         datagram: &[u8],
     ) -> Option<Vec<MessageId>> {
-        self.prefetch_for_receiving(link);
         let reception = self.links.handle_datagram(now, link, datagram, &mut self.rng)?;
         self.links.activate_link(link);
         if reception.is_new_session {

@@ -15,7 +15,6 @@ const COMPACTION_INTERVAL_S: f64 = 3600.0;
 
 impl Engine {
     pub(super) fn run_tick(&mut self, now: Instant, store: &mut Store) {
-        self.forest.prefetch_estimates();
         self.next_tick_at = self.draw_deadline(now, TICK_INTERVAL_S);
         let is_connected = self.maintain_links(now);
         self.maintain_trees(now, store);

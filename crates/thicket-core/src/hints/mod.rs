@@ -14,7 +14,6 @@ use crate::context::Context;
 use crate::event::Event;
 use crate::link::FrameBuilder;
 use crate::message::{Hint, HintKind, LinkId, RoomId};
-use crate::prefetch::prefetch_value;
 use crate::replication::{Replicator, encode_room, resolve_room};
 use crate::status::BitClass;
 use crate::time::Instant;
@@ -141,10 +140,6 @@ impl Hints {
         }
     }
 
-    pub fn prefetch_queue(&self, link: LinkId) {
-        prefetch_value(&self.queues[link.0]);
-    }
-
     /// Returns when the hints for `link` need a frame.
     pub fn get_due_time(&self, link: LinkId) -> Instant {
         self.queues[link.0].due_at
@@ -199,7 +194,6 @@ impl Hints {
         reader: &mut BitReader,
     ) -> DecodeResult<()> {
         while let Some(HintItem { code, origin, age_steps, user }) = HintItem::decode(reader)? {
-            context.forest.prefetch_tree(context.config.federation.get_tree(origin, 0), link);
             let kind = match code {
                 HintCode::Typing(room) => HintKind::Typing(resolve_room(context, link, room)?),
                 HintCode::Presence(presence) => HintKind::Presence(presence),

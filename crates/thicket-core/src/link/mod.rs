@@ -28,7 +28,6 @@ use smallvec::SmallVec;
 use crate::config::Config;
 use crate::link::tuning::*;
 use crate::message::LinkId;
-use crate::prefetch::prefetch_value;
 use crate::time::Instant;
 use crate::wire::control::Record;
 
@@ -163,10 +162,6 @@ impl Links {
         let session = self[link].session.as_ref();
         let acknowledge_at = session.map_or(Instant::NEVER, |session| session.get_acknowledgement_time());
         (send_at, due_at.add_seconds((MAX_LEAD_S - lead_s).max(0.0)).min(acknowledge_at))
-    }
-
-    pub fn prefetch_turn(&self, link: LinkId) {
-        prefetch_value(&self.cached_turns[link.0]);
     }
 
     fn split_link(&mut self, link: LinkId) -> (&mut Link, Option<&mut Modem>) {

@@ -22,7 +22,6 @@ use smallvec::SmallVec;
 
 use crate::event::Event;
 use crate::message::{Gap, LogId, Message, MessageId, MessageKind, RoomId, ServerId};
-use crate::prefetch::prefetch_value;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
 use crate::storage::Store;
@@ -144,10 +143,6 @@ impl Logs {
     /// Counts the servers of which a log is known.
     pub fn count_origins(&self) -> usize {
         self.by_origin.iter().filter(|logs| !logs.is_empty()).count()
-    }
-
-    pub fn prefetch_origin(&self, index: LogIndex) {
-        prefetch_value(&self.by_origin[usize::from(self[index].id.origin.0)]);
     }
 
     pub fn find_or_add_log(&mut self, id: LogId, text_model: u32) -> LogIndex {

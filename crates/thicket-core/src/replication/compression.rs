@@ -13,7 +13,6 @@ use super::Replicator;
 use crate::bit_set::BitSet;
 use crate::log::LogIndex;
 use crate::message::LinkId;
-use crate::prefetch::{prefetch_front, prefetch_value};
 use crate::range_set::OPEN_END;
 use crate::wire::bits::{DecodeError, DecodeResult, check_below};
 use crate::wire::frame::expand_number;
@@ -68,10 +67,6 @@ impl Compressor {
 
     pub fn get_target(&self, flow: u32) -> DecodeResult<FlowTarget> {
         Ok(self.flows[check_below("flow", flow, self.flows.len())? as usize].target)
-    }
-
-    pub fn prefetch_flow(&self, flow: u32) {
-        prefetch_value(&self.flows[flow as usize]);
     }
 
     pub fn encode_context(&mut self, minute: u32) -> (FrameContext, ContextCode) {
@@ -175,17 +170,6 @@ impl Decompressor {
     /// `flow` is less than the `flow_count` of a decoded context.
     pub fn get_target(&self, flow: u32) -> FlowTarget {
         self.flows[flow as usize].0
-    }
-
-    pub fn prefetch_history(&self) {
-        prefetch_value(self.recent_items.as_slice());
-        prefetch_front(&self.contexts, 4);
-    }
-
-    pub fn prefetch_user(&self, code: &UserCode) {
-        if let UserCode::Index(index) = code {
-            self.users.get(*index as usize).and_then(Option::as_deref).map(prefetch_value);
-        }
     }
 
     pub fn decode_context(&mut self, frame: u64, code: ContextCode) -> DecodeResult<FrameContext> {

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use super::send_queues::LaneKey;
 use crate::message::Message;
-use crate::prefetch::prefetch_front;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
 
@@ -94,10 +93,6 @@ impl FairQueue {
     pub fn insert_at(&mut self, index: usize, queued: QueuedMessage) {
         self.bit_count += queued.message.payload.estimate_item_bits();
         self.messages.insert(index, queued);
-    }
-
-    pub fn prefetch_head(&self) {
-        prefetch_front(&self.messages, 4);
     }
 
     pub fn pop_front(&mut self) -> Option<QueuedMessage> {

@@ -16,7 +16,6 @@ mod fair_queue;
 mod handover;
 mod needs;
 mod offers;
-mod prefetch;
 mod reassembly;
 mod receiving;
 mod recovery;

@@ -35,7 +35,6 @@ impl Replicator {
         while let Some(item) = Item::decode(reader, frame_context.flow_count, frame_context.minute, run)? {
             run = item.get_run();
             let target = self.peers.get_mut(link).decompressor.get_target(item.get_flow());
-            self.prefetch_for_item(context, link, target, &item);
             let decompressor = &mut self.peers.get_mut(link).decompressor;
             let ((start, last), body, is_live) = match item {
                 Item::Message { flow, start, skipped_count, is_live, body } => {

@@ -58,11 +58,6 @@ impl SendQueues {
         if priority == Priority::Urgent { &mut self.urgent } else { &mut self.live }
     }
 
-    pub fn prefetch_messages(&self) {
-        self.urgent.prefetch_head();
-        self.live.prefetch_head();
-    }
-
     /// Returns whether a repair may carry a message, and not only silence.
     pub fn may_repair_messages(&self, now: Instant) -> bool {
         self.live.get_wait_s(now) < MAX_WAIT_FOR_REPAIRS_S

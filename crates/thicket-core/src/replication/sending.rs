@@ -283,7 +283,6 @@ impl Replicator {
             if !is_lost {
                 peer.compressor.acknowledge_context(data.frame_context);
             }
-            data.items.iter().for_each(|item| self.prefetch_for_outcome(link, item));
             for item in data.items {
                 match item {
                     SentItem::Answer { answer, is_live, .. } if is_lost => lost_answers.push((answer, is_live)),

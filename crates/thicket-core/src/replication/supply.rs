@@ -138,7 +138,6 @@ impl Replicator {
         lane: LaneKey,
         message: &Arc<Message>,
     ) -> Option<Answer> {
-        self.prefetch_for_answer(context, link, lane);
         let (channel, sequence) = (self.channels.find_or_add(context, link, lane.log), message.id.sequence);
         let flow = channel.get_open_outgoing(context.links, lane.replica).filter(|_| channel.is_unsent(sequence))?;
         let rooms =

@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 
 use super::{StateEntry, Storage, StorageError};
 use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind};
-use crate::prefetch::prefetch_value;
 
 /// State writes enter the hash table in batches of this length, so that their cache misses overlap.
 const STATE_BATCH_LENGTH: usize = 32;
@@ -97,10 +96,6 @@ impl Storage for MemoryStorage {
         rows.insert(index, Row { sequence: message.id.sequence, is_shown: false, message: message.clone() });
         self.uncommitted_messages.push(message.id);
         Ok(true)
-    }
-
-    fn prefetch_log(&self, log: LogId) {
-        self.logs.get(&log).and_then(|rows| rows.last_chunk::<4>()).map(prefetch_value);
     }
 
     fn read_messages(

@@ -34,9 +34,6 @@ pub trait Storage {
     /// Returns `false`, and changes nothing, if a message with this ID is stored already.
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError>;
 
-    /// Announces an access to the end of `log`. A store may start to load it, but must not change anything.
-    fn prefetch_log(&self, _log: LogId) {}
-
     /// Returns the first `limit` stored messages of `log` within `sequences`, in ascending order.
     fn read_messages(
         &mut self,

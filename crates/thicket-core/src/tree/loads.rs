@@ -94,7 +94,6 @@ impl Forest {
     pub(super) fn update_traffic(&mut self, index: usize) {
         let scale = self.traffic.get_tree_factor(index) * self.federation.redundancy as f64 / self.trees.len() as f64;
         let (tree, traffic) = (&mut self.trees[index], &self.traffic);
-        tree.children.prefetch_entries();
         tree.bps = traffic.sum_bps(tree.rooms.iter()) * scale;
         for child in tree.children.values_mut() {
             child.bps = traffic.sum_bps(child.rooms.iter()) * scale;

@@ -16,7 +16,6 @@ mod loads;
 mod metric;
 mod moves;
 mod neighbors;
-mod prefetch;
 mod profile;
 #[cfg(test)]
 mod tests;

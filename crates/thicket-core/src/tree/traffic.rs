@@ -8,7 +8,6 @@ use rustc_hash::FxHashMap;
 use super::tuning::*;
 use crate::config::Config;
 use crate::message::{Message, RoomId};
-use crate::prefetch::prefetch_value;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
 
@@ -62,15 +61,6 @@ impl TrafficEstimate {
             busy_s: 0.0,
             last_message_at: None,
         }
-    }
-
-    pub fn prefetch_rates(&self) {
-        prefetch_value(self.configured.as_slice());
-        prefetch_value(self.trees.as_slice());
-    }
-
-    pub fn prefetch_tree(&self, tree: usize) {
-        prefetch_value(&self.trees[tree]);
     }
 
     fn get_rate_mut(&mut self, room: RoomId) -> &mut RoomRate {

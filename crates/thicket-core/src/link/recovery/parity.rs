@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use crate::message::Payload;
-use crate::prefetch::prefetch_front;
 use crate::wire::frame::PARITY_SPAN;
 
 /// The XOR of frame bodies. Each body is followed by a one bit, which preserves its length.
@@ -59,10 +58,6 @@ pub struct ParityDecoder {
 }
 
 impl ParityDecoder {
-    pub fn prefetch_bodies(&self) {
-        prefetch_front(&self.bodies, PARITY_SPAN as usize);
-    }
-
     pub fn add_body(&mut self, number: u64, body: Payload) {
         self.parities.iter_mut().for_each(|parity| parity.remove_body(number, &body));
         self.bodies.push_back((number, body));

@@ -12,7 +12,6 @@ use crate::link::congestion::{Departure, PathEstimate};
 use crate::link::recovery::parity::ParitySum;
 use crate::link::tuning::*;
 use crate::message::Payload;
-use crate::prefetch::prefetch_front;
 use crate::time::Instant;
 use crate::wire::frame::PARITY_SPAN;
 
@@ -79,10 +78,6 @@ impl SendWindow {
 
     pub fn count_unresolved(&self) -> usize {
         self.frames.len()
-    }
-
-    pub fn prefetch_frames(&self) {
-        prefetch_front(&self.frames, 32);
     }
 
     /// Returns the end of the oldest of the last `count` frames, if it is unresolved.

@@ -79,15 +79,6 @@ impl Session {
         }
     }
 
-    pub fn prefetch_receiving_buffers(&self) {
-        self.sent.prefetch_frames();
-        self.parity_decoder.prefetch_bodies();
-    }
-
-    pub fn prefetch_sending_buffers(&self) {
-        self.sent.prefetch_frames();
-    }
-
     pub fn is_responsive(&self) -> bool {
         self.liveness.is_responsive()
     }
