@@ -312,7 +312,7 @@ def test_former_member_gets_no_message_after_wipe_and_restart(servers, links):
     assert "after the leave" not in read_stream(server), "streamed after the restart"
 
 
-def test_last_message_of_retired_neighbour_is_not_withheld_from_other_neighbour(servers, links):
+def test_last_message_of_retired_neighbour_reaches_other_neighbour(servers, links):
     retired, relay, receiver = (servers[name] for name in "cde")
     links_by_ends, site_directory = {"".join(link.ends): link for link in links}, relay.directory.parents[1]
     for server in (retired, relay, receiver):
@@ -327,10 +327,10 @@ def test_last_message_of_retired_neighbour_is_not_withheld_from_other_neighbour(
     subprocess.run([relay.binary, "provision", path, "--out", site_directory], check=True, capture_output=True)
     relay.run_command("roster", "apply", site_directory / "roster-updates.txt")  # Link de gets the index of link cd.
     links_by_ends["de"].cut_count = 0
-    for body in BODIES[:10]:  # Ten deliveries take less protocol time than a detour.
+    for body in BODIES[:10]:
         relay.send_request("POST", "/rooms/operations/messages", {"body": body})
         wait_until(lambda body=body: body in list_bodies(receiver, "operations"), "delivery at e")
-    assert "last" in list_bodies(receiver, "operations"), "d withholds the last message of c from e"
+    assert "last" in list_bodies(receiver, "operations"), "e lacks the last message of c"
 
 
 def main():

@@ -74,7 +74,7 @@ impl<S: Storage + 'static> Node<S> {
         let (config, mut rng, mut store) =
             (Arc::new(config), ChaCha12Rng::from_seed(seed), Store { error: None, storage });
         Ok(Self {
-            engine: start_engine(now, unix_time_s, &config, &mut store, &mut rng),
+            engine: start_engine(now, &config, &mut store, &mut rng),
             config,
             rng,
             wall_clock: (now, unix_time_s),
@@ -102,7 +102,7 @@ impl<S: Storage + 'static> Node<S> {
         self.store.storage.roll_back();
         self.store.error = None;
         self.config = Arc::new(config);
-        self.engine = start_engine(now, self.get_unix_time_s(now), &self.config, &mut self.store, &mut self.rng);
+        self.engine = start_engine(now, &self.config, &mut self.store, &mut self.rng);
         (self.committed_at, self.has_uncommitted_input) = (now, true);
         Ok(())
     }
@@ -199,7 +199,6 @@ impl<S: Storage + 'static> Node<S> {
     /// Makes all inputs so far durable. If it fails, none of them has happened.
     pub fn commit(&mut self, now: Instant) -> Result<(), StorageError> {
         (self.committed_at, self.has_uncommitted_input) = (now, false);
-        let unix_time_s = self.get_unix_time_s(now);
         let store: &mut Store = &mut self.store;
         let engine = match &mut self.engine {
             Ok(engine) => engine,
@@ -207,12 +206,12 @@ impl<S: Storage + 'static> Node<S> {
                 let error = failure.error.clone();
                 store.storage.roll_back();
                 if now >= failure.restart_at {
-                    self.engine = start_engine(now, unix_time_s, &self.config, store, &mut self.rng);
+                    self.engine = start_engine(now, &self.config, store, &mut self.rng);
                 }
                 return Err(error);
             }
         };
-        engine.apply_changes(now, unix_time_s, store);
+        engine.apply_changes(now, store);
         store.run_operation(|storage| storage.commit());
         if store.error.is_none() {
             self.events.extend(engine.logs.events.drain(..));
@@ -324,11 +323,6 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().map_or(0, |engine| engine.forest.get_subtree_rooms(index).iter().count())
     }
 
-    /// Returns whether other servers' messages are held until this server has its own history.
-    pub fn is_holding_other_origins(&self) -> bool {
-        self.engine.as_ref().is_ok_and(|engine| engine.logs.is_holding_other_origins())
-    }
-
     /// Returns [`Status::trees`] alone, in a time that does not depend on the number of logs.
     pub fn list_trees(&self) -> Vec<TreeStatus> {
         self.engine.as_ref().map(|engine| engine.forest.get_status()).unwrap_or_default()
@@ -364,17 +358,15 @@ impl<S: Storage + 'static> Node<S> {
 /// Succeeds only if the store accepts a write.
 fn start_engine(
     now: Instant,
-    unix_time_s: u64,
     config: &Arc<Config>,
     store: &mut Store,
     rng: &mut ChaCha12Rng,
 ) -> Result<Box<Engine>, Failure> {
-    let engine =
-        Engine::start(now, unix_time_s, config.clone(), store, ChaCha12Rng::from_rng(rng)).and_then(|mut engine| {
-            engine.logs.save(store);
-            store.run_operation(|storage| storage.commit());
-            store.error.take().map_or(Ok(Box::new(engine)), Err)
-        });
+    let engine = Engine::start(now, config.clone(), store, ChaCha12Rng::from_rng(rng)).and_then(|mut engine| {
+        engine.logs.save(store);
+        store.run_operation(|storage| storage.commit());
+        store.error.take().map_or(Ok(Box::new(engine)), Err)
+    });
     engine.map_err(|error| roll_back(now, config, store, error))
 }
 

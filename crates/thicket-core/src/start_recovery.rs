@@ -32,9 +32,7 @@ impl StartRecovery {
             return;
         }
         let received_count = context.logs.count_logs() as u64 + replicator.history_count;
-        let is_waiting = !is_connected
-            || context.logs.is_recovering_membership()
-            || replicator.has_unacknowledged_requests(context.links);
+        let is_waiting = !is_connected || replicator.has_unacknowledged_requests(context.links);
         if std::mem::replace(&mut self.received_count, received_count) != received_count || is_waiting {
             self.active_at = context.now;
         }

@@ -19,7 +19,7 @@ use crate::failure_notices::FailureNotices;
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
-use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, Payload, RoomId};
+use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, RoomId};
 use crate::node::Transmit;
 use crate::receipts::ReceiptQueries;
 use crate::replication::Replicator;
@@ -50,8 +50,6 @@ pub(crate) struct Engine {
     start_recovery: StartRecovery,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
-    /// Whether the current log has a directory record that every server receives.
-    has_sent_global_record: bool,
     has_reached_majority: bool,
     started_at: Instant,
     /// When the first neighbour said what it knows of this node's earlier logs.
@@ -74,17 +72,15 @@ struct Services<'a> {
 impl Engine {
     pub fn start(
         now: Instant,
-        unix_time_s: u64,
         config: Arc<Config>,
         store: &mut Store,
         mut rng: ChaCha12Rng,
     ) -> Result<Self, StorageError> {
-        let (logs, arrivals) = Logs::load(now, &config, store, || rng.random())?;
+        let logs = Logs::load(now, &config, store, || rng.random())?;
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
         links.select_peers(now, false, &mut rng);
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
-        let mut replicator = Replicator::new(config.links.len());
-        replicator.load_final_arrivals(now, unix_time_s, &config, &logs, arrivals);
+        let replicator = Replicator::new(config.links.len());
         Ok(Self {
             replicator,
             admission: Admission::load(now, &config, &logs, store),
@@ -98,7 +94,6 @@ impl Engine {
             links,
             logs,
             forest,
-            has_sent_global_record: false,
             has_reached_majority: false,
             started_at: now,
             first_ready_at: Instant::NEVER,
@@ -147,22 +142,10 @@ impl Engine {
         if !is_admitted {
             self.admission.admit_draft(now, &self.config.federation, &draft)?;
         }
-        if draft.room.is_created() && !self.has_sent_global_record {
-            // An invited server has no record of its own to send first; see `log::membership_recovery`.
-            let marker = Draft {
-                room: RoomId::FEDERATION,
-                kind: MessageKind::Directory,
-                priority: draft.priority,
-                user: Arc::default(),
-                payload: Payload::default(),
-            };
-            self.append_draft(now, store, marker, minute);
-        }
         Ok(self.append_draft(now, store, draft, minute))
     }
 
     fn append_draft(&mut self, now: Instant, store: &mut Store, draft: Draft, minute: u32) -> MessageId {
-        self.has_sent_global_record |= (draft.kind, draft.room) == (MessageKind::Directory, RoomId::FEDERATION);
         let message = self.logs.append_message(store, draft, minute);
         self.admission.backlog.add_message(self.logs.get_current(), &message);
         self.publish_message(now, store, &message);
@@ -194,7 +177,7 @@ impl Engine {
     }
 
     /// Derives from the inputs since the last call what to request, send and save.
-    pub fn apply_changes(&mut self, now: Instant, unix_time_s: u64, store: &mut Store) {
+    pub fn apply_changes(&mut self, now: Instant, store: &mut Store) {
         if now >= self.next_tick_at {
             self.run_tick(now, store);
         }
@@ -209,12 +192,10 @@ impl Engine {
         // After a start during a cut, the servers beyond it may know more of this one's history.
         if !self.has_reached_majority && !self.forest.is_in_minority() {
             (self.has_reached_majority, self.start_recovery) = (true, StartRecovery::default());
-            self.logs.are_own_logs_known = self.config.links.is_empty();
         }
         let (Services { replicator, admission, receipts, .. }, mut context) = self.split_services(now, store);
         receipts.apply_changes(&mut context);
         replicator.apply_changes(&mut context);
-        replicator.save_changed_arrivals(&mut context, unix_time_s);
         admission.apply_changes(&mut context, replicator);
         self.update_shedding(now);
         self.logs.events.extend(self.hints.take_drop_event());

@@ -16,8 +16,7 @@ impl Status {
         // The latched error makes `store` skip the writes with which `Logs::load` starts a log.
         store.error = Some(error.clone());
         let mut incarnations = 0..;
-        let logs =
-            Logs::load(now, config, store, || incarnations.next().unwrap_or_default()).ok().map(|(logs, _)| logs);
+        let logs = Logs::load(now, config, store, || incarnations.next().unwrap_or_default()).ok();
         store.error = None;
         let unsent_count = logs.as_ref().map(|logs| Admission::load(now, config, logs, store).backlog.count_messages());
         let is_readable = store.error.take().is_none();
@@ -33,7 +32,7 @@ impl Status {
 
 impl Engine {
     pub fn is_catching_up(&self) -> bool {
-        let is_recovering = !self.start_recovery.is_finished() || self.logs.is_recovering_membership();
+        let is_recovering = !self.start_recovery.is_finished();
         !self.logs.is_sealed() || is_recovering && !self.config.links.is_empty() || self.catch_up.is_active()
     }
 

@@ -18,22 +18,9 @@ impl Engine {
         self.next_tick_at = self.draw_deadline(now, TICK_INTERVAL_S);
         let is_connected = self.maintain_links(now);
         self.maintain_trees(now, store);
-        self.logs.advance_membership_recovery(store);
         self.logs.age_logs(now);
         self.maintain_replication(now, store, is_connected);
         self.declare_gaps(now, store, is_connected);
-        self.finish_own_log_search(is_connected);
-    }
-
-    /// Ends the search for this server's earlier logs once it is answered, or has not been needed during start recovery.
-    fn finish_own_log_search(&mut self, is_connected: bool) {
-        if self.logs.are_own_logs_known {
-            return;
-        }
-        let is_unneeded = self.start_recovery.is_finished() && !self.logs.is_seeking_own_logs();
-        let is_merging = !self.forest.is_in_minority() && !self.forest.are_all_trees_in_majority();
-        let is_answered = is_connected && !is_merging && self.replicator.is_search_answered(self.logs.get_current());
-        self.logs.are_own_logs_known = is_unneeded || is_answered;
     }
 
     /// The jitter keeps nodes from working at the same moments.
@@ -84,7 +71,6 @@ impl Engine {
         let is_audit_due = now >= self.next_audit_at;
         let (Services { replicator, start_recovery, admission, .. }, mut context) = self.split_services(now, store);
         start_recovery.update_progress(&context, replicator, is_connected);
-        replicator.advance_detours(&mut context);
         replicator.advance_searches(&mut context);
         admission.maintain_backlog(&mut context, replicator);
         if is_audit_due {

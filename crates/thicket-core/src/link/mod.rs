@@ -22,7 +22,7 @@ use peer_selection::PeerSelection;
 use rand_chacha::ChaCha12Rng;
 pub use recovery::receive_window::RECEIVE_WINDOW_FRAMES;
 pub use session::handshake::derive_public_key;
-pub use session::{FrameBuilder, Session};
+pub use session::FrameBuilder;
 use smallvec::SmallVec;
 
 use crate::config::Config;

@@ -3,7 +3,6 @@
 mod coverage;
 mod expiry;
 mod gap_timer;
-mod membership_recovery;
 mod ordering;
 mod origin;
 mod persistence;
@@ -16,7 +15,6 @@ use std::ops::{Index, Range};
 use std::sync::Arc;
 
 use coverage::Coverage;
-pub use persistence::{ArrivalsKey, StoredArrivals, save_arrivals};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -99,10 +97,6 @@ pub struct Logs {
     /// This server's own messages that no reachable server holds, with their text models.
     undeclared_gaps: Vec<(Gap, u32)>,
     gap_timer: gap_timer::GapTimer,
-    has_directory_records: bool,
-    /// Set once every reachable server has reported this server's earlier logs, or no run-time room is in use.
-    pub are_own_logs_known: bool,
-    membership_recovery: membership_recovery::MembershipRecovery,
     aged_at: Instant,
     retirement: retirement::Retirement,
     /// The logs that `replication` has to examine.
@@ -210,9 +204,6 @@ impl Logs {
         if !store.run_operation(|storage| storage.insert_message(message)) {
             self.events.extend(conflicts_with_stored(store, message).then_some(Event::Conflict(message.id)));
             return false;
-        }
-        if message.kind == MessageKind::Directory {
-            self.record_directory_use(store);
         }
         let state = self.edit_state(index);
         state.known_end = state.known_end.max(message.id.sequence + 1);

@@ -58,10 +58,6 @@ impl Logs {
 
     /// Returns whether `shown_end` moved.
     fn advance_log(&mut self, store: &mut Store, index: LogIndex) -> bool {
-        self.resume_membership_recovery();
-        if self.is_log_on_hold(index) {
-            return false;
-        }
         let initial_end = self[index].state.shown_end;
         'runs: while self[index].state.shown_end < self[index].state.known_end {
             let start = self[index].state.shown_end;
@@ -125,8 +121,7 @@ impl Logs {
     }
 
     fn is_at_gap(&self, index: LogIndex) -> bool {
-        !self.is_log_on_hold(index)
-            && self[index].state.gaps.iter().any(|gap| gap.contains(&self[index].state.shown_end))
+        self[index].state.gaps.iter().any(|gap| gap.contains(&self[index].state.shown_end))
     }
 
     /// Passes one gap of `origin_logs`, none of which can advance otherwise, and returns whether it did.

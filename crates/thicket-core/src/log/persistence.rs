@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::membership_recovery::MembershipRecovery;
 use super::{LogIndex, LogState, Logs};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
@@ -14,7 +13,7 @@ use crate::storage::{StorageError, Store};
 use crate::time::Instant;
 
 /// The version of the keys and values in this file.
-const STATE_VERSION: u32 = 3;
+const STATE_VERSION: u32 = 4;
 
 /// Keys and values are encoded with postcard, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -23,44 +22,11 @@ enum StateKey {
     JoinedRooms,
     Log(LogId),
     RetiredServers,
-    HasDirectoryRecords,
-    /// Version 2 wrote these lists without times. Loading moves their entries to `Arrivals`.
-    UntimedArrivals(ArrivalsKey),
-    Arrivals(ArrivalsKey),
+    /// Version 3 wrote keys that start with these three indexes.
+    Unused4,
+    Unused5,
+    Unused6,
     LastSealedIncarnation,
-}
-
-/// Identifies a list of the last messages that arrived on a link; see `replication::arrivals`.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct ArrivalsKey {
-    pub peer: ServerId,
-    /// The index among the links to `peer`.
-    pub link_index: usize,
-    /// Set for the list of the ended sessions, which is longer than that of the current one and rarely changes.
-    pub is_final: bool,
-}
-
-/// Each message's log and sequence number, the number of sessions in which it was withheld, and the Unix time of its arrival.
-pub type StoredArrivals = Vec<(LogId, u32, u8, u64)>;
-
-pub fn save_arrivals(store: &mut Store, key: ArrivalsKey, arrivals: &StoredArrivals) {
-    put_value(store, &StateKey::Arrivals(key), arrivals);
-}
-
-fn migrate_arrivals(
-    store: &mut Store,
-    key: ArrivalsKey,
-    bytes: &[u8],
-) -> Result<Option<(ArrivalsKey, StoredArrivals)>, StorageError> {
-    let untimed: Vec<(LogId, u32, u8)> = postcard::from_bytes(bytes).map_err(describe_error)?;
-    if untimed.is_empty() {
-        return Ok(None);
-    }
-    let arrivals =
-        untimed.into_iter().map(|(log, sequence, withheld_count)| (log, sequence, withheld_count, 0)).collect();
-    save_arrivals(store, key, &arrivals);
-    put_value(store, &StateKey::UntimedArrivals(key), &StoredArrivals::new());
-    Ok(Some((key, arrivals)))
 }
 
 fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
@@ -89,13 +55,12 @@ fn decode_log_state(id: LogId, bytes: &[u8]) -> Result<LogState, StorageError> {
 
 impl Logs {
     /// Loads the stored state, and starts a log with the first value of `draw_incarnation` that is not in use.
-    /// Also returns the last arrivals of each link.
     pub fn load(
         now: Instant,
         config: &Config,
         store: &mut Store,
         draw_incarnation: impl FnMut() -> u32,
-    ) -> Result<(Self, Vec<(ArrivalsKey, StoredArrivals)>), StorageError> {
+    ) -> Result<Self, StorageError> {
         let configured_rooms =
             Arc::new(config.federation.get_configured_rooms(config.server).cloned().unwrap_or_default());
         let mut logs = Self {
@@ -110,16 +75,12 @@ impl Logs {
             have_rooms_changed: false,
             undeclared_gaps: Vec::new(),
             gap_timer: Default::default(),
-            has_directory_records: false,
-            are_own_logs_known: config.links.is_empty(),
-            membership_recovery: MembershipRecovery::Running,
             aged_at: now,
             retirement: Default::default(),
             changed: Vec::new(),
             unsaved: Vec::new(),
             events: Vec::new(),
         };
-        let mut arrivals = Vec::new();
         for (key, value) in store.storage.load_state()? {
             match postcard::from_bytes(&key).map_err(describe_error)? {
                 StateKey::Version => {
@@ -134,9 +95,7 @@ impl Logs {
                 StateKey::RetiredServers => {
                     logs.retirement.servers = postcard::from_bytes(&value).map_err(describe_error)?
                 }
-                StateKey::HasDirectoryRecords => logs.has_directory_records = true,
-                StateKey::UntimedArrivals(key) => arrivals.extend(migrate_arrivals(store, key, &value)?),
-                StateKey::Arrivals(key) => arrivals.push((key, postcard::from_bytes(&value).map_err(describe_error)?)),
+                StateKey::Unused4 | StateKey::Unused5 | StateKey::Unused6 => {}
                 StateKey::LastSealedIncarnation => {
                     logs.last_sealed_incarnation = postcard::from_bytes(&value).map_err(describe_error)?
                 }
@@ -149,7 +108,7 @@ impl Logs {
         put_value(store, &StateKey::Version, &STATE_VERSION);
         logs.rebuild_own_rooms();
         logs.start_own_log(store, config.text_model, draw_incarnation);
-        Ok((logs, arrivals))
+        Ok(logs)
     }
 
     fn restore_log(&mut self, id: LogId, state: LogState) {
@@ -165,12 +124,6 @@ impl Logs {
     pub(super) fn record_sealed_log(&mut self, store: &mut Store, index: LogIndex) {
         self.last_sealed_incarnation = Some(self[index].id.incarnation);
         put_value(store, &StateKey::LastSealedIncarnation, &self.last_sealed_incarnation);
-    }
-
-    pub(super) fn record_directory_use(&mut self, store: &mut Store) {
-        if !std::mem::replace(&mut self.has_directory_records, true) {
-            put_value(store, &StateKey::HasDirectoryRecords, &true);
-        }
     }
 
     /// Writes the changed state into the open transaction.

@@ -27,7 +27,7 @@ fn build_config(server: u16) -> Config {
 impl Run {
     fn start(server: u16, incarnation: u32, storage: MemoryStorage) -> Self {
         let mut store = Store { error: None, storage };
-        let (mut logs, _) = Logs::load(Instant::default(), &build_config(server), &mut store, || incarnation).unwrap();
+        let mut logs = Logs::load(Instant::default(), &build_config(server), &mut store, || incarnation).unwrap();
         logs.seal_log(&mut store, logs.current);
         Self { logs, store }
     }
@@ -93,18 +93,6 @@ fn message_that_origin_never_lost_precedes_later_logs_whose_lineage_record_was_d
         _ => None,
     });
     assert_eq!(Vec::from_iter(shown), [1, 2, 3, 4, 5, 6, 7]);
-}
-
-#[test]
-fn arrivals_of_state_version_2_are_loaded_once() {
-    let mut store = Store { error: None, storage: MemoryStorage::default() };
-    // The final arrivals of the first link to server 1: sequence 9 of its log 7, withheld in 2 sessions.
-    store.storage.put_state(&[5, 1, 0, 1], &[1, 1, 7, 9, 2]).unwrap();
-    for incarnation in 0..2 {
-        let (_, lists) = Logs::load(Instant::default(), &build_config(0), &mut store, || incarnation).unwrap();
-        let arrivals = Vec::from_iter(lists.into_iter().flat_map(|(_, arrivals)| arrivals));
-        assert_eq!(arrivals, [(LogId { origin: ServerId(1), incarnation: 7 }, 9, 2, 0)]);
-    }
 }
 
 #[test]

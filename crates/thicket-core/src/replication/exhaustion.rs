@@ -103,14 +103,6 @@ impl Replicator {
         outcomes.map(|outcome| outcome.unwrap_or(SearchOutcome::Incomplete)).min().unwrap_or(SearchOutcome::Exhausted)
     }
 
-    /// Returns whether this node searches for messages of `log`, and has all answers or has stopped waiting for them.
-    pub fn is_search_answered(&self, log: LogIndex) -> bool {
-        self.searches.get(&log).is_some_and(|search| {
-            let SearchResult { outcome, waiting_since } = search.exhaustion.downstream;
-            outcome.is_some() && waiting_since.is_none() || outcome == Some(SearchOutcome::Incomplete)
-        })
-    }
-
     /// Returns the missing messages of this server's `log` that its neighbours hold.
     pub fn find_offered(&self, log: LogIndex) -> RangeSet {
         self.searches.get(&log).map(|search| search.offered_to_origin.clone()).unwrap_or_default()

@@ -6,10 +6,8 @@
 //! catch-up after a cut are all this one mechanism, and it is safe whatever shape the trees have.
 
 mod added_rooms;
-mod arrivals;
 mod channel;
 mod compression;
-mod detours;
 mod exhaustion;
 mod expiry;
 mod fair_queue;
@@ -72,7 +70,6 @@ struct Peer {
     compressor: Compressor,
     decompressor: Decompressor,
     scopes: scopes::SessionScopes,
-    recent_arrivals: arrivals::RecentArrivals,
     /// The unsent messages that this node has listed in an `Offer`, by log and sequence number.
     offered: BTreeSet<(LogIndex, u32)>,
     queues: SendQueues,
@@ -125,8 +122,6 @@ pub struct Replicator {
     /// The link of the last `Offer` of each message, until another link's peer stores it. Outlives sessions.
     offer_links: BTreeMap<(LogIndex, u32), LinkId>,
     searches: BTreeMap<LogIndex, recovery::LogSearch>,
-    detours: detours::Detours,
-    final_arrivals: arrivals::FinalArrivals,
     all_rooms: Arc<RoomSet>,
     /// The wall clock when the last frame was built.
     minute: u32,
@@ -144,8 +139,6 @@ impl Replicator {
             forwarded: Vec::new(),
             offer_links: BTreeMap::new(),
             searches: BTreeMap::new(),
-            detours: detours::Detours::default(),
-            final_arrivals: arrivals::FinalArrivals::default(),
             all_rooms: Arc::new(RoomSet::new_universal()),
             minute: 0,
             duplicate_count: 0,
@@ -163,9 +156,9 @@ impl Replicator {
 
     /// Forgets everything about the session on `link`, because the peer may come back with another disk.
     pub fn end_session(&mut self, logs: &mut Logs, link: LinkId) {
-        let Some(peer) = self.peers.0[link.0].take() else { return };
-        self.detours.end_session(link);
-        self.final_arrivals.add_arrivals(link, &peer.recent_arrivals.list_arrivals());
+        if self.peers.0[link.0].take().is_none() {
+            return;
+        }
         for (log, channels) in self.channels.0.iter_mut().enumerate() {
             channels.extract_if(.., |channel| channel.link == link).for_each(|_| logs.mark_changed(log));
         }

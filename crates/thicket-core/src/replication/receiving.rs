@@ -24,11 +24,6 @@ impl Replicator {
         reader: &mut BitReader,
         arrivals: &mut Vec<MessageId>,
     ) -> DecodeResult<()> {
-        if let Some(session) = &context.links[link].session
-            && self.peers.get_mut(link).recent_arrivals.remove_confirmed(session)
-        {
-            self.final_arrivals.mark_unsaved(link, false);
-        }
         let Some(code) = ContextCode::decode(reader)? else { return Ok(()) };
         let frame_context = self.peers.get_mut(link).decompressor.decode_context(frame_number, code)?;
         let mut run = None;
@@ -107,10 +102,6 @@ impl Replicator {
         let channel = self.channels.find_or_add(context, link, log);
         if channel.lanes.iter().any(|lane| lane.outgoing.is_some()) {
             channel.peer_holds.insert(message.id.sequence..message.id.sequence + 1);
-        }
-        if let Some(session) = &context.links[link].session {
-            self.peers.get_mut(link).recent_arrivals.record_arrival(context.now, session, log, message.id.sequence);
-            self.final_arrivals.mark_unsaved(link, false);
         }
         let is_new = context.logs.store_message(context.store, log, message);
         self.duplicate_count += u64::from(!is_new);

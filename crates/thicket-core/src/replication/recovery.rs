@@ -21,8 +21,6 @@ use crate::wire::control::LogRecord;
 
 /// A root searches for the messages of an origin that has been absent from its tree for this long.
 const ABSENCE_TIMEOUT_S: f64 = 300.0;
-/// No log reaches this length, so a search for it visits every server in the tree; see `log::membership_recovery`.
-const PROBE_SEQUENCE: u32 = 1 << 31;
 /// A `Seek` with more ranges than this is widened to fewer.
 const MAX_SOUGHT_RANGES: usize = 64;
 const MAX_ANNOUNCED_MESSAGES: usize = 128;
@@ -95,10 +93,6 @@ impl Replicator {
         self.get_search(context, link, log).offered.union_with(sequences);
     }
 
-    pub(super) fn is_sought(&self, log: LogIndex, sequence: u32) -> bool {
-        self.searches.get(&log).is_some_and(|search| search.missing.contains(sequence))
-    }
-
     pub(super) fn handle_unavailable(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
         let search = self.get_search(context, link, log);
         search.offered.subtract(sequences);
@@ -151,24 +145,16 @@ impl Replicator {
 
     /// Takes the next step of every search. It is called periodically, which batches and paces their records.
     pub fn advance_searches(&mut self, context: &mut Context) {
-        let probed_log = context.logs.is_seeking_own_logs().then(|| context.logs.get_current());
-        for log in context.logs.list_retired_logs().chain(probed_log) {
+        for log in context.logs.list_retired_logs() {
             self.searches.entry(log).or_default();
         }
         // After a partition hundreds of origins are absent at once, so their searches start one at a time.
         let mut may_start = true;
         for log in self.searches.keys().copied().collect::<Vec<_>>() {
-            let blocked = self.find_blocked(log);
             let mut search = self.searches.remove(&log).unwrap_or_default();
             // Each node closes the gaps of a retired origin itself, so it seeks its needs even if it has a supplier.
             let seeks_needs = search.unsupplied_since.is_some() || context.logs.is_retired(log);
-            let needs = if Some(log) == probed_log {
-                RangeSet::from(PROBE_SEQUENCE..PROBE_SEQUENCE + 1)
-            } else if seeks_needs {
-                self.find_needs(context, log)
-            } else {
-                RangeSet::default()
-            };
+            let needs = if seeks_needs { self.find_needs(context, log) } else { RangeSet::default() };
             if !search.is_top && !needs.is_empty() {
                 let is_absent = search.unsupplied_since.is_some_and(|since| {
                     context.logs.is_retired(log) || context.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S
@@ -176,7 +162,7 @@ impl Replicator {
                 search.is_top =
                     context.logs[log].id.origin == context.config.server || is_absent && std::mem::take(&mut may_start);
             }
-            self.advance_search(context, log, &mut search, &needs, &blocked);
+            self.advance_search(context, log, &mut search, &needs);
             if needs.is_empty() && self.channels.list_mut(log).iter().all(|channel| channel.search.is_none()) {
                 self.searches.remove(&log);
             } else {
@@ -185,14 +171,7 @@ impl Replicator {
         }
     }
 
-    fn advance_search(
-        &mut self,
-        context: &mut Context,
-        log: LogIndex,
-        search: &mut LogSearch,
-        needs: &RangeSet,
-        blocked: &RangeSet,
-    ) {
+    fn advance_search(&mut self, context: &mut Context, log: LogIndex, search: &mut LogSearch, needs: &RangeSet) {
         let (id, tree) = (context.logs[log].id, context.get_tree(log, 0));
         let (suppliers, _) = context.forest.find_suppliers(tree, id.origin);
         let mut scope = if search.is_top { needs.clone() } else { RangeSet::default() };
@@ -208,34 +187,24 @@ impl Replicator {
         let mut requesters = context.forest.list_tree_links(tree);
         requesters.retain(|link| !suppliers.contains(link));
         let targets = requesters.iter().map(|&link| (link, &search.missing));
-        self.spread_search(context, log, targets.chain(suppliers.iter().map(|&link| (link, &known_needs))), blocked);
+        self.spread_search(context, log, targets.chain(suppliers.iter().map(|&link| (link, &known_needs))));
         self.fetch_offered(context, log, &search.missing);
-        self.fetch_offered(context, log, blocked);
         self.decline_expired_fetches(context, log);
         self.announce_stored(context, log);
 
         self.update_exhaustion(context, log, search, &suppliers, &requesters, &known_needs);
-        for &link in suppliers.iter().filter(|_| search.scope.get_span().start == PROBE_SEQUENCE) {
-            self.share_origin_extents(context, link, id.origin);
-        }
         self.report_exhaustion(context, log, &suppliers, search.exhaustion);
     }
 
-    /// Seeks the sequence numbers of each link in `targets`, and `blocked` on every responsive link.
+    /// Seeks the sequence numbers of each link in `targets`.
     fn spread_search<'a>(
         &mut self,
         context: &mut Context,
         log: LogIndex,
         targets: impl Iterator<Item = (LinkId, &'a RangeSet)>,
-        blocked: &RangeSet,
     ) {
         let targets = targets.filter(|(_, sequences)| !sequences.is_empty());
-        let mut targets: BTreeMap<_, _> = targets.map(|(link, sequences)| (link, sequences.clone())).collect();
-        for &link in context.links.get_active().iter().take_while(|_| !blocked.is_empty()) {
-            if context.links.is_responsive(link) && self.is_peer_ready(link) {
-                targets.entry(link).or_default().union_with(blocked);
-            }
-        }
+        let targets: BTreeMap<_, _> = targets.map(|(link, sequences)| (link, sequences.clone())).collect();
         for (&link, sequences) in &targets {
             self.name_log(context, link, log);
             let sought = &self.get_search(context, link, log).sought;
@@ -261,8 +230,7 @@ impl Replicator {
         let (mut unassigned, mut assignments) = (missing.clone(), Vec::new());
         searches.iter().for_each(|(_, search)| unassigned.subtract(&search.fetching));
         for (link, search) in &mut searches {
-            let mut sequences = search.offered.get_intersection(&unassigned);
-            sequences.subtract(&self.detours.find_withheld_by_peer(*link, log));
+            let sequences = search.offered.get_intersection(&unassigned);
             let end = sequences.iter().nth(MAX_ANNOUNCED_MESSAGES).map_or(OPEN_END, |range| range.start);
             let sequences = sequences.get_intersection(&(0..end).into());
             unassigned.subtract(&sequences);

@@ -268,7 +268,6 @@ impl Replicator {
             }
             LogRecord::Want { flow, missing, servers } => {
                 let target = peer.compressor.get_target(flow)?;
-                self.withhold_final_arrivals(context, link, target.log, &missing);
                 self.handle_want(context, link, flow, target, &missing);
                 self.set_pending_scope(context, link, target, missing.get_span(), servers)?;
             }
@@ -302,15 +301,9 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 self.handle_offer(context, link, log, &sequences)?;
             }
-            LogRecord::Fetch { flow, mut sequences } => {
+            LogRecord::Fetch { flow, sequences } => {
                 let log = peer.compressor.get_target(flow)?.log;
-                self.withhold_final_arrivals(context, link, log, &sequences);
-                sequences.subtract(&self.detours.find_withheld(link, log));
                 self.handle_fetch(context, link, log, flow, &sequences);
-            }
-            LogRecord::Withheld { log, sequence, age_s } => {
-                let log = self.resolve_name(link, log)?;
-                self.handle_withheld(context, link, log, sequence, age_s)?;
             }
             LogRecord::SeekResult { log, outcome } => {
                 let log = self.resolve_name(link, log)?;
@@ -319,10 +312,6 @@ impl Replicator {
             LogRecord::Unavailable { log, sequences } => {
                 let log = self.resolve_name(link, log)?;
                 self.handle_unavailable(context, link, log, &sequences);
-            }
-            LogRecord::Resume { log, sequence } => {
-                let log = self.resolve_name(link, log)?;
-                self.handle_resume(context, link, log, sequence);
             }
         }
         Ok(())

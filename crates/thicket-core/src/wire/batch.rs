@@ -26,7 +26,6 @@ const VERSION_ORDER: u32 = 1;
 const RATE_ORDER: u32 = 10;
 const LINK_COUNT_ORDER: u32 = 2;
 const DEPTH_ORDER: u32 = 2;
-const AGE_ORDER: u32 = 6;
 const RANK_ORDER: u32 = 8;
 const ROOM_COUNT_ORDER: u32 = 0;
 const SEQUENCE_ORDER: u32 = 4;
@@ -138,15 +137,6 @@ impl BatchCoder {
                 self.write_name(*log, writer);
                 writer.write_unary(*outcome as u32);
             }
-            LogRecord::Withheld { log, sequence, age_s } => {
-                self.write_name(*log, writer);
-                writer.write_golomb(*sequence, SEQUENCE_ORDER);
-                writer.write_golomb(*age_s, AGE_ORDER);
-            }
-            LogRecord::Resume { log, sequence } => {
-                self.write_name(*log, writer);
-                writer.write_golomb(*sequence, SEQUENCE_ORDER);
-            }
         }
     }
 
@@ -215,14 +205,6 @@ impl BatchCoder {
             type_code::SEEK => LogRecord::Seek { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             type_code::HAVE => LogRecord::Have { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             type_code::OFFER => LogRecord::Offer { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
-            type_code::WITHHELD => LogRecord::Withheld {
-                log: self.read_name(reader)?,
-                sequence: reader.read_golomb(SEQUENCE_ORDER)?,
-                age_s: reader.read_golomb(AGE_ORDER)?,
-            },
-            type_code::RESUME => {
-                LogRecord::Resume { log: self.read_name(reader)?, sequence: reader.read_golomb(SEQUENCE_ORDER)? }
-            }
             type_code::SEEK_RESULT => LogRecord::SeekResult {
                 log: self.read_name(reader)?,
                 outcome: SearchOutcome::ALL[reader.read_unary(SearchOutcome::ALL.len())? as usize],

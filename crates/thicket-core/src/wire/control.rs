@@ -215,18 +215,6 @@ pub enum LogRecord {
         log: LogName,
         sequences: RangeSet,
     },
-    /// The sender does not send this message until a `Resume`, since it may have crossed the link after a disk loss.
-    Withheld {
-        log: LogName,
-        sequence: u32,
-        /// The time from the message's arrival to that of this session's `Hello`.
-        age_s: u32,
-    },
-    /// Answers a `Withheld`, when the sender has the message or has found no other route for it.
-    Resume {
-        log: LogName,
-        sequence: u32,
-    },
     /// Answers a `Seek` after its last `Have`, and again when the result changes; see `replication::exhaustion`.
     SeekResult {
         log: LogName,

@@ -33,8 +33,6 @@ pub const MODEM: u32 = 27;
 pub const CONGESTION: u32 = 28;
 pub const EXPIRED: u32 = 29;
 pub const OFFER: u32 = 30;
-pub const WITHHELD: u32 = 31;
-pub const RESUME: u32 = 32;
 pub const SEEK_RESULT: u32 = 33;
 pub const UNAVAILABLE: u32 = 34;
 pub const SKIPPED: u32 = 37;
@@ -77,8 +75,6 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Have { .. }) => HAVE,
         Record::Log(LogRecord::Fetch { .. }) => FETCH,
         Record::Log(LogRecord::Offer { .. }) => OFFER,
-        Record::Log(LogRecord::Withheld { .. }) => WITHHELD,
-        Record::Log(LogRecord::Resume { .. }) => RESUME,
         Record::Log(LogRecord::SeekResult { .. }) => SEEK_RESULT,
         Record::Log(LogRecord::Unavailable { .. }) => UNAVAILABLE,
         Record::LateFrame => LATE_FRAME,

@@ -56,9 +56,6 @@ impl<'a> FaultTimeline<'a> {
         self.faults_by_node[node].iter().filter(move |(fault, _)| is_near(fault)).map(|&(_, kind)| kind)
     }
 
-    pub(super) fn iter_faults_at(&self, node: usize, time_s: f64) -> impl Iterator<Item = NodeFault> {
-        self.iter_faults_near(node, time_s - FAULT_LEAD_S, -FAULT_LEAD_S)
-    }
 
     /// Counts the faults up to `time_s` that make `node` start its protocol again.
     pub(super) fn count_restarts(&self, node: usize, time_s: f64) -> usize {

@@ -1,7 +1,7 @@
 //! Checks what crossed the links: budgets, crossings, and that nothing is shown without having arrived.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
@@ -13,22 +13,14 @@ use super::{CLOCK_TOLERANCE_US, Context, ViolationKind};
 use crate::history::{FrameEvent, FrameRecord};
 use crate::link_model::{Offer, OfferMeters};
 use crate::scenario::{
-    MICROSECONDS_PER_SECOND, Media, Medium, NodeFault, Scenario, convert_seconds_to_us, convert_us_to_seconds,
+    Media, Medium, NodeFault, Scenario, convert_seconds_to_us, convert_us_to_seconds,
 };
 
-/// A node that has lost its disk must try other links for this long before a message returns over a used one.
-const DETOUR_TIMEOUT_S: f64 = 900.0;
-/// The message may return sooner once this many faults have interrupted the used link.
-const MAX_DETOUR_INTERRUPTIONS: usize = 3;
-/// The servers need not distinguish an arrival this long before a disk loss from one after it.
-const ARRIVAL_TOLERANCE_US: u64 = 60 * MICROSECONDS_PER_SECOND;
 
 #[derive(Default)]
 struct MessageTrace {
     /// The nodes at which the message has arrived.
     receivers: FixedBitSet,
-    /// Those that have stored it since their last disk loss.
-    holders: FixedBitSet,
     /// A unary count for each link, in the bits that `FrameChecker::crossing_bits` assigns.
     crossings: FixedBitSet,
 }
@@ -52,13 +44,8 @@ pub(super) struct FrameChecker {
     last_offer_us: Vec<[u64; 2]>,
     /// The time of each node's last disk loss that has restarted the counts.
     last_disk_loss_us: Vec<u64>,
-    /// By link and message, the crossings that were in flight when their sender lost its disk: that sender, and the
-    /// message's `holders` at that time.
-    crossings_in_flight: BTreeMap<(usize, usize), (usize, FixedBitSet)>,
-    /// The links and arrivals within [`ARRIVAL_TOLERANCE_US`] of the latest one.
-    recent_crossings: VecDeque<(usize, Observation)>,
-    /// (link, message, sender) of the crossings that were recent or in flight when their sender lost its disk.
-    crossings_near_loss: BTreeSet<(usize, usize, usize)>,
+    /// By node, each link and message that had used all its crossings at that loss.
+    exhausted_at_loss: Vec<BTreeSet<(usize, usize)>>,
     traces: Vec<MessageTrace>,
     /// Each link's `redundancy` bits. They are assigned at first use, since most links of a dense graph stay unused.
     crossing_bits: Vec<Option<Range<usize>>>,
@@ -94,9 +81,7 @@ impl FrameChecker {
             outstanding_frames: vec![[0; 2]; scenario.links.len()],
             last_offer_us: vec![[0; 2]; scenario.links.len()],
             last_disk_loss_us: vec![0; scenario.nodes.len()],
-            crossings_in_flight: BTreeMap::new(),
-            recent_crossings: VecDeque::new(),
-            crossings_near_loss: BTreeSet::new(),
+            exhausted_at_loss: vec![BTreeSet::new(); scenario.nodes.len()],
             traces: Vec::new(),
             crossing_bits: vec![None; scenario.links.len()],
             assigned_bit_count: 0,
@@ -211,50 +196,18 @@ impl FrameChecker {
     fn reset_crossings(&mut self, context: &Context, time_us: u64, fault_index: usize) {
         let Some(node) = context.faults.get_target(fault_index) else { return };
         self.last_disk_loss_us[node] = time_us;
-        self.crossings_in_flight.retain(|&(link, _), _| !context.scenario.links[link].get_ends().contains(&node));
-        for &(link, arrival) in &self.recent_crossings {
-            if context.scenario.links[link].get_peer(arrival.node) == node
-                && arrival.time_us + ARRIVAL_TOLERANCE_US >= time_us
+        self.exhausted_at_loss[node].clear();
+        for (link, bits) in self.crossing_bits.iter().enumerate() {
+            let Some(bits) = bits.as_ref().filter(|_| context.scenario.links[link].get_ends().contains(&node)) else {
+                continue;
+            };
+            for (message, trace) in
+                self.traces.iter_mut().enumerate().filter(|(_, trace)| trace.crossings.contains(bits.start))
             {
-                self.crossings_near_loss.insert((link, arrival.message, node));
+                self.exhausted_at_loss[node].extend(trace.crossings.contains(bits.end - 1).then_some((link, message)));
+                trace.crossings.remove_range(bits.clone());
             }
         }
-        let links = context.scenario.links.iter().zip(&self.crossing_bits);
-        let node_links = links.filter(|(link, _)| link.get_ends().contains(&node));
-        let mask: FixedBitSet = node_links.filter_map(|(_, bits)| bits.clone()).flatten().collect();
-        for trace in &mut self.traces {
-            trace.crossings.difference_with(&mask);
-            if trace.holders.contains(node) {
-                trace.holders.remove(node);
-            }
-        }
-    }
-
-    /// Returns whether `arrival` brings a message back over the link on which it was in flight at a disk loss, and the
-    /// node had no alternative. Counting that would contradict the promise that the node gets its history back.
-    fn is_permitted_return(&self, context: &Context, link: usize, arrival: Observation) -> bool {
-        let (Observation { time_us, node, message }, links) = (arrival, &context.scenario.links);
-        let Some((_, holders)) = self.crossings_in_flight.get(&(link, message)).filter(|(sender, _)| *sender == node)
-        else {
-            return false;
-        };
-        let period_s = convert_us_to_seconds(self.last_disk_loss_us[node])..convert_us_to_seconds(time_us);
-        let send = context.messages.get_send(message);
-        let origin =
-            send.filter(|send| !context.faults.is_erased_at_origin(send, period_s.end)).map(|send| send.content.origin);
-        let is_unused = |&other: &usize| !self.crossings_near_loss.contains(&(other, message, node));
-        let node_links = (0..links.len()).filter(|&other| links[other].get_ends().contains(&node));
-        let unused_links: Vec<_> = node_links.filter(is_unused).collect();
-        let reaches_holder = |&other: &usize| {
-            let peer = links[other].get_peer(node);
-            (holders.contains(peer) || origin == Some(peer))
-                && context.faults.count_faults_during(other, &[peer], &period_s) == 0
-        };
-        // The disk loss itself is one of these faults.
-        let fault_count = context.faults.count_faults_during(link, &links[link].get_ends(), &period_s);
-        unused_links.is_empty()
-            || fault_count > MAX_DETOUR_INTERRUPTIONS
-            || period_s.end - period_s.start >= DETOUR_TIMEOUT_S && !unused_links.iter().any(reaches_holder)
     }
 
     fn count_crossing(&mut self, context: &mut Context, link: usize, offered_us: u64, arrival: Observation) {
@@ -263,24 +216,11 @@ impl FrameChecker {
         let was_in_flight = offered_us / 1000 < self.last_disk_loss_us[sender] / 1000;
         let discards_frames = |fault| matches!(fault, NodeFault::Kill | NodeFault::DiskFull);
         let time_s = convert_us_to_seconds(time_us);
-        if context.faults.iter_faults_at(node, time_s).any(discards_frames) {
-            return;
-        }
-        self.crossings_near_loss.extend(was_in_flight.then_some((link, message, sender)));
-        while self.recent_crossings.pop_front_if(|(_, old)| old.time_us + ARRIVAL_TOLERANCE_US < time_us).is_some() {}
-        self.recent_crossings.push_back((link, arrival));
         // Just before the fault, the message may or may not have been stored.
         if context.faults.iter_faults_near(node, time_s, 0.0).any(discards_frames) {
             return;
         }
         self.crossing_count += 1;
-        self.traces[message].holders.grow_and_insert(node);
-        if was_in_flight {
-            self.crossings_in_flight.insert((link, message), (sender, self.traces[message].holders.clone()));
-        } else if self.is_permitted_return(context, link, arrival) {
-            self.crossings_in_flight.remove(&(link, message));
-            return;
-        }
         let bits = self.crossing_bits[link]
             .get_or_insert_with(|| {
                 self.assigned_bit_count += self.redundancy;
@@ -289,8 +229,10 @@ impl FrameChecker {
             .clone();
         let crossings = &mut self.traces[message].crossings;
         crossings.grow(self.assigned_bit_count);
-        match bits.into_iter().find(|&bit| !crossings.contains(bit)) {
+        // A frame that was in flight at its sender's disk loss belongs to the count before that loss.
+        match bits.into_iter().find(|&bit| !was_in_flight && !crossings.contains(bit)) {
             Some(free_bit) => crossings.insert(free_bit),
+            None if was_in_flight && !self.exhausted_at_loss[sender].contains(&(link, message)) => {}
             None => context.violations.add_violation(ViolationKind::RedundancyExceeded, || {
                 let (link, to) = (&context.scenario.links[link].name, &context.scenario.nodes[node].name);
                 format!("message_id={} link={link} to={to} t_ms={}", context.messages.get_id(message), time_us / 1000)

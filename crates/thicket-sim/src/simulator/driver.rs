@@ -71,7 +71,6 @@ impl Simulator<'_> {
         for &id in ids {
             intern_id(&mut self.id_strings, id);
             let can_show_log = self.now_us < self.healthy_paths.end_us
-                && !self.get_node(arrival.to).is_some_and(Node::is_holding_other_origins)
                 && self.delays.list_preceding_records(id).all(|id| self.get_disk(arrival.to).contents.has_message(id));
             self.delays.record_arrival(self.now_us, id, arrival, can_show_log, &self.healthy_paths);
         }

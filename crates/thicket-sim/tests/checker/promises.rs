@@ -171,23 +171,17 @@ fn crossings_in_both_directions_count_against_redundancy() {
 }
 
 #[test]
-fn message_in_flight_at_disk_loss_may_return_once_and_only_without_alternative() {
-    let build_run = |return_s| {
+fn message_in_flight_at_disk_loss_belongs_to_earlier_count() {
+    let build_run = |run: Run| {
         let arrival = FrameEvent::Arrive { link: 0, to: MEMBER, messages: &MESSAGE_IDS[1..], offered_us: None };
-        let run = Run::new_saved().add_transfer(30, 0).add_offer(39, ORIGIN, 20).add_fault(40, ORIGIN, NodeFault::Wipe);
+        let run = run.add_transfer(30, 0).add_offer(39, ORIGIN, 20).add_fault(40, ORIGIN, NodeFault::Wipe);
         let run = run.add_event(41, Event::Frame(arrival)).add_delivery(41, MEMBER, 1);
         let run = run.add_crossing(60, ORIGIN, 0).add_delivery(60, ORIGIN, 0);
-        run.add_crossing(return_s, ORIGIN, 1).add_delivery(return_s, ORIGIN, 1)
+        run.add_crossing(62, ORIGIN, 1).add_delivery(62, ORIGIN, 1)
     };
-    build_run(1000).assert_violations(&[]);
-    build_run(1000).add_crossing(1100, ORIGIN, 1).assert_violations(&[RedundancyExceeded]);
-    let mut early_run = build_run(900);
-    early_run.assert_violations(&[RedundancyExceeded]);
-    let add_kill = |run: Run, time_s| run.add_fault(time_s, MEMBER, NodeFault::Kill);
-    [100, 200].into_iter().fold(build_run(900), add_kill).assert_violations(&[RedundancyExceeded]);
-    [100, 200, 300].into_iter().fold(build_run(900), add_kill).assert_violations(&[]);
-    early_run.scenario.links.truncate(2);
-    early_run.assert_violations(&[]);
+    build_run(Run::new_saved()).assert_violations(&[]);
+    build_run(Run::new_saved()).add_crossing(1100, ORIGIN, 1).assert_violations(&[RedundancyExceeded]);
+    build_run(Run::new_saved().add_crossing(25, MEMBER, 1)).assert_violations(&[RedundancyExceeded]);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 mod catch_up;
 mod defective_nodes;
-mod detours;
 mod disk_loss;
 mod faults;
 mod forwarding;

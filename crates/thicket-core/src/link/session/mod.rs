@@ -102,11 +102,6 @@ impl Session {
         self.window.get_first_unresolved()
     }
 
-    /// Returns the numbers of the sent frames that the peer has neither acknowledged nor declared lost.
-    pub fn get_unresolved_sent(&self) -> std::ops::Range<u64> {
-        self.sent.get_first_unresolved()..self.sent.get_next_number()
-    }
-
     pub fn can_send_content(&self, path: &PathEstimate) -> bool {
         self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive() && !path.rate.is_paused()
     }
