@@ -44,11 +44,11 @@ pub fn check_wire_round_trips(input: &[u8]) {
         header.encode(&mut writer);
         assert_eq!(FrameHeader::decode(&mut BitReader::new(writer.as_payload())), Ok(header));
     }
-    let (flow_count, minute) = (5, 30_000_000);
-    if let Ok(Some(item)) = Item::decode(&mut BitReader::new(&payload), flow_count, minute, None) {
+    let (stream_count, minute) = (5, 30_000_000);
+    if let Ok(Some(item)) = Item::decode(&mut BitReader::new(&payload), stream_count, minute, None) {
         let mut writer = BitWriter::default();
-        item.encode(flow_count, minute, None, &mut writer);
-        assert_eq!(Item::decode(&mut BitReader::new(writer.as_payload()), flow_count, minute, None), Ok(Some(item)));
+        item.encode(stream_count, minute, None, &mut writer);
+        assert_eq!(Item::decode(&mut BitReader::new(writer.as_payload()), stream_count, minute, None), Ok(Some(item)));
     }
 }
 

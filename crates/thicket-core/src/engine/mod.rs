@@ -32,10 +32,10 @@ use crate::tree::Forest;
 /// For this long after a start or a message, a dead link is dialled often.
 const TRAFFIC_TIMEOUT_S: f64 = 300.0;
 /// Before it seals its log, a node waits for a silent neighbour's `Ready` for this many dial intervals.
-const SEAL_TIMEOUT_DIAL_COUNT: f64 = 2.5;
-const MIN_SEAL_TIMEOUT_S: f64 = 30.0;
+const HEADER_TIMEOUT_DIAL_COUNT: f64 = 2.5;
+const MIN_HEADER_TIMEOUT_S: f64 = 30.0;
 /// If no neighbour is ready, the seal timeout starts this long after the node does.
-const ISOLATED_SEAL_DELAY_S: f64 = 30.0;
+const ISOLATED_HEADER_DELAY_S: f64 = 30.0;
 
 pub(crate) struct Engine {
     config: Arc<Config>,
@@ -181,8 +181,8 @@ impl Engine {
         if now >= self.next_tick_at {
             self.run_tick(now, store);
         }
-        if !self.logs.is_sealed() && self.is_ready_to_seal(now) {
-            let message = self.logs.seal_log(store, self.logs.get_current());
+        if !self.logs.has_header() && self.is_header_due(now) {
+            let message = self.logs.write_header(store, self.logs.get_current());
             self.publish_message(now, store, &message);
         }
         if std::mem::take(&mut self.logs.have_rooms_changed) {
@@ -203,19 +203,19 @@ impl Engine {
     }
 
     /// Returns whether every neighbour has said what it knows of this node's earlier logs, or has had time to.
-    fn is_ready_to_seal(&mut self, now: Instant) -> bool {
+    fn is_header_due(&mut self, now: Instant) -> bool {
         let (ready, silent): (Vec<_>, Vec<_>) =
             self.links.get_active().iter().partition(|&&link| self.replicator.is_peer_ready(link));
         if !ready.is_empty() {
             self.first_ready_at = self.first_ready_at.min(now);
         }
         let get_timeout_s = |&link: &LinkId| {
-            (SEAL_TIMEOUT_DIAL_COUNT * self.links[link].path.get_dial_interval_s(0, true)).max(MIN_SEAL_TIMEOUT_S)
+            (HEADER_TIMEOUT_DIAL_COUNT * self.links[link].path.get_dial_interval_s(0, true)).max(MIN_HEADER_TIMEOUT_S)
         };
         let Some(timeout_s) = silent.iter().map(get_timeout_s).reduce(f64::max) else { return true };
         // An isolated node seals only in order to show its own users' messages.
         let waiting_since = if ready.is_empty() && self.admission.backlog.count_messages() > 0 {
-            self.started_at.add_seconds(ISOLATED_SEAL_DELAY_S)
+            self.started_at.add_seconds(ISOLATED_HEADER_DELAY_S)
         } else {
             self.first_ready_at
         };

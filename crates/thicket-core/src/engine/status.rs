@@ -33,7 +33,7 @@ impl Status {
 impl Engine {
     pub fn is_catching_up(&self) -> bool {
         let is_recovering = !self.start_recovery.is_finished();
-        !self.logs.is_sealed() || is_recovering && !self.config.links.is_empty() || self.catch_up.is_active()
+        !self.logs.has_header() || is_recovering && !self.config.links.is_empty() || self.catch_up.is_active()
     }
 
     pub fn get_status(&self, now: Instant) -> Status {

@@ -60,7 +60,7 @@ impl Engine {
         self.logs.close_retired_gaps(now, store, outcome);
         let outcome = self.replicator.get_search_outcome(self.logs.list_own_logs().iter().copied()).min(max_outcome);
         let find_offered = |log| self.replicator.find_offered(log);
-        if self.logs.is_sealed()
+        if self.logs.has_header()
             && let Some(message) = self.logs.maintain_lineage(now, store, outcome, find_offered)
         {
             self.publish_message(now, store, &message);

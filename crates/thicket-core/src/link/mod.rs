@@ -21,8 +21,8 @@ use medium::modem::Modem;
 use peer_selection::PeerSelection;
 use rand_chacha::ChaCha12Rng;
 pub use recovery::receive_window::RECEIVE_WINDOW_FRAMES;
-pub use session::handshake::derive_public_key;
 pub use session::FrameBuilder;
+pub use session::handshake::derive_public_key;
 use smallvec::SmallVec;
 
 use crate::config::Config;

@@ -54,7 +54,7 @@ pub struct LogState {
     /// The incarnations that this log's stored lineage records name. Each is older than this log.
     predecessors: SmallVec<[u32; 2]>,
     /// This node wrote the log, and has not yet written its sequence 0.
-    is_unsealed: bool,
+    lacks_header: bool,
 }
 
 pub struct Log {
@@ -87,7 +87,7 @@ pub struct Logs {
     /// The log that this process writes.
     current: LogIndex,
     /// The incarnation of the last log whose sequence 0 was written on this disk.
-    last_sealed_incarnation: Option<u32>,
+    last_header_incarnation: Option<u32>,
     configured_rooms: Arc<RoomSet>,
     joined_rooms: BTreeSet<RoomId>,
     /// Set until the trees are told of a change to `joined_rooms`.
@@ -288,7 +288,7 @@ impl Index<LogIndex> for Logs {
     }
 }
 
-/// Returns whether the stored message with the ID of `message` differs from it. Sequence 0 may; see [`Logs::seal_log`].
+/// Returns whether the stored message with the ID of `message` differs from it. Sequence 0 may; see [`Logs::write_header`].
 #[cold]
 fn conflicts_with_stored(store: &mut Store, message: &Arc<Message>) -> bool {
     let MessageId { log, sequence } = message.id;

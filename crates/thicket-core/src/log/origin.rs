@@ -38,27 +38,27 @@ impl Logs {
         let is_unused = |incarnation: &u32| own_logs.iter().all(|&index| self[index].id.incarnation != *incarnation);
         let incarnation = std::iter::repeat_with(draw_incarnation).find(is_unused).expect("the iterator is endless");
         self.current = self.find_or_add_log(LogId { origin: self.server, incarnation }, text_model);
-        self.logs[self.current].state.is_unsealed = true;
-        if let Some(&interrupted) = own_logs.iter().find(|&&index| self[index].state.is_unsealed) {
-            self.edit_state(interrupted).is_unsealed = false;
+        self.logs[self.current].state.lacks_header = true;
+        if let Some(&interrupted) = own_logs.iter().find(|&&index| self[index].state.lacks_header) {
+            self.edit_state(interrupted).lacks_header = false;
             if self[interrupted].state.known_end > 0 {
-                self.seal_log(store, interrupted);
+                self.write_header(store, interrupted);
             }
         }
     }
 
-    pub fn is_sealed(&self) -> bool {
-        !self[self.current].state.is_unsealed
+    pub fn has_header(&self) -> bool {
+        !self[self.current].state.lacks_header
     }
 
     /// Writes sequence 0. If the log has messages, a restored snapshot of it may be sealed again with other entries, and
     /// servers then hold different records under one ID. The entries of such a record are therefore not final.
-    pub fn seal_log(&mut self, store: &mut Store, index: LogIndex) -> Arc<Message> {
-        self.edit_state(index).is_unsealed = false;
+    pub fn write_header(&mut self, store: &mut Store, index: LogIndex) -> Arc<Message> {
+        self.edit_state(index).lacks_header = false;
         let is_final = self[index].state.known_end == 0;
         let mut predecessors = self.list_undeclared_logs(index, is_final);
         let continued =
-            self.list_earlier_logs(index).find(|log| Some(log.id.incarnation) == self.last_sealed_incarnation);
+            self.list_earlier_logs(index).find(|log| Some(log.id.incarnation) == self.last_header_incarnation);
         if let Some(continued) = continued {
             predecessors.retain(|log| log.id != continued.id);
             predecessors.insert(0, continued);
@@ -66,7 +66,7 @@ impl Logs {
         let entries = build_predecessor_entries(&predecessors, is_final);
         let draft =
             Draft::from_lineage(encode_lineage(&LineageRecord { entries, continues_first_entry: continued.is_some() }));
-        self.record_sealed_log(store, index);
+        self.record_header(store, index);
         self.write_message(store, index, 0, draft, 0)
     }
 

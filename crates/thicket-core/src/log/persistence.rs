@@ -26,7 +26,7 @@ enum StateKey {
     Unused4,
     Unused5,
     Unused6,
-    LastSealedIncarnation,
+    LastHeaderIncarnation,
 }
 
 fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
@@ -68,7 +68,7 @@ impl Logs {
             logs: Vec::new(),
             by_origin: Default::default(),
             current: 0,
-            last_sealed_incarnation: None,
+            last_header_incarnation: None,
             own_rooms: configured_rooms.clone(),
             configured_rooms,
             joined_rooms: Default::default(),
@@ -96,8 +96,8 @@ impl Logs {
                     logs.retirement.servers = postcard::from_bytes(&value).map_err(describe_error)?
                 }
                 StateKey::Unused4 | StateKey::Unused5 | StateKey::Unused6 => {}
-                StateKey::LastSealedIncarnation => {
-                    logs.last_sealed_incarnation = postcard::from_bytes(&value).map_err(describe_error)?
+                StateKey::LastHeaderIncarnation => {
+                    logs.last_header_incarnation = postcard::from_bytes(&value).map_err(describe_error)?
                 }
                 StateKey::Log(id) => logs.restore_log(id, decode_log_state(id, &value)?),
             }
@@ -121,9 +121,9 @@ impl Logs {
         self.cover_expired_range(index);
     }
 
-    pub(super) fn record_sealed_log(&mut self, store: &mut Store, index: LogIndex) {
-        self.last_sealed_incarnation = Some(self[index].id.incarnation);
-        put_value(store, &StateKey::LastSealedIncarnation, &self.last_sealed_incarnation);
+    pub(super) fn record_header(&mut self, store: &mut Store, index: LogIndex) {
+        self.last_header_incarnation = Some(self[index].id.incarnation);
+        put_value(store, &StateKey::LastHeaderIncarnation, &self.last_header_incarnation);
     }
 
     /// Writes the changed state into the open transaction.

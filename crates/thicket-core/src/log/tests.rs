@@ -28,7 +28,7 @@ impl Run {
     fn start(server: u16, incarnation: u32, storage: MemoryStorage) -> Self {
         let mut store = Store { error: None, storage };
         let mut logs = Logs::load(Instant::default(), &build_config(server), &mut store, || incarnation).unwrap();
-        logs.seal_log(&mut store, logs.current);
+        logs.write_header(&mut store, logs.current);
         Self { logs, store }
     }
 

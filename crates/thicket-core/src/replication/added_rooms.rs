@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use super::Replicator;
-use super::send_queues::LaneKey;
-use super::supply::MAX_DEFERRED_SILENCE;
+use super::send_queues::SubscriptionKey;
+use super::supply::MAX_DEFERRED_FILTERED_RANGE;
 use crate::context::Context;
 use crate::message::{LinkId, RoomId};
 use crate::range_set::{OPEN_END, RangeSet};
@@ -29,16 +29,19 @@ impl Replicator {
             let Some(channel) = self.channels.list_mut(log).iter_mut().find(|channel| channel.link == link) else {
                 continue;
             };
-            let (lane, known_end) = (&mut channel.lanes[replica], context.logs[log].state.known_end);
-            let Some(flow) =
-                lane.outgoing.filter(|flow| !flow.is_unfiltered && lane.pending.count_below(known_end) > 0)
+            let (subscription, known_end) = (&mut channel.subscriptions[replica], context.logs[log].state.known_end);
+            let Some(stream) = subscription
+                .outgoing
+                .filter(|stream| !stream.is_unfiltered && subscription.pending.count_below(known_end) > 0)
             else {
                 continue;
             };
-            let deferred = lane.pending.find_range(OPEN_END - 1).map_or(known_end, |open| open.start)..known_end;
+            let deferred =
+                subscription.pending.find_range(OPEN_END - 1).map_or(known_end, |open| open.start)..known_end;
             // A longer range is a backlog, which the new servers are likely to share.
-            if deferred.len() <= MAX_DEFERRED_SILENCE {
-                let mut messages = context.store.read_messages(context.logs[log].id, deferred, MAX_DEFERRED_SILENCE);
+            if deferred.len() <= MAX_DEFERRED_FILTERED_RANGE {
+                let mut messages =
+                    context.store.read_messages(context.logs[log].id, deferred, MAX_DEFERRED_FILTERED_RANGE);
                 messages.retain(|message| {
                     new_rooms.contains(message.room)
                         && !old_rooms.contains(message.room)
@@ -49,11 +52,11 @@ impl Replicator {
                 rooms.sort_unstable();
                 rooms.dedup();
                 if !rooms.is_empty() {
-                    lane.pending.subtract(&sequences);
-                    context.send_record(link, LogRecord::Skipped { flow: flow.index, sequences, rooms });
+                    subscription.pending.subtract(&sequences);
+                    context.send_record(link, LogRecord::Skipped { stream: stream.index, sequences, rooms });
                 }
             }
-            self.enqueue_recent_messages(context, link, LaneKey { log, replica });
+            self.enqueue_recent_messages(context, link, SubscriptionKey { log, replica });
         }
     }
 
@@ -61,7 +64,7 @@ impl Replicator {
         &mut self,
         context: &mut Context,
         link: LinkId,
-        LaneKey { log, replica }: LaneKey,
+        SubscriptionKey { log, replica }: SubscriptionKey,
         sequences: &RangeSet,
         rooms: &[RoomId],
     ) {
@@ -73,7 +76,7 @@ impl Replicator {
             .filter(|room| !rooms.contains(room))
             .for_each(|room| other_rooms.insert(room));
         let other_rooms = Arc::new(other_rooms);
-        let requested = &mut self.channels.find_or_add(context, link, log).lanes[replica].requested;
+        let requested = &mut self.channels.find_or_add(context, link, log).subscriptions[replica].requested;
         requested.subtract(sequences);
         sequences.iter().for_each(|sequences| context.logs.add_coverage(log, sequences, &other_rooms));
         context.logs.show_messages(context.store, log, None);

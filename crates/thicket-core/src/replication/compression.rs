@@ -23,7 +23,7 @@ const MAX_USER_COUNT: usize = 1 << 14;
 
 /// What an `Open` record defines.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct FlowTarget {
+pub struct StreamTarget {
     pub log: LogIndex,
     pub replica: usize,
     pub is_unfiltered: bool,
@@ -31,14 +31,14 @@ pub struct FlowTarget {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FrameContext {
-    pub flow_count: u32,
+    pub stream_count: u32,
     pub minute: u32,
     /// Counts, at the sender, the changes that [`ContextCode::NearMinute`] cannot express.
     generation: u32,
 }
 
-struct SentFlow {
-    target: FlowTarget,
+struct SentStream {
+    target: StreamTarget,
     /// The highest end of any acknowledged item, of any item, and of any item in frame `last_frame`.
     acknowledged_end: u32,
     sent_end: u32,
@@ -48,7 +48,7 @@ struct SentFlow {
 
 #[derive(Default)]
 pub struct Compressor {
-    flows: Vec<SentFlow>,
+    streams: Vec<SentStream>,
     context: FrameContext,
     acknowledged_context: Option<FrameContext>,
     user_indexes: FxHashMap<SmallVec<[u8; 16]>, u32>,
@@ -57,45 +57,46 @@ pub struct Compressor {
 }
 
 impl Compressor {
-    pub fn add_flow(&mut self, target: FlowTarget) {
-        self.flows.push(SentFlow { target, acknowledged_end: 0, sent_end: 0, last_frame_end: 0, last_frame: 0 });
+    pub fn add_stream(&mut self, target: StreamTarget) {
+        self.streams.push(SentStream { target, acknowledged_end: 0, sent_end: 0, last_frame_end: 0, last_frame: 0 });
     }
 
-    pub fn get_flow_count(&self) -> usize {
-        self.flows.len()
+    pub fn get_stream_count(&self) -> usize {
+        self.streams.len()
     }
 
-    pub fn get_target(&self, flow: u32) -> DecodeResult<FlowTarget> {
-        Ok(self.flows[check_below("flow", flow, self.flows.len())? as usize].target)
+    pub fn get_target(&self, stream: u32) -> DecodeResult<StreamTarget> {
+        Ok(self.streams[check_below("stream", stream, self.streams.len())? as usize].target)
     }
 
     pub fn encode_context(&mut self, minute: u32) -> (FrameContext, ContextCode) {
-        let flow_count = self.flows.len() as u32;
-        let is_discontinuous = flow_count != self.context.flow_count || minute < self.context.minute;
+        let stream_count = self.streams.len() as u32;
+        let is_discontinuous = stream_count != self.context.stream_count || minute < self.context.minute;
         self.context =
-            FrameContext { flow_count, minute, generation: self.context.generation + u32::from(is_discontinuous) };
+            FrameContext { stream_count, minute, generation: self.context.generation + u32::from(is_discontinuous) };
         let base = self.acknowledged_context.filter(|context| context.generation == self.context.generation);
         let code = match base.map(|base| minute - base.minute) {
             Some(0) => ContextCode::Unchanged,
             Some(difference) if difference < 1 << NEAR_MINUTE_BITS => ContextCode::NearMinute(minute),
-            _ => ContextCode::Absolute { flow_count, minute },
+            _ => ContextCode::Absolute { stream_count, minute },
         };
         (self.context, code)
     }
 
-    pub fn encode_start(&self, frame: u64, flow: u32, start: u32) -> StartCode {
-        let flow = &self.flows[flow as usize];
-        let certain_end = flow.acknowledged_end.max(if flow.last_frame == frame { flow.last_frame_end } else { 0 });
-        match start.checked_sub(certain_end).filter(|_| start >= flow.sent_end) {
+    pub fn encode_start(&self, frame: u64, stream: u32, start: u32) -> StartCode {
+        let stream = &self.streams[stream as usize];
+        let certain_end =
+            stream.acknowledged_end.max(if stream.last_frame == frame { stream.last_frame_end } else { 0 });
+        match start.checked_sub(certain_end).filter(|_| start >= stream.sent_end) {
             Some(0) => StartCode::Adjacent,
             Some(difference) if difference < 1 << NEAR_START_BITS => StartCode::Near(start),
             _ => StartCode::Absolute(start),
         }
     }
 
-    pub fn record_item(&mut self, frame: u64, flow: u32, end: u32) {
-        let flow = &mut self.flows[flow as usize];
-        (flow.sent_end, flow.last_frame_end, flow.last_frame) = (flow.sent_end.max(end), end, frame);
+    pub fn record_item(&mut self, frame: u64, stream: u32, end: u32) {
+        let stream = &mut self.streams[stream as usize];
+        (stream.sent_end, stream.last_frame_end, stream.last_frame) = (stream.sent_end.max(end), end, frame);
     }
 
     pub fn encode_user(&mut self, name: &Arc<str>) -> UserCode {
@@ -119,9 +120,9 @@ impl Compressor {
     }
 
     /// `defined_user` is the `new_index` of the item's user code.
-    pub fn acknowledge_item(&mut self, flow: u32, end: u32, defined_user: Option<u32>) {
-        let flow = &mut self.flows[flow as usize];
-        flow.acknowledged_end = flow.acknowledged_end.max(end);
+    pub fn acknowledge_item(&mut self, stream: u32, end: u32, defined_user: Option<u32>) {
+        let stream = &mut self.streams[stream as usize];
+        stream.acknowledged_end = stream.acknowledged_end.max(end);
         if let Some(index) = defined_user {
             self.acknowledged_users.insert(index as usize);
         }
@@ -144,9 +145,9 @@ impl Replicator {
 
 #[derive(Default)]
 pub struct Decompressor {
-    /// Each flow, with the highest end of its items in the frames before every frame that can still arrive.
-    flows: Vec<(FlowTarget, u32)>,
-    /// The frame number, the flow and the end of each later item.
+    /// Each stream, with the highest end of its items in the frames before every frame that can still arrive.
+    streams: Vec<(StreamTarget, u32)>,
+    /// The frame number, the stream and the end of each later item.
     recent_items: Vec<(u64, u32, u32)>,
     /// Frame numbers and contexts in ascending order, from the last frame before every frame that can still arrive.
     contexts: VecDeque<(u64, FrameContext)>,
@@ -154,22 +155,22 @@ pub struct Decompressor {
 }
 
 impl Decompressor {
-    pub fn add_flow(&mut self, target: FlowTarget) -> u32 {
-        self.flows.push((target, 0));
-        self.flows.len() as u32 - 1
+    pub fn add_stream(&mut self, target: StreamTarget) -> u32 {
+        self.streams.push((target, 0));
+        self.streams.len() as u32 - 1
     }
 
-    pub fn get_flow_count(&self) -> usize {
-        self.flows.len()
+    pub fn get_stream_count(&self) -> usize {
+        self.streams.len()
     }
 
-    pub fn find_flow(&self, target: FlowTarget) -> Option<u32> {
-        (0..self.flows.len() as u32).rfind(|&flow| self.get_target(flow) == target)
+    pub fn find_stream(&self, target: StreamTarget) -> Option<u32> {
+        (0..self.streams.len() as u32).rfind(|&stream| self.get_target(stream) == target)
     }
 
-    /// `flow` is less than the `flow_count` of a decoded context.
-    pub fn get_target(&self, flow: u32) -> FlowTarget {
-        self.flows[flow as usize].0
+    /// `stream` is less than the `stream_count` of a decoded context.
+    pub fn get_target(&self, stream: u32) -> StreamTarget {
+        self.streams[stream as usize].0
     }
 
     pub fn decode_context(&mut self, frame: u64, code: ContextCode) -> DecodeResult<FrameContext> {
@@ -180,9 +181,9 @@ impl Decompressor {
             ContextCode::NearMinute(low_bits) => {
                 context.minute = expand_number(low_bits.into(), NEAR_MINUTE_BITS, context.minute.into()) as u32;
             }
-            ContextCode::Absolute { flow_count, minute } => {
-                (context.flow_count, context.minute) =
-                    (check_below("flow_count", flow_count, self.flows.len() + 1)?, minute);
+            ContextCode::Absolute { stream_count, minute } => {
+                (context.stream_count, context.minute) =
+                    (check_below("stream_count", stream_count, self.streams.len() + 1)?, minute);
             }
         }
         self.contexts.insert(index, (frame, context));
@@ -193,12 +194,12 @@ impl Decompressor {
     pub fn decode_range(
         &mut self,
         frame: u64,
-        flow: u32,
+        stream: u32,
         code: StartCode,
         skipped_count: u32,
     ) -> DecodeResult<(u32, u32)> {
-        let earlier_items = self.recent_items.iter().filter(|item| item.0 <= frame && item.1 == flow);
-        let base = earlier_items.fold(self.flows[flow as usize].1, |base, item| base.max(item.2)).into();
+        let earlier_items = self.recent_items.iter().filter(|item| item.0 <= frame && item.1 == stream);
+        let base = earlier_items.fold(self.streams[stream as usize].1, |base, item| base.max(item.2)).into();
         let start = match code {
             StartCode::Adjacent => base,
             StartCode::Near(low_bits) => expand_number(low_bits.into(), NEAR_START_BITS, base),
@@ -206,7 +207,7 @@ impl Decompressor {
             StartCode::Continued => self.recent_items.last().map_or(0, |item| item.2.into()),
         };
         let last = check_below("sequence", start + u64::from(skipped_count), OPEN_END as usize - 2)?;
-        self.recent_items.push((frame, flow, last + 1));
+        self.recent_items.push((frame, stream, last + 1));
         Ok((start as u32, last))
     }
 
@@ -229,8 +230,8 @@ impl Decompressor {
 
     /// Drops the history that no frame numbered `first_unresolved` or higher can refer to.
     pub fn settle_frames(&mut self, first_unresolved: u64) {
-        for (_, flow, end) in self.recent_items.extract_if(.., |item| item.0 < first_unresolved) {
-            let settled_end = &mut self.flows[flow as usize].1;
+        for (_, stream, end) in self.recent_items.extract_if(.., |item| item.0 < first_unresolved) {
+            let settled_end = &mut self.streams[stream as usize].1;
             *settled_end = end.max(*settled_end);
         }
         while self.contexts.get(1).is_some_and(|&(number, _)| number < first_unresolved) {

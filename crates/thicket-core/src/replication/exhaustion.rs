@@ -1,7 +1,7 @@
 //! Decides when a search is exhausted, which means that no reachable server holds a missing message.
 //!
 //! A message can wait for a slow link for any length of time, so no timeout shows that it is lost. Instead each node
-//! merges the answers of the links on which it seeks, and reports the result to the peers whose `Seek` it serves.
+//! merges the answers of the links on which it seeks, and reports the result to the peers whose `Query` it serves.
 
 use super::Replicator;
 use super::recovery::LogSearch;
@@ -145,11 +145,11 @@ impl Replicator {
                 if suppliers.contains(&channel.link) { exhaustion.downstream.outcome } else { requester_result };
             if let (Some(search), Some(name), Some(outcome)) = (&mut channel.search, channel.name, result)
                 && search.sent_outcome != result
-                && !search.peer_seeks.is_empty()
-                && search.announced.is_superset(&search.peer_seeks)
+                && !search.peer_query.is_empty()
+                && search.announced.is_superset(&search.peer_query)
             {
                 search.sent_outcome = result;
-                context.send_record(channel.link, LogRecord::SeekResult { log: name, outcome });
+                context.send_record(channel.link, LogRecord::QueryResult { log: name, outcome });
             }
         }
     }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::send_queues::LaneKey;
+use super::send_queues::SubscriptionKey;
 use crate::message::Message;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
@@ -17,7 +17,7 @@ const ORIGIN_SHARE: f64 = 0.25;
 /// An origin loses a preference while its messages exceed its share of the link by this much.
 const MAX_SHARE_EXCESS_S: f64 = 60.0;
 const MAX_QUEUED_MESSAGES: usize = 2048;
-const MAX_MESSAGES_PER_LANE: usize = MAX_QUEUED_MESSAGES / 2;
+const MAX_MESSAGES_PER_SUBSCRIPTION: usize = MAX_QUEUED_MESSAGES / 2;
 /// The number of messages that [`FairQueue::remove_best_fit`] considers.
 const PACKING_WINDOW: usize = 32;
 
@@ -29,21 +29,28 @@ fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
 /// Limits each origin's use of a preference. It lists the buckets that are not full, and outlasts the
 /// queue, from which preferred messages drain quickly.
 #[derive(Default)]
-pub struct OriginShares(Vec<(LaneKey, TokenBucket)>);
+pub struct OriginShares(Vec<(SubscriptionKey, TokenBucket)>);
 
 impl OriginShares {
-    /// Returns `false` if `lane` has exceeded its share.
-    pub fn charge_message(&mut self, now: Instant, lane: LaneKey, message: &Message, link_bps: f64) -> bool {
-        let mut bucket = self.0.iter().find(|(key, _)| *key == lane).map(|&(_, bucket)| bucket).unwrap_or_default();
+    /// Returns `false` if `subscription` has exceeded its share.
+    pub fn charge_message(
+        &mut self,
+        now: Instant,
+        subscription: SubscriptionKey,
+        message: &Message,
+        link_bps: f64,
+    ) -> bool {
+        let mut bucket =
+            self.0.iter().find(|(key, _)| *key == subscription).map(|&(_, bucket)| bucket).unwrap_or_default();
         let is_within_share = bucket.try_spend_seconds(now, compute_share_s(message, link_bps), MAX_SHARE_EXCESS_S);
-        self.0.retain(|&(key, bucket)| key != lane && bucket.get_deficit_s(now) > 0.0);
-        self.0.push((lane, bucket));
+        self.0.retain(|&(key, bucket)| key != subscription && bucket.get_deficit_s(now) > 0.0);
+        self.0.push((subscription, bucket));
         is_within_share
     }
 }
 
 pub struct QueuedMessage {
-    pub lane: LaneKey,
+    pub subscription: SubscriptionKey,
     pub message: Arc<Message>,
     pub is_resend: bool,
     queued_at: Instant,
@@ -62,32 +69,38 @@ impl FairQueue {
         &mut self,
         now: Instant,
         lead_s: f64,
-        lane: LaneKey,
+        subscription: SubscriptionKey,
         message: &Arc<Message>,
         link_bps: f64,
     ) -> bool {
-        let lane_messages = self
+        let subscription_messages = self
             .messages
             .iter()
-            .filter(|queued| queued.lane == lane && queued.message.id.sequence < message.id.sequence);
+            .filter(|queued| queued.subscription == subscription && queued.message.id.sequence < message.id.sequence);
         let earliest_start = Instant::from_micros(now.as_micros().saturating_sub((lead_s * 1e6) as u64));
-        let (lane_count, start) =
-            lane_messages.fold((0, earliest_start), |(count, start), queued| (count + 1, start.max(queued.deadline)));
-        if self.messages.len() >= MAX_QUEUED_MESSAGES || lane_count >= MAX_MESSAGES_PER_LANE {
+        let (subscription_count, start) = subscription_messages
+            .fold((0, earliest_start), |(count, start), queued| (count + 1, start.max(queued.deadline)));
+        if self.messages.len() >= MAX_QUEUED_MESSAGES || subscription_count >= MAX_MESSAGES_PER_SUBSCRIPTION {
             return false;
         }
         let deadline = start.add_seconds(compute_share_s(message, link_bps));
         let index = self.messages.partition_point(|queued| queued.deadline <= deadline);
         self.insert_at(
             index,
-            QueuedMessage { lane, message: message.clone(), is_resend: false, queued_at: now, deadline },
+            QueuedMessage { subscription, message: message.clone(), is_resend: false, queued_at: now, deadline },
         );
         true
     }
 
-    pub fn insert_resend(&mut self, now: Instant, lane: LaneKey, message: Arc<Message>) {
+    pub fn insert_resend(&mut self, now: Instant, subscription: SubscriptionKey, message: Arc<Message>) {
         let queued_at = self.messages.front().map_or(now, |head| head.queued_at);
-        self.push_front(QueuedMessage { lane, message, is_resend: true, queued_at, deadline: Instant::default() });
+        self.push_front(QueuedMessage {
+            subscription,
+            message,
+            is_resend: true,
+            queued_at,
+            deadline: Instant::default(),
+        });
     }
 
     pub fn insert_at(&mut self, index: usize, queued: QueuedMessage) {
@@ -103,25 +116,29 @@ impl FairQueue {
         self.messages.remove(index).inspect(|queued| self.bit_count -= queued.message.payload.estimate_item_bits())
     }
 
-    /// Removes the longest message near the head that fits into `free_bits` and is the first of its lane. Also returns
+    /// Removes the longest message near the head that fits into `free_bits` and is the first of its subscription. Also returns
     /// its index.
     pub fn remove_best_fit(&mut self, free_bits: usize) -> Option<(usize, QueuedMessage)> {
         let get_bits = |index: usize| self.messages[index].message.payload.estimate_item_bits();
-        let is_first = |index| self.messages.range(..index).all(|earlier| earlier.lane != self.messages[index].lane);
+        let is_first = |index| {
+            self.messages.range(..index).all(|earlier| earlier.subscription != self.messages[index].subscription)
+        };
         let index = (0..self.messages.len().min(PACKING_WINDOW))
             .filter(|&index| get_bits(index) <= free_bits && is_first(index))
             .max_by_key(|&index| get_bits(index))?;
         Some((index, self.remove_at(index)?))
     }
 
-    /// Returns the index of message `sequence` of `lane`.
-    pub fn find_message(&self, lane: LaneKey, sequence: u32) -> Option<usize> {
-        self.messages.iter().position(|queued| queued.lane == lane && queued.message.id.sequence == sequence)
+    /// Returns the index of message `sequence` of `subscription`.
+    pub fn find_message(&self, subscription: SubscriptionKey, sequence: u32) -> Option<usize> {
+        self.messages
+            .iter()
+            .position(|queued| queued.subscription == subscription && queued.message.id.sequence == sequence)
     }
 
-    pub fn remove_lane(&mut self, lane: LaneKey) {
+    pub fn remove_subscription(&mut self, subscription: SubscriptionKey) {
         for index in (0..self.messages.len()).rev() {
-            if self.messages[index].lane == lane {
+            if self.messages[index].subscription == subscription {
                 self.remove_at(index);
             }
         }

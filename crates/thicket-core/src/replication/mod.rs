@@ -30,12 +30,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use channel::{Channel, Flow};
+use channel::{Channel, Stream};
 use compression::{Compressor, Decompressor};
 use reassembly::Reassembler;
 pub use receiving::resolve_room;
 use rustc_hash::FxHashMap;
-use send_queues::{LaneKey, SendQueues};
+use send_queues::{SendQueues, SubscriptionKey};
 use sending::SentData;
 pub use sending::encode_room;
 use transfers::Transfers;
@@ -76,8 +76,8 @@ struct Peer {
     transfers: Transfers,
     /// The data sections of the unresolved frames, in ascending order of frame number.
     sent_data: VecDeque<SentData>,
-    /// The lanes that wait for the acknowledgement of a `Cancel`, with its position, in ascending order.
-    cancelled_lanes: VecDeque<(u64, LaneKey)>,
+    /// The subscriptions that wait for the acknowledgement of a `Cancel`, with its position, in ascending order.
+    cancelled_subscriptions: VecDeque<(u64, SubscriptionKey)>,
 }
 
 /// The channels of each log.
@@ -186,7 +186,7 @@ impl Replicator {
         if changed_trees != 0 {
             for log in context.list_tree_logs(changed_trees).collect::<Vec<_>>() {
                 context.logs.mark_changed(log);
-                self.schedule_all_lanes(context, log);
+                self.schedule_all_subscriptions(context, log);
             }
         }
         for log in context.logs.take_changed() {
@@ -194,7 +194,7 @@ impl Replicator {
             self.announce_expiry(context, log);
             self.answer_scopes(context, log);
             self.update_requests(context, log);
-            self.schedule_due_silence(context, log);
+            self.schedule_due_filtered_range(context, log);
         }
     }
 
@@ -231,21 +231,22 @@ impl Replicator {
         let channels = self.channels.0.iter().zip(logs.iter()).filter_map(|(channels, log)| {
             Some((channels.iter().find(|channel| channel.link == link)?, log.state.known_end))
         });
-        let lanes = channels.flat_map(|(channel, end)| channel.lanes.iter().map(move |lane| (lane, end)));
-        lanes
-            .filter(|(lane, _)| lane.is_scheduled.contains(&true))
-            .map(|(lane, end)| u64::from(lane.pending.count_below(end)))
+        let subscriptions = channels
+            .flat_map(|(channel, end)| channel.subscriptions.iter().map(move |subscription| (subscription, end)));
+        subscriptions
+            .filter(|(subscription, _)| subscription.is_scheduled.contains(&true))
+            .map(|(subscription, end)| u64::from(subscription.pending.count_below(end)))
             .sum()
     }
 }
 
-/// Returns the rooms that `flow` carries to the peer on `link`, or `None` if the peer is not a child that can use it.
+/// Returns the rooms that `stream` carries to the peer on `link`, or `None` if the peer is not a child that can use it.
 fn get_supply_filter<'a>(
     forest: &'a Forest,
     all_rooms: &'a RoomSet,
     link: LinkId,
     tree: usize,
-    flow: Flow,
+    stream: Stream,
 ) -> Option<&'a RoomSet> {
-    if flow.is_unfiltered { Some(all_rooms) } else { forest.get_child_rooms(tree, link) }
+    if stream.is_unfiltered { Some(all_rooms) } else { forest.get_child_rooms(tree, link) }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::Replicator;
-use super::compression::FlowTarget;
+use super::compression::StreamTarget;
 use super::scopes::{MAX_SCOPE_LENGTH, MAX_SCOPE_SERVERS};
 use crate::context::Context;
 use crate::log::LogIndex;
@@ -49,15 +49,15 @@ impl Replicator {
         let own = Requester::Servers(std::slice::from_ref(&context.config.server));
         add_needs(own, context.logs.find_own_needs(log).get_difference(excluded), context.logs.get_own_rooms());
         for channel in self.list_channels(log) {
-            let lane = &channel.lanes[replica];
-            let Some(flow) = lane.outgoing else { continue };
-            let mut pending = lane.pending.get_difference(excluded);
-            if flow.is_unfiltered {
+            let subscription = &channel.subscriptions[replica];
+            let Some(stream) = subscription.outgoing else { continue };
+            let mut pending = subscription.pending.get_difference(excluded);
+            if stream.is_unfiltered {
                 add_needs(Requester::Unfiltered, pending, &self.all_rooms);
             } else if !pending.is_empty()
                 && let Some(rooms) = context.forest.get_fetched_rooms(tree, channel.link)
             {
-                for scope in &lane.scopes {
+                for scope in &subscription.scopes {
                     let scoped = pending.get_intersection(&scope.sequences);
                     pending.subtract(&scoped);
                     add_needs(Requester::Servers(&scope.servers), scoped, &scope.rooms);
@@ -73,15 +73,15 @@ impl Replicator {
         merge_needs(&self.list_needs(context, log, 0, &RangeSet::default()))
     }
 
-    /// Returns what to request on a flow for `target`, in ascending order, given what it has `requested` already.
+    /// Returns what to request on a stream for `target`, in ascending order, given what it has `requested` already.
     pub(super) fn list_needed_spans(
         &self,
         context: &Context,
-        target: FlowTarget,
+        target: StreamTarget,
         requested: &RangeSet,
     ) -> Vec<NeededSpan> {
         let mut needs = self.list_needs(context, target.log, target.replica, requested);
-        // No answer on a filtered flow can satisfy an unfiltered request.
+        // No answer on a filtered stream can satisfy an unfiltered request.
         needs.retain(|(requester, _)| target.is_unfiltered || *requester != Requester::Unfiltered);
         let mut spans: Vec<NeededSpan> = Vec::new();
         let tree = context.get_tree(target.log, target.replica);

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::channel::{Channel, Lane};
+use super::channel::{Channel, Subscription};
 use super::{Replicator, get_supply_filter};
 use crate::context::Context;
 use crate::log::LogIndex;
@@ -78,9 +78,11 @@ impl Replicator {
 
     /// Returns the fastest link whose peer requests the current log, and has been sent its lineage record.
     fn choose_offer_link(&self, context: &Context) -> Option<LinkId> {
-        let has_lineage = |lane: &Lane| lane.outgoing.is_some() && !lane.pending.contains(0);
+        let has_lineage =
+            |subscription: &Subscription| subscription.outgoing.is_some() && !subscription.pending.contains(0);
         let channels = self.list_responsive_channels(context, context.logs.get_current());
-        let links = channels.filter(|channel| channel.lanes.iter().any(has_lineage)).map(|channel| channel.link);
+        let links =
+            channels.filter(|channel| channel.subscriptions.iter().any(has_lineage)).map(|channel| channel.link);
         links.max_by_key(|link| context.config.links[link.0].bps.to_bits())
     }
 
@@ -91,15 +93,18 @@ impl Replicator {
     /// Returns whether a message waits for a responsive peer, or for that peer's acknowledgement.
     fn is_requested(&self, context: &Context, log: LogIndex, sequence: u32, room: RoomId) -> bool {
         self.list_responsive_channels(context, log).any(|channel| {
-            let is_pending = |(replica, lane): (usize, &Lane)| {
-                let (flow, tree) =
-                    (lane.outgoing.filter(|_| lane.pending.contains(sequence)), context.get_tree(log, replica));
-                flow.and_then(|flow| get_supply_filter(context.forest, &self.all_rooms, channel.link, tree, flow))
+            let is_pending = |(replica, subscription): (usize, &Subscription)| {
+                let (stream, tree) = (
+                    subscription.outgoing.filter(|_| subscription.pending.contains(sequence)),
+                    context.get_tree(log, replica),
+                );
+                stream
+                    .and_then(|stream| get_supply_filter(context.forest, &self.all_rooms, channel.link, tree, stream))
                     .is_some_and(|rooms| rooms.contains(room))
             };
             // `in_flight` also lists the transfers that the peer has stopped requesting.
             let sent_data = self.peers.0[channel.link.0].iter().flat_map(|peer| &peer.sent_data);
-            channel.lanes.iter().enumerate().any(is_pending)
+            channel.subscriptions.iter().enumerate().any(is_pending)
                 || channel.in_flight.contains(sequence)
                     && sent_data.flat_map(|data| data.list_answered_ranges(log)).any(|sent| sent.contains(&sequence))
         })

@@ -74,14 +74,14 @@ impl Replicator {
         context: &mut Context,
         link: LinkId,
         log: LogIndex,
-        flow: u32,
+        stream: u32,
         sequences: &RangeSet,
     ) {
         for (id, partial) in self.reassemblers.get(&link).iter().flat_map(|reassembler| &reassembler.partials) {
             if id.log == context.logs[log].id && sequences.contains(id.sequence) {
                 context.send_record(
                     link,
-                    LogRecord::Partial { flow, sequence: id.sequence, bytes: partial.received.clone() },
+                    LogRecord::Partial { stream, sequence: id.sequence, bytes: partial.received.clone() },
                 );
             }
         }

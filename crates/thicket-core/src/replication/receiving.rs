@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Replicator;
-use super::compression::FlowTarget;
+use super::compression::StreamTarget;
 use super::send_queues::predates_link;
 use crate::context::Context;
 use crate::log::LogIndex;
@@ -27,16 +27,16 @@ impl Replicator {
         let Some(code) = ContextCode::decode(reader)? else { return Ok(()) };
         let frame_context = self.peers.get_mut(link).decompressor.decode_context(frame_number, code)?;
         let mut run = None;
-        while let Some(item) = Item::decode(reader, frame_context.flow_count, frame_context.minute, run)? {
+        while let Some(item) = Item::decode(reader, frame_context.stream_count, frame_context.minute, run)? {
             run = item.get_run();
-            let target = self.peers.get_mut(link).decompressor.get_target(item.get_flow());
+            let target = self.peers.get_mut(link).decompressor.get_target(item.get_stream());
             let decompressor = &mut self.peers.get_mut(link).decompressor;
             let ((start, last), body, is_live) = match item {
-                Item::Message { flow, start, skipped_count, is_live, body } => {
-                    (decompressor.decode_range(frame_number, flow, start, skipped_count)?, Some(body), is_live)
+                Item::Message { stream, start, skipped_count, is_live, body } => {
+                    (decompressor.decode_range(frame_number, stream, start, skipped_count)?, Some(body), is_live)
                 }
-                Item::Silence { flow, start, skipped_count } => {
-                    (decompressor.decode_range(frame_number, flow, start, skipped_count)?, None, true)
+                Item::FilteredRange { stream, start, skipped_count } => {
+                    (decompressor.decode_range(frame_number, stream, start, skipped_count)?, None, true)
                 }
                 Item::Fragment { sequence, is_live, total_length, offset, bytes, .. } => {
                     let id = MessageId { log: context.logs[target.log].id, sequence };
@@ -100,7 +100,7 @@ impl Replicator {
     /// Returns `false` if the message was stored already.
     fn store_message(&mut self, context: &mut Context, link: LinkId, log: LogIndex, message: &Arc<Message>) -> bool {
         let channel = self.channels.find_or_add(context, link, log);
-        if channel.lanes.iter().any(|lane| lane.outgoing.is_some()) {
+        if channel.subscriptions.iter().any(|subscription| subscription.outgoing.is_some()) {
             channel.peer_holds.insert(message.id.sequence..message.id.sequence + 1);
         }
         let is_new = context.logs.store_message(context.store, log, message);
@@ -113,10 +113,12 @@ impl Replicator {
         context: &mut Context,
         link: LinkId,
         frame_number: u64,
-        target: FlowTarget,
+        target: StreamTarget,
         sequences: Range<u32>,
     ) {
-        self.channels.find_or_add(context, link, target.log).lanes[target.replica].requested.remove(sequences.clone());
+        self.channels.find_or_add(context, link, target.log).subscriptions[target.replica]
+            .requested
+            .remove(sequences.clone());
         let rooms = if target.is_unfiltered {
             self.all_rooms.clone()
         } else {

@@ -1,16 +1,16 @@
 //! Finds messages that no supplier has, because their origin is unreachable or has lost its disk.
 //!
 //! Requests end at the top of a log's supply chain: the origin, or the root if the origin is not in its tree. That
-//! node floods a `Seek` against the direction of the requests. Holders answer with the lazy announcement `Have`, and
+//! node floods a `Query` against the direction of the requests. Holders answer with the lazy announcement `Have`, and
 //! each message then moves toward the top by `Fetch`, from one holder at a time. From there it spreads as usual.
 
 use std::collections::BTreeMap;
 
 use super::Replicator;
 use super::channel::{Channel, Search};
-use super::compression::FlowTarget;
+use super::compression::StreamTarget;
 use super::exhaustion::Exhaustion;
-use super::send_queues::{LaneKey, ScanKind};
+use super::send_queues::{ScanKind, SubscriptionKey};
 use super::supply::Answer;
 use crate::context::Context;
 use crate::log::LogIndex;
@@ -21,7 +21,7 @@ use crate::wire::control::LogRecord;
 
 /// A root searches for the messages of an origin that has been absent from its tree for this long.
 const ABSENCE_TIMEOUT_S: f64 = 300.0;
-/// A `Seek` with more ranges than this is widened to fewer.
+/// A `Query` with more ranges than this is widened to fewer.
 const MAX_SOUGHT_RANGES: usize = 64;
 const MAX_ANNOUNCED_MESSAGES: usize = 128;
 
@@ -40,15 +40,15 @@ pub struct LogSearch {
     pub exhaustion: Exhaustion,
 }
 
-/// Replaces this node's `Seek` on `channel`, which withdraws its fetches outside `sequences`.
-fn send_seek(context: &mut Context, channel: &mut Channel, sequences: RangeSet) {
+/// Replaces this node's `Query` on `channel`, which withdraws its fetches outside `sequences`.
+fn send_query(context: &mut Context, channel: &mut Channel, sequences: RangeSet) {
     if let (Some(search), Some(name)) = (&mut channel.search, channel.name)
-        && search.sought != sequences
+        && search.own_query != sequences
     {
         search.offered = search.offered.get_intersection(&sequences);
         search.fetching = search.fetching.get_intersection(&sequences);
-        (search.sought, search.received_outcome) = (sequences.clone(), None);
-        context.send_record(channel.link, LogRecord::Seek { log: name, sequences });
+        (search.own_query, search.received_outcome) = (sequences.clone(), None);
+        context.send_record(channel.link, LogRecord::Query { log: name, sequences });
     }
 }
 
@@ -76,7 +76,7 @@ impl Replicator {
         self.channels.find_or_add(context, link, log).search.get_or_insert_default()
     }
 
-    pub(super) fn handle_seek(&mut self, context: &mut Context, link: LinkId, log: LogIndex, sequences: RangeSet) {
+    pub(super) fn handle_query(&mut self, context: &mut Context, link: LinkId, log: LogIndex, sequences: RangeSet) {
         // A released channel has lost the name that `announce_stored` needs.
         self.name_log(context, link, log);
         let search = self.get_search(context, link, log);
@@ -85,7 +85,7 @@ impl Replicator {
         if context.logs[log].id.origin != context.config.server {
             search.peer_fetches = search.peer_fetches.get_intersection(&sequences);
         }
-        (search.peer_seeks, search.sent_outcome) = (sequences, None);
+        (search.peer_query, search.sent_outcome) = (sequences, None);
     }
 
     pub(super) fn handle_have(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
@@ -104,31 +104,36 @@ impl Replicator {
         context: &mut Context,
         link: LinkId,
         log: LogIndex,
-        flow: u32,
+        stream: u32,
         sequences: &RangeSet,
     ) {
         let search = self.get_search(context, link, log);
         search.peer_fetches.union_with(sequences);
-        search.fetch_flow = flow;
+        search.fetch_stream = stream;
         let channel = self.channels.find_or_add(context, link, log);
         decline_fetch(context, channel, sequences.get_intersection(&channel.peer_holds));
-        self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica: 0 }, ScanKind::CatchUp);
+        self.peers.get_mut(link).queues.schedule_subscription(
+            context,
+            channel,
+            SubscriptionKey { log, replica: 0 },
+            ScanKind::CatchUp,
+        );
     }
 
     pub(super) fn find_fetched_message(
         &mut self,
         context: &mut Context,
         link: LinkId,
-        lane: LaneKey,
+        subscription: SubscriptionKey,
     ) -> Option<Answer> {
-        let channel = self.channels.find_or_add(context, link, lane.log);
-        let search = channel.search.as_mut().filter(|_| lane.replica == 0)?;
+        let channel = self.channels.find_or_add(context, link, subscription.log);
+        let search = channel.search.as_mut().filter(|_| subscription.replica == 0)?;
         search.peer_fetches.subtract(&channel.peer_holds);
-        let (unsent, id) = (search.peer_fetches.get_difference(&channel.in_flight), context.logs[lane.log].id);
+        let (unsent, id) = (search.peer_fetches.get_difference(&channel.in_flight), context.logs[subscription.log].id);
         let message = unsent.iter().find_map(|range| context.store.read_messages(id, range, 1).pop())?;
         Some(Answer {
-            lane,
-            flow: search.fetch_flow,
+            subscription,
+            stream: search.fetch_stream,
             sequences: message.id.sequence..message.id.sequence + 1,
             message: Some(message),
         })
@@ -153,8 +158,8 @@ impl Replicator {
         for log in self.searches.keys().copied().collect::<Vec<_>>() {
             let mut search = self.searches.remove(&log).unwrap_or_default();
             // Each node closes the gaps of a retired origin itself, so it seeks its needs even if it has a supplier.
-            let seeks_needs = search.unsupplied_since.is_some() || context.logs.is_retired(log);
-            let needs = if seeks_needs { self.find_needs(context, log) } else { RangeSet::default() };
+            let queries_needs = search.unsupplied_since.is_some() || context.logs.is_retired(log);
+            let needs = if queries_needs { self.find_needs(context, log) } else { RangeSet::default() };
             if !search.is_top && !needs.is_empty() {
                 let is_absent = search.unsupplied_since.is_some_and(|since| {
                     context.logs.is_retired(log) || context.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S
@@ -176,7 +181,7 @@ impl Replicator {
         let (suppliers, _) = context.forest.find_suppliers(tree, id.origin);
         let mut scope = if search.is_top { needs.clone() } else { RangeSet::default() };
         for channel in self.channels.list_mut(log).iter().filter(|channel| suppliers.contains(&channel.link)) {
-            channel.search.iter().for_each(|supplier| scope.union_with(&supplier.peer_seeks));
+            channel.search.iter().for_each(|supplier| scope.union_with(&supplier.peer_query));
         }
         let added = context.store.find_unstored(id, &scope.get_difference(&search.scope));
         search.missing = search.missing.get_intersection(&scope);
@@ -196,7 +201,7 @@ impl Replicator {
         self.report_exhaustion(context, log, &suppliers, search.exhaustion);
     }
 
-    /// Seeks the sequence numbers of each link in `targets`.
+    /// Querys the sequence numbers of each link in `targets`.
     fn spread_search<'a>(
         &mut self,
         context: &mut Context,
@@ -207,18 +212,18 @@ impl Replicator {
         let targets: BTreeMap<_, _> = targets.map(|(link, sequences)| (link, sequences.clone())).collect();
         for (&link, sequences) in &targets {
             self.name_log(context, link, log);
-            let sought = &self.get_search(context, link, log).sought;
+            let sought = &self.get_search(context, link, log).own_query;
             if !sought.is_superset(sequences) || sought.is_open() != sequences.is_open() {
                 let mut sought = sequences.clone();
                 if let Some(range) = sequences.iter().nth(MAX_SOUGHT_RANGES) {
                     sought.insert(range.start..sequences.get_span().end);
                 }
-                send_seek(context, self.channels.find_or_add(context, link, log), sought);
+                send_query(context, self.channels.find_or_add(context, link, log), sought);
             }
         }
         for channel in self.channels.list_mut(log).iter_mut().filter(|channel| !targets.contains_key(&channel.link)) {
-            send_seek(context, channel, RangeSet::default());
-            channel.search.take_if(|search| search.peer_seeks.is_empty() && search.peer_fetches.is_empty());
+            send_query(context, channel, RangeSet::default());
+            channel.search.take_if(|search| search.peer_query.is_empty() && search.peer_fetches.is_empty());
         }
     }
 
@@ -245,9 +250,9 @@ impl Replicator {
     }
 
     pub(super) fn send_fetch(&mut self, context: &mut Context, link: LinkId, log: LogIndex, sequences: RangeSet) {
-        let flow = self.open_flow(context, link, FlowTarget { log, replica: 0, is_unfiltered: true }).index;
-        self.report_partial_messages(context, link, log, flow, &sequences);
-        context.send_record(link, LogRecord::Fetch { flow, sequences });
+        let stream = self.open_stream(context, link, StreamTarget { log, replica: 0, is_unfiltered: true }).index;
+        self.report_partial_messages(context, link, log, stream, &sequences);
+        context.send_record(link, LogRecord::Fetch { stream, sequences });
     }
 
     fn decline_expired_fetches(&mut self, context: &mut Context, log: LogIndex) {
@@ -264,7 +269,7 @@ impl Replicator {
         for channel in self.channels.list_mut(log) {
             let (Some(search), Some(name)) = (&mut channel.search, channel.name) else { continue };
             let mut stored = Vec::new();
-            for range in search.peer_seeks.get_difference(&search.announced).iter() {
+            for range in search.peer_query.get_difference(&search.announced).iter() {
                 let messages = context.store.read_messages(
                     context.logs[log].id,
                     range.clone(),

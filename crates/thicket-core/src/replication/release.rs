@@ -2,10 +2,10 @@
 //! for as long as the link's session lasts.
 //!
 //! The requester cancels its finished request, a barrier expires `peer_holds`, and a later pass drops the channel. The
-//! session's tables keep the log's name and flows, so each end decides alone, and a later request reuses them.
+//! session's tables keep the log's name and streams, so each end decides alone, and a later request reuses them.
 
-use super::compression::FlowTarget;
-use super::send_queues::LaneKey;
+use super::compression::StreamTarget;
+use super::send_queues::SubscriptionKey;
 use super::{Peer, Replicator};
 use crate::context::Context;
 use crate::log::LogIndex;
@@ -21,9 +21,9 @@ impl Replicator {
             let known_end = context.logs[log].state.known_end;
             channels.retain_mut(|channel| {
                 let peer = self.peers.get_mut(channel.link);
-                for (replica, lane) in channel.lanes.iter_mut().enumerate() {
-                    if lane.requested.count_below(known_end) == 0 {
-                        peer.cancel_request(context, channel.link, LaneKey { log, replica }, lane);
+                for (replica, subscription) in channel.subscriptions.iter_mut().enumerate() {
+                    if subscription.requested.count_below(known_end) == 0 {
+                        peer.cancel_request(context, channel.link, SubscriptionKey { log, replica }, subscription);
                     }
                 }
                 let is_unused = channel.is_unused(context.links);
@@ -49,7 +49,7 @@ impl Peer {
         self.released_logs.contains(log).then(|| tables.into_iter().find_map(find_name))?
     }
 
-    pub(super) fn find_released_flow(&self, target: FlowTarget) -> Option<u32> {
-        self.released_logs.contains(target.log).then(|| self.decompressor.find_flow(target))?
+    pub(super) fn find_released_stream(&self, target: StreamTarget) -> Option<u32> {
+        self.released_logs.contains(target.log).then(|| self.decompressor.find_stream(target))?
     }
 }

@@ -1,9 +1,9 @@
 //! Announces logs, requests what this node and its requesters lack, and records the requests of peers.
 
-use super::channel::{Channel, Flow, Lane};
-use super::compression::FlowTarget;
+use super::channel::{Channel, Stream, Subscription};
+use super::compression::StreamTarget;
 use super::needs::NeededSpan;
-use super::send_queues::{LaneKey, MAX_REPAIR_BACKLOG, ScanKind};
+use super::send_queues::{MAX_REPAIR_BACKLOG, ScanKind, SubscriptionKey};
 use super::{Peer, Replicator};
 use crate::context::Context;
 use crate::log::LogIndex;
@@ -14,16 +14,22 @@ use crate::wire::control::{LogName, LogRecord};
 
 /// A `Want` lists at most this many held messages, and no long one is added while this many numbers are unanswered.
 const MAX_LISTED_MESSAGES: usize = 512;
-/// The limit on a session's names and flows, which bounds what a peer can make this node allocate.
+/// The limit on a session's names and streams, which bounds what a peer can make this node allocate.
 const MAX_TABLE_LENGTH: usize = 1 << 18;
 
 impl Peer {
-    /// Withdraws this node's request on `lane`, if it has one.
-    pub(super) fn cancel_request(&mut self, context: &mut Context, link: LinkId, key: LaneKey, lane: &mut Lane) {
-        let Some(flow) = lane.incoming.take() else { return };
-        lane.requested = RangeSet::default();
-        lane.cancel_position = context.send_record(link, LogRecord::Cancel { flow: flow.index });
-        self.cancelled_lanes.push_back((lane.cancel_position, key));
+    /// Withdraws this node's request on `subscription`, if it has one.
+    pub(super) fn cancel_request(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        key: SubscriptionKey,
+        subscription: &mut Subscription,
+    ) {
+        let Some(stream) = subscription.incoming.take() else { return };
+        subscription.requested = RangeSet::default();
+        subscription.cancel_position = context.send_record(link, LogRecord::Cancel { stream: stream.index });
+        self.cancelled_subscriptions.push_back((subscription.cancel_position, key));
     }
 }
 
@@ -76,9 +82,9 @@ impl Replicator {
             let is_deferred = |channel: &&Channel| {
                 let deferrable = channel.shared_extent..known_end;
                 channel
-                    .lanes
+                    .subscriptions
                     .iter()
-                    .filter_map(|lane| lane.requested.get_first())
+                    .filter_map(|subscription| subscription.requested.get_first())
                     .any(|first| deferrable.contains(&first.start))
             };
             let links: Vec<_> =
@@ -110,18 +116,18 @@ impl Replicator {
         }
     }
 
-    pub(super) fn open_flow(&mut self, context: &mut Context, link: LinkId, target: FlowTarget) -> Flow {
-        let FlowTarget { log, replica, is_unfiltered } = target;
+    pub(super) fn open_stream(&mut self, context: &mut Context, link: LinkId, target: StreamTarget) -> Stream {
+        let StreamTarget { log, replica, is_unfiltered } = target;
         let name = self.name_log(context, link, log);
-        let lane = &mut self.channels.find_or_add(context, link, log).lanes[replica];
-        let index = *lane.opened_flows[usize::from(is_unfiltered)].get_or_insert_with(|| {
+        let subscription = &mut self.channels.find_or_add(context, link, log).subscriptions[replica];
+        let index = *subscription.opened_streams[usize::from(is_unfiltered)].get_or_insert_with(|| {
             let peer = self.peers.get_mut(link);
-            peer.find_released_flow(target).unwrap_or_else(|| {
+            peer.find_released_stream(target).unwrap_or_else(|| {
                 context.send_record(link, LogRecord::Open { log: name, replica, is_unfiltered });
-                peer.decompressor.add_flow(target)
+                peer.decompressor.add_stream(target)
             })
         });
-        Flow { index, is_unfiltered }
+        Stream { index, is_unfiltered }
     }
 
     pub(super) fn update_requests(&mut self, context: &mut Context, log: LogIndex) {
@@ -136,16 +142,24 @@ impl Replicator {
             }
             let mut awaits_cancel = false;
             for channel in self.channels.list_mut(log) {
-                let (link, lane) = (channel.link, &mut channel.lanes[replica]);
-                if lane.incoming.is_some_and(|flow| flow.is_unfiltered != is_unfiltered || !suppliers.contains(&link)) {
-                    self.peers.get_mut(link).cancel_request(context, link, LaneKey { log, replica }, lane);
+                let (link, subscription) = (channel.link, &mut channel.subscriptions[replica]);
+                if subscription
+                    .incoming
+                    .is_some_and(|stream| stream.is_unfiltered != is_unfiltered || !suppliers.contains(&link))
+                {
+                    self.peers.get_mut(link).cancel_request(
+                        context,
+                        link,
+                        SubscriptionKey { log, replica },
+                        subscription,
+                    );
                 }
                 awaits_cancel |= has_backlog
                     && context.links.is_responsive(link)
-                    && !context.links.is_processed(link, lane.cancel_position);
+                    && !context.links.is_processed(link, subscription.cancel_position);
             }
             for &link in suppliers.iter().filter(|_| !awaits_cancel) {
-                self.request_needs(context, link, FlowTarget { log, replica, is_unfiltered });
+                self.request_needs(context, link, StreamTarget { log, replica, is_unfiltered });
             }
             if replica == 0 {
                 self.record_supply(context, log, !suppliers.is_empty());
@@ -153,18 +167,19 @@ impl Replicator {
         }
     }
 
-    fn request_needs(&mut self, context: &mut Context, link: LinkId, target: FlowTarget) {
+    fn request_needs(&mut self, context: &mut Context, link: LinkId, target: StreamTarget) {
         if self.peers.get_mut(link).awaits_digest_reply(context.get_tree(target.log, target.replica)) {
             return;
         }
         let channel = self.channels.list_mut(target.log).iter().find(|channel| channel.link == link);
         // If the trees change faster than the link carries records, each change would queue a `Want` and a `Cancel`.
-        if channel
-            .is_some_and(|channel| !context.links.is_processed(link, channel.lanes[target.replica].cancel_position))
-        {
+        if channel.is_some_and(|channel| {
+            !context.links.is_processed(link, channel.subscriptions[target.replica].cancel_position)
+        }) {
             return;
         }
-        let requested = channel.map(|channel| channel.lanes[target.replica].requested.clone()).unwrap_or_default();
+        let requested =
+            channel.map(|channel| channel.subscriptions[target.replica].requested.clone()).unwrap_or_default();
         let spans = self.list_needed_spans(context, target, &requested);
         let (id, known_end) = (context.logs[target.log].id, context.logs[target.log].state.known_end);
         let mut is_saturated = !spans.is_empty() && requested.count_below(known_end) as usize >= MAX_LISTED_MESSAGES;
@@ -195,21 +210,21 @@ impl Replicator {
         &mut self,
         context: &mut Context,
         link: LinkId,
-        target: FlowTarget,
+        target: StreamTarget,
         missing: RangeSet,
         servers: &[ServerId],
     ) {
-        let flow = self.open_flow(context, link, target);
-        let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
-        lane.incoming = Some(flow);
-        lane.requested.insert(missing.get_span());
-        self.report_partial_messages(context, link, target.log, flow.index, &missing);
+        let stream = self.open_stream(context, link, target);
+        let subscription = &mut self.channels.find_or_add(context, link, target.log).subscriptions[target.replica];
+        subscription.incoming = Some(stream);
+        subscription.requested.insert(missing.get_span());
+        self.report_partial_messages(context, link, target.log, stream.index, &missing);
         if !servers.is_empty() {
-            let lane = LaneKey { log: target.log, replica: target.replica };
-            self.add_requested_scope(context, link, lane, missing.get_span(), servers);
+            let subscription = SubscriptionKey { log: target.log, replica: target.replica };
+            self.add_requested_scope(context, link, subscription, missing.get_span(), servers);
         }
         self.peers.get_mut(link).want_position =
-            context.send_record(link, LogRecord::Want { flow: flow.index, missing, servers: servers.to_vec() });
+            context.send_record(link, LogRecord::Want { stream: stream.index, missing, servers: servers.to_vec() });
     }
 
     /// Appends `log` to this node's names or to the peer's, because of a record from the peer.
@@ -261,37 +276,38 @@ impl Replicator {
             }
             LogRecord::BarrierEcho => self.handle_barrier_echo(link),
             LogRecord::Open { log, replica, is_unfiltered } => {
-                check_below("flow count", peer.compressor.get_flow_count() as u64, MAX_TABLE_LENGTH)?;
+                check_below("stream count", peer.compressor.get_stream_count() as u64, MAX_TABLE_LENGTH)?;
                 check_below("replica", replica as u64, context.config.federation.redundancy)?;
                 let log = self.resolve_name(link, log)?;
-                self.peers.get_mut(link).compressor.add_flow(FlowTarget { log, replica, is_unfiltered });
+                self.peers.get_mut(link).compressor.add_stream(StreamTarget { log, replica, is_unfiltered });
             }
-            LogRecord::Want { flow, missing, servers } => {
-                let target = peer.compressor.get_target(flow)?;
-                self.handle_want(context, link, flow, target, &missing);
+            LogRecord::Want { stream, missing, servers } => {
+                let target = peer.compressor.get_target(stream)?;
+                self.handle_want(context, link, stream, target, &missing);
                 self.set_pending_scope(context, link, target, missing.get_span(), servers)?;
             }
-            LogRecord::Skipped { flow, sequences, rooms } => {
+            LogRecord::Skipped { stream, sequences, rooms } => {
                 check_below("end of skipped sequences", sequences.get_span().end, OPEN_END as usize)?;
-                check_below("flow", flow, peer.decompressor.get_flow_count())?;
-                let FlowTarget { log, replica, .. } = peer.decompressor.get_target(flow);
-                self.handle_skipped(context, link, LaneKey { log, replica }, &sequences, &rooms);
+                check_below("stream", stream, peer.decompressor.get_stream_count())?;
+                let StreamTarget { log, replica, .. } = peer.decompressor.get_target(stream);
+                self.handle_skipped(context, link, SubscriptionKey { log, replica }, &sequences, &rooms);
             }
             LogRecord::Covered { scope, sequences } => self.handle_covered(context, link, scope, &sequences),
-            LogRecord::Cancel { flow } => {
-                let target = peer.compressor.get_target(flow)?;
-                let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
-                (lane.outgoing, lane.pending) = (None, RangeSet::default());
-                peer.queues.cancel_lane(LaneKey { log: target.log, replica: target.replica });
+            LogRecord::Cancel { stream } => {
+                let target = peer.compressor.get_target(stream)?;
+                let subscription =
+                    &mut self.channels.find_or_add(context, link, target.log).subscriptions[target.replica];
+                (subscription.outgoing, subscription.pending) = (None, RangeSet::default());
+                peer.queues.cancel_subscription(SubscriptionKey { log: target.log, replica: target.replica });
                 context.logs.mark_changed(target.log);
             }
-            LogRecord::Partial { flow, sequence, bytes } => {
-                let log = peer.compressor.get_target(flow)?.log;
+            LogRecord::Partial { stream, sequence, bytes } => {
+                let log = peer.compressor.get_target(stream)?.log;
                 peer.transfers.record_partial(log, sequence, bytes);
             }
-            LogRecord::Seek { log, sequences } => {
+            LogRecord::Query { log, sequences } => {
                 let log = self.resolve_name(link, log)?;
-                self.handle_seek(context, link, log, sequences);
+                self.handle_query(context, link, log, sequences);
             }
             LogRecord::Have { log, sequences } => {
                 let log = self.resolve_name(link, log)?;
@@ -301,11 +317,11 @@ impl Replicator {
                 let log = self.resolve_name(link, log)?;
                 self.handle_offer(context, link, log, &sequences)?;
             }
-            LogRecord::Fetch { flow, sequences } => {
-                let log = peer.compressor.get_target(flow)?.log;
-                self.handle_fetch(context, link, log, flow, &sequences);
+            LogRecord::Fetch { stream, sequences } => {
+                let log = peer.compressor.get_target(stream)?.log;
+                self.handle_fetch(context, link, log, stream, &sequences);
             }
-            LogRecord::SeekResult { log, outcome } => {
+            LogRecord::QueryResult { log, outcome } => {
                 let log = self.resolve_name(link, log)?;
                 self.get_search(context, link, log).received_outcome = Some(outcome);
             }
@@ -317,8 +333,15 @@ impl Replicator {
         Ok(())
     }
 
-    fn handle_want(&mut self, context: &mut Context, link: LinkId, index: u32, target: FlowTarget, missing: &RangeSet) {
-        let FlowTarget { log, replica, is_unfiltered } = target;
+    fn handle_want(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        index: u32,
+        target: StreamTarget,
+        missing: &RangeSet,
+    ) {
+        let StreamTarget { log, replica, is_unfiltered } = target;
         let Some(last) = missing.iter().next_back() else { return };
         context.logs.raise_known_end(log, if last.end == OPEN_END { last.start } else { last.end });
         context.logs.mark_changed(log);
@@ -328,10 +351,15 @@ impl Replicator {
         let span = RangeSet::from(missing.get_span());
         self.record_holdings(context, link, log, &span.get_difference(missing));
         let channel = self.channels.find_or_add(context, link, log);
-        channel.lanes[replica].pending.union_with(&span);
-        channel.lanes[replica].outgoing = Some(Flow { index, is_unfiltered });
-        self.peers.get_mut(link).queues.schedule_lane(context, channel, LaneKey { log, replica }, ScanKind::Repair);
-        self.enqueue_recent_messages(context, link, LaneKey { log, replica });
+        channel.subscriptions[replica].pending.union_with(&span);
+        channel.subscriptions[replica].outgoing = Some(Stream { index, is_unfiltered });
+        self.peers.get_mut(link).queues.schedule_subscription(
+            context,
+            channel,
+            SubscriptionKey { log, replica },
+            ScanKind::Repair,
+        );
+        self.enqueue_recent_messages(context, link, SubscriptionKey { log, replica });
         // The extent lets the requester report its progress.
         if last.end == OPEN_END && context.logs[log].state.known_end - last.start > MAX_REPAIR_BACKLOG {
             self.share_extent(context, link, log);

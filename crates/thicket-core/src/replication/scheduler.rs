@@ -1,11 +1,11 @@
 //! Spends the space of each frame: urgent messages, then repairs, then live messages, then catch-up.
 //!
-//! An urgent message that overtakes messages of its origin leaves a hole in its lane, so they follow it as a repair.
+//! An urgent message that overtakes messages of its origin leaves a hole in its subscription, so they follow it as a repair.
 
 use std::sync::Arc;
 
 use super::Replicator;
-use super::send_queues::{LaneKey, ScanKind};
+use super::send_queues::{ScanKind, SubscriptionKey};
 use super::sending::DataWriter;
 use crate::context::Context;
 use crate::link::FrameBuilder;
@@ -58,27 +58,27 @@ impl Replicator {
         }
         let is_drained = is_drained
             && (!is_transfer_turn || self.write_fragments(context, &mut writer))
-            && self.write_lanes(context, &mut writer, ScanKind::Repair, usize::MAX)
-            && (!has_credit || self.write_lanes(context, &mut writer, ScanKind::CatchUp, 1))
+            && self.write_subscriptions(context, &mut writer, ScanKind::Repair, usize::MAX)
+            && (!has_credit || self.write_subscriptions(context, &mut writer, ScanKind::CatchUp, 1))
             && self.write_messages(context, &mut writer, Priority::Normal)
-            && self.write_lanes(context, &mut writer, ScanKind::Repair, usize::MAX)
+            && self.write_subscriptions(context, &mut writer, ScanKind::Repair, usize::MAX)
             && self.write_fragments(context, &mut writer)
-            && self.write_lanes(context, &mut writer, ScanKind::CatchUp, usize::MAX);
+            && self.write_subscriptions(context, &mut writer, ScanKind::CatchUp, usize::MAX);
         if !is_drained {
             self.pack_short_messages(context, &mut writer);
         }
         let is_drained = self.write_fragments(context, &mut writer) && is_drained;
 
         let queues = &mut self.peers.get_mut(link).queues;
-        let has_lanes = !queues.repair.is_empty() || !queues.catch_up.is_empty();
+        let has_subscriptions = !queues.repair.is_empty() || !queues.catch_up.is_empty();
         // Only frames that leave both kinds waiting count, so that the use of spare capacity is free.
-        let is_contended = has_lanes && queues.live.get_bit_count() > 0;
+        let is_contended = has_subscriptions && queues.live.get_bit_count() > 0;
         queues.catch_up_credit = if is_contended {
             queues.catch_up_credit.min(0) + writer.get_bit_count() as i64
         } else {
             -INITIAL_DEBT_BITS
         };
-        if is_drained && !has_lanes {
+        if is_drained && !has_subscriptions {
             queues.waiting_since = None;
         }
         self.finish_data(writer)
@@ -87,7 +87,9 @@ impl Replicator {
     /// Returns `false` if the frame filled up first.
     fn write_messages(&mut self, context: &mut Context, writer: &mut DataWriter, priority: Priority) -> bool {
         while let Some(queued) = self.peers.get_mut(writer.link).queues.get_message_queue(priority).pop_front() {
-            let Some(answer) = self.build_answer(context, writer.link, queued.lane, &queued.message) else { continue };
+            let Some(answer) = self.build_answer(context, writer.link, queued.subscription, &queued.message) else {
+                continue;
+            };
             let is_written = self.write_answer(context, writer, answer, true, queued.is_resend);
             let queues = &mut self.peers.get_mut(writer.link).queues;
             if !is_written {
@@ -103,16 +105,18 @@ impl Replicator {
         while let Some((index, queued)) =
             self.peers.get_mut(writer.link).queues.live.remove_best_fit(writer.get_free_bits())
         {
-            let Some(answer) = self.build_answer(context, writer.link, queued.lane, &queued.message) else { continue };
+            let Some(answer) = self.build_answer(context, writer.link, queued.subscription, &queued.message) else {
+                continue;
+            };
             if !self.write_answer(context, writer, answer, true, false) {
                 return self.peers.get_mut(writer.link).queues.live.insert_at(index, queued);
             }
         }
     }
 
-    /// Gives up to `turn_count` lanes a turn: one answer for a repair, and up to the rest of the frame for catch-up,
+    /// Gives up to `turn_count` subscriptions a turn: one answer for a repair, and up to the rest of the frame for catch-up,
     /// whose headers are shorter in a run. Returns `false` if the frame filled up first.
-    fn write_lanes(
+    fn write_subscriptions(
         &mut self,
         context: &mut Context,
         writer: &mut DataWriter,
@@ -121,23 +125,25 @@ impl Replicator {
     ) -> bool {
         let link = writer.link;
         for _ in 0..turn_count {
-            let Some(lane) = self.peers.get_mut(link).queues.get_lane_queue(kind).pop_front() else { break };
+            let Some(subscription) = self.peers.get_mut(link).queues.get_subscription_queue(kind).pop_front() else {
+                break;
+            };
             let start_bits = writer.get_bit_count();
-            let mut outcome = self.write_next_answer(context, writer, lane, kind);
+            let mut outcome = self.write_next_answer(context, writer, subscription, kind);
             while kind == ScanKind::CatchUp && outcome == ScanOutcome::Written {
-                outcome = self.write_next_answer(context, writer, lane, kind);
+                outcome = self.write_next_answer(context, writer, subscription, kind);
             }
             let (queues, channel) =
-                (&mut self.peers.get_mut(link).queues, self.channels.find_or_add(context, link, lane.log));
+                (&mut self.peers.get_mut(link).queues, self.channels.find_or_add(context, link, subscription.log));
             let written_bits = writer.get_bit_count() - start_bits;
             if outcome == ScanOutcome::FrameFull && written_bits == 0 {
-                queues.get_lane_queue(kind).push_front(lane);
+                queues.get_subscription_queue(kind).push_front(subscription);
                 return false;
             }
             queues.catch_up_credit -= written_bits as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
-            channel.lanes[lane.replica].is_scheduled[kind as usize] = false;
+            channel.subscriptions[subscription.replica].is_scheduled[kind as usize] = false;
             if outcome != ScanOutcome::Exhausted {
-                queues.schedule_lane(context, channel, lane, kind);
+                queues.schedule_subscription(context, channel, subscription, kind);
             }
             if outcome == ScanOutcome::FrameFull {
                 return false;
@@ -150,12 +156,15 @@ impl Replicator {
         &mut self,
         context: &mut Context,
         writer: &mut DataWriter,
-        lane: LaneKey,
+        subscription: SubscriptionKey,
         kind: ScanKind,
     ) -> ScanOutcome {
-        let Some(answer) = self.scan_lane(context, writer.link, lane, kind) else { return ScanOutcome::Exhausted };
+        let Some(answer) = self.scan_subscription(context, writer.link, subscription, kind) else {
+            return ScanOutcome::Exhausted;
+        };
         // A live message that the scan reaches first stays live, or the next hop would send it after its backlog.
-        let live_index = self.peers.get_mut(writer.link).queues.live.find_message(lane, answer.sequences.end - 1);
+        let live_index =
+            self.peers.get_mut(writer.link).queues.live.find_message(subscription, answer.sequences.end - 1);
         let is_live = kind == ScanKind::Repair || live_index.is_some();
         if !self.write_answer(context, writer, answer, is_live, false) {
             return ScanOutcome::FrameFull;

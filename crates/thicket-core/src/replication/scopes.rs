@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use super::Replicator;
 use super::channel::Channel;
-use super::compression::FlowTarget;
-use super::send_queues::{LaneKey, ScanKind};
+use super::compression::StreamTarget;
+use super::send_queues::{ScanKind, SubscriptionKey};
 use super::supply::find_unskippable;
 use crate::context::Context;
 use crate::log::LogIndex;
@@ -25,7 +25,7 @@ use crate::wire::control::LogRecord;
 pub const MAX_SCOPE_LENGTH: usize = 256;
 /// More servers than this are in nearly all rooms, so their list would cost more than it saves.
 pub const MAX_SCOPE_SERVERS: usize = 32;
-/// Further scoped requests of a lane are answered as if they listed no servers.
+/// Further scoped requests of a subscription are answered as if they listed no servers.
 const MAX_PENDING_SCOPES: usize = 16;
 /// A partial answer waits at least this long for the earlier numbers, which may be a gap.
 const PARTIAL_ANSWER_TIMEOUT_S: f64 = 120.0;
@@ -45,7 +45,7 @@ pub struct PendingScope {
 
 /// A `Want` with a list of servers, as its requester stores it.
 struct RequestedScope {
-    lane: LaneKey,
+    subscription: SubscriptionKey,
     sequences: RangeSet,
     rooms: Arc<RoomSet>,
 }
@@ -63,15 +63,15 @@ impl Replicator {
         &mut self,
         context: &Context,
         link: LinkId,
-        lane: LaneKey,
+        subscription: SubscriptionKey,
         span: Range<u32>,
         servers: &[ServerId],
     ) {
         // The `Want` follows the `Graft` records for these rooms, so the supplier derives the same set.
-        let subtree_rooms = context.forest.get_subtree_rooms(context.get_tree(lane.log, lane.replica));
+        let subtree_rooms = context.forest.get_subtree_rooms(context.get_tree(subscription.log, subscription.replica));
         let rooms = Arc::new(context.config.federation.restrict_rooms(subtree_rooms, servers));
         let scopes = &mut self.peers.get_mut(link).scopes;
-        scopes.requested.insert(scopes.sent_count, RequestedScope { lane, sequences: span.into(), rooms });
+        scopes.requested.insert(scopes.sent_count, RequestedScope { subscription, sequences: span.into(), rooms });
         scopes.sent_count = scopes.sent_count.wrapping_add(1);
     }
 
@@ -80,12 +80,12 @@ impl Replicator {
         &mut self,
         context: &Context,
         link: LinkId,
-        target: FlowTarget,
+        target: StreamTarget,
         span: Range<u32>,
         servers: Vec<ServerId>,
     ) -> DecodeResult<()> {
-        let lane = &mut self.channels.find_or_add(context, link, target.log).lanes[target.replica];
-        lane.scopes.iter_mut().for_each(|scope| scope.sequences.remove(span.clone()));
+        let subscription = &mut self.channels.find_or_add(context, link, target.log).subscriptions[target.replica];
+        subscription.scopes.iter_mut().for_each(|scope| scope.sequences.remove(span.clone()));
         if servers.is_empty() {
             return Ok(());
         }
@@ -94,9 +94,11 @@ impl Replicator {
         let count = &mut self.peers.get_mut(link).scopes.received_count;
         let index = std::mem::replace(count, count.wrapping_add(1));
         let child_rooms = context.forest.get_child_rooms(context.get_tree(target.log, target.replica), link);
-        if let Some(child_rooms) = child_rooms.filter(|_| !span.is_empty() && lane.scopes.len() < MAX_PENDING_SCOPES) {
+        if let Some(child_rooms) =
+            child_rooms.filter(|_| !span.is_empty() && subscription.scopes.len() < MAX_PENDING_SCOPES)
+        {
             let rooms = context.config.federation.restrict_rooms(child_rooms, &servers);
-            lane.scopes.push(PendingScope {
+            subscription.scopes.push(PendingScope {
                 index,
                 sequences: span.into(),
                 servers,
@@ -110,17 +112,17 @@ impl Replicator {
     /// Sends the `Covered` records that are due for the scoped requests of `log`.
     pub(super) fn answer_scopes(&mut self, context: &mut Context, log: LogIndex) {
         for channel in self.channels.list_mut(log) {
-            for replica in 0..channel.lanes.len() {
-                for mut scope in std::mem::take(&mut channel.lanes[replica].scopes) {
-                    scope.sequences = scope.sequences.get_intersection(&channel.lanes[replica].pending);
-                    if let Some(sequences) = find_covered(context, channel, LaneKey { log, replica }, &scope) {
+            for replica in 0..channel.subscriptions.len() {
+                for mut scope in std::mem::take(&mut channel.subscriptions[replica].scopes) {
+                    scope.sequences = scope.sequences.get_intersection(&channel.subscriptions[replica].pending);
+                    if let Some(sequences) = find_covered(context, channel, SubscriptionKey { log, replica }, &scope) {
                         let answered = if sequences.is_empty() { scope.sequences.clone() } else { sequences.clone() };
-                        channel.lanes[replica].pending.subtract(&answered);
+                        channel.subscriptions[replica].pending.subtract(&answered);
                         scope.sequences.subtract(&answered);
                         scope.waiting_since = context.now;
                         context.send_record(channel.link, LogRecord::Covered { scope: scope.index, sequences });
                     }
-                    channel.lanes[replica].scopes.extend((!scope.sequences.is_empty()).then_some(scope));
+                    channel.subscriptions[replica].scopes.extend((!scope.sequences.is_empty()).then_some(scope));
                 }
             }
         }
@@ -128,11 +130,13 @@ impl Replicator {
 
     pub(super) fn handle_covered(&mut self, context: &mut Context, link: LinkId, index: u32, sequences: &RangeSet) {
         let Some(scope) = self.peers.get_mut(link).scopes.requested.get_mut(&index) else { return };
-        let (log, covered) = (scope.lane.log, scope.sequences.get_intersection(sequences));
+        let (log, covered) = (scope.subscription.log, scope.sequences.get_intersection(sequences));
         covered.iter().for_each(|sequences| context.logs.add_coverage(log, sequences, &scope.rooms));
         let answered = if sequences.is_empty() { scope.sequences.clone() } else { covered };
         scope.sequences.subtract(&answered);
-        self.channels.find_or_add(context, link, log).lanes[scope.lane.replica].requested.subtract(&answered);
+        self.channels.find_or_add(context, link, log).subscriptions[scope.subscription.replica]
+            .requested
+            .subtract(&answered);
         context.logs.mark_changed(log);
         context.logs.show_messages(context.store, log, None);
     }
@@ -140,16 +144,21 @@ impl Replicator {
     /// Forgets this node's scoped requests that are answered or cancelled, and has those of its peers examined again.
     pub fn review_scopes(&mut self, context: &mut Context) {
         for (log, channels) in self.channels.0.iter().enumerate() {
-            if channels.iter().flat_map(|channel| &channel.lanes).any(|lane| !lane.scopes.is_empty()) {
+            if channels
+                .iter()
+                .flat_map(|channel| &channel.subscriptions)
+                .any(|subscription| !subscription.scopes.is_empty())
+            {
                 context.logs.mark_changed(log);
             }
         }
         for (link, peer) in self.peers.0.iter_mut().enumerate() {
             let Some(peer) = peer else { continue };
-            peer.scopes.requested.retain(|_, RequestedScope { lane, sequences, .. }| {
-                let channel = self.channels.list_mut(lane.log).iter().find(|channel| channel.link == LinkId(link));
+            peer.scopes.requested.retain(|_, RequestedScope { subscription, sequences, .. }| {
+                let channel =
+                    self.channels.list_mut(subscription.log).iter().find(|channel| channel.link == LinkId(link));
                 channel.is_some_and(|channel| {
-                    !channel.lanes[lane.replica].requested.get_intersection(sequences).is_empty()
+                    !channel.subscriptions[subscription.replica].requested.get_intersection(sequences).is_empty()
                 })
             });
         }
@@ -157,15 +166,21 @@ impl Replicator {
 }
 
 /// Returns the sequence numbers of the `Covered` that is due for `scope`, if one is.
-fn find_covered(context: &mut Context, channel: &Channel, lane: LaneKey, scope: &PendingScope) -> Option<RangeSet> {
+fn find_covered(
+    context: &mut Context,
+    channel: &Channel,
+    subscription: SubscriptionKey,
+    scope: &PendingScope,
+) -> Option<RangeSet> {
     let span = Some(scope.sequences.get_span()).filter(|span| !span.is_empty())?;
-    let child_rooms = context.forest.get_child_rooms(context.get_tree(lane.log, lane.replica), channel.link);
+    let child_rooms =
+        context.forest.get_child_rooms(context.get_tree(subscription.log, subscription.replica), channel.link);
     // Otherwise one of the servers has left the subtree, and this node no longer fetches its rooms.
     let Some(child_rooms) = child_rooms.filter(|rooms| rooms.is_superset(&scope.rooms)) else {
         return Some(RangeSet::default());
     };
-    let stored = context.store.read_messages(context.logs[lane.log].id, span.clone(), span.len());
-    let find_needed = |rooms| find_unskippable(&context.logs[lane.log], channel, rooms, span.clone(), &stored);
+    let stored = context.store.read_messages(context.logs[subscription.log].id, span.clone(), span.len());
+    let find_needed = |rooms| find_unskippable(&context.logs[subscription.log], channel, rooms, span.clone(), &stored);
     let covered = scope.sequences.get_difference(&find_needed(&scope.rooms));
     // Silence cannot skip these.
     let unskippable = covered.get_intersection(&find_needed(child_rooms));
@@ -174,8 +189,8 @@ fn find_covered(context: &mut Context, channel: &Channel, lane: LaneKey, scope: 
         covered.find_range(span.start).is_some_and(|first| first.contains(&unskippable.get_span().start));
     let saves_message = stored.iter().any(|message| unskippable.contains(message.id.sequence));
     let is_overdue = context.now.get_seconds_since(scope.waiting_since) >= PARTIAL_ANSWER_TIMEOUT_S;
-    let overtakes_backlog =
-        covered == scope.sequences && channel.lanes[lane.replica].is_scheduled[ScanKind::CatchUp as usize];
+    let overtakes_backlog = covered == scope.sequences
+        && channel.subscriptions[subscription.replica].is_scheduled[ScanKind::CatchUp as usize];
     (!unskippable.is_empty() && (blocks_progress || saves_message || is_overdue) || overtakes_backlog)
         .then_some(covered)
 }
@@ -194,7 +209,7 @@ mod tests {
 
     const CHILD_LINK: LinkId = LinkId(0);
 
-    /// Handles a child's scoped requests on one lane, each a span and a server count. Returns the indexes of the stored
+    /// Handles a child's scoped requests on one subscription, each a span and a server count. Returns the indexes of the stored
     /// scopes, and the index that the next request would get.
     fn receive_requests(requests: impl IntoIterator<Item = (Range<u32>, usize)>) -> DecodeResult<(Vec<u32>, u32)> {
         let (now, child) = (Instant::default(), ServerId(1));
@@ -206,14 +221,14 @@ mod tests {
         let graft = TreeRecord::Graft { servers: vec![child], rooms: Vec::new() };
         forest.handle_record(now, CHILD_LINK, 0, graft).unwrap();
 
-        let target = FlowTarget { log: logs.get_current(), replica: 0, is_unfiltered: false };
+        let target = StreamTarget { log: logs.get_current(), replica: 0, is_unfiltered: false };
         let context = Context { now, config, links, logs, forest, store };
         let mut replicator = Replicator::new(config.links.len());
         for (span, server_count) in requests {
             let servers = (1..).map(ServerId).take(server_count).collect();
             replicator.set_pending_scope(&context, CHILD_LINK, target, span, servers)?;
         }
-        let scopes = &replicator.channels.find_or_add(&context, CHILD_LINK, target.log).lanes[0].scopes;
+        let scopes = &replicator.channels.find_or_add(&context, CHILD_LINK, target.log).subscriptions[0].scopes;
         let indexes = scopes.iter().map(|scope| scope.index).collect();
         Ok((indexes, replicator.peers.get_mut(CHILD_LINK).scopes.received_count))
     }

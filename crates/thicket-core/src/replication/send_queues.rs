@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::channel::{Channel, Flow, Lane};
+use super::channel::{Channel, Stream, Subscription};
 use super::fair_queue::{FairQueue, OriginShares};
 use super::{Replicator, get_supply_filter};
 use crate::context::Context;
@@ -12,7 +12,7 @@ use crate::log::LogIndex;
 use crate::message::{LinkId, Message, MessageKind, Priority};
 use crate::time::Instant;
 
-/// A lane that is at most this far behind is repaired ahead of live traffic, which would be held without it.
+/// A subscription that is at most this far behind is repaired ahead of live traffic, which would be held without it.
 pub const MAX_REPAIR_BACKLOG: u32 = 24;
 /// Repairs go ahead of live messages until those have waited this long. After that only silence does, which is short
 /// and releases held messages.
@@ -26,12 +26,12 @@ const MAX_RECENT_COUNT: u32 = 256;
 const UPWARD_LEAD_S: f64 = 200.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LaneKey {
+pub struct SubscriptionKey {
     pub log: LogIndex,
     pub replica: usize,
 }
 
-/// The priority at which a lane is scanned for answers.
+/// The priority at which a subscription is scanned for answers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ScanKind {
     CatchUp,
@@ -44,9 +44,9 @@ pub struct SendQueues {
     pub live: FairQueue,
     urgent_shares: OriginShares,
     upward_shares: OriginShares,
-    /// Lanes to scan for answers. A backlog is such an entry and a range of sequence numbers, never a list of messages.
-    pub repair: VecDeque<LaneKey>,
-    pub catch_up: VecDeque<LaneKey>,
+    /// Subscriptions to scan for answers. A backlog is such an entry and a range of sequence numbers, never a list of messages.
+    pub repair: VecDeque<SubscriptionKey>,
+    pub catch_up: VecDeque<SubscriptionKey>,
     /// Catch-up goes ahead of live messages while this is positive.
     pub catch_up_credit: i64,
     /// Since when there may be something to send.
@@ -63,7 +63,7 @@ impl SendQueues {
         self.live.get_wait_s(now) < MAX_WAIT_FOR_REPAIRS_S
     }
 
-    pub fn get_lane_queue(&mut self, kind: ScanKind) -> &mut VecDeque<LaneKey> {
+    pub fn get_subscription_queue(&mut self, kind: ScanKind) -> &mut VecDeque<SubscriptionKey> {
         if kind == ScanKind::Repair { &mut self.repair } else { &mut self.catch_up }
     }
 
@@ -72,38 +72,44 @@ impl SendQueues {
         &mut self,
         context: &Context,
         link: LinkId,
-        lane: LaneKey,
-        flow: Flow,
+        subscription: SubscriptionKey,
+        stream: Stream,
         message: &Arc<Message>,
     ) -> bool {
         let (now, link_bps) = (context.now, context.links[link].path.get_sustained_bps());
         self.waiting_since.get_or_insert(now);
-        let has_lead = flow.is_unfiltered && self.upward_shares.charge_message(now, lane, message, link_bps);
+        let has_lead = stream.is_unfiltered && self.upward_shares.charge_message(now, subscription, message, link_bps);
         let lead_s = if has_lead { UPWARD_LEAD_S } else { 0.0 };
         let is_urgent = message.priority == Priority::Urgent || message.kind != MessageKind::Text;
         is_urgent
-            && self.urgent_shares.charge_message(now, lane, message, link_bps)
-            && self.urgent.insert_message(now, 0.0, lane, message, link_bps)
-            || self.live.insert_message(now, lead_s, lane, message, link_bps)
+            && self.urgent_shares.charge_message(now, subscription, message, link_bps)
+            && self.urgent.insert_message(now, 0.0, subscription, message, link_bps)
+            || self.live.insert_message(now, lead_s, subscription, message, link_bps)
     }
 
     /// Puts a message from a lost frame ahead of all others, since it has had its turn and later ones are held for it.
-    pub fn enqueue_resend(&mut self, now: Instant, lane: LaneKey, message: Arc<Message>) {
+    pub fn enqueue_resend(&mut self, now: Instant, subscription: SubscriptionKey, message: Arc<Message>) {
         self.waiting_since.get_or_insert(now);
-        self.urgent.insert_resend(now, lane, message);
+        self.urgent.insert_resend(now, subscription, message);
     }
 
-    /// Drops the messages of a lane that the peer has cancelled, so that they no longer count as congestion.
-    pub fn cancel_lane(&mut self, lane: LaneKey) {
-        self.live.remove_lane(lane);
+    /// Drops the messages of a subscription that the peer has cancelled, so that they no longer count as congestion.
+    pub fn cancel_subscription(&mut self, subscription: SubscriptionKey) {
+        self.live.remove_subscription(subscription);
     }
 
-    /// Schedules a scan of a lane. A repair scan schedules a catch-up scan for what it leaves.
-    pub fn schedule_lane(&mut self, context: &Context, channel: &mut Channel, key: LaneKey, kind: ScanKind) {
+    /// Schedules a scan of a subscription. A repair scan schedules a catch-up scan for what it leaves.
+    pub fn schedule_subscription(
+        &mut self,
+        context: &Context,
+        channel: &mut Channel,
+        key: SubscriptionKey,
+        kind: ScanKind,
+    ) {
         self.waiting_since.get_or_insert(context.now);
-        let lane = &mut channel.lanes[key.replica];
-        if !std::mem::replace(&mut lane.is_scheduled[kind as usize], true) {
-            self.get_lane_queue(kind).push_back(key);
+        let subscription = &mut channel.subscriptions[key.replica];
+        if !std::mem::replace(&mut subscription.is_scheduled[kind as usize], true) {
+            self.get_subscription_queue(kind).push_back(key);
         }
     }
 }
@@ -156,12 +162,21 @@ impl Replicator {
 
     /// Queues the recent ones of the messages that a peer lacks as live, unless the link was down when they were sent.
     /// A change of supplier would otherwise turn a long live queue into catch-up, and hold all that follows it.
-    pub(super) fn enqueue_recent_messages(&mut self, context: &mut Context, link: LinkId, lane: LaneKey) {
-        let (id, known_end) = (context.logs[lane.log].id, context.logs[lane.log].state.known_end);
-        let (channel, tree) =
-            (self.channels.find_or_add(context, link, lane.log), context.get_tree(lane.log, lane.replica));
-        let Lane { outgoing: Some(flow), pending, .. } = &channel.lanes[lane.replica] else { return };
-        let Some(rooms) = get_supply_filter(context.forest, &self.all_rooms, link, tree, *flow) else { return };
+    pub(super) fn enqueue_recent_messages(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        subscription: SubscriptionKey,
+    ) {
+        let (id, known_end) = (context.logs[subscription.log].id, context.logs[subscription.log].state.known_end);
+        let (channel, tree) = (
+            self.channels.find_or_add(context, link, subscription.log),
+            context.get_tree(subscription.log, subscription.replica),
+        );
+        let Subscription { outgoing: Some(stream), pending, .. } = &channel.subscriptions[subscription.replica] else {
+            return;
+        };
+        let Some(rooms) = get_supply_filter(context.forest, &self.all_rooms, link, tree, *stream) else { return };
         let queues = &mut self.peers.get_mut(link).queues;
         for sequences in
             pending.get_intersection(&(known_end.saturating_sub(MAX_RECENT_COUNT)..known_end).into()).iter()
@@ -169,12 +184,12 @@ impl Replicator {
             let mut messages = context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize);
             messages.retain(|message| rooms.contains(message.room) && channel.is_unsent(message.id.sequence));
             for message in messages {
-                let is_queued = |queue: &FairQueue| queue.find_message(lane, message.id.sequence).is_some();
+                let is_queued = |queue: &FairQueue| queue.find_message(subscription, message.id.sequence).is_some();
                 if is_recent(context, link, &message, self.minute)
                     && !is_queued(&queues.urgent)
                     && !is_queued(&queues.live)
                 {
-                    queues.enqueue_message(context, link, lane, *flow, &message);
+                    queues.enqueue_message(context, link, subscription, *stream, &message);
                 }
             }
         }

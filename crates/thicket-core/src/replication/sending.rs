@@ -20,7 +20,7 @@ use crate::status::BitClass;
 use crate::wire::item::{Body, ContextCode, Envelope, Item, RoomCode, Run, StartCode, UserCode};
 
 /// A generous estimate of a silence item, and of half of a message's header.
-const SILENCE_BITS: usize = 40;
+const FILTERED_RANGE_BITS: usize = 40;
 
 pub enum SentItem {
     Answer { answer: Answer, is_live: bool, defined_user: Option<u32> },
@@ -37,7 +37,7 @@ pub struct SentData {
 impl SentData {
     pub fn list_answered_ranges(&self, log: LogIndex) -> impl Iterator<Item = Range<u32>> {
         self.items.iter().filter_map(move |item| match item {
-            SentItem::Answer { answer, .. } if answer.lane.log == log => Some(answer.sequences.clone()),
+            SentItem::Answer { answer, .. } if answer.subscription.log == log => Some(answer.sequences.clone()),
             _ => None,
         })
     }
@@ -81,9 +81,9 @@ impl DataWriter<'_> {
         self.frame.target_bits = self.frame.target_bits.max(end);
     }
 
-    /// Returns whether the previous item is a catch-up message of `flow` that ends at `start`.
-    fn can_continue_run(&self, flow: u32, start: u32) -> bool {
-        self.run.is_some_and(|run| run.flow == flow)
+    /// Returns whether the previous item is a catch-up message of `stream` that ends at `start`.
+    fn can_continue_run(&self, stream: u32, start: u32) -> bool {
+        self.run.is_some_and(|run| run.stream == stream)
             && matches!(self.data.items.last(), Some(SentItem::Answer { answer, .. }) if answer.sequences.end == start)
     }
 
@@ -95,7 +95,8 @@ impl DataWriter<'_> {
             self.context_code.encode(body);
         }
         let item_start = body.get_bit_count();
-        let text_bits = item.encode(self.data.frame_context.flow_count, self.data.frame_context.minute, self.run, body);
+        let text_bits =
+            item.encode(self.data.frame_context.stream_count, self.data.frame_context.minute, self.run, body);
         let end = body.get_bit_count();
         if end > *limit_bits {
             body.truncate(context_start);
@@ -184,37 +185,37 @@ impl Replicator {
             return self.write_whole(context, writer, &answer, is_live, is_resend);
         };
         let (link, had_content) = (writer.link, writer.has_content());
-        let silences = self.list_releasing_silences(context, link, &answer, message);
+        let filtered_ranges = self.list_releasing_filtered_ranges(context, link, &answer, message);
         // Fragments skip no sequence numbers.
         let skipped = Answer { sequences: answer.sequences.start..message.id.sequence, message: None, ..answer };
         let is_long = message.payload.bit_count > writer.frame.limit_bits;
-        let silence_count = silences.len() + usize::from(is_long && !skipped.sequences.is_empty());
+        let filtered_range_count = filtered_ranges.len() + usize::from(is_long && !skipped.sequences.is_empty());
         let message_bits = if is_long { MIN_FRAGMENT_BITS } else { message.payload.bit_count + 8 * message.user.len() };
         if had_content
-            && silence_count > 0
-            && writer.get_remaining_bits() < message_bits + (silence_count + 2) * SILENCE_BITS
-            || is_long && !self.start_transfer(context, link, answer.lane.log, message, is_live)
+            && filtered_range_count > 0
+            && writer.get_remaining_bits() < message_bits + (filtered_range_count + 2) * FILTERED_RANGE_BITS
+            || is_long && !self.start_transfer(context, link, answer.subscription.log, message, is_live)
         {
             return false;
         }
         // What does not fit stays pending, and a repair scan sends it.
-        silences.iter().all(|silence| self.write_whole(context, writer, silence, is_live, false));
+        filtered_ranges.iter().all(|filtered_range| self.write_whole(context, writer, filtered_range, is_live, false));
         if !is_long {
             if self.write_whole(context, writer, &answer, is_live, is_resend) {
                 return true;
             }
-            if had_content || !self.start_transfer(context, link, answer.lane.log, message, is_live) {
+            if had_content || !self.start_transfer(context, link, answer.subscription.log, message, is_live) {
                 return false;
             }
         }
         if !skipped.sequences.is_empty() {
             self.write_whole(context, writer, &skipped, is_live, false);
-        } else if silences.is_empty() {
+        } else if filtered_ranges.is_empty() {
             return true;
         }
-        self.write_first_fragment(writer, answer.flow);
-        let channel = self.channels.find_or_add(context, link, answer.lane.log);
-        self.peers.get_mut(link).queues.schedule_lane(context, channel, answer.lane, ScanKind::Repair);
+        self.write_first_fragment(writer, answer.stream);
+        let channel = self.channels.find_or_add(context, link, answer.subscription.log);
+        self.peers.get_mut(link).queues.schedule_subscription(context, channel, answer.subscription, ScanKind::Repair);
         true
     }
 
@@ -227,12 +228,12 @@ impl Replicator {
         is_live: bool,
         is_resend: bool,
     ) -> bool {
-        let (link, &Answer { lane, flow, ref sequences, ref message }) = (writer.link, answer);
+        let (link, &Answer { subscription, stream, ref sequences, ref message }) = (writer.link, answer);
         let compressor = &mut self.peers.get_mut(link).compressor;
         let (start, skipped_count) =
-            (compressor.encode_start(writer.frame.number, flow, sequences.start), sequences.len() as u32 - 1);
+            (compressor.encode_start(writer.frame.number, stream, sequences.start), sequences.len() as u32 - 1);
         let mut defined_user = None;
-        let item = message.as_ref().map_or(Item::Silence { flow, start, skipped_count }, |message| {
+        let item = message.as_ref().map_or(Item::FilteredRange { stream, start, skipped_count }, |message| {
             let encode_user = |name: &Arc<str>| {
                 let code = compressor.encode_user(name);
                 if let UserCode::Literal { new_index, .. } = code {
@@ -247,29 +248,29 @@ impl Replicator {
                 encode_user,
             );
             let start =
-                if !is_live && writer.can_continue_run(flow, sequences.start) { StartCode::Continued } else { start };
-            Item::Message { flow, start, skipped_count, is_live, body }
+                if !is_live && writer.can_continue_run(stream, sequences.start) { StartCode::Continued } else { start };
+            Item::Message { stream, start, skipped_count, is_live, body }
         });
         let sent = SentItem::Answer { answer: answer.clone(), is_live, defined_user };
         if writer.write_item(&item, sent, is_resend).is_err() {
             return false;
         }
-        compressor.record_item(writer.frame.number, flow, sequences.end);
+        compressor.record_item(writer.frame.number, stream, sequences.end);
 
-        let channel = self.channels.find_or_add(context, link, lane.log);
+        let channel = self.channels.find_or_add(context, link, subscription.log);
         if let Some(message) = message {
             channel.in_flight.insert(sequences.end - 1..sequences.end);
             let counters = &mut context.links[link].counters;
             *(if is_resend { &mut counters.resent_messages } else { &mut counters.sent_messages }) +=
                 u64::from(message.kind != MessageKind::Lineage);
         }
-        if !channel.lanes[lane.replica].scopes.is_empty() {
-            context.logs.mark_changed(lane.log);
+        if !channel.subscriptions[subscription.replica].scopes.is_empty() {
+            context.logs.mark_changed(subscription.log);
         }
-        let pending = &mut channel.lanes[lane.replica].pending;
+        let pending = &mut channel.subscriptions[subscription.replica].pending;
         pending.remove(sequences.clone());
         if pending.get_first().is_some_and(|first| first.start < sequences.start || is_live && first.end != OPEN_END) {
-            self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, ScanKind::Repair);
+            self.peers.get_mut(link).queues.schedule_subscription(context, channel, subscription, ScanKind::Repair);
         }
         true
     }
@@ -288,12 +289,12 @@ impl Replicator {
                     SentItem::Answer { answer, is_live, .. } if is_lost => lost_answers.push((answer, is_live)),
                     SentItem::Answer { answer, defined_user, .. } => {
                         self.peers.get_mut(link).compressor.acknowledge_item(
-                            answer.flow,
+                            answer.stream,
                             answer.sequences.end,
                             defined_user,
                         );
                         if let Some(message) = &answer.message {
-                            self.record_delivery(context, link, answer.lane.log, message);
+                            self.record_delivery(context, link, answer.subscription.log, message);
                         }
                     }
                     SentItem::Fragment { message, bytes } => {
@@ -307,13 +308,13 @@ impl Replicator {
             self.restore_answer(context, link, answer, is_live);
         }
         let peer = self.peers.get_mut(link);
-        while let Some((_, lane)) =
-            peer.cancelled_lanes.pop_front_if(|(position, _)| context.links.is_processed(link, *position))
+        while let Some((_, subscription)) =
+            peer.cancelled_subscriptions.pop_front_if(|(position, _)| context.links.is_processed(link, *position))
         {
-            let channel = self.channels.find_or_add(context, link, lane.log);
-            context.logs.mark_changed(lane.log);
-            if channel.lanes[lane.replica].outgoing.is_some() {
-                peer.queues.schedule_lane(context, channel, lane, ScanKind::Repair);
+            let channel = self.channels.find_or_add(context, link, subscription.log);
+            context.logs.mark_changed(subscription.log);
+            if channel.subscriptions[subscription.replica].outgoing.is_some() {
+                peer.queues.schedule_subscription(context, channel, subscription, ScanKind::Repair);
             }
         }
     }
@@ -321,7 +322,7 @@ impl Replicator {
     pub(super) fn record_delivery(&mut self, context: &mut Context, link: LinkId, log: LogIndex, message: &Message) {
         let channel = self.channels.find_or_add(context, link, log);
         channel.record_delivery(message.id.sequence);
-        if channel.lanes.iter().any(|lane| lane.pending.contains(message.id.sequence)) {
+        if channel.subscriptions.iter().any(|subscription| subscription.pending.contains(message.id.sequence)) {
             context.logs.mark_changed(log);
         }
         if message.id.log.origin == context.config.server {
@@ -332,21 +333,26 @@ impl Replicator {
     /// Makes the sequence numbers of a lost answer pending again.
     fn restore_answer(&mut self, context: &mut Context, link: LinkId, answer: Answer, is_live: bool) {
         let (channel, queues) =
-            (self.channels.find_or_add(context, link, answer.lane.log), &mut self.peers.get_mut(link).queues);
-        let lane = &mut channel.lanes[answer.lane.replica];
-        if lane.outgoing.is_some() {
-            lane.pending.insert(answer.sequences.clone());
+            (self.channels.find_or_add(context, link, answer.subscription.log), &mut self.peers.get_mut(link).queues);
+        let subscription = &mut channel.subscriptions[answer.subscription.replica];
+        if subscription.outgoing.is_some() {
+            subscription.pending.insert(answer.sequences.clone());
         }
         if let Some(message) = answer.message {
             channel.in_flight.remove(answer.sequences.end - 1..answer.sequences.end);
             if is_live {
-                queues.enqueue_resend(context.now, answer.lane, message);
+                queues.enqueue_resend(context.now, answer.subscription, message);
             }
         }
-        // The other lanes may have been waiting for this copy.
-        for replica in 0..channel.lanes.len() {
+        // The other subscriptions may have been waiting for this copy.
+        for replica in 0..channel.subscriptions.len() {
             let kind = if is_live { ScanKind::Repair } else { ScanKind::CatchUp };
-            queues.schedule_lane(context, channel, super::LaneKey { replica, ..answer.lane }, kind);
+            queues.schedule_subscription(
+                context,
+                channel,
+                super::SubscriptionKey { replica, ..answer.subscription },
+                kind,
+            );
         }
     }
 }

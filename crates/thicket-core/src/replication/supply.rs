@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::channel::Channel;
-use super::send_queues::{LaneKey, MAX_REPAIR_BACKLOG, ScanKind, is_recent, predates_link};
+use super::send_queues::{MAX_REPAIR_BACKLOG, ScanKind, SubscriptionKey, is_recent, predates_link};
 use super::{Replicator, get_supply_filter};
 use crate::context::Context;
 use crate::log::{Log, LogIndex};
@@ -13,22 +13,22 @@ use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
 
 /// A run of silence of this length is reported on any link.
-pub const MAX_DEFERRED_SILENCE: usize = 128;
-const MIN_DEFERRED_SILENCE: usize = 24;
+pub const MAX_DEFERRED_FILTERED_RANGE: usize = 128;
+const MIN_DEFERRED_FILTERED_RANGE: usize = 24;
 /// Between those limits, the longest deferred run is this divided by the link's rate.
-const DEFERRED_SILENCE_BPS: f64 = 20_000.0;
+const DEFERRED_FILTERED_RANGE_BPS: f64 = 20_000.0;
 /// The most stored messages that are read to find one answer.
 const SCAN_BATCH: usize = 48;
 
 /// A message takes at most this many separate runs of silence along, from the last `MAX_SKIPPED` numbers before it.
-const MAX_RELEASING_SILENCES: usize = 4;
+const MAX_RELEASING_FILTERED_RANGES: usize = 4;
 const MAX_SKIPPED: u32 = 256;
 
 /// The statement that the requester holds all that it needs within `sequences`, once it has `message`.
 #[derive(Clone)]
 pub struct Answer {
-    pub lane: LaneKey,
-    pub flow: u32,
+    pub subscription: SubscriptionKey,
+    pub stream: u32,
     pub sequences: Range<u32>,
     /// The message at the last of `sequences`, or `None` for silence.
     pub message: Option<Arc<Message>>,
@@ -58,17 +58,24 @@ pub fn find_unskippable(
 }
 
 /// Returns whether silence over `sequences` is worth an item of its own, instead of waiting for the next message.
-fn is_silence_due(context: &Context, channel: &Channel, lane: LaneKey, sequences: Range<u32>) -> bool {
+fn is_filtered_range_due(
+    context: &Context,
+    channel: &Channel,
+    subscription: SubscriptionKey,
+    sequences: Range<u32>,
+) -> bool {
     // A stale position makes the next graft expensive, so a long run is reported, later on a slower link.
-    let max_length = ((DEFERRED_SILENCE_BPS / context.config.links[channel.link.0].bps) as usize)
-        .clamp(MIN_DEFERRED_SILENCE, MAX_DEFERRED_SILENCE);
-    let is_open =
-        channel.lanes[lane.replica].pending.find_range(sequences.start).is_some_and(|range| range.end == OPEN_END);
+    let max_length = ((DEFERRED_FILTERED_RANGE_BPS / context.config.links[channel.link.0].bps) as usize)
+        .clamp(MIN_DEFERRED_FILTERED_RANGE, MAX_DEFERRED_FILTERED_RANGE);
+    let is_open = channel.subscriptions[subscription.replica]
+        .pending
+        .find_range(sequences.start)
+        .is_some_and(|range| range.end == OPEN_END);
     !is_open
         || sequences.len() >= max_length
-        || sequences.start < context.logs[lane.log].aged_end
+        || sequences.start < context.logs[subscription.log].aged_end
         || sequences.start < channel.shared_extent.max(channel.flush_end)
-        || context.logs[lane.log].state.declared_end.is_some()
+        || context.logs[subscription.log].state.declared_end.is_some()
         || sequences.start < channel.peer_holds.get_span().end.max(channel.in_flight.get_span().end)
 }
 
@@ -76,22 +83,25 @@ impl Replicator {
     /// Queues a newly stored message for the peers that have requested it.
     pub fn forward_message(&mut self, context: &mut Context, log: LogIndex, message: &Arc<Message>, is_live: bool) {
         for channel in self.channels.list_mut(log) {
-            for replica in 0..channel.lanes.len() {
-                let (lane, key) = (&channel.lanes[replica], LaneKey { log, replica });
-                let Some(flow) = lane.outgoing.filter(|_| lane.pending.contains(message.id.sequence)) else { continue };
+            for replica in 0..channel.subscriptions.len() {
+                let (subscription, key) = (&channel.subscriptions[replica], SubscriptionKey { log, replica });
+                let Some(stream) = subscription.outgoing.filter(|_| subscription.pending.contains(message.id.sequence))
+                else {
+                    continue;
+                };
                 let rooms = get_supply_filter(
                     context.forest,
                     &self.all_rooms,
                     channel.link,
                     context.get_tree(log, replica),
-                    flow,
+                    stream,
                 );
                 if rooms.is_some_and(|rooms| rooms.contains(message.room)) {
                     let queues = &mut self.peers.get_mut(channel.link).queues;
                     let is_live = is_live && !predates_link(context, channel.link, message, self.minute)
                         || is_recent(context, channel.link, message, self.minute);
-                    if !(is_live && queues.enqueue_message(context, channel.link, key, flow, message)) {
-                        queues.schedule_lane(context, channel, key, ScanKind::CatchUp);
+                    if !(is_live && queues.enqueue_message(context, channel.link, key, stream, message)) {
+                        queues.schedule_subscription(context, channel, key, ScanKind::CatchUp);
                     }
                 }
             }
@@ -99,32 +109,39 @@ impl Replicator {
         self.record_found_message(log, message.id.sequence);
     }
 
-    /// Schedules a scan of every lane of `log` that has unanswered sequence numbers.
-    pub(super) fn schedule_all_lanes(&mut self, context: &Context, log: LogIndex) {
-        self.schedule_lanes(context, log, |_, _, _| true);
+    /// Schedules a scan of every subscription of `log` that has unanswered sequence numbers.
+    pub(super) fn schedule_all_subscriptions(&mut self, context: &Context, log: LogIndex) {
+        self.schedule_subscriptions(context, log, |_, _, _| true);
     }
 
-    pub(super) fn schedule_due_silence(&mut self, context: &Context, log: LogIndex) {
-        self.schedule_lanes(context, log, |channel, lane, sequences| is_silence_due(context, channel, lane, sequences));
+    pub(super) fn schedule_due_filtered_range(&mut self, context: &Context, log: LogIndex) {
+        self.schedule_subscriptions(context, log, |channel, subscription, sequences| {
+            is_filtered_range_due(context, channel, subscription, sequences)
+        });
     }
 
-    fn schedule_lanes(
+    fn schedule_subscriptions(
         &mut self,
         context: &Context,
         log: LogIndex,
-        predicate: impl Fn(&Channel, LaneKey, Range<u32>) -> bool,
+        predicate: impl Fn(&Channel, SubscriptionKey, Range<u32>) -> bool,
     ) {
         let known_end = context.logs[log].state.known_end;
         for channel in self.channels.list_mut(log) {
-            for replica in 0..channel.lanes.len() {
-                let (lane, key) = (&channel.lanes[replica], LaneKey { log, replica });
-                if let Some(first) = lane
+            for replica in 0..channel.subscriptions.len() {
+                let (subscription, key) = (&channel.subscriptions[replica], SubscriptionKey { log, replica });
+                if let Some(first) = subscription
                     .pending
                     .get_first()
-                    .filter(|first| !lane.is_scheduled[ScanKind::Repair as usize] && first.start < known_end)
+                    .filter(|first| !subscription.is_scheduled[ScanKind::Repair as usize] && first.start < known_end)
                     && predicate(channel, key, first.start..known_end)
                 {
-                    self.peers.get_mut(channel.link).queues.schedule_lane(context, channel, key, ScanKind::Repair);
+                    self.peers.get_mut(channel.link).queues.schedule_subscription(
+                        context,
+                        channel,
+                        key,
+                        ScanKind::Repair,
+                    );
                 }
             }
         }
@@ -135,97 +152,123 @@ impl Replicator {
         &mut self,
         context: &mut Context,
         link: LinkId,
-        lane: LaneKey,
+        subscription: SubscriptionKey,
         message: &Arc<Message>,
     ) -> Option<Answer> {
-        let (channel, sequence) = (self.channels.find_or_add(context, link, lane.log), message.id.sequence);
-        let flow = channel.get_open_outgoing(context.links, lane.replica).filter(|_| channel.is_unsent(sequence))?;
-        let rooms =
-            get_supply_filter(context.forest, &self.all_rooms, link, context.get_tree(lane.log, lane.replica), flow)?;
-        let mut start =
-            channel.lanes[lane.replica].pending.find_range(sequence)?.start.max(sequence.saturating_sub(MAX_SKIPPED));
+        let (channel, sequence) = (self.channels.find_or_add(context, link, subscription.log), message.id.sequence);
+        let stream =
+            channel.get_open_outgoing(context.links, subscription.replica).filter(|_| channel.is_unsent(sequence))?;
+        let rooms = get_supply_filter(
+            context.forest,
+            &self.all_rooms,
+            link,
+            context.get_tree(subscription.log, subscription.replica),
+            stream,
+        )?;
+        let mut start = channel.subscriptions[subscription.replica]
+            .pending
+            .find_range(sequence)?
+            .start
+            .max(sequence.saturating_sub(MAX_SKIPPED));
         if start < sequence {
             let stored = context.store.read_messages(message.id.log, start..sequence, MAX_SKIPPED as usize);
             start = start.max(
-                find_unskippable(&context.logs[lane.log], channel, rooms, start..sequence, &stored).get_span().end,
+                find_unskippable(&context.logs[subscription.log], channel, rooms, start..sequence, &stored)
+                    .get_span()
+                    .end,
             );
         }
-        Some(Answer { lane, flow: flow.index, sequences: start..sequence + 1, message: Some(message.clone()) })
+        Some(Answer {
+            subscription,
+            stream: stream.index,
+            sequences: start..sequence + 1,
+            message: Some(message.clone()),
+        })
     }
 
     /// Returns the silence outside `answer` without which the peer, or a server beyond it, would hold `message`.
     ///
     /// That is what directly precedes it on the other replicas, which get no copy of their own, and the numbers that
     /// later messages have overtaken, if the peer needs none of those.
-    pub(super) fn list_releasing_silences(
+    pub(super) fn list_releasing_filtered_ranges(
         &mut self,
         context: &mut Context,
         link: LinkId,
         answer: &Answer,
         message: &Arc<Message>,
     ) -> Vec<Answer> {
-        let mut silences = Vec::new();
-        self.add_overtaken_silences(context, link, answer, &mut silences);
-        for replica in (0..context.config.federation.redundancy).filter(|&replica| replica != answer.lane.replica) {
-            let Some(other) = self.build_answer(context, link, LaneKey { replica, ..answer.lane }, message) else {
+        let mut filtered_ranges = Vec::new();
+        self.add_overtaken_filtered_ranges(context, link, answer, &mut filtered_ranges);
+        for replica in
+            (0..context.config.federation.redundancy).filter(|&replica| replica != answer.subscription.replica)
+        {
+            let Some(other) =
+                self.build_answer(context, link, SubscriptionKey { replica, ..answer.subscription }, message)
+            else {
                 continue;
             };
-            self.add_overtaken_silences(context, link, &other, &mut silences);
+            self.add_overtaken_filtered_ranges(context, link, &other, &mut filtered_ranges);
             let sequences = other.sequences.start..message.id.sequence;
-            silences.extend((!sequences.is_empty()).then_some(Answer { sequences, message: None, ..other }));
+            filtered_ranges.extend((!sequences.is_empty()).then_some(Answer { sequences, message: None, ..other }));
         }
-        silences
+        filtered_ranges
     }
 
     /// Appends silence for all that is pending below `answer`, unless a part of it cannot be skipped.
-    fn add_overtaken_silences(&self, context: &mut Context, link: LinkId, answer: &Answer, silences: &mut Vec<Answer>) {
-        let (lane, end) = (answer.lane, answer.sequences.start);
-        let Some(channel) = self.find_channel(lane.log, link) else { return };
-        // The flow of `answer` may be that of a `Fetch`, on which silence would hold for all rooms.
-        let Some(flow) = channel.get_open_outgoing(context.links, lane.replica) else { return };
-        let pending = &channel.lanes[lane.replica].pending;
+    fn add_overtaken_filtered_ranges(
+        &self,
+        context: &mut Context,
+        link: LinkId,
+        answer: &Answer,
+        filtered_ranges: &mut Vec<Answer>,
+    ) {
+        let (subscription, end) = (answer.subscription, answer.sequences.start);
+        let Some(channel) = self.find_channel(subscription.log, link) else { return };
+        // The stream of `answer` may be that of a `Fetch`, on which silence would hold for all rooms.
+        let Some(stream) = channel.get_open_outgoing(context.links, subscription.replica) else { return };
+        let pending = &channel.subscriptions[subscription.replica].pending;
         if pending.get_first().is_none_or(|first| !(end.saturating_sub(MAX_SKIPPED)..end).contains(&first.start)) {
             return;
         }
-        let (log, tree) = (&context.logs[lane.log], context.get_tree(lane.log, lane.replica));
-        let Some(rooms) = get_supply_filter(context.forest, &self.all_rooms, link, tree, flow) else { return };
+        let (log, tree) = (&context.logs[subscription.log], context.get_tree(subscription.log, subscription.replica));
+        let Some(rooms) = get_supply_filter(context.forest, &self.all_rooms, link, tree, stream) else { return };
         let is_skippable = |range: Range<u32>| {
             let stored = context.store.read_messages(log.id, range.clone(), range.len());
             find_unskippable(log, channel, rooms, range, &stored).is_empty()
         };
         let overtaken = pending.get_intersection(&(0..end).into());
-        if overtaken.iter().len() <= MAX_RELEASING_SILENCES
+        if overtaken.iter().len() <= MAX_RELEASING_FILTERED_RANGES
             && overtaken.count_below(end) as usize <= SCAN_BATCH
             && overtaken.iter().all(is_skippable)
         {
-            silences.extend(overtaken.iter().map(|sequences| Answer {
-                lane,
-                flow: flow.index,
+            filtered_ranges.extend(overtaken.iter().map(|sequences| Answer {
+                subscription,
+                stream: stream.index,
                 sequences,
                 message: None,
             }));
         }
     }
 
-    /// Returns the answer with the lowest sequence numbers that is due on `lane`.
+    /// Returns the answer with the lowest sequence numbers that is due on `subscription`.
     ///
     /// A repair skips each pending range that starts with a backlog, so that a server which is far behind does not hold
     /// up the other servers beyond the link.
-    pub(super) fn scan_lane(
+    pub(super) fn scan_subscription(
         &mut self,
         context: &mut Context,
         link: LinkId,
-        lane: LaneKey,
+        subscription: SubscriptionKey,
         kind: ScanKind,
     ) -> Option<Answer> {
-        let fetched = self.find_fetched_message(context, link, lane);
+        let fetched = self.find_fetched_message(context, link, subscription);
         let mut has_backlog = fetched.is_some();
         let answer = fetched
             .filter(|_| kind == ScanKind::CatchUp)
-            .or_else(|| self.scan_pending(context, link, lane, kind, &mut has_backlog));
+            .or_else(|| self.scan_pending(context, link, subscription, kind, &mut has_backlog));
         if has_backlog {
-            let channel = self.channels.find_or_add(context, link, lane.log);
-            self.peers.get_mut(link).queues.schedule_lane(context, channel, lane, ScanKind::CatchUp);
+            let channel = self.channels.find_or_add(context, link, subscription.log);
+            self.peers.get_mut(link).queues.schedule_subscription(context, channel, subscription, ScanKind::CatchUp);
         }
         answer
     }
@@ -235,16 +278,22 @@ impl Replicator {
         &mut self,
         context: &mut Context,
         link: LinkId,
-        lane: LaneKey,
+        subscription: SubscriptionKey,
         kind: ScanKind,
         has_backlog: &mut bool,
     ) -> Option<Answer> {
-        let (channel, log) = (&*self.channels.find_or_add(context, link, lane.log), &context.logs[lane.log]);
-        let flow = channel.get_open_outgoing(context.links, lane.replica)?;
-        let rooms =
-            get_supply_filter(context.forest, &self.all_rooms, link, context.get_tree(lane.log, lane.replica), flow)?;
+        let (channel, log) =
+            (&*self.channels.find_or_add(context, link, subscription.log), &context.logs[subscription.log]);
+        let stream = channel.get_open_outgoing(context.links, subscription.replica)?;
+        let rooms = get_supply_filter(
+            context.forest,
+            &self.all_rooms,
+            link,
+            context.get_tree(subscription.log, subscription.replica),
+            stream,
+        )?;
         let is_congested = !self.peers.get_mut(link).queues.may_repair_messages(context.now);
-        for pending in channel.lanes[lane.replica].pending.iter() {
+        for pending in channel.subscriptions[subscription.replica].pending.iter() {
             let mut remaining = pending.start..pending.end.min(log.state.known_end);
             while !remaining.is_empty() {
                 let stored = context.store.read_messages(log.id, remaining.clone(), SCAN_BATCH);
@@ -270,18 +319,23 @@ impl Replicator {
                         break;
                     }
                     let sequences = window.start.max(unskippable.get_span().end)..window.end + 1;
-                    return Some(Answer { lane, flow: flow.index, sequences, message: Some(message.clone()) });
+                    return Some(Answer {
+                        subscription,
+                        stream: stream.index,
+                        sequences,
+                        message: Some(message.clone()),
+                    });
                 }
-                let silence = RangeSet::from(window).get_difference(&unskippable).get_first();
-                if let Some(sequences) =
-                    silence.filter(|silence| is_silence_due(context, channel, lane, silence.start..remaining.end))
-                {
+                let filtered_range = RangeSet::from(window).get_difference(&unskippable).get_first();
+                if let Some(sequences) = filtered_range.filter(|filtered_range| {
+                    is_filtered_range_due(context, channel, subscription, filtered_range.start..remaining.end)
+                }) {
                     // Silence beside unknown numbers releases nothing, and may grow while it waits.
                     if kind == ScanKind::Repair && !unskippable.is_empty() {
                         *has_backlog = true;
                         break;
                     }
-                    return Some(Answer { lane, flow: flow.index, sequences, message: None });
+                    return Some(Answer { subscription, stream: stream.index, sequences, message: None });
                 }
                 remaining.start = batch_end;
             }

@@ -58,14 +58,14 @@ impl Transfers {
 }
 
 impl Replicator {
-    /// Returns the index and the flow of each transfer that the peer still requests, and drops the obsolete ones.
+    /// Returns the index and the stream of each transfer that the peer still requests, and drops the obsolete ones.
     fn list_active_transfers(&mut self, context: &mut Context, link: LinkId) -> Vec<(usize, u32)> {
         let (mut active, mut index) = (Vec::new(), 0);
         self.peers.get_mut(link).transfers.transfers.retain_mut(|transfer| {
             let (channel, sequence) =
                 (self.channels.find_or_add(context, link, transfer.log), transfer.message.id.sequence);
-            let flow = channel.find_requesting_flow(context.links, sequence);
-            if flow.is_some() {
+            let stream = channel.find_requesting_stream(context.links, sequence);
+            if stream.is_some() {
                 transfer.active_at = context.now;
             }
             if channel.peer_holds.contains(sequence)
@@ -74,7 +74,7 @@ impl Replicator {
                 channel.in_flight.remove(sequence..sequence + 1);
                 return false;
             }
-            active.extend(flow.map(|flow| (index, flow)));
+            active.extend(stream.map(|stream| (index, stream)));
             index += 1;
             true
         });
@@ -128,14 +128,16 @@ impl Replicator {
             let Transfer { is_live, message, unsent, .. } = &transfers[index];
             (!is_live, message.priority != Priority::Urgent, unsent.count_below(OPEN_END))
         });
-        active.into_iter().all(|(index, flow)| write_transfer(writer, &mut transfers[index], flow, MIN_FRAGMENT_BITS))
+        active
+            .into_iter()
+            .all(|(index, stream)| write_transfer(writer, &mut transfers[index], stream, MIN_FRAGMENT_BITS))
     }
 
     /// Writes a fragment of the transfer that has just been started, however short it has to be.
-    pub(super) fn write_first_fragment(&mut self, writer: &mut DataWriter, flow: u32) {
+    pub(super) fn write_first_fragment(&mut self, writer: &mut DataWriter, stream: u32) {
         writer.reserve_bits(MIN_FRAGMENT_BITS);
         if let Some(transfer) = self.peers.get_mut(writer.link).transfers.transfers.last_mut() {
-            write_transfer(writer, transfer, flow, 0);
+            write_transfer(writer, transfer, stream, 0);
         }
     }
 
@@ -164,7 +166,7 @@ impl Replicator {
 }
 
 /// Returns `false` if the frame filled up first.
-fn write_transfer(writer: &mut DataWriter, transfer: &mut Transfer, flow: u32, min_fragment_bits: usize) -> bool {
+fn write_transfer(writer: &mut DataWriter, transfer: &mut Transfer, stream: u32, min_fragment_bits: usize) -> bool {
     while let Some(mut bytes) = transfer.unsent.get_first() {
         if writer.has_content() && writer.get_free_bits() < min_fragment_bits.min(bytes.len() * 8) {
             return false;
@@ -175,7 +177,7 @@ fn write_transfer(writer: &mut DataWriter, transfer: &mut Transfer, flow: u32, m
                 return false;
             }
             let item = Item::Fragment {
-                flow,
+                stream,
                 sequence: transfer.message.id.sequence,
                 is_live: transfer.is_live,
                 total_length: transfer.encoding.len() as u32,

@@ -31,11 +31,11 @@ const ROOM_COUNT_ORDER: u32 = 0;
 const SEQUENCE_ORDER: u32 = 4;
 const INDEX_ORDER: u32 = 6;
 
-/// Codes the records of one batch. Names and flows are coded as differences from the previous ones in the batch.
+/// Codes the records of one batch. Names and streams are coded as differences from the previous ones in the batch.
 pub struct BatchCoder {
     tree_count: u32,
     next_name: u32,
-    next_flow: u32,
+    next_stream: u32,
     next_scope: u32,
     /// The last list of servers in a `Want`.
     scope_servers: Vec<ServerId>,
@@ -43,7 +43,7 @@ pub struct BatchCoder {
 
 impl BatchCoder {
     pub fn new(tree_count: usize) -> Self {
-        Self { tree_count: tree_count as u32, next_name: 0, next_flow: 0, next_scope: 0, scope_servers: Vec::new() }
+        Self { tree_count: tree_count as u32, next_name: 0, next_stream: 0, next_scope: 0, scope_servers: Vec::new() }
     }
 
     pub fn encode(&mut self, record: &Record, writer: &mut BitWriter) {
@@ -99,16 +99,16 @@ impl BatchCoder {
                 self.write_name(*log, writer);
                 writer.write_unary(*replica as u32 * 2 + u32::from(*is_unfiltered));
             }
-            LogRecord::Want { flow, missing, servers } => {
-                write_index(*flow, &mut self.next_flow, writer);
+            LogRecord::Want { stream, missing, servers } => {
+                write_index(*stream, &mut self.next_stream, writer);
                 write_ranges(missing, writer);
                 if missing.get_span().end != OPEN_END && writer.write_flag(*servers != self.scope_servers) {
                     write_servers(servers, writer);
                     self.scope_servers.clone_from(servers);
                 }
             }
-            LogRecord::Skipped { flow, sequences, rooms } => {
-                write_index(*flow, &mut self.next_flow, writer);
+            LogRecord::Skipped { stream, sequences, rooms } => {
+                write_index(*stream, &mut self.next_stream, writer);
                 write_ranges(sequences, writer);
                 write_rooms(rooms, writer);
             }
@@ -116,24 +116,24 @@ impl BatchCoder {
                 write_index(*scope, &mut self.next_scope, writer);
                 write_ranges(sequences, writer);
             }
-            LogRecord::Fetch { flow, sequences } => {
-                write_index(*flow, &mut self.next_flow, writer);
+            LogRecord::Fetch { stream, sequences } => {
+                write_index(*stream, &mut self.next_stream, writer);
                 write_ranges(sequences, writer);
             }
-            LogRecord::Cancel { flow } => write_index(*flow, &mut self.next_flow, writer),
-            LogRecord::Partial { flow, sequence, bytes } => {
-                write_index(*flow, &mut self.next_flow, writer);
+            LogRecord::Cancel { stream } => write_index(*stream, &mut self.next_stream, writer),
+            LogRecord::Partial { stream, sequence, bytes } => {
+                write_index(*stream, &mut self.next_stream, writer);
                 writer.write_golomb(*sequence, SEQUENCE_ORDER);
                 write_ranges(bytes, writer);
             }
-            LogRecord::Seek { log, sequences }
+            LogRecord::Query { log, sequences }
             | LogRecord::Have { log, sequences }
             | LogRecord::Unavailable { log, sequences }
             | LogRecord::Offer { log, sequences } => {
                 self.write_name(*log, writer);
                 write_ranges(sequences, writer);
             }
-            LogRecord::SeekResult { log, outcome } => {
+            LogRecord::QueryResult { log, outcome } => {
                 self.write_name(*log, writer);
                 writer.write_unary(*outcome as u32);
             }
@@ -144,19 +144,19 @@ impl BatchCoder {
         let code = reader.read_golomb(TYPE_CODE_ORDER)?;
         let record = match code {
             type_code::WANT => {
-                let (flow, missing) = (self.read_flow(reader)?, read_ranges(reader)?);
+                let (stream, missing) = (self.read_stream(reader)?, read_ranges(reader)?);
                 let is_closed = missing.get_span().end != OPEN_END;
                 if is_closed && reader.read_flag()? {
                     self.scope_servers = read_servers(reader)?;
                 }
                 LogRecord::Want {
-                    flow,
+                    stream,
                     missing,
                     servers: if is_closed { self.scope_servers.clone() } else { Vec::new() },
                 }
             }
             type_code::SKIPPED => LogRecord::Skipped {
-                flow: self.read_flow(reader)?,
+                stream: self.read_stream(reader)?,
                 sequences: read_ranges(reader)?,
                 rooms: read_rooms(reader)?,
             },
@@ -171,7 +171,7 @@ impl BatchCoder {
                 log: LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? },
                 text_model: read_text_model(reader)?,
             },
-            type_code::CANCEL => LogRecord::Cancel { flow: self.read_flow(reader)? },
+            type_code::CANCEL => LogRecord::Cancel { stream: self.read_stream(reader)? },
             type_code::SUMMARY..=type_code::CONFIRM | type_code::RAISE | type_code::RANK => {
                 let tree = reader.read_bounded(self.tree_count)? as usize;
                 return Ok(Record::Tree(tree, decode_tree_record(code, reader)?));
@@ -198,21 +198,21 @@ impl BatchCoder {
             }
             type_code::READY => LogRecord::Ready,
             type_code::PARTIAL => LogRecord::Partial {
-                flow: self.read_flow(reader)?,
+                stream: self.read_stream(reader)?,
                 sequence: read_sequence(reader, SEQUENCE_ORDER, 0)?,
                 bytes: read_ranges(reader)?,
             },
-            type_code::SEEK => LogRecord::Seek { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
+            type_code::QUERY => LogRecord::Query { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             type_code::HAVE => LogRecord::Have { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
             type_code::OFFER => LogRecord::Offer { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
-            type_code::SEEK_RESULT => LogRecord::SeekResult {
+            type_code::QUERY_RESULT => LogRecord::QueryResult {
                 log: self.read_name(reader)?,
                 outcome: SearchOutcome::ALL[reader.read_unary(SearchOutcome::ALL.len())? as usize],
             },
             type_code::UNAVAILABLE => {
                 LogRecord::Unavailable { log: self.read_name(reader)?, sequences: read_ranges(reader)? }
             }
-            type_code::FETCH => LogRecord::Fetch { flow: self.read_flow(reader)?, sequences: read_ranges(reader)? },
+            type_code::FETCH => LogRecord::Fetch { stream: self.read_stream(reader)?, sequences: read_ranges(reader)? },
             type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
             type_code::LATE_FRAME => return Ok(Record::LateFrame),
             type_code::RELEASE => return Ok(Record::Release),
@@ -241,8 +241,8 @@ impl BatchCoder {
         Ok(LogName { is_own: reader.read_flag()?, index: read_index(&mut self.next_name, reader)? })
     }
 
-    fn read_flow(&mut self, reader: &mut BitReader) -> DecodeResult<u32> {
-        read_index(&mut self.next_flow, reader)
+    fn read_stream(&mut self, reader: &mut BitReader) -> DecodeResult<u32> {
+        read_index(&mut self.next_stream, reader)
     }
 }
 

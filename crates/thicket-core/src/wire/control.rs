@@ -165,7 +165,7 @@ pub enum LogRecord {
     /// Asks for a `BarrierEcho`, which proves that the receiver's earlier requests have all arrived.
     Barrier,
     BarrierEcho,
-    /// Defines the sender's next flow index.
+    /// Defines the sender's next stream index.
     Open {
         log: LogName,
         replica: usize,
@@ -173,7 +173,7 @@ pub enum LogRecord {
     },
     /// Requests the span of `missing`. The sender holds every message in that span that is not in `missing`.
     Want {
-        flow: u32,
+        stream: u32,
         missing: RangeSet,
         /// Unless it is empty, the configured rooms of other servers are not needed. It is in ascending order.
         servers: Vec<ServerId>,
@@ -184,25 +184,25 @@ pub enum LogRecord {
         scope: u32,
         sequences: RangeSet,
     },
-    /// Answers `sequences` of the receiver's flow by stating that each is a message in one of `rooms`.
+    /// Answers `sequences` of the receiver's stream by stating that each is a message in one of `rooms`.
     Skipped {
-        flow: u32,
+        stream: u32,
         sequences: RangeSet,
         rooms: Vec<RoomId>,
     },
-    /// Withdraws all requests of the flow.
+    /// Withdraws all requests of the stream.
     Cancel {
-        flow: u32,
+        stream: u32,
     },
     /// The sender holds these `bytes` of a fragmented message.
     Partial {
-        flow: u32,
+        stream: u32,
         sequence: u32,
         bytes: RangeSet,
     },
-    /// Asks which of `sequences` the receiver or the servers beyond it hold. It replaces the previous `Seek`, and
+    /// Asks which of `sequences` the receiver or the servers beyond it hold. It replaces the previous `Query`, and
     /// withdraws the fetches outside `sequences`.
-    Seek {
+    Query {
         log: LogName,
         sequences: RangeSet,
     },
@@ -215,8 +215,8 @@ pub enum LogRecord {
         log: LogName,
         sequences: RangeSet,
     },
-    /// Answers a `Seek` after its last `Have`, and again when the result changes; see `replication::exhaustion`.
-    SeekResult {
+    /// Answers a `Query` after its last `Have`, and again when the result changes; see `replication::exhaustion`.
+    QueryResult {
         log: LogName,
         outcome: SearchOutcome,
     },
@@ -227,7 +227,7 @@ pub enum LogRecord {
     },
     /// Requests messages that a `Have` or an `Offer` announced.
     Fetch {
-        flow: u32,
+        stream: u32,
         sequences: RangeSet,
     },
 }

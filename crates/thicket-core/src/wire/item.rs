@@ -17,14 +17,14 @@ const KINDS: [MessageKind; 4] = [MessageKind::Lineage, MessageKind::Text, Messag
 /// The characters of a Matrix user name, which have short codes.
 const USER_ALPHABET: &[u8] = b"aeinorstlmdhukcbfgjy0123456789pqvwxz._-=/+";
 
-/// The sender's count of the receiver's flows and its wall clock, relative to the previous frame that had data.
+/// The sender's count of the receiver's streams and its wall clock, relative to the previous frame that had data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ContextCode {
     Unchanged,
     /// The low [`NEAR_MINUTE_BITS`] of a minute that is not before the previous one.
     NearMinute(u32),
     Absolute {
-        flow_count: u32,
+        stream_count: u32,
         minute: u32,
     },
 }
@@ -37,9 +37,9 @@ impl ContextCode {
                 writer.write_unary(1);
                 writer.write_bits(minute, NEAR_MINUTE_BITS);
             }
-            Self::Absolute { flow_count, minute } => {
+            Self::Absolute { stream_count, minute } => {
                 writer.write_unary(2);
-                writer.write_golomb(flow_count, 6);
+                writer.write_golomb(stream_count, 6);
                 writer.write_golomb(minute, 25);
             }
         }
@@ -51,7 +51,7 @@ impl ContextCode {
             None => None,
             Some(0) => Some(Self::Unchanged),
             Some(1) => Some(Self::NearMinute(reader.read_bits(NEAR_MINUTE_BITS)?)),
-            Some(_) => Some(Self::Absolute { flow_count: reader.read_golomb(6)?, minute: reader.read_golomb(25)? }),
+            Some(_) => Some(Self::Absolute { stream_count: reader.read_golomb(6)?, minute: reader.read_golomb(25)? }),
         })
     }
 }
@@ -64,21 +64,21 @@ pub(super) fn read_type_code(reader: &mut BitReader, end: usize) -> DecodeResult
     }
 }
 
-/// The first sequence number that an item answers, relative to the highest end of the flow's earlier items.
+/// The first sequence number that an item answers, relative to the highest end of the stream's earlier items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StartCode {
     Adjacent,
     /// The low [`NEAR_START_BITS`] of a number that is not less than that end.
     Near(u32),
     Absolute(u32),
-    /// The end of the previous item of the frame, which is a catch-up message of the same flow, as this item is.
+    /// The end of the previous item of the frame, which is a catch-up message of the same stream, as this item is.
     Continued,
 }
 
 /// What a catch-up message with [`StartCode::Continued`] takes from the previous item.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Run {
-    pub flow: u32,
+    pub stream: u32,
     sent_minute: u32,
 }
 
@@ -120,31 +120,31 @@ pub struct Envelope {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
     /// The message at `start + skipped_count`. The receiver needs none of the skipped ones.
-    Message { flow: u32, start: StartCode, skipped_count: u32, is_live: bool, body: Body },
+    Message { stream: u32, start: StartCode, skipped_count: u32, is_live: bool, body: Body },
     /// The receiver needs no message from `start` to `start + skipped_count`, inclusive.
-    Silence { flow: u32, start: StartCode, skipped_count: u32 },
+    FilteredRange { stream: u32, start: StartCode, skipped_count: u32 },
     /// A part of a [`Body`] that is coded with `base_minute` 0 and without the session's indexes.
-    Fragment { flow: u32, sequence: u32, is_live: bool, total_length: u32, offset: u32, bytes: Vec<u8> },
+    Fragment { stream: u32, sequence: u32, is_live: bool, total_length: u32, offset: u32, bytes: Vec<u8> },
 }
 
 impl Item {
-    pub fn get_flow(&self) -> u32 {
-        let (Self::Message { flow, .. } | Self::Silence { flow, .. } | Self::Fragment { flow, .. }) = self;
-        *flow
+    pub fn get_stream(&self) -> u32 {
+        let (Self::Message { stream, .. } | Self::FilteredRange { stream, .. } | Self::Fragment { stream, .. }) = self;
+        *stream
     }
 
     /// Returns the run that the next item may continue.
     pub fn get_run(&self) -> Option<Run> {
-        let Self::Message { flow, is_live: false, body, .. } = self else { return None };
-        Some(Run { flow: *flow, sent_minute: body.envelope.as_ref()?.sent_minute })
+        let Self::Message { stream, is_live: false, body, .. } = self else { return None };
+        Some(Run { stream: *stream, sent_minute: body.envelope.as_ref()?.sent_minute })
     }
 
     /// Returns the number of bits that the text and its length took. `run` is that of the previous item of the frame.
-    pub fn encode(&self, flow_count: u32, base_minute: u32, run: Option<Run>, writer: &mut BitWriter) -> usize {
+    pub fn encode(&self, stream_count: u32, base_minute: u32, run: Option<Run>, writer: &mut BitWriter) -> usize {
         writer.write_unary(match self {
             Self::Message { is_live: true, .. } => 0,
             Self::Message { is_live: false, .. } => 1,
-            Self::Silence { .. } => 2,
+            Self::FilteredRange { .. } => 2,
             Self::Fragment { .. } => 3,
         });
         if let (Self::Message { start, skipped_count, is_live: false, body, .. }, Some(run)) = (self, run)
@@ -153,13 +153,13 @@ impl Item {
             write_range(*start, *skipped_count, writer);
             return body.encode(run.sent_minute, writer);
         }
-        writer.write_bounded(self.get_flow(), flow_count);
+        writer.write_bounded(self.get_stream(), stream_count);
         match self {
             Self::Message { start, skipped_count, body, .. } => {
                 write_range(*start, *skipped_count, writer);
                 body.encode(base_minute, writer)
             }
-            Self::Silence { start, skipped_count, .. } => {
+            Self::FilteredRange { start, skipped_count, .. } => {
                 write_range(*start, *skipped_count, writer);
                 0
             }
@@ -178,25 +178,31 @@ impl Item {
     /// Returns `None` at the end of the frame.
     pub fn decode(
         reader: &mut BitReader,
-        flow_count: u32,
+        stream_count: u32,
         base_minute: u32,
         run: Option<Run>,
     ) -> DecodeResult<Option<Self>> {
         let Some(type_code) = read_type_code(reader, 4)? else { return Ok(None) };
-        if let (1, Some(Run { flow, sent_minute })) = (type_code, run)
+        if let (1, Some(Run { stream, sent_minute })) = (type_code, run)
             && reader.read_flag()?
         {
             let (skipped_count, body) = (reader.read_golomb(0)?, Body::decode(reader, sent_minute)?);
-            return Ok(Some(Self::Message { flow, start: StartCode::Continued, skipped_count, is_live: false, body }));
+            return Ok(Some(Self::Message {
+                stream,
+                start: StartCode::Continued,
+                skipped_count,
+                is_live: false,
+                body,
+            }));
         }
-        let flow = reader.read_bounded(flow_count)?;
+        let stream = reader.read_bounded(stream_count)?;
         if type_code == 3 {
             let (sequence, is_live) = (read_sequence(reader, 6, 0)?, reader.read_flag()?);
             let total_length = check_below("total_length", reader.read_golomb(6)?, MAX_BODY_BYTES + 1)?;
             let offset = reader.read_bounded(total_length)?;
             let length = reader.read_bounded(total_length - offset)? as usize + 1;
             let bytes = reader.read_payload(length * 8)?.bytes;
-            return Ok(Some(Self::Fragment { flow, sequence, is_live, total_length, offset, bytes }));
+            return Ok(Some(Self::Fragment { stream, sequence, is_live, total_length, offset, bytes }));
         }
         let start = if reader.read_flag()? {
             StartCode::Adjacent
@@ -207,10 +213,10 @@ impl Item {
         };
         let skipped_count = reader.read_golomb(0)?;
         if type_code == 2 {
-            return Ok(Some(Self::Silence { flow, start, skipped_count }));
+            return Ok(Some(Self::FilteredRange { stream, start, skipped_count }));
         }
         let body = Body::decode(reader, base_minute)?;
-        Ok(Some(Self::Message { flow, start, skipped_count, is_live: type_code == 0, body }))
+        Ok(Some(Self::Message { stream, start, skipped_count, is_live: type_code == 0, body }))
     }
 }
 
