@@ -109,6 +109,16 @@ pub enum MessageKind {
     Roster,
     /// The transport's own record of an origin's earlier logs and their gaps. It is never shown.
     Lineage,
+    /// A kind that is identified by number alone. A server that does not know the number stores, orders and relays the
+    /// message, and shows it to no client. Numbers below 128 expire like text, and the others are kept like records.
+    Extension(u8),
+}
+
+impl MessageKind {
+    /// Returns whether retention deletes messages of this kind. The other kinds are records, which are kept for ever.
+    pub fn expires(self) -> bool {
+        matches!(self, Self::Text | Self::Extension(..128))
+    }
 }
 
 /// A bit string, most significant bit first. `bytes` has `bit_count.div_ceil(8)` bytes and is padded with zeros.

@@ -18,12 +18,13 @@ pub(crate) fn decode_log(value: i64) -> LogId {
     LogId { origin: ServerId((value >> 32) as u16), incarnation: value as u32 }
 }
 
-pub(crate) fn encode_kind(kind: MessageKind) -> u8 {
+pub(crate) fn encode_kind(kind: MessageKind) -> u16 {
     match kind {
         MessageKind::Text => 0,
         MessageKind::Directory => 1,
         MessageKind::Roster => 2,
         MessageKind::Lineage => 3,
+        MessageKind::Extension(number) => 4 + u16::from(number),
     }
 }
 
@@ -33,6 +34,7 @@ fn decode_kind(row: &Row<'_>, column: usize) -> rusqlite::Result<MessageKind> {
         1 => Ok(MessageKind::Directory),
         2 => Ok(MessageKind::Roster),
         3 => Ok(MessageKind::Lineage),
+        code @ 4..260 => Ok(MessageKind::Extension((code - 4) as u8)),
         value => Err(rusqlite::Error::IntegralValueOutOfRange(column, value)),
     }
 }
@@ -82,7 +84,7 @@ pub(crate) fn compute_checksum(message: &Message) -> u32 {
     for value in [id.sequence, *sent_minute, *text_model, payload.bit_count as u32, user.len() as u32] {
         hasher.update(&value.to_le_bytes());
     }
-    hasher.update(&[encode_kind(*kind), u8::from(*priority == Priority::Urgent)]);
+    hasher.update(&[encode_kind(*kind) as u8, u8::from(*priority == Priority::Urgent)]);
     hasher.update(user.as_bytes());
     hasher.update(&payload.bytes);
     hasher.finalize()

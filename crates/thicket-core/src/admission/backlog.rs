@@ -104,7 +104,7 @@ impl Backlog {
     /// disk loss. [`Self::remove_forwarded`] sees neither. An unchanged position is not written.
     pub fn update_positions(&mut self, logs: &mut Logs) {
         for log in logs.list_own_logs().to_vec() {
-            self.remove_messages(log, 0..logs[log].state.expired_end, |unsent| unsent.kind == MessageKind::Text);
+            self.remove_messages(log, 0..logs[log].state.expired_end, |unsent| unsent.kind.expires());
             self.save_position(logs, log);
         }
     }
@@ -136,9 +136,9 @@ impl Backlog {
 
     /// Urgent messages, and then records, have space beyond the limit that normal messages cannot take.
     pub fn has_space(&self, draft: &Draft) -> bool {
-        let limit_quarters = match (draft.kind, draft.priority) {
-            (MessageKind::Text, Priority::Normal) => 4,
-            (MessageKind::Text, Priority::Urgent) => 5,
+        let limit_quarters = match (draft.kind.expires(), draft.priority) {
+            (true, Priority::Normal) => 4,
+            (true, Priority::Urgent) => 5,
             _ => 6,
         };
         self.bit_count + self.bits_by_user.get(&draft.user).unwrap_or(&0) < MAX_BACKLOG_BITS / 4 * limit_quarters

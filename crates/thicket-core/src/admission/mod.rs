@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::event::{BusyReason, SendError};
 use crate::federation::Federation;
 use crate::log::Logs;
-use crate::message::{Draft, LinkId, MessageKind};
+use crate::message::{Draft, LinkId};
 use crate::replication::Replicator;
 use crate::storage::Store;
 use crate::time::Instant;
@@ -94,7 +94,7 @@ impl Admission {
         let price_s = self.prices.get_price_s(federation, draft.room);
         let (reason, wait_s) = if !self.backlog.has_space(draft) {
             (BusyReason::OriginBacklog, MAX_RETRY_AFTER_S)
-        } else if draft.kind == MessageKind::Text
+        } else if draft.kind.expires()
             && let Err(wait_s) = self.limiter.charge_draft(now, draft, price_s)
         {
             self.prices.record_refusal(now);

@@ -1,14 +1,16 @@
 //! Connects the parts of the protocol for one run of a node, from a start to a crash or a storage failure.
 
+mod maintenance;
 mod receiving;
 mod status;
-mod tick;
+mod timers;
 mod trees;
 
 use std::sync::Arc;
 
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
+use timers::{Timer, TimerTable};
 
 use crate::admission::Admission;
 use crate::catch_up::CatchUp;
@@ -24,7 +26,7 @@ use crate::node::Transmit;
 use crate::receipts::ReceiptQueries;
 use crate::replication::Replicator;
 use crate::start_recovery::StartRecovery;
-use crate::storage::{StorageError, Store};
+use crate::storage::{StorageError, Store, StoredState};
 use crate::time::Instant;
 use crate::trace::trace_link_event;
 use crate::tree::Forest;
@@ -54,9 +56,7 @@ pub(crate) struct Engine {
     started_at: Instant,
     /// When the first neighbour said what it knows of this node's earlier logs.
     first_ready_at: Instant,
-    next_tick_at: Instant,
-    next_audit_at: Instant,
-    next_compaction_at: Instant,
+    timers: TimerTable,
 }
 
 /// The parts of an [`Engine`] that work on a [`Context`].
@@ -76,7 +76,8 @@ impl Engine {
         store: &mut Store,
         mut rng: ChaCha12Rng,
     ) -> Result<Self, StorageError> {
-        let logs = Logs::load(now, &config, store, || rng.random())?;
+        let stored = StoredState::load(store)?;
+        let logs = Logs::load(now, &config, &stored, store, || rng.random())?;
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
         links.select_peers(now, false, &mut rng);
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
@@ -97,9 +98,7 @@ impl Engine {
             has_reached_majority: false,
             started_at: now,
             first_ready_at: Instant::NEVER,
-            next_tick_at: now,
-            next_audit_at: now,
-            next_compaction_at: now,
+            timers: TimerTable::new(now),
         })
     }
 
@@ -178,9 +177,7 @@ impl Engine {
 
     /// Derives from the inputs since the last call what to request, send and save.
     pub fn apply_changes(&mut self, now: Instant, store: &mut Store) {
-        if now >= self.next_tick_at {
-            self.run_tick(now, store);
-        }
+        self.run_timers(now, store);
         if !self.logs.has_header() && self.is_header_due(now) {
             let message = self.logs.write_header(store, self.logs.get_current());
             self.publish_message(now, store, &message);
@@ -233,7 +230,7 @@ impl Engine {
             let (_, link) = self.find_next_sender(now).filter(|(send_at, _)| *send_at <= now)?;
             if self.links[link].session.as_ref().is_some_and(|session| session.has_failed()) {
                 self.end_session(now, link);
-                self.next_tick_at = now;
+                self.timers.schedule(Timer::SelectPeers, now);
             } else if let Some(transmit) = self.build_datagram(now, store, link, minute) {
                 self.links.record_offer(now, link, transmit.datagram.len());
                 let (byte_count, messages, state) = (transmit.datagram.len(), &transmit.messages, &self.links[link]);
@@ -269,6 +266,6 @@ impl Engine {
     /// The result is not before `now`.
     pub fn get_timeout(&self, now: Instant) -> Instant {
         let send_at = self.find_next_sender(now).map_or(Instant::NEVER, |(send_at, _)| send_at);
-        send_at.min(self.next_tick_at).min(self.forest.get_timeout()).max(now)
+        send_at.min(self.timers.get_next_deadline()).min(self.forest.get_timeout()).max(now)
     }
 }

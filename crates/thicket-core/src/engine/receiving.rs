@@ -84,6 +84,7 @@ impl Engine {
                 self.handle_hello(now, store, link, wire_version, federation_digest)
             }
             (Record::Hello { .. }, true) | (_, false) => {}
+            (Record::Optional { .. }, _) => {}
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
             (Record::Failure(notice), _) => self.failure_notices.handle_notice(now, &mut self.links, link, notice),
             (Record::Congestion(changes), _) => self.admission.handle_changes(link, &changes),

@@ -6,7 +6,7 @@ use crate::config::Config;
 use crate::log::Logs;
 use crate::message::LinkId;
 use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
-use crate::storage::{StorageError, Store};
+use crate::storage::{StorageError, Store, StoredState};
 use crate::time::Instant;
 
 impl Status {
@@ -16,7 +16,9 @@ impl Status {
         // The latched error makes `store` skip the writes with which `Logs::load` starts a log.
         store.error = Some(error.clone());
         let mut incarnations = 0..;
-        let logs = Logs::load(now, config, store, || incarnations.next().unwrap_or_default()).ok();
+        let logs = StoredState::load(store)
+            .and_then(|stored| Logs::load(now, config, &stored, store, || incarnations.next().unwrap_or_default()))
+            .ok();
         store.error = None;
         let unsent_count = logs.as_ref().map(|logs| Admission::load(now, config, logs, store).backlog.count_messages());
         let is_readable = store.error.take().is_none();

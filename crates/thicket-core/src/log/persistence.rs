@@ -1,54 +1,20 @@
 //! Saves and loads the state of the logs and the server's run-time rooms.
 
-use std::fmt::Display;
 use std::sync::Arc;
-
-use serde::{Deserialize, Serialize};
 
 use super::{LogIndex, LogState, Logs};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
-use crate::storage::{StorageError, Store};
+use crate::storage::{StateKey, StorageError, Store, StoredState, describe_damage};
 use crate::time::Instant;
 
-/// The version of the keys and values in this file.
-const STATE_VERSION: u32 = 4;
-
-/// Keys and values are encoded with postcard, so new variants go at the end.
-#[derive(Serialize, Deserialize)]
-enum StateKey {
-    Version,
-    JoinedRooms,
-    Log(LogId),
-    RetiredServers,
-    /// Version 3 wrote keys that start with these three indexes.
-    Unused4,
-    Unused5,
-    Unused6,
-    LastHeaderIncarnation,
-}
-
-fn put_value(store: &mut Store, key: &StateKey, value: &impl Serialize) {
-    store.run_operation(|storage| {
-        let bytes = postcard::to_extend(key, Vec::with_capacity(64)).map_err(describe_error)?;
-        let key_length = bytes.len();
-        let bytes = postcard::to_extend(value, bytes).map_err(describe_error)?;
-        storage.put_state(&bytes[..key_length], &bytes[key_length..])
-    });
-}
-
-fn describe_error(error: impl Display) -> StorageError {
-    StorageError::Damaged(format!("the stored protocol state is damaged: {error}"))
-}
-
-/// Decodes the state of log `id`, and checks the bounds on which the arithmetic with its sequence numbers relies.
-fn decode_log_state(id: LogId, bytes: &[u8]) -> Result<LogState, StorageError> {
-    let state: LogState = postcard::from_bytes(bytes).map_err(describe_error)?;
+/// Checks the bounds on which the arithmetic with the log's sequence numbers relies.
+fn check_log_state(id: LogId, state: LogState) -> Result<LogState, StorageError> {
     let ends = [state.shown_end, state.expired_end, state.ordered_end, state.forwarded_end, state.backfill.end];
     let mut ends = ends.into_iter().chain(state.declared_end).chain(state.gaps.iter().map(|gap| gap.end));
     if state.known_end == OPEN_END || ends.any(|end| end > state.known_end) {
-        return Err(describe_error(format!("{id:?} has a sequence number out of range in {state:?}")));
+        return Err(describe_damage(format!("{id:?} has a sequence number out of range in {state:?}")));
     }
     Ok(state)
 }
@@ -58,6 +24,7 @@ impl Logs {
     pub fn load(
         now: Instant,
         config: &Config,
+        stored: &StoredState,
         store: &mut Store,
         draw_incarnation: impl FnMut() -> u32,
     ) -> Result<Self, StorageError> {
@@ -81,31 +48,17 @@ impl Logs {
             unsaved: Vec::new(),
             events: Vec::new(),
         };
-        for (key, value) in store.storage.load_state()? {
-            match postcard::from_bytes(&key).map_err(describe_error)? {
-                StateKey::Version => {
-                    let version: u32 = postcard::from_bytes(&value).map_err(describe_error)?;
-                    if version > STATE_VERSION {
-                        return Err(StorageError::Damaged(format!(
-                            "the protocol state has version {version}, but this build reads up to {STATE_VERSION}"
-                        )));
-                    }
-                }
-                StateKey::JoinedRooms => logs.joined_rooms = postcard::from_bytes(&value).map_err(describe_error)?,
-                StateKey::RetiredServers => {
-                    logs.retirement.servers = postcard::from_bytes(&value).map_err(describe_error)?
-                }
-                StateKey::Unused4 | StateKey::Unused5 | StateKey::Unused6 => {}
-                StateKey::LastHeaderIncarnation => {
-                    logs.last_header_incarnation = postcard::from_bytes(&value).map_err(describe_error)?
-                }
-                StateKey::Log(id) => logs.restore_log(id, decode_log_state(id, &value)?),
+        for key in stored.list_keys() {
+            if let StateKey::Log(id) = key {
+                logs.restore_log(id, check_log_state(id, stored.get_value(key)?.unwrap_or_default())?);
             }
         }
+        logs.joined_rooms = stored.get_value(StateKey::JoinedRooms)?.unwrap_or_default();
+        logs.retirement.servers = stored.get_value(StateKey::RetiredServers)?.unwrap_or_default();
+        logs.last_header_incarnation = stored.get_value(StateKey::LastHeaderIncarnation)?.flatten();
         if let Some(room) = logs.joined_rooms.iter().find(|room| !room.is_created()) {
-            return Err(describe_error(format!("joined room {} was not created at run time", room.0)));
+            return Err(describe_damage(format!("joined room {} was not created at run time", room.0)));
         }
-        put_value(store, &StateKey::Version, &STATE_VERSION);
         logs.rebuild_own_rooms();
         logs.start_own_log(store, config.text_model, draw_incarnation);
         Ok(logs)
@@ -123,13 +76,13 @@ impl Logs {
 
     pub(super) fn record_header(&mut self, store: &mut Store, index: LogIndex) {
         self.last_header_incarnation = Some(self[index].id.incarnation);
-        put_value(store, &StateKey::LastHeaderIncarnation, &self.last_header_incarnation);
+        store.put_value(StateKey::LastHeaderIncarnation, &self.last_header_incarnation);
     }
 
     /// Writes the changed state into the open transaction.
     pub fn save(&mut self, store: &mut Store) {
         for index in self.unsaved.drain(..) {
-            put_value(store, &StateKey::Log(self.logs[index].id), &self.logs[index].state);
+            store.put_value(StateKey::Log(self.logs[index].id), &self.logs[index].state);
         }
     }
 
@@ -145,7 +98,7 @@ impl Logs {
         let is_changed = room.is_created()
             && if is_member { self.joined_rooms.insert(room) } else { self.joined_rooms.remove(&room) };
         if is_changed {
-            put_value(store, &StateKey::JoinedRooms, &self.joined_rooms);
+            store.put_value(StateKey::JoinedRooms, &self.joined_rooms);
             self.rebuild_own_rooms();
             self.have_rooms_changed = true;
             (0..self.logs.len()).for_each(|index| self.mark_changed(index));
@@ -155,7 +108,7 @@ impl Logs {
 
     pub fn retire_server(&mut self, store: &mut Store, server: ServerId) {
         if server != self.server && self.retirement.servers.insert(server) {
-            put_value(store, &StateKey::RetiredServers, &self.retirement.servers);
+            store.put_value(StateKey::RetiredServers, &self.retirement.servers);
         }
     }
 

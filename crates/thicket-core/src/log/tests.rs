@@ -27,7 +27,14 @@ fn build_config(server: u16) -> Config {
 impl Run {
     fn start(server: u16, incarnation: u32, storage: MemoryStorage) -> Self {
         let mut store = Store { error: None, storage };
-        let mut logs = Logs::load(Instant::default(), &build_config(server), &mut store, || incarnation).unwrap();
+        let mut logs = Logs::load(
+            Instant::default(),
+            &build_config(server),
+            &crate::storage::StoredState::load(&mut store).unwrap(),
+            &mut store,
+            || incarnation,
+        )
+        .unwrap();
         logs.write_header(&mut store, logs.current);
         Self { logs, store }
     }

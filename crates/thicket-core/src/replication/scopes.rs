@@ -215,7 +215,8 @@ mod tests {
         let (now, child) = (Instant::default(), ServerId(1));
         let config = &build_config(0, &Arc::new(Federation::new(vec![vec![child]], 1, 1).unwrap()));
         let store = &mut Store { error: None, storage: MemoryStorage::default() };
-        let logs = &mut Logs::load(now, config, store, || 1).unwrap();
+        let logs =
+            &mut Logs::load(now, config, &crate::storage::StoredState::load(store).unwrap(), store, || 1).unwrap();
         let (links, forest) = (&mut Links::new(now, config), &mut Forest::new(now, config));
         forest.add_neighbor(now, CHILD_LINK, child, Default::default());
         let graft = TreeRecord::Graft { servers: vec![child], rooms: Vec::new() };

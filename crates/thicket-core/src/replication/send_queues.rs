@@ -9,7 +9,7 @@ use super::{Replicator, get_supply_filter};
 use crate::context::Context;
 use crate::link::Links;
 use crate::log::LogIndex;
-use crate::message::{LinkId, Message, MessageKind, Priority};
+use crate::message::{LinkId, Message, Priority};
 use crate::time::Instant;
 
 /// A subscription that is at most this far behind is repaired ahead of live traffic, which would be held without it.
@@ -80,7 +80,7 @@ impl SendQueues {
         self.waiting_since.get_or_insert(now);
         let has_lead = stream.is_unfiltered && self.upward_shares.charge_message(now, subscription, message, link_bps);
         let lead_s = if has_lead { UPWARD_LEAD_S } else { 0.0 };
-        let is_urgent = message.priority == Priority::Urgent || message.kind != MessageKind::Text;
+        let is_urgent = message.priority == Priority::Urgent || !message.kind.expires();
         is_urgent
             && self.urgent_shares.charge_message(now, subscription, message, link_bps)
             && self.urgent.insert_message(now, 0.0, subscription, message, link_bps)

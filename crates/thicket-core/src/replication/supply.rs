@@ -8,7 +8,7 @@ use super::send_queues::{MAX_REPAIR_BACKLOG, ScanKind, SubscriptionKey, is_recen
 use super::{Replicator, get_supply_filter};
 use crate::context::Context;
 use crate::log::{Log, LogIndex};
-use crate::message::{LinkId, Message, MessageKind};
+use crate::message::{LinkId, Message};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
 
@@ -311,7 +311,7 @@ impl Replicator {
                     &stored[..message_index.unwrap_or(stored.len())],
                 );
                 if let Some(message) = message {
-                    let is_old = message.kind == MessageKind::Text && !is_recent(context, link, message, self.minute);
+                    let is_old = message.kind.expires() && !is_recent(context, link, message, self.minute);
                     if kind == ScanKind::Repair
                         && (is_old || is_congested || remaining.end - message.id.sequence > MAX_REPAIR_BACKLOG)
                     {

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{StateEntry, Storage, StorageError};
-use crate::message::{Delivery, Gap, LogId, Message, MessageId, MessageKind};
+use crate::message::{Delivery, Gap, LogId, Message, MessageId};
 
 /// State writes enter the hash table in batches of this length, so that their cache misses overlap.
 const STATE_BATCH_LENGTH: usize = 32;
@@ -135,7 +135,7 @@ impl Storage for MemoryStorage {
 
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {
         let rows = self.logs.entry(log).or_default();
-        let deleted_rows = rows.extract_if(.., |row| row.sequence < end && row.message.kind == MessageKind::Text);
+        let deleted_rows = rows.extract_if(.., |row| row.sequence < end && row.message.kind.expires());
         self.uncommitted_deletions.extend(deleted_rows);
         Ok(())
     }

@@ -2,12 +2,14 @@
 
 mod latched;
 mod memory;
+mod state;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
+pub(crate) use state::{StateKey, StoredState, describe_damage};
 
 use crate::message::{Delivery, Gap, LogId, Message};
 
@@ -51,7 +53,8 @@ pub trait Storage {
     /// Appends a gap to the timeline.
     fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError>;
 
-    /// Removes the text messages of `log` below sequence number `end`, from the timeline too.
+    /// Removes the messages of `log` below sequence number `end` whose kind [expires](crate::MessageKind::expires),
+    /// from the timeline too.
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError>;
 
     /// Makes all writes of the open transaction durable, or none. Does nothing if no transaction is open.

@@ -30,6 +30,8 @@ const RANK_ORDER: u32 = 8;
 const ROOM_COUNT_ORDER: u32 = 0;
 const SEQUENCE_ORDER: u32 = 4;
 const INDEX_ORDER: u32 = 6;
+const OPTIONAL_KIND_ORDER: u32 = 2;
+const OPTIONAL_LENGTH_ORDER: u32 = 5;
 
 /// Codes the records of one batch. Names and streams are coded as differences from the previous ones in the batch.
 pub struct BatchCoder {
@@ -73,6 +75,11 @@ impl BatchCoder {
             }
             Record::Congestion(changes) => write_level_changes(changes, writer),
             Record::Receipt(id, record) => write_receipt_record(*id, record, writer),
+            Record::Optional { kind, body } => {
+                writer.write_golomb(*kind, OPTIONAL_KIND_ORDER);
+                writer.write_golomb(body.bit_count as u32, OPTIONAL_LENGTH_ORDER);
+                writer.write_payload(body);
+            }
             Record::Log(record) => self.encode_log_record(record, writer),
         }
     }
@@ -214,6 +221,11 @@ impl BatchCoder {
             }
             type_code::FETCH => LogRecord::Fetch { stream: self.read_stream(reader)?, sequences: read_ranges(reader)? },
             type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),
+            type_code::OPTIONAL => {
+                let (kind, bit_count) =
+                    (reader.read_golomb(OPTIONAL_KIND_ORDER)?, reader.read_golomb(OPTIONAL_LENGTH_ORDER)?);
+                return Ok(Record::Optional { kind, body: reader.read_payload(bit_count as usize)? });
+            }
             type_code::LATE_FRAME => return Ok(Record::LateFrame),
             type_code::RELEASE => return Ok(Record::Release),
             type_code::FAILURE => {

@@ -2,7 +2,7 @@
 
 use super::congestion::LevelChanges;
 use super::receipt::ReceiptRecord;
-use crate::message::{LogId, MessageId, RoomId, ServerId};
+use crate::message::{LogId, MessageId, Payload, RoomId, ServerId};
 use crate::range_set::RangeSet;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -23,12 +23,17 @@ pub enum Record {
     Failure(FailureNotice),
     Congestion(LevelChanges),
     Receipt(MessageId, ReceiptRecord),
+    /// A record that a server ignores unless it knows `kind`. A reader also ignores the bits after the fields that it knows.
+    Optional {
+        kind: u32,
+        body: Payload,
+    },
 }
 
 impl Record {
     /// Returns whether no message waits for the record, so that its loss need not be detected quickly.
     pub fn is_advisory(&self) -> bool {
-        matches!(self, Self::Modem(_) | Self::Load(_) | Self::Tree(_, TreeRecord::Summary(_)))
+        matches!(self, Self::Modem(_) | Self::Load(_) | Self::Optional { .. } | Self::Tree(_, TreeRecord::Summary(_)))
     }
 }
 

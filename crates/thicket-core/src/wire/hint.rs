@@ -2,7 +2,7 @@
 
 use super::bits::{BitReader, BitWriter, DecodeResult};
 use super::fields::{read_server, write_server};
-use super::item::{RoomCode, UserCode, read_escaped_room, read_type_code, write_escaped_room};
+use super::item::{RoomCode, UserCode, read_escaped_room, write_escaped_room};
 use crate::message::{Presence, ServerId};
 
 const AGE_BITS: u32 = 4;
@@ -46,9 +46,9 @@ impl HintItem {
         self.user.encode(writer);
     }
 
-    /// Returns `None` at the end of the frame.
+    /// Returns `None` at the end of the frame, and at a kind of hint that this version does not know.
     pub fn decode(reader: &mut BitReader) -> DecodeResult<Option<Self>> {
-        let code = match read_type_code(reader, 3)? {
+        let code = match reader.read_unary(3).ok() {
             None => return Ok(None),
             Some(0) => HintCode::Presence(PRESENCES[reader.read_bounded(PRESENCES.len() as u32)? as usize]),
             Some(1) => HintCode::Typing(RoomCode::Index(reader.read_golomb(2)?)),

@@ -13,6 +13,8 @@ pub const MAX_BODY_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_USER_NAME_BYTES + 32;
 /// The unary code, in place of a context or an item, after which the hint section starts.
 pub const END_OF_DATA_CODE: u32 = 4;
 const PAYLOAD_LENGTH_ORDER: u32 = 6;
+const EXTENSION_ORDER: u32 = 1;
+/// The next unary code is that of [`MessageKind::Extension`].
 const KINDS: [MessageKind; 4] = [MessageKind::Lineage, MessageKind::Text, MessageKind::Directory, MessageKind::Roster];
 /// The characters of a Matrix user name, which have short codes.
 const USER_ALPHABET: &[u8] = b"aeinorstlmdhukcbfgjy0123456789pqvwxz._-=/+";
@@ -57,7 +59,7 @@ impl ContextCode {
 }
 
 /// Reads a unary code below `end`, or returns `None` at [`END_OF_DATA_CODE`] or the frame's zero padding.
-pub(super) fn read_type_code(reader: &mut BitReader, end: usize) -> DecodeResult<Option<u32>> {
+fn read_type_code(reader: &mut BitReader, end: usize) -> DecodeResult<Option<u32>> {
     match reader.read_unary(8) {
         Ok(END_OF_DATA_CODE) | Err(DecodeError::Truncated(_)) => Ok(None),
         code => check_below("item type", code?, end).map(Some),
@@ -244,6 +246,9 @@ impl Body {
             (kind, room) => {
                 writer.write_golomb(0, 2);
                 writer.write_unary(KINDS.iter().take_while(|&&other| other != kind).count() as u32);
+                if let MessageKind::Extension(number) = kind {
+                    writer.write_golomb(number.into(), EXTENSION_ORDER);
+                }
                 if let Some(room) = room {
                     write_escaped_room(room, writer);
                 }
@@ -262,8 +267,7 @@ impl Body {
 
     pub fn decode(reader: &mut BitReader, base_minute: u32) -> DecodeResult<Self> {
         let room_index = reader.read_golomb(2)?.checked_sub(1);
-        let kind =
-            if room_index.is_some() { MessageKind::Text } else { KINDS[reader.read_unary(KINDS.len())? as usize] };
+        let kind = if room_index.is_some() { MessageKind::Text } else { read_kind(reader)? };
         let mut envelope = None;
         if kind != MessageKind::Lineage {
             envelope = Some(Envelope {
@@ -276,6 +280,15 @@ impl Body {
         let bit_count =
             check_below("payload length", reader.read_golomb(PAYLOAD_LENGTH_ORDER)?, MAX_PAYLOAD_BYTES * 8 + 1)?;
         Ok(Self { kind, envelope, payload: reader.read_payload(bit_count as usize)? })
+    }
+}
+
+fn read_kind(reader: &mut BitReader) -> DecodeResult<MessageKind> {
+    match KINDS.get(reader.read_unary(KINDS.len() + 1)? as usize) {
+        Some(&kind) => Ok(kind),
+        None => {
+            Ok(MessageKind::Extension(check_below("message kind", reader.read_golomb(EXTENSION_ORDER)?, 1 << 8)? as u8))
+        }
     }
 }
 

@@ -14,4 +14,6 @@ mod type_code;
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record
 /// are the same in all versions, so that a mismatch can be reported.
-pub const WIRE_VERSION: u32 = 6;
+///
+/// A new optional record, message kind or hint kind needs no new version, since a server skips or relays those.
+pub const WIRE_VERSION: u32 = 7;

@@ -33,6 +33,7 @@ pub const MODEM: u32 = 27;
 pub const CONGESTION: u32 = 28;
 pub const EXPIRED: u32 = 29;
 pub const OFFER: u32 = 30;
+pub const OPTIONAL: u32 = 31;
 pub const QUERY_RESULT: u32 = 33;
 pub const UNAVAILABLE: u32 = 34;
 pub const SKIPPED: u32 = 37;
@@ -81,5 +82,6 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Release => RELEASE,
         Record::Receipt(..) => RECEIPT,
         Record::Modem(_) => MODEM,
+        Record::Optional { .. } => OPTIONAL,
     }
 }

@@ -56,7 +56,6 @@ impl<'a> FaultTimeline<'a> {
         self.faults_by_node[node].iter().filter(move |(fault, _)| is_near(fault)).map(|&(_, kind)| kind)
     }
 
-
     /// Counts the faults up to `time_s` that make `node` start its protocol again.
     pub(super) fn count_restarts(&self, node: usize, time_s: f64) -> usize {
         let faults = self.faults_by_node[node].iter().filter(|(fault, _)| fault.at_s <= time_s);

@@ -12,10 +12,7 @@ use super::nets::NetChecker;
 use super::{CLOCK_TOLERANCE_US, Context, ViolationKind};
 use crate::history::{FrameEvent, FrameRecord};
 use crate::link_model::{Offer, OfferMeters};
-use crate::scenario::{
-    Media, Medium, NodeFault, Scenario, convert_seconds_to_us, convert_us_to_seconds,
-};
-
+use crate::scenario::{Media, Medium, NodeFault, Scenario, convert_seconds_to_us, convert_us_to_seconds};
 
 #[derive(Default)]
 struct MessageTrace {

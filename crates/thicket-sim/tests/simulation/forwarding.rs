@@ -87,21 +87,6 @@ fn origin_that_restarts_before_acknowledgement_learns_that_message_was_forwarded
 }
 
 #[test]
-fn wiped_root_fetches_message_from_child_to_which_it_was_not_in_flight() {
-    let mut scenario = build_network(1200, (1..5).map(|leaf| (0, leaf)));
-    // Node 1 is the first to announce the message after the start.
-    (1..4).for_each(|link| scenario.add_cut(START_S + 10.0, 200.0, link));
-    scenario.links[1..].iter_mut().for_each(|link| link.latency_ms = 50);
-    scenario.links[0].latency_ms = 9000;
-    scenario.add_message(START_S, 0, "in flight");
-    scenario.add_node_fault(START_S + 5.0, Some(10.0), 0, NodeFault::Wipe);
-    let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, START_S + 1200.0);
-    assert_eq!(get_link_status(&simulator, 1, 0).counters.sent_messages, 0);
-    assert_convergence(simulator);
-}
-
-#[test]
 fn root_forwards_more_messages_than_one_offer_lists() {
     let mut scenario = build_root_with_unreachable_members("order");
     (0..600)

@@ -1,0 +1,70 @@
+//! The keys of the protocol's durable state, and the coding of keys and values with postcard.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{StorageError, Store};
+use crate::message::LogId;
+
+/// A build reads the state of earlier versions, and refuses that of later ones.
+const STATE_VERSION: u32 = 4;
+
+/// A key starts with the index of its variant, so new variants go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum StateKey {
+    Version,
+    JoinedRooms,
+    Log(LogId),
+    RetiredServers,
+    /// Version 3 wrote keys with these three indexes. Their values are ignored.
+    Unused4,
+    Unused5,
+    Unused6,
+    LastHeaderIncarnation,
+}
+
+/// The stored values at a node's start.
+pub(crate) struct StoredState(BTreeMap<StateKey, Vec<u8>>);
+
+impl StoredState {
+    /// Reads all values, and marks the state as that of this version.
+    pub fn load(store: &mut Store) -> Result<Self, StorageError> {
+        let decode_key = |(key, value): (Vec<u8>, _)| Ok((postcard::from_bytes(&key).map_err(describe_damage)?, value));
+        let state = Self(store.storage.load_state()?.into_iter().map(decode_key).collect::<Result<_, StorageError>>()?);
+        let version: u32 = state.get_value(StateKey::Version)?.unwrap_or_default();
+        if version > STATE_VERSION {
+            return Err(StorageError::Other(format!(
+                "the protocol state has version {version}, but this build reads up to {STATE_VERSION}"
+            )));
+        }
+        store.put_value(StateKey::Version, &STATE_VERSION);
+        Ok(state)
+    }
+
+    pub fn get_value<T: DeserializeOwned>(&self, key: StateKey) -> Result<Option<T>, StorageError> {
+        self.0.get(&key).map(|bytes| postcard::from_bytes(bytes).map_err(describe_damage)).transpose()
+    }
+
+    pub fn list_keys(&self) -> impl Iterator<Item = StateKey> {
+        self.0.keys().copied()
+    }
+}
+
+impl Store {
+    /// Writes `value` in the open transaction.
+    pub fn put_value(&mut self, key: StateKey, value: &impl Serialize) {
+        self.run_operation(|storage| {
+            let bytes = postcard::to_extend(&key, Vec::with_capacity(64)).map_err(describe_damage)?;
+            let key_length = bytes.len();
+            let bytes = postcard::to_extend(value, bytes).map_err(describe_damage)?;
+            storage.put_state(&bytes[..key_length], &bytes[key_length..])
+        });
+    }
+}
+
+pub(crate) fn describe_damage(error: impl Display) -> StorageError {
+    StorageError::Damaged(format!("the stored protocol state is damaged: {error}"))
+}
