@@ -12,6 +12,7 @@ use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
 
 use super::page::{PAGE_BYTES, Page, TRAILER_BYTES, has_valid_checksum, write_checksum};
+use super::wal::{FRAME_BYTES, FRAME_HEADER_BYTES};
 
 const VFS_NAME: &CStr = c"thicket-checksum";
 const DATABASE_HEADER_BYTES: usize = 100;
@@ -171,6 +172,14 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
             FileKind::WriteAheadLog => length == PAGE_BYTES,
             FileKind::Unchecked => false,
         };
+        if get_kind(file) == FileKind::WriteAheadLog && length == FRAME_BYTES && is_buffer_filled(code) {
+            // The frame's own checksum ignores the trailer, which a torn write can lose alone. Recovery must end here.
+            let (header, page) =
+                slice::from_raw_parts_mut(buffer.cast::<u8>(), length).split_at_mut(FRAME_HEADER_BYTES);
+            if !has_valid_checksum(page) {
+                header.fill(0);
+            }
+        }
         if is_page && is_buffer_filled(code) && !has_valid_checksum(slice::from_raw_parts(buffer.cast(), length)) {
             return ffi::SQLITE_CORRUPT;
         }

@@ -7,13 +7,13 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use super::page::PAGE_BYTES;
+use super::page::{PAGE_BYTES, has_valid_checksum};
 use crate::OpenError;
 
 const MAGIC_PREFIX: [u8; 3] = [0x37, 0x7f, 0x06];
 const HEADER_BYTES: usize = 32;
-const FRAME_HEADER_BYTES: usize = 24;
-const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
+pub const FRAME_HEADER_BYTES: usize = 24;
+pub const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 /// The unit that a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
 
@@ -71,7 +71,10 @@ fn find_damage(path: &Path) -> io::Result<Damage> {
         let checksum = extend_checksum(checksum, &frame[FRAME_HEADER_BYTES..], is_big_endian);
         previous_checksum = decode_checksum(&frame[16..]);
         let has_current_salt = !is_header_valid || frame[8..16] == header[16..24];
-        let is_valid = has_current_salt && frame[..4] != [0; 4] && checksum == previous_checksum;
+        let is_valid = has_current_salt
+            && frame[..4] != [0; 4]
+            && checksum == previous_checksum
+            && has_valid_checksum(&frame[FRAME_HEADER_BYTES..]);
         match invalid_offset {
             Some(offset) if is_valid && follows_commit => return Ok(Damage { header, offset }),
             None if !is_valid => invalid_offset = Some(frame_offset),

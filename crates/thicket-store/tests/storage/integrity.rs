@@ -122,6 +122,16 @@ fn flipped_bit_in_log_before_last_transaction_is_reported() {
     }
 }
 
+#[test]
+fn commit_that_lost_only_its_last_page_trailer_is_discarded() {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..1);
+    commit_messages(&mut storage, 1..2);
+    let [database, mut log] = read_files(directory.path());
+    log.last_chunk_mut::<12>().unwrap().fill(0);
+    assert_eq!(count_verified_messages(&write_files(&database, &log)).unwrap(), 1);
+}
+
 /// Returns `new` after a power loss in which the sectors that `is_lost` selects, cyclically, keep their `old` content.
 fn tear_write(old: &[u8], new: &[u8], is_lost: &[bool]) -> Vec<u8> {
     let select_byte = |index: usize| if is_lost[index / 512 % is_lost.len()] { old.get(index) } else { new.get(index) };
