@@ -262,3 +262,15 @@ fn seed_determines_arrivals() {
     assert_eq!(run_model(1), run_model(1));
     assert_ne!(run_model(1), run_model(2));
 }
+
+#[test]
+fn enforced_budget_drops_excess_frames_without_charging_them() {
+    let link = Link { budget: Some(Budget { bytes: 256, window_s: 60.0 }), ..Link::new("metered", 0, 1, 9600, 0) };
+    let scenario = Scenario { nodes: ["a", "b"].map(Node::new).to_vec(), links: vec![link], ..Scenario::default() };
+    let mut model = LinkModel::new(&scenario, 1);
+    model.enforce_budgets();
+    let drop_reasons = [0, 10, 20, 30, 60]
+        .map(|time_s| model.offer_frame(time_s * SECOND, Medium::Link(0), 0, vec![0; 100]).drop_reason);
+    assert_eq!(drop_reasons, [None, None, Some(DropReason::ExceedsBudget), Some(DropReason::ExceedsBudget), None]);
+    assert_eq!(model.get_counters(0)[0].budget_violations, 2);
+}

@@ -28,6 +28,9 @@ impl LatencyHistogram {
     }
 
     pub fn add_samples(&mut self, latency_s: f64, count: u64) {
+        if count == 0 {
+            return;
+        }
         // The cast saturates, so infinity becomes INFINITE_BUCKET.
         *self.counts_by_bucket.entry((latency_s * BUCKETS_PER_SECOND + 0.5) as u32).or_default() += count;
     }

@@ -4,7 +4,11 @@ use thicket_sim::analysis::{Bounds, FailurePoint, MessageSize, Resilience};
 use thicket_sim::checker::{Checker, CheckerOptions, Promise};
 use thicket_sim::link_model::LinkModel;
 use thicket_sim::report::{Driver, JSON_FILE_NAME, NamedAmount, ProtocolDetails, Report, RunInfo, Tree, Verdict};
-use thicket_sim::scenario::{Action, ActionKind, Budget, Fault, FaultKind, Link, Node, Priority, Room, Scenario};
+use thicket_sim::scenario::{
+    Action, ActionKind, Budget, Fault, FaultKind, Link, LinkDegradation, Net, Node, NodeFault, NodeSelector, Position,
+    Priority, Room, Scenario,
+};
+use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 /// Gives each message of `build_scenario` 96 bits.
 const MESSAGE_SIZE: MessageSize = MessageSize { header_bits: 16.0, bits_per_byte: 8.0 };
@@ -31,7 +35,12 @@ fn build_scenario() -> Scenario {
 fn build_report(scenario: &Scenario, protocol: ProtocolDetails) -> Report<'_> {
     let run = RunInfo { driver: Driver::Simulator, seed: 1, rate_scale: 1.0, redundancy: 1, end_time_us: 0 };
     let check = Checker::new(scenario, CheckerOptions { redundancy: 1, has_frames: false }).finish();
-    Report::new(scenario, run, check, &LinkModel::new(scenario, 1).list_counters(), protocol)
+    Report::new(scenario, run, check, &LinkModel::new(scenario, 1).collect_counters(), protocol)
+}
+
+fn run_simulation(scenario: &Scenario) -> Report<'_> {
+    let options = SimulatorOptions { raw_text: true, ..SimulatorOptions::default() };
+    Simulator::new(scenario, options).unwrap().run_to_report(1.0, |_| {}).unwrap()
 }
 
 #[test]
@@ -109,4 +118,85 @@ fn page_escapes_names_and_loads_no_resources() {
 fn page_renders_for_single_idle_node() {
     let scenario = Scenario { nodes: vec![Node::new("hq")], ..Scenario::default() };
     assert!(!build_report(&scenario, ProtocolDetails::default()).render_html().contains("NaN"));
+}
+
+#[test]
+fn floors_with_loss_add_a_frame_or_a_round_trip_for_each_loss() {
+    let mut scenario = build_scenario();
+    scenario.links[3].loss = 0.08;
+    let bounds = Bounds::new(&scenario, MESSAGE_SIZE);
+    assert_eq!(
+        [bounds.floor, bounds.floor_with_parity, bounds.floor_with_resends].map(|floor| floor.p99),
+        [3.6, 4.1, 6.1].map(Some)
+    );
+}
+
+#[test]
+fn net_counts_once_in_the_capacity_of_its_stations() {
+    let mut scenario = build_scenario();
+    let template = Link { net: Some("hf".to_owned()), ..scenario.links[3].clone() };
+    let pairs = [(1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
+    scenario.links.splice(3.., pairs.map(|(a, b)| Link { name: format!("hf-{a}-{b}"), ..template.with_ends(a, b) }));
+    scenario.nets.push(Net::new("hf"));
+    assert_eq!(Bounds::new(&scenario, MESSAGE_SIZE).tightest_cut.unwrap().to_string(), "relay, leaf (96 of 190 bps)");
+}
+
+#[test]
+fn every_equally_overloaded_region_is_listed() {
+    let mut scenario = build_scenario();
+    scenario.nodes = ["hq", "n1", "n2", "s1", "s2", "e1", "e2"].map(Node::new).to_vec();
+    let links = [1, 3, 5].into_iter().flat_map(|hub| [(0, hub, 100), (hub, hub + 1, 2000)]);
+    scenario.links = links.map(|(a, b, bps)| Link::new(format!("{a}-{b}"), a, b, bps, 700)).collect();
+    scenario.rooms.iter_mut().for_each(|room| room.nodes = (0..7).collect());
+    let mut regions =
+        Vec::from_iter(Bounds::new(&scenario, MESSAGE_SIZE).congested_cuts.iter().map(|cut| cut.nodes.join(" ")));
+    regions.sort();
+    assert_eq!(regions, ["e1 e2", "n1 n2", "s1 s2"]);
+}
+
+#[test]
+fn server_that_is_cut_off_for_good_ranks_worst_and_dead_relay_is_named() {
+    let mut scenario = Scenario { duration_s: 600.0, drain_s: 600.0, ..build_scenario() };
+    scenario.links[3].bps = 9600;
+    let build_kill =
+        |at_s, node| Fault { at_s, duration_s: None, kind: FaultKind::Node { node, fault: NodeFault::Kill } };
+    scenario.faults = vec![build_kill(300.0, NodeSelector::Index(3)), build_kill(590.5, NodeSelector::BusiestRelay)];
+    let report = run_simulation(&scenario);
+    let leaf = &report.check.servers[4];
+    assert!(leaf.undelivered_count >= 140 && leaf.incoming.p99.is_none(), "{leaf:?}");
+    assert!(report.to_string().contains("UNDELIVERED: "), "{report}");
+    let page = report.render_html();
+    let dead_relay = &scenario.nodes[report.check.fault_targets[1].unwrap()].name;
+    assert!(page.contains(&format!("{dead_relay}, the busiest relay")) && page.contains("leaf: p99 never"));
+    assert!(page.contains("<dt>sends failed</dt>") && !page.contains("NaN"));
+}
+
+#[test]
+fn load_is_measured_while_traffic_lasts_against_actual_rate_and_budget() {
+    let mut scenario = Scenario { duration_s: 20_000.0, ..build_scenario() };
+    scenario.workload.truncate(300);
+    scenario.workload.iter_mut().for_each(|action| action.at_us += 300_000_000);
+    let degradation = LinkDegradation { bps: Some(100), ..LinkDegradation::default() };
+    scenario.faults =
+        vec![Fault { at_s: 0.0, duration_s: None, kind: FaultKind::DegradeLink { link: 3, degradation } }];
+    let report = run_simulation(&scenario);
+    let link = &report.resources[0];
+    assert!(link.name == "2-3" && link.bps == 100 && link.utilization > 0.5, "{link:?}");
+    assert_eq!(report.bounds.tightest_cut.unwrap().capacity_bps.round(), 95.0);
+
+    scenario.faults.clear();
+    (scenario.links[3].bps, scenario.links[3].budget) = (9600, Some(Budget { bytes: 3000, window_s: 3600.0 }));
+    let report = run_simulation(&scenario);
+    let link = &report.resources[0];
+    assert!(link.name == "2-3" && link.utilization < 0.05 && link.budget_share > 0.5, "{link:?}");
+}
+
+#[test]
+fn map_puts_north_up_and_labels_servers_that_have_positions() {
+    let mut scenario = build_scenario();
+    for (index, node) in scenario.nodes.iter_mut().enumerate() {
+        node.position = Some(Position { latitude: 18.0 + index as f64, longitude: -72.0 });
+    }
+    let page = build_report(&scenario, ProtocolDetails::default()).render_html();
+    assert!(page.contains(r#"cx="500" cy="36" r="6"><title>leaf"#) && page.contains(">leaf</text>"), "{page}");
 }

@@ -26,7 +26,7 @@ use record::{Event, HostEvent, Record, Totals};
 use runner::{RecordSink, ResumeState, Runner};
 use setup::{HostShare, Setup};
 use thicket_sim::checker::CheckerOptions;
-use thicket_sim::link_model::LinkCounters;
+use thicket_sim::link_model::LinkModel;
 use thicket_sim::recorder::Recorder;
 pub use thicket_sim::report::{ClusterFigures, NodeUsage};
 use thicket_sim::report::{Driver, ProtocolDetails, Report, RunInfo, Tree};
@@ -107,9 +107,9 @@ impl<'a> RunOutput<'a> {
     fn into_report(self, end_time_us: u64) -> Result<Report<'a>> {
         let RunSettings { seed, tree_count, redundancy, rate_scale } = self.settings;
         let run = RunInfo { driver: Driver::Cluster, seed, rate_scale, redundancy, end_time_us };
-        let mut link_counters = vec![[LinkCounters::default(); 2]; self.scenario.links.len()];
+        let mut media_counters = LinkModel::new(self.scenario, seed).collect_counters();
         for (link, direction, counters) in &self.totals.link_counters {
-            link_counters[*link][*direction].add_counters(counters);
+            media_counters.links[*link][*direction].add_counters(counters);
         }
         let (mut trees, mut protocol_totals) = (vec![Tree::default(); tree_count], ProtocolTotals::default());
         let links_by_node = self.scenario.list_links_by_node();
@@ -124,7 +124,7 @@ impl<'a> RunOutput<'a> {
             cluster: Some(self.totals.figures),
             ..ProtocolDetails::default()
         };
-        Ok(Report::new(self.scenario, run, self.recorder.finish()?, &link_counters, details))
+        Ok(Report::new(self.scenario, run, self.recorder.finish()?, &media_counters, details))
     }
 }
 

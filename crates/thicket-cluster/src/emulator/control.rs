@@ -138,22 +138,37 @@ fn format_links(scenario: &Scenario, links: &LinkModel, link_indexes: &[usize]) 
         let sum_counter = |get_count: fn(&LinkCounters) -> u64| {
             links.get_counters(index).iter().map(get_count).sum::<u64>().to_string()
         };
+        let senders = link.get_ends().map(|node| links.get_sender_counters(index, node));
+        let sum_offers = |get_count: fn(&LinkCounters) -> u64| senders.iter().map(get_count).sum::<u64>().to_string();
         [
             link.name.clone(),
-            format!("{a} - {b}"),
+            link.net.as_ref().map_or_else(|| format!("{a} - {b}"), |net| format!("{a} - {b} on {net}")),
             state,
             degradation.bps.unwrap_or(link.bps).to_string(),
             degradation.latency_ms.unwrap_or(link.latency_ms).to_string(),
             degradation.loss.unwrap_or(link.loss).to_string(),
-            sum_counter(|counters| counters.offered_frames),
+            sum_offers(|counters| counters.offered_frames),
             sum_counter(|counters| counters.delivered_frames),
-            sum_counter(|counters| counters.lost_frames + counters.cut_frames),
-            sum_counter(|counters| counters.overflow_frames),
-            sum_counter(|counters| counters.mtu_violations),
+            sum_counter(|counters| counters.lost_frames + counters.cut_frames + counters.collided_frames),
+            sum_offers(|counters| counters.overflow_frames),
+            sum_offers(|counters| counters.mtu_violations),
+            sum_offers(|counters| counters.budget_violations),
         ]
     };
-    let header =
-        ["link", "ends", "state", "bps", "latency_ms", "loss", "offered", "delivered", "lost", "overflow", "over_mtu"];
+    let header = [
+        "link",
+        "ends",
+        "state",
+        "bps",
+        "latency_ms",
+        "loss",
+        "offered",
+        "delivered",
+        "lost",
+        "overflow",
+        "over_mtu",
+        "over_budget",
+    ];
     thicket_sim::table::format_table(header, link_indexes.iter().map(format_row))
 }
 

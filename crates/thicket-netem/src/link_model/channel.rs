@@ -7,9 +7,9 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::compute_serialization_us;
 use super::fade::FadeProcess;
 use super::modem::SharedModem;
+use super::{compute_overlap_us, compute_serialization_us};
 use crate::scenario::{Fade, Link, LinkDegradation};
 
 /// Totals for one direction of a link, or for one station of a net.
@@ -20,6 +20,11 @@ pub struct LinkCounters {
     pub offered_wire_bytes: u64,
     /// Time spent on turnarounds, preambles and serialization.
     pub airtime_us: u64,
+    /// The parts of `airtime_us` and `offered_wire_bytes` within the scenario's traffic period.
+    pub traffic_airtime_us: u64,
+    pub traffic_wire_bytes: u64,
+    /// The largest part of a budget that one window has held, of the link's budget or of its shared modem's.
+    pub peak_budget_permille: u64,
     /// Includes corrupted frames, and excludes the copies made by `duplicate`.
     pub delivered_frames: u64,
     /// Lost to `loss`, `bit_error_rate` or `fade`.
@@ -38,11 +43,19 @@ pub struct LinkCounters {
 }
 
 impl LinkCounters {
+    pub(super) fn add_airtime(&mut self, interval_us: &Range<u64>, traffic_period_us: &Range<u64>) {
+        self.airtime_us += interval_us.end - interval_us.start;
+        self.traffic_airtime_us += compute_overlap_us(interval_us, traffic_period_us);
+    }
+
     pub fn add_counters(&mut self, other: &Self) {
         self.offered_frames += other.offered_frames;
         self.offered_datagram_bytes += other.offered_datagram_bytes;
         self.offered_wire_bytes += other.offered_wire_bytes;
         self.airtime_us += other.airtime_us;
+        self.traffic_airtime_us += other.traffic_airtime_us;
+        self.traffic_wire_bytes += other.traffic_wire_bytes;
+        self.peak_budget_permille = self.peak_budget_permille.max(other.peak_budget_permille);
         self.delivered_frames += other.delivered_frames;
         self.lost_frames += other.lost_frames;
         self.cut_frames += other.cut_frames;
@@ -110,6 +123,7 @@ impl Channel {
         direction: usize,
         wire_bytes: u64,
         modem: Option<&mut SharedModem>,
+        traffic_period_us: &Range<u64>,
     ) -> Option<Range<u64>> {
         let reversal = link.half_duplex.filter(|_| self.last_direction == Some(1 - direction));
         let turnaround_us = reversal.map_or(0, |half_duplex| u64::from(half_duplex.turnaround_ms) * 1000);
@@ -140,7 +154,7 @@ impl Channel {
         }
         let end_us = start_us + preamble_us + link_us.max(modem_us);
         state.busy_until_us = Some(end_us);
-        state.counters.airtime_us += turnaround_us + end_us - start_us;
+        state.counters.add_airtime(&(start_us - turnaround_us..end_us), traffic_period_us);
         self.last_direction = Some(direction);
         Some(start_us..end_us)
     }

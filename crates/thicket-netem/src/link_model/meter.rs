@@ -24,11 +24,13 @@ pub struct OfferViolations {
     pub exceeds_mtu: bool,
     pub exceeds_line_rate: bool,
     pub exceeds_budget: bool,
+    /// The part of the fullest budget that the window which ends with this offer holds.
+    pub budget_permille: u64,
 }
 
 impl OfferViolations {
     pub fn is_empty(&self) -> bool {
-        *self == Self::default()
+        !(self.exceeds_mtu || self.exceeds_line_rate || self.exceeds_budget)
     }
 }
 
@@ -71,6 +73,11 @@ impl Meter {
         self.window.push_back((now_us, wire_bytes));
         self.window_bytes += wire_bytes;
         violations.exceeds_budget |= self.window_bytes > budget.bytes;
+        violations.budget_permille = violations.budget_permille.max(1000 * self.window_bytes / budget.bytes);
+    }
+
+    fn refund_last_offer(&mut self) {
+        self.window_bytes -= self.window.pop_back().map_or(0, |(_, wire_bytes)| wire_bytes);
     }
 }
 
@@ -79,6 +86,8 @@ pub struct OfferMeters {
     by_link: Vec<[Meter; 2]>,
     by_modem: Vec<Vec<Meter>>,
     by_net: Vec<Vec<Meter>>,
+    /// An offer that exceeds a budget is dropped, so it is not charged to any budget.
+    pub(super) enforces_budgets: bool,
 }
 
 impl OfferMeters {
@@ -87,6 +96,7 @@ impl OfferMeters {
             by_link: vec![Default::default(); scenario.links.len()],
             by_modem: scenario.nodes.iter().map(|node| vec![Meter::default(); node.modems.len()]).collect(),
             by_net: media.nets.iter().map(|members| vec![Meter::default(); members.stations.len()]).collect(),
+            enforces_budgets: false,
         };
         for (link_index, link) in scenario.links.iter().enumerate() {
             meters.update_burst(&scenario.nodes, media.get_medium(link_index), link);
@@ -120,9 +130,14 @@ impl OfferMeters {
         let wire_bytes = link.get_wire_bytes(bytes);
         let transmitter = media.find_transmitter(links, medium, from).expect("the sender is attached to the medium");
         self.get_meters(medium)[transmitter].record_offer(time_us, wire_bytes, link.bps, link.budget, &mut violations);
-        if let Some(modem_index) = nodes[from].find_modem(link) {
+        let modem_index = nodes[from].find_modem(link);
+        if let Some(modem_index) = modem_index {
             let (modem, meter) = (&nodes[from].modems[modem_index], &mut self.by_modem[from][modem_index]);
             meter.record_offer(time_us, wire_bytes, modem.bps, modem.budget, &mut violations);
+        }
+        if self.enforces_budgets && violations.exceeds_budget {
+            self.get_meters(medium)[transmitter].refund_last_offer();
+            modem_index.into_iter().for_each(|index| self.by_modem[from][index].refund_last_offer());
         }
         violations
     }

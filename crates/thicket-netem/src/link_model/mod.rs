@@ -32,6 +32,18 @@ pub fn compute_serialization_us(wire_bytes: u64, bps: u32) -> u64 {
     wire_bytes * 8 * MICROSECONDS_PER_SECOND / u64::from(bps)
 }
 
+fn compute_overlap_us(first: &Range<u64>, second: &Range<u64>) -> u64 {
+    first.end.min(second.end).saturating_sub(first.start.max(second.start))
+}
+
+/// The totals of a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MediaCounters {
+    /// The directions `a` to `b` and `b` to `a` of each link.
+    pub links: Vec<[LinkCounters; 2]>,
+    pub nets: Vec<NetCounters>,
+}
+
 /// A datagram that reached node `to`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Arrival {
@@ -72,6 +84,8 @@ pub struct OfferOutcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DropReason {
     ExceedsMtu,
+    /// Only after [`LinkModel::enforce_budgets`].
+    ExceedsBudget,
     BufferOverflow,
     /// `loss`, `bit_error_rate` or `fade`.
     Loss,
@@ -118,6 +132,7 @@ pub struct LinkModel {
     /// Indexed by node, then like [`Node::modems`].
     modems: Vec<Vec<SharedModem>>,
     meters: OfferMeters,
+    traffic_period_us: Range<u64>,
     offered_wire_bytes_by_node: Vec<u64>,
     /// Link faults with their IDs, in order of their start.
     active_faults: Vec<(usize, FaultKind)>,
@@ -146,12 +161,18 @@ impl LinkModel {
                 .collect(),
             meters: OfferMeters::new(scenario, &media),
             media,
+            traffic_period_us: scenario.get_traffic_period_us(),
             offered_wire_bytes_by_node: vec![0; nodes.len()],
             active_faults: Vec::new(),
             frames: Slab::new(),
             events: EventQueue::default(),
             next_frame_id: 0,
         }
+    }
+
+    /// Drops each later offer that exceeds a budget, as a metered provider does.
+    pub fn enforce_budgets(&mut self) {
+        self.meters.enforces_budgets = true;
     }
 
     /// Meters and transmits a datagram from node `from`, which must be attached to `medium`.
@@ -162,7 +183,10 @@ impl LinkModel {
         let offer = Offer { time_us: now_us, medium, from, bytes: datagram.len() };
         let violations = self.meters.record_offer(&self.nodes, &self.links, &self.media, offer);
         self.offered_wire_bytes_by_node[from] += wire_bytes;
+        let traffic_wire_bytes = if self.traffic_period_us.contains(&now_us) { wire_bytes } else { 0 };
         let counters = self.get_counters_mut(medium, from);
+        counters.traffic_wire_bytes += traffic_wire_bytes;
+        counters.peak_budget_permille = counters.peak_budget_permille.max(violations.budget_permille);
         counters.offered_frames += 1;
         counters.offered_datagram_bytes += datagram.len() as u64;
         counters.offered_wire_bytes += wire_bytes;
@@ -175,6 +199,7 @@ impl LinkModel {
         let frame = OfferedFrame { frame_id, from, offered_us: now_us, datagram };
         let drop_reason = match medium {
             _ if violations.exceeds_mtu => Some(DropReason::ExceedsMtu),
+            _ if violations.exceeds_budget && self.meters.enforces_budgets => Some(DropReason::ExceedsBudget),
             Medium::Link(link_index) => self.transmit_frame(link_index, frame).err(),
             Medium::Net(net) => self.enqueue_net_frame(net, frame).err(),
         };
@@ -302,9 +327,22 @@ impl LinkModel {
         self.channels[link_index].directions.each_ref().map(|direction| direction.counters)
     }
 
+    /// Returns the counters of what `from` offered to the medium of `link_index`.
+    pub fn get_sender_counters(&self, link_index: usize, from: usize) -> LinkCounters {
+        let medium = self.media.get_medium(link_index);
+        match medium {
+            Medium::Link(link) => self.get_counters(link)[self.get_transmitter(medium, from)],
+            Medium::Net(net) => self.nets[net].counters.stations[self.get_transmitter(medium, from)],
+        }
+    }
+
     /// Returns [`Self::get_counters`] of every link.
     pub fn list_counters(&self) -> Vec<[LinkCounters; 2]> {
         (0..self.links.len()).map(|link_index| self.get_counters(link_index)).collect()
+    }
+
+    pub fn collect_counters(&self) -> MediaCounters {
+        MediaCounters { links: self.list_counters(), nets: self.nets.iter().map(|net| net.counters.clone()).collect() }
     }
 
     /// Returns the wire bytes that `node` has offered on all its media, which determine `@busiest_relay`.
@@ -330,7 +368,8 @@ impl LinkModel {
         let direction = link.get_direction(from);
         let wire_bytes = link.get_wire_bytes(frame.datagram.len());
         let modem = self.nodes[from].find_modem(link).map(|index| &mut self.modems[from][index]);
-        let transmission = channel.schedule_transmission(now_us, link, direction, wire_bytes, modem);
+        let transmission =
+            channel.schedule_transmission(now_us, link, direction, wire_bytes, modem, &self.traffic_period_us);
         let transmission = transmission.ok_or(DropReason::BufferOverflow)?;
         if channel.draw_loss(now_us, link, wire_bytes, &transmission) {
             channel.directions[direction].counters.lost_frames += 1;

@@ -7,7 +7,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::{DropReason, Event, LinkCounters, LinkModel, OfferedFrame, compute_serialization_us};
+use super::{DropReason, Event, LinkCounters, LinkModel, OfferedFrame, compute_overlap_us, compute_serialization_us};
 use crate::scenario::{Link, Medium, Net, NetMembers, PERSISTENCE_RANGE, SLOT_RANGE_MS};
 
 /// The settings of a modem that its node may change, as with KISS commands 2 and 3.
@@ -40,6 +40,8 @@ pub struct Transmission {
 pub struct NetCounters {
     /// The time for which at least one station transmitted.
     pub busy_us: u64,
+    /// The part of `busy_us` within the scenario's traffic period.
+    pub traffic_busy_us: u64,
     /// Offers, airtime and buffer overflows, indexed like [`NetMembers::stations`].
     pub stations: Vec<LinkCounters>,
 }
@@ -114,7 +116,11 @@ impl NetChannel {
             carrier_detect_us: u64::from(net.carrier_detect_ms) * 1000,
             stations,
             busy_until_us: 0,
-            counters: NetCounters { busy_us: 0, stations: vec![LinkCounters::default(); station_count] },
+            counters: NetCounters {
+                busy_us: 0,
+                traffic_busy_us: 0,
+                stations: vec![LinkCounters::default(); station_count],
+            },
         }
     }
 }
@@ -243,8 +249,10 @@ impl LinkModel {
         let end_us = now_us + preamble_us + compute_serialization_us(wire_bytes, settings.bps);
         station.buffered_bytes -= wire_bytes;
         station.carrier_us.end = end_us;
-        channel.counters.stations[index].airtime_us += end_us - now_us;
-        channel.counters.busy_us += end_us.saturating_sub(channel.busy_until_us.max(now_us));
+        channel.counters.stations[index].add_airtime(&(now_us..end_us), &self.traffic_period_us);
+        let added_us = channel.busy_until_us.clamp(now_us, end_us)..end_us;
+        channel.counters.busy_us += added_us.end - added_us.start;
+        channel.counters.traffic_busy_us += compute_overlap_us(&added_us, &self.traffic_period_us);
         channel.busy_until_us = channel.busy_until_us.max(end_us);
 
         let mut receivers = Vec::new();

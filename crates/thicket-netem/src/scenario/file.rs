@@ -25,6 +25,10 @@ struct ScenarioJson {
     workload: Option<PathBuf>,
     duration_s: f64,
     drain_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tree_count: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    redundancy: Option<usize>,
     nodes: Vec<Node>,
     links: Vec<Link<String>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -46,6 +50,8 @@ impl ScenarioJson {
             workload: Some(WORKLOAD_FILE_NAME.into()),
             duration_s: scenario.duration_s,
             drain_s: scenario.drain_s,
+            tree_count: scenario.tree_count,
+            redundancy: scenario.redundancy,
             nodes: scenario.nodes.clone(),
             links: scenario.links.iter().map(|link| link.with_ends(get_name(link.a), get_name(link.b))).collect(),
             nets: scenario.nets.clone(),
@@ -67,8 +73,19 @@ impl ScenarioJson {
             let nodes = room.nodes.iter().map(|name| node_names.resolve_name("an entry of nodes", name));
             Ok(Room { nodes: nodes.collect::<Result<_, _>>()?, name: room.name })
         })?;
-        let Self { name, duration_s, drain_s, nodes, nets, .. } = self;
-        let mut scenario = Scenario { name, duration_s, drain_s, nodes, links, nets, rooms, ..Scenario::default() };
+        let Self { name, duration_s, drain_s, tree_count, redundancy, nodes, nets, .. } = self;
+        let mut scenario = Scenario {
+            name,
+            duration_s,
+            drain_s,
+            tree_count,
+            redundancy,
+            nodes,
+            links,
+            nets,
+            rooms,
+            ..Scenario::default()
+        };
         let names = ScenarioNames::new(&scenario);
         scenario.faults = convert_list("faults", self.faults, |fault| fault.into_fault(&names))?;
         scenario.validate()?;

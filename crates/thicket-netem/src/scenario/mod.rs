@@ -11,10 +11,12 @@ mod topology;
 mod validation;
 mod workload;
 
+use std::ops::Range;
+
 pub use fault::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector};
 pub use names::{NameIndex, ScenarioNames};
 pub use net::{Media, Medium, Net, NetMembers, PERSISTENCE_RANGE, SLOT_RANGE_MS};
-pub use topology::{Budget, Fade, HalfDuplex, Link, Modem, Node, Room};
+pub use topology::{Budget, Fade, HalfDuplex, Link, Modem, Node, Position, Room};
 pub use validation::ValidationError;
 pub use workload::{Action, ActionKind, MAX_BODY_BYTES, PresenceStatus, Priority};
 
@@ -37,6 +39,9 @@ pub struct Scenario {
     pub duration_s: f64,
     /// The run ends at most this long after `duration_s`.
     pub drain_s: f64,
+    /// The federation's settings. `None` selects the default, and a command's option overrides both.
+    pub tree_count: Option<usize>,
+    pub redundancy: Option<usize>,
     pub nodes: Vec<Node>,
     pub links: Vec<Link>,
     pub nets: Vec<Net>,
@@ -60,6 +65,32 @@ impl Scenario {
     /// Returns the latest end of a run, `duration_s + drain_s`.
     pub fn get_deadline_us(&self) -> u64 {
         convert_seconds_to_us(self.duration_s + self.drain_s)
+    }
+
+    /// Returns the interval from the first message to the last, extended to a minute if `duration_s` allows it.
+    /// Without messages, returns the second half of `duration_s`, in which the federation has settled.
+    pub fn get_traffic_period_us(&self) -> Range<u64> {
+        let mut messages = self.get_actions().iter().filter(|action| matches!(action.kind, ActionKind::Message { .. }));
+        let duration_us = self.get_duration_us();
+        let Some(first) = messages.next() else { return duration_us / 2..duration_us };
+        let min_end_us = duration_us.min(first.at_us + 60 * MICROSECONDS_PER_SECOND);
+        first.at_us..messages.next_back().unwrap_or(first).at_us.max(min_end_us)
+    }
+
+    /// Returns link `index` with the values of each `degrade_link` fault that `is_selected`.
+    pub fn get_degraded_link(&self, index: usize, is_selected: impl Fn(&Fault) -> bool) -> Link {
+        let mut link = self.links[index].clone();
+        for fault in &self.faults {
+            if let FaultKind::DegradeLink { link: target, degradation } = fault.kind
+                && target == index
+                && is_selected(fault)
+            {
+                link.bps = degradation.bps.unwrap_or(link.bps);
+                link.latency_ms = degradation.latency_ms.unwrap_or(link.latency_ms);
+                link.loss = degradation.loss.unwrap_or(link.loss);
+            }
+        }
+        link
     }
 
     /// Divides the time of every action by `rate_scale`. Fault times and `duration_s` are not scaled.

@@ -13,11 +13,22 @@ pub struct Node {
     pub name: String,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub modems: Vec<Modem>,
+    /// Only the report's map uses it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub position: Option<Position>,
+}
+
+/// In decimal degrees, positive to the north and to the east.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Position {
+    pub latitude: f64,
+    pub longitude: f64,
 }
 
 impl Node {
     pub fn new(name: impl Into<String>) -> Self {
-        Self { name: name.into(), modems: Vec::new() }
+        Self { name: name.into(), modems: Vec::new(), position: None }
     }
 
     /// Returns the index in `modems` of the modem that `link` shares at this node, if any.

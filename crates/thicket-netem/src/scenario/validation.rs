@@ -33,6 +33,7 @@ impl Scenario {
     fn check_fields(&self) -> Result<(), String> {
         check_range("duration_s", self.duration_s, TIME_RANGE_S)?;
         check_range("drain_s", self.drain_s, TIME_RANGE_S)?;
+        check_range("redundancy", self.redundancy.unwrap_or(1), 1..=u8::MAX.into())?;
         if self.nodes.is_empty() {
             return Err("nodes is empty, expected at least one node".to_owned());
         }
@@ -181,6 +182,10 @@ impl<'a> ActionValidator<'a> {
 fn check_node(node: &Node) -> Result<(), String> {
     if node.name.starts_with('@') {
         return Err(format!("name is {:?}, but the prefix @ is reserved for selectors in faults", node.name));
+    }
+    if let Some(position) = node.position {
+        check_range("position.latitude", position.latitude, -90.0..=90.0)?;
+        check_range("position.longitude", position.longitude, -180.0..=180.0)?;
     }
     check_names("modems", node.modems.iter().map(|modem| &modem.name))?;
     check_list("modems", &node.modems, |modem| {

@@ -1,18 +1,17 @@
 //! The physical limits of a scenario: latency floor, capacity bound and catch-up bound.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::Serialize;
 
-use super::{Cut, Demand, Network, PathFinder, find_thin_cuts};
+use super::floor::compute_floors;
+use super::{Cut, Demand, Network, find_cluster_cuts, find_thin_cuts};
 use crate::latency::{LatencyHistogram, LatencySummary};
-use crate::scenario::{ActionKind, Budget, FaultKind, Link, Scenario, convert_us_to_seconds};
+use crate::scenario::{ActionKind, Budget, Fault, FaultKind, Link, Scenario, convert_us_to_seconds};
 
 /// The protocol's own bytes in each frame.
 const FRAME_HEADER_BYTES: u32 = 12;
 const CUT_GROWTH_STEPS: usize = 3;
-/// Messages of one origin whose sizes round to the same multiple of this share a path search.
-const SIZE_STEP_BITS: f64 = 48.0;
 /// Above this utilization, queueing dominates the latency behind a cut.
 const CONGESTED_UTILIZATION: f64 = 0.8;
 
@@ -38,7 +37,8 @@ pub struct CutLoad {
     pub capacity_bps: f64,
 }
 
-/// Limits that no protocol exceeds at `message_size`. They ignore preambles, turnarounds, fades and control traffic.
+/// Limits that no protocol exceeds at `message_size`. They ignore turnarounds and control traffic, and all but
+/// the floors with loss also ignore preambles and fades.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Bounds {
     pub message_size: MessageSize,
@@ -47,6 +47,10 @@ pub struct Bounds {
     pub mean_fan_out: f64,
     /// Each message alone on its fastest path, with mean latency and no loss.
     pub floor: LatencySummary,
+    /// The same paths with jitter, loss and fades, if each lost frame is repeated at once, as ideal parity does.
+    pub floor_with_parity: LatencySummary,
+    /// The same if each lost frame is repeated a round trip later, as ideal acknowledgements allow.
+    pub floor_with_resends: LatencySummary,
     /// The rate at which the same mix of messages fills `tightest_cut`, with full frames.
     pub max_messages_per_s: Option<f64>,
     pub tightest_cut: Option<CutLoad>,
@@ -59,25 +63,26 @@ pub struct Bounds {
     pub floor_histogram: LatencyHistogram,
 }
 
-struct SizedMessage {
+pub(super) struct SizedMessage {
     sent_s: f64,
-    origin: usize,
-    room: usize,
-    bits: f64,
+    pub(super) origin: usize,
+    pub(super) room: usize,
+    pub(super) bits: f64,
 }
 
 impl Bounds {
     pub fn new(scenario: &Scenario, message_size: MessageSize) -> Self {
         let messages = list_messages(scenario, message_size);
+        let scenario = &apply_lasting_degradations(scenario);
         let span_s = messages.last().map_or(0.0, |last| last.sent_s - messages[0].sent_s).max(1.0);
         let messages_per_s = messages.len() as f64 / span_s;
         let mut demand = Demand::new(scenario);
         messages.iter().for_each(|message| demand.add_traffic(message.origin, message.room, message.bits / span_s));
         let loads = rank_cuts(scenario, &demand);
 
-        let describe_load = |(utilization, cut): &(f64, Cut)| CutLoad {
+        let describe_load = |(_, cut): &(f64, Cut)| CutLoad {
             nodes: cut.nodes.iter().map(|&node| scenario.nodes[node].name.clone()).collect(),
-            demand_bps: utilization * cut.capacity_bps,
+            demand_bps: demand.compute_inbound_bps(&cut.nodes),
             capacity_bps: cut.capacity_bps,
         };
         let mut listed_nodes = BTreeSet::new();
@@ -88,18 +93,20 @@ impl Bounds {
                 congested_cuts.push(describe_load(load));
             }
         }
-        let floor_histogram = compute_floor(scenario, &messages);
-        let floor = floor_histogram.compute_summary();
+        let floors = compute_floors(scenario, &messages);
+        let floor = floors.lossless.compute_summary();
         Self {
             message_size,
             messages_per_s,
             mean_fan_out: floor.count as f64 / messages.len().max(1) as f64,
             floor,
+            floor_with_parity: floors.with_parity.compute_summary(),
+            floor_with_resends: floors.with_resends.compute_summary(),
             max_messages_per_s: loads.first().map(|(utilization, _)| messages_per_s / utilization),
             tightest_cut: loads.first().map(describe_load),
             congested_cuts,
             catch_up_s: Some(compute_catch_up_s(scenario, &loads)).filter(|seconds| seconds.is_finite()),
-            floor_histogram,
+            floor_histogram: floors.lossless,
         }
     }
 }
@@ -113,28 +120,28 @@ fn list_messages(scenario: &Scenario, size: MessageSize) -> Vec<SizedMessage> {
     messages.collect()
 }
 
-fn compute_floor(scenario: &Scenario, messages: &[SizedMessage]) -> LatencyHistogram {
-    let mut room_counts_by_search: BTreeMap<(usize, u32), BTreeMap<usize, u64>> = BTreeMap::new();
-    for message in messages {
-        let size_steps = (message.bits / SIZE_STEP_BITS).round() as u32;
-        *room_counts_by_search.entry((message.origin, size_steps)).or_default().entry(message.room).or_default() += 1;
+/// Returns `scenario` without its workload, and with the link values that faults impose throughout the traffic.
+fn apply_lasting_degradations(scenario: &Scenario) -> Scenario {
+    let period_us = scenario.get_traffic_period_us();
+    let is_lasting = |fault: &Fault| {
+        fault.get_start_us() <= period_us.start && fault.get_end_us().is_none_or(|end_us| end_us >= period_us.end)
+    };
+    Scenario {
+        nodes: scenario.nodes.clone(),
+        links: (0..scenario.links.len()).map(|index| scenario.get_degraded_link(index, is_lasting)).collect(),
+        nets: scenario.nets.clone(),
+        rooms: scenario.rooms.clone(),
+        faults: scenario.faults.clone(),
+        ..Scenario::default()
     }
-    let path_finder = PathFinder::new(scenario);
-    let mut histogram = LatencyHistogram::default();
-    for ((origin, size_steps), room_counts) in room_counts_by_search {
-        let tree = path_finder.compute_tree(origin, f64::from(size_steps) * SIZE_STEP_BITS);
-        for (room, message_count) in room_counts {
-            let receivers = scenario.rooms[room].nodes.iter().filter(|&&node| node != origin);
-            receivers.for_each(|&node| histogram.add_samples(tree.delays_s[node], message_count));
-        }
-    }
-    histogram
 }
 
 /// Returns the cuts that carry traffic with their utilization, fullest first.
 fn rank_cuts(scenario: &Scenario, demand: &Demand) -> Vec<(f64, Cut)> {
-    let mut loads: Vec<_> = find_thin_cuts(&build_payload_network(scenario), CUT_GROWTH_STEPS)
+    let network = build_payload_network(scenario);
+    let mut loads: Vec<_> = find_thin_cuts(&network, CUT_GROWTH_STEPS)
         .into_iter()
+        .chain(find_cluster_cuts(&network))
         .map(|cut| (demand.compute_inbound_bps(&cut.nodes) / cut.capacity_bps, cut))
         .filter(|(utilization, _)| *utilization > 0.0)
         .collect();

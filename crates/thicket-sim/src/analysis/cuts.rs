@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use petgraph::unionfind::UnionFind;
+
 use super::Network;
 
 /// Cuts with more capacity than this are not grown.
@@ -42,9 +44,39 @@ pub(crate) fn find_thin_cuts(network: &Network, growth_steps: usize) -> Vec<Cut>
             }
         }
     }
-    // The flow graph ignores shared modems, which the capacity of a single node includes.
+    // The flow graph ignores nets and shared modems, which these capacities include.
+    for members in &network.media.nets {
+        let mut without_net = network.clone();
+        members.links.iter().for_each(|&link| without_net.link_bps[link] = None);
+        let remaining = without_net.find_components();
+        let nodes: Vec<_> = (0..node_capacities.len())
+            .filter(|&node| components.is_in_main(node) && !remaining.is_in_main(node))
+            .collect();
+        if !nodes.is_empty() {
+            let capacity_bps = network.compute_boundary_bps(&nodes);
+            capacities.insert(nodes, capacity_bps);
+        }
+    }
     capacities.extend(node_capacities.into_iter().enumerate().map(|(node, bps)| (vec![node], bps)));
     capacities.into_iter().map(|(nodes, capacity_bps)| Cut { nodes, capacity_bps }).collect()
+}
+
+/// Returns the groups of at most half the nodes that are joined by faster links than any which leaves the group.
+/// Unlike [`find_thin_cuts`], it also finds a region that has a node of the core.
+pub(crate) fn find_cluster_cuts(network: &Network) -> Vec<Cut> {
+    let node_count = network.scenario.nodes.len();
+    let mut links: Vec<_> = network.iter_links().collect();
+    links.sort_by(|x, y| y.1.total_cmp(&x.1));
+    let (mut clusters, mut cuts) = (UnionFind::new(node_count), Vec::new());
+    for (link, _) in links {
+        if clusters.union(link.a, link.b) {
+            let nodes: Vec<_> = (0..node_count).filter(|&node| clusters.equiv(node, link.a)).collect();
+            if 2 * nodes.len() <= node_count {
+                cuts.push(Cut { capacity_bps: network.compute_boundary_bps(&nodes), nodes });
+            }
+        }
+    }
+    cuts
 }
 
 /// One direction of a link. Edges `2k` and `2k + 1` are opposite.

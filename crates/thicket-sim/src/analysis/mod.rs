@@ -3,12 +3,13 @@
 mod bounds;
 mod cuts;
 mod demand;
+mod floor;
 mod network;
 mod paths;
 mod resilience;
 
 pub use bounds::{Bounds, CutLoad, MessageSize};
-pub(crate) use cuts::{Cut, find_thin_cuts};
+pub(crate) use cuts::{Cut, find_cluster_cuts, find_thin_cuts};
 pub(crate) use demand::{Demand, PLANNED_MESSAGE_BITS};
 pub(crate) use network::{Components, Network};
 pub use paths::{PathFinder, PathTree};

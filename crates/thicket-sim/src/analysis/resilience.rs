@@ -28,7 +28,8 @@ impl Resilience {
     pub fn new(scenario: &Scenario) -> Self {
         let node_count = scenario.nodes.len();
         let get_name = |node: usize| scenario.nodes[node].name.clone();
-        let components = Network::new(scenario).find_components();
+        let whole = Network::new(scenario);
+        let components = whole.find_components();
         let (connected, disconnected): (Vec<_>, Vec<_>) =
             (0..node_count).partition(|&node| components.is_in_main(node));
         let evaluate_failure = |name: &str, network: Network, failed_node: Option<usize>| {
@@ -42,12 +43,12 @@ impl Resilience {
         let mut forest = UnionFind::new(node_count);
         let forest_links = scenario.links.iter().enumerate().filter(|(_, link)| forest.union(link.a, link.b));
         let link_failures = forest_links.map(|(index, link)| {
-            let mut network = Network::new(scenario);
+            let mut network = whole.clone();
             network.link_bps[index] = None;
             evaluate_failure(&link.name, network, None)
         });
         let relay_failures = connected.iter().map(|&node| {
-            let mut network = Network::new(scenario);
+            let mut network = whole.clone();
             network.isolate_nodes(&[node]);
             evaluate_failure(&scenario.nodes[node].name, network, Some(node))
         });

@@ -28,8 +28,8 @@ use faults::FaultTimeline;
 use frames::{FrameChecker, Observation};
 use messages::{Content, MessageTable};
 use replies::{Reply, ReplyChecker};
-pub use result::{CheckResult, FrameFigures, LatencyFigures, ReplyCounts, WindowFigures};
-use timing::TimingRecorder;
+pub use result::{CheckResult, FrameFigures, LatencyFigures, ReplyCounts, ServerFigures, WindowFigures};
+use timing::{TimingRecorder, UndeliveredCause};
 use violation::ViolationLog;
 pub use violation::{Promise, Violation, ViolationKind};
 
@@ -195,13 +195,24 @@ impl<'a> Checker<'a> {
             }
         });
         let mut aggregate = timing.into_aggregate(&context, |message, node| {
-            deliveries.get_pair_status(&context, &final_components, message, node) == PairStatus::Missing
+            match deliveries.get_pair_status(&context, &final_components, message, node) {
+                PairStatus::Missing | PairStatus::Shown => UndeliveredCause::Unexplained,
+                PairStatus::Unreachable if !final_components.is_in_main(node) => UndeliveredCause::ReceiverUnreachable,
+                _ => UndeliveredCause::OriginUnreachable,
+            }
         });
         let latency = aggregate.compute_figures(&context);
+        let servers = aggregate.list_server_figures(&context, &replies.counts_by_node);
         let windows = replies.counts_by_window.iter().map(|(index, &replies)| {
             let window = aggregate.by_window.remove(index).unwrap_or_default();
             let (all, bystander) = (window.all.compute_summary(), window.bystander.compute_summary());
-            WindowFigures { start_s: index * WINDOW_S, replies, all, bystander }
+            WindowFigures {
+                start_s: index * WINDOW_S,
+                replies,
+                undelivered_count: window.undelivered_count,
+                all,
+                bystander,
+            }
         });
         CheckResult {
             violations: context.violations.0.into_values().collect(),
@@ -210,7 +221,10 @@ impl<'a> Checker<'a> {
             hint_dropped,
             lost_with_origin_disk,
             recovered_out_of_order: deliveries.recovered_count,
+            undelivered_count: servers.iter().map(|server| server.undelivered_count + server.stranded_count).sum(),
             latency,
+            servers,
+            fault_targets: (0..context.scenario.faults.len()).map(|index| context.faults.get_target(index)).collect(),
             frames,
             windows: windows.collect(),
             all_histogram: aggregate.all,

@@ -23,6 +23,7 @@ pub(super) struct ReplyChecker {
     pub(super) totals: ReplyCounts,
     /// Keyed by the window of the send time.
     pub(super) counts_by_window: BTreeMap<u64, ReplyCounts>,
+    pub(super) counts_by_node: Vec<ReplyCounts>,
     pub(super) is_shedding: Vec<bool>,
     is_line_answered: Vec<bool>,
     /// Each node's message lines, from the first that has no reply.
@@ -43,7 +44,13 @@ impl ReplyChecker {
             }
         }
         let is_line_answered = vec![false; context.actions.len()];
-        Self { is_shedding: vec![false; node_count], is_line_answered, open_lines_by_node, ..Self::default() }
+        Self {
+            counts_by_node: vec![ReplyCounts::default(); node_count],
+            is_shedding: vec![false; node_count],
+            is_line_answered,
+            open_lines_by_node,
+            ..Self::default()
+        }
     }
 
     /// Returns the message's index if the reply is a valid `ack`.
@@ -129,7 +136,8 @@ impl ReplyChecker {
     }
 
     fn count_reply(&mut self, send: &SentMessage, reply: Reply) {
-        for counts in [&mut self.totals, self.counts_by_window.entry(get_window_index(send.sent_s)).or_default()] {
+        let window_counts = self.counts_by_window.entry(get_window_index(send.sent_s)).or_default();
+        for counts in [&mut self.totals, window_counts, &mut self.counts_by_node[send.content.origin]] {
             match reply {
                 Reply::Ack { .. } => counts.ack += 1,
                 Reply::Busy => {

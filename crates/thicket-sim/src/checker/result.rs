@@ -15,7 +15,14 @@ pub struct CheckResult {
     /// Acknowledged messages whose every copy was destroyed.
     pub lost_with_origin_disk: u64,
     pub recovered_out_of_order: u64,
+    /// The (message, member) pairs that were never shown, whether or not a path remained.
+    pub undelivered_count: u64,
     pub latency: LatencyFigures,
+    /// Indexed by node.
+    pub servers: Vec<ServerFigures>,
+    /// The target of each node fault that has one, by fault index.
+    #[serde(skip)]
+    pub fault_targets: Vec<Option<usize>>,
     /// `None` if frames were not checked.
     pub frames: Option<FrameFigures>,
     /// The windows that contain a send, in order.
@@ -24,6 +31,16 @@ pub struct CheckResult {
     pub all_histogram: LatencyHistogram,
     #[serde(skip)]
     pub urgent_histogram: LatencyHistogram,
+}
+
+impl CheckResult {
+    /// Returns [`Self::all_histogram`] with the pairs that had no path, as infinitely late.
+    pub fn get_all_pairs(&self) -> LatencyHistogram {
+        let pair_count: u64 = self.servers.iter().map(|server| server.incoming.count + server.stranded_count).sum();
+        let mut histogram = self.all_histogram.clone();
+        histogram.add_samples(f64::INFINITY, pair_count - self.latency.all.count);
+        histogram
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -35,7 +52,26 @@ pub struct ReplyCounts {
     pub error: u64,
 }
 
+/// What the staff of one server experienced. A pair that was never shown has an infinite latency. It is attributed to the
+/// receiver, unless it is the origin that was cut off or that lost the only copy.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ServerFigures {
+    pub name: String,
+    pub incoming: LatencySummary,
+    pub outgoing: LatencySummary,
+    /// The incoming urgent messages that were sent while neither end was in an outage or catching up.
+    pub urgent_with_path: LatencySummary,
+    /// The messages that this server never showed.
+    pub undelivered_count: u64,
+    /// The pairs of this server's own messages that were never shown.
+    pub stranded_count: u64,
+    pub replies: ReplyCounts,
+    /// The time within `duration_s` for which the server was stopped, cut off or left without enough capacity.
+    pub outage_s: f64,
+}
+
 /// Seconds from the client's send to `deliver`, over (acknowledged message, member other than the origin) pairs.
+/// A pair without a path at the end of the run is omitted, and counts in [`CheckResult::undelivered_count`].
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LatencyFigures {
     pub all: LatencySummary,
@@ -75,6 +111,7 @@ pub struct FrameFigures {
 pub struct WindowFigures {
     pub start_s: u64,
     pub replies: ReplyCounts,
+    pub undelivered_count: u64,
     pub all: LatencySummary,
     pub bystander: LatencySummary,
 }

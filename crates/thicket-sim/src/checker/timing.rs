@@ -6,7 +6,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::messages::SentMessage;
-use super::{Context, LatencyFigures, WINDOW_S, get_window_index};
+use super::{Context, LatencyFigures, ReplyCounts, ServerFigures, WINDOW_S, get_window_index};
 use crate::analysis::{Demand, PLANNED_MESSAGE_BITS};
 use crate::latency::LatencyHistogram;
 use crate::scenario::convert_us_to_seconds;
@@ -25,6 +25,16 @@ struct PairTimes {
 }
 
 const NOT_SHOWN: PairTimes = PairTimes { shown_s: f64::INFINITY, visible_s: f64::INFINITY };
+
+/// Why a pair was never shown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum UndeliveredCause {
+    /// A path exists, so a promise is violated.
+    Unexplained,
+    ReceiverUnreachable,
+    /// The origin is unreachable, or has lost the only copy.
+    OriginUnreachable,
+}
 
 pub(super) struct TimingRecorder {
     /// The index of each (room, node) pair in `Room::nodes`.
@@ -59,7 +69,7 @@ impl TimingRecorder {
             let aggregate = self.aggregate.get_or_insert_with(|| LatencyAggregate::new(context));
             let is_complete = |times: &[PairTimes]| times.iter().all(|pair| pair.shown_s.is_finite());
             for (message, times) in self.times_by_message.extract_if(|_, times| is_complete(times)) {
-                aggregate.add_message(context, message, &times, |_| true);
+                aggregate.add_message(context, message, &times, |_| UndeliveredCause::Unexplained);
             }
         }
         self.retention_limit = self.times_by_message.len() + MAX_RETAINED_MESSAGES / 10;
@@ -86,11 +96,15 @@ impl TimingRecorder {
         }
     }
 
-    /// `is_due` receives (message, node) for each pair that was never shown, and decides whether it counts.
-    pub(super) fn into_aggregate(self, context: &Context, is_due: impl Fn(usize, usize) -> bool) -> LatencyAggregate {
+    /// `get_cause` receives (message, node) for each pair that was never shown.
+    pub(super) fn into_aggregate(
+        self,
+        context: &Context,
+        get_cause: impl Fn(usize, usize) -> UndeliveredCause,
+    ) -> LatencyAggregate {
         let mut aggregate = self.aggregate.unwrap_or_else(|| LatencyAggregate::new(context));
         for (message, times) in self.times_by_message {
-            aggregate.add_message(context, message, &times, |node| is_due(message, node));
+            aggregate.add_message(context, message, &times, |node| get_cause(message, node));
         }
         aggregate
     }
@@ -100,6 +114,18 @@ impl TimingRecorder {
 pub(super) struct WindowHistograms {
     pub(super) all: LatencyHistogram,
     pub(super) bystander: LatencyHistogram,
+    pub(super) undelivered_count: u64,
+}
+
+/// The parts of [`ServerFigures`] that [`LatencyAggregate::by_server`] lacks.
+#[derive(Clone, Default)]
+struct ServerSamples {
+    outgoing: LatencyHistogram,
+    urgent_with_path: LatencyHistogram,
+    /// The undelivered pairs that count against this receiver, and those of them for which it had no path.
+    undelivered_count: u64,
+    unreachable_count: u64,
+    stranded_count: u64,
 }
 
 /// The histograms behind [`LatencyFigures`].
@@ -113,6 +139,7 @@ pub(super) struct LatencyAggregate {
     live_to_rejoined: LatencyHistogram,
     live_from_rejoined: LatencyHistogram,
     by_server: Vec<LatencyHistogram>,
+    servers: Vec<ServerSamples>,
     pub(super) by_window: BTreeMap<u64, WindowHistograms>,
     longest_catch_up_s: f64,
 }
@@ -130,22 +157,40 @@ impl LatencyAggregate {
         Self {
             outages_by_node: context.faults.compute_outages(&demand),
             by_server: vec![LatencyHistogram::default(); context.scenario.nodes.len()],
+            servers: vec![ServerSamples::default(); context.scenario.nodes.len()],
             ..Self::default()
         }
     }
 
-    fn add_message(&mut self, context: &Context, message: usize, times: &[PairTimes], is_due: impl Fn(usize) -> bool) {
+    fn add_message(
+        &mut self,
+        context: &Context,
+        message: usize,
+        times: &[PairTimes],
+        get_cause: impl Fn(usize) -> UndeliveredCause,
+    ) {
         let send = context.messages.get_send(message).expect("an acknowledged message has a send");
         let (origin, sent_s) = (send.content.origin, send.sent_s);
         let origin_rejoin_s = find_rejoin_time(&self.outages_by_node[origin], sent_s);
         let window = self.by_window.entry(get_window_index(sent_s)).or_default();
         for (&node, pair) in context.get_members(message).iter().zip(times) {
-            if node == origin || (pair.shown_s.is_infinite() && !is_due(node)) {
+            if node == origin {
                 continue;
+            }
+            if pair.shown_s.is_infinite() {
+                let cause = get_cause(node);
+                window.undelivered_count += 1;
+                self.servers[origin].stranded_count += u64::from(cause == UndeliveredCause::OriginUnreachable);
+                self.servers[node].undelivered_count += u64::from(cause != UndeliveredCause::OriginUnreachable);
+                self.servers[node].unreachable_count += u64::from(cause == UndeliveredCause::ReceiverUnreachable);
+                if cause != UndeliveredCause::Unexplained {
+                    continue;
+                }
             }
             let (latency_s, preview_latency_s) = (pair.shown_s - sent_s, pair.visible_s - sent_s);
             self.all.add_sample(latency_s);
             self.by_server[node].add_sample(latency_s);
+            self.servers[origin].outgoing.add_sample(latency_s);
             window.all.add_sample(latency_s);
             if send.is_urgent {
                 self.urgent.add_sample(latency_s);
@@ -156,6 +201,9 @@ impl LatencyAggregate {
                 None => {
                     self.bystander.add_sample(latency_s);
                     window.bystander.add_sample(latency_s);
+                    if send.is_urgent {
+                        self.servers[node].urgent_with_path.add_sample(latency_s);
+                    }
                 }
                 Some(rejoin_s) if sent_s < rejoin_s && rejoin_s.is_finite() => {
                     self.longest_catch_up_s = self.longest_catch_up_s.max(pair.shown_s - rejoin_s);
@@ -165,6 +213,28 @@ impl LatencyAggregate {
                 Some(_) => self.live_to_rejoined.add_sample(preview_latency_s),
             }
         }
+    }
+
+    /// `replies` is indexed by node.
+    pub(super) fn list_server_figures(&self, context: &Context, replies: &[ReplyCounts]) -> Vec<ServerFigures> {
+        let summarize_with_undelivered = |histogram: &LatencyHistogram, undelivered_count| {
+            let mut histogram = histogram.clone();
+            histogram.add_samples(f64::INFINITY, undelivered_count);
+            histogram.compute_summary()
+        };
+        let duration_s = context.scenario.duration_s;
+        let get_length_s = |outage: &Range<f64>| outage.end.min(duration_s) - outage.start.min(duration_s);
+        let build_figures = |(node, samples): (usize, &ServerSamples)| ServerFigures {
+            name: context.scenario.nodes[node].name.clone(),
+            incoming: summarize_with_undelivered(&self.by_server[node], samples.unreachable_count),
+            outgoing: summarize_with_undelivered(&samples.outgoing, samples.stranded_count),
+            urgent_with_path: samples.urgent_with_path.compute_summary(),
+            undelivered_count: samples.undelivered_count,
+            stranded_count: samples.stranded_count,
+            replies: replies[node],
+            outage_s: self.outages_by_node[node].iter().map(get_length_s).fold(0.0, |sum_s, length_s| sum_s + length_s),
+        };
+        self.servers.iter().enumerate().map(build_figures).collect()
     }
 
     pub(super) fn compute_figures(&self, context: &Context) -> LatencyFigures {

@@ -8,9 +8,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::topology::District;
 use super::{Preset, Random};
 use crate::analysis::Network;
-use crate::scenario::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector, Scenario};
+use crate::scenario::{Fault, FaultKind, Link, LinkDegradation, Media, NodeFault, NodeSelector, Scenario};
 
 const REJOIN_OUTAGE_S: f64 = 7200.0;
+const NET_OUTAGE_S: f64 = 600.0;
 const MIN_FAULT_DURATION_S: f64 = 5.0;
 
 /// `interval_s` is the time in which clients send.
@@ -22,7 +23,12 @@ pub(super) fn generate_faults(
     rng: &mut Random,
 ) -> Vec<Fault> {
     let (period_s, maximum_duration_s) = match preset {
-        Preset::RelayDeath => return generate_relay_deaths(interval_s),
+        Preset::RelayDeath => return generate_relay_deaths([NodeSelector::BusiestRelay; 4], interval_s),
+        Preset::NetsRelayDeath => {
+            let hubs = districts.iter().map(|district| NodeSelector::Index(district.get_hubs()[0]));
+            return generate_relay_deaths(hubs, interval_s);
+        }
+        Preset::NetsRejoin => return generate_station_outages(scenario, interval_s, rng),
         Preset::Rejoin => return generate_partitions(scenario, districts, interval_s),
         Preset::Chaos => (40, 900.0),
         Preset::Week => (600, 7200.0),
@@ -43,16 +49,29 @@ pub(super) fn generate_faults(
     (interval_s.start as u64..interval_s.end as u64).step_by(period_s).skip(1).map(draw_fault).collect()
 }
 
-fn generate_relay_deaths(interval_s: &Range<f64>) -> Vec<Fault> {
+/// Kills up to four of `targets`, alternately for good and for a while.
+fn generate_relay_deaths(targets: impl IntoIterator<Item = NodeSelector>, interval_s: &Range<f64>) -> Vec<Fault> {
     let period_s = ((interval_s.end - interval_s.start) / 5.0).floor();
     let durations_s = [None, Some((period_s / 8.0).ceil()), None, Some((period_s / 2.0).ceil())];
-    let kind = FaultKind::Node { node: NodeSelector::BusiestRelay, fault: NodeFault::Kill };
-    let build_fault = |(count, duration_s)| Fault {
+    let build_fault = |((count, duration_s), node)| Fault {
         at_s: interval_s.start + f64::from(count) * period_s,
         duration_s,
-        kind: kind.clone(),
+        kind: FaultKind::Node { node, fault: NodeFault::Kill },
     };
-    (1u32..).zip(durations_s).map(build_fault).collect()
+    (1u32..).zip(durations_s).zip(targets).map(build_fault).collect()
+}
+
+/// Kills a tenth of the camps whose only medium is one net, all at once.
+fn generate_station_outages(scenario: &Scenario, interval_s: &Range<f64>, rng: &mut Random) -> Vec<Fault> {
+    let (media, links_by_node) = (Media::new(scenario), scenario.list_links_by_node());
+    let has_only_one_net = |&node: &usize| links_by_node[node].is_empty() && media.list_nets(node).len() == 1;
+    let camps: Vec<_> = (0..scenario.nodes.len()).filter(has_only_one_net).collect();
+    let build_fault = |&node| Fault {
+        at_s: (interval_s.start + (interval_s.end - interval_s.start) / 4.0).floor(),
+        duration_s: Some(NET_OUTAGE_S),
+        kind: FaultKind::Node { node: NodeSelector::Index(node), fault: NodeFault::Kill },
+    };
+    camps.sample(rng, camps.len().div_ceil(10)).map(build_fault).collect()
 }
 
 /// Cuts off the first district, and a thin, a median and a well-connected camp elsewhere. The outage is shortened to
@@ -87,8 +106,12 @@ fn draw_fault_kinds(scenario: &Scenario, districts: &[District], earliest_s: u64
     if !scenario.links.is_empty() {
         let [cut_link, one_way_link, degraded_link] = [(); 3].map(|()| rng.random_range(0..scenario.links.len()));
         let sender = scenario.links[one_way_link].get_ends()[rng.random_range(0..2)];
-        let bps = scenario.links[degraded_link].bps;
-        let degradation = LinkDegradation { bps: Some((bps / 4).max(75).min(bps)), latency_ms: None, loss: Some(0.2) };
+        let Link { bps, ref net, .. } = scenario.links[degraded_link];
+        let degradation = LinkDegradation {
+            bps: net.is_none().then_some((bps / 4).max(75).min(bps)),
+            latency_ms: None,
+            loss: Some(0.2),
+        };
         kinds.push(FaultKind::CutLink { link: cut_link, from: None });
         kinds.push(FaultKind::CutLink { link: one_way_link, from: Some(sender) });
         kinds.push(FaultKind::DegradeLink { link: degraded_link, degradation });

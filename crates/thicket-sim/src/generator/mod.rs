@@ -44,6 +44,14 @@ pub enum Preset {
     AnyToAny,
     /// Field radios at half the peak rate: one HF radio a camp, half duplex, preambles, small MTUs and fades
     Radio,
+    /// The peak rate on shared frequencies: four nets in each district, with collisions and hidden stations
+    Nets,
+    /// Nets; four hubs that feed nets are killed, two permanently
+    NetsRelayDeath,
+    /// Nets; a tenth of the camps that have only one net are off for 10 minutes
+    NetsRejoin,
+    /// Nets, with five times the peak rate for a third of the run
+    NetsOverload,
     /// One 60-byte message to a 200-server room, from a camp with a single 100 bps modem
     FanOut,
     /// The busiest relay is killed four times, twice permanently
@@ -83,12 +91,16 @@ impl Preset {
         let traffic_s = match self {
             Self::FanOut => 60.0,
             Self::Demo => 600.0,
-            Self::Overload => 5400.0,
+            Self::Overload | Self::NetsOverload => 5400.0,
             Self::Rejoin => 5.0 * 3600.0,
             Self::Week => 7.0 * 86_400.0,
             _ => 3600.0,
         };
         self.get_warmup_s() + traffic_s
+    }
+
+    fn has_nets(self) -> bool {
+        matches!(self, Self::Nets | Self::NetsRelayDeath | Self::NetsRejoin | Self::NetsOverload)
     }
 
     fn get_warmup_s(self) -> f64 {
@@ -119,6 +131,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, Validat
     match preset {
         Preset::Uplink => topology::add_uplinks(&mut scenario, false, &mut rng),
         Preset::AnyToAny => topology::add_uplinks(&mut scenario, true, &mut rng),
+        _ if preset.has_nets() => topology::add_district_nets(&mut scenario, &districts, &mut rng),
         _ => topology::add_district_links(&mut scenario, &districts, &mut rng),
     }
     scenario.links.iter_mut().for_each(|link| adjust_link(preset, link));
@@ -180,7 +193,7 @@ fn build_traffic_model(options: &GeneratorOptions, node_count: usize) -> Result<
         return Err(ValidationError(format!("rate is {messages_per_s}, expected a finite number above 0")));
     }
     let profile = match preset {
-        Preset::Overload => LoadProfile::Surge,
+        Preset::Overload | Preset::NetsOverload => LoadProfile::Surge,
         Preset::Week => LoadProfile::DailyCycle,
         _ => LoadProfile::Constant,
     };

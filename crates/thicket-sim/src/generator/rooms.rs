@@ -59,7 +59,10 @@ pub(super) fn add_rooms(
     let node_count = scenario.nodes.len();
     let mut planner = CapacityPlanner::new(scenario);
     let mut shares = Vec::new();
-    for class in &ROOM_CLASSES {
+    // A net is one cut for all its camps, so their local rooms get its capacity before the large rooms fill it.
+    let mut classes = ROOM_CLASSES.each_ref();
+    classes.sort_by_key(|class| !scenario.nets.is_empty() && class.local_probability == 0.0);
+    for class in classes {
         let room_count = (class.room_count * node_count / REFERENCE_NODE_COUNT).max(5);
         let harmonic_sum: f64 = (1..=room_count).map(|rank| 1.0 / rank as f64).sum();
         for rank in 1..=room_count {

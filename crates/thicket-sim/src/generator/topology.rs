@@ -8,7 +8,7 @@ use rand_distr::{Distribution, StandardNormal, UnitDisc};
 use rustc_hash::FxHashSet;
 
 use super::Random;
-use crate::scenario::{Fade, HalfDuplex, Link, Modem, Node, Scenario};
+use crate::scenario::{Fade, HalfDuplex, Link, Modem, Net, Node, Scenario};
 
 pub(super) const MAX_SATELLITE_BPS: u32 = 2000;
 const NODES_PER_DISTRICT: usize = 24;
@@ -27,13 +27,20 @@ const HUB_ANTENNA_GAIN: f64 = 1.8;
 const UPLINK_RATES_BPS: [u32; 20] =
     [2000, 1200, 600, 2000, 300, 1200, 2000, 100, 1200, 600, 2000, 1200, 2000, 600, 300, 1200, 2000, 600, 1200, 2000];
 
+/// The nets that hubs feed: the rate in bps, and the share of a district's camps on this net or a faster one.
+const HUB_NETS: [(u32, f64); 3] = [(1200, 0.45), (600, 0.72), (300, 0.9)];
+/// The rate of the net on which two camps relay for those that no hub serves.
+const OUTLYING_NET_BPS: u32 = 150;
+/// Two camps of a net that are further apart than this are hidden from each other.
+const MAX_AUDIBLE_DISTANCE: f64 = 0.62;
+
 /// Camps in one area. The first ones are its hubs, which have satellite terminals.
 pub(super) struct District {
     pub(super) nodes: Vec<usize>,
 }
 
 impl District {
-    fn get_hubs(&self) -> &[usize] {
+    pub(super) fn get_hubs(&self) -> &[usize] {
         &self.nodes[..self.nodes.len().div_ceil(NODES_PER_HUB)]
     }
 }
@@ -74,6 +81,50 @@ pub(super) fn add_district_links(scenario: &mut Scenario, districts: &[District]
             }
         }
     }
+}
+
+/// Joins the hubs by satellite, and puts each camp on a net. Every station of a net hears its two feeders.
+pub(super) fn add_district_nets(scenario: &mut Scenario, districts: &[District], rng: &mut Random) {
+    let sites = place_sites(districts, rng);
+    LinkBuilder::new(&mut scenario.links, rng).add_backbone(districts);
+    for district in districts {
+        let (hubs, camps) = district.nodes.split_at(district.get_hubs().len());
+        let mut start = 0;
+        for (index, (bps, share)) in HUB_NETS.into_iter().enumerate() {
+            let end = (share * camps.len() as f64).ceil() as usize;
+            let feeders: Vec<_> = hubs.iter().cycle().skip(index).take(hubs.len().min(2)).copied().collect();
+            add_net(scenario, &feeders, &camps[start..end], bps, &sites, rng);
+            start = end;
+        }
+        add_net(scenario, &camps[..start.min(2)], &camps[start..], OUTLYING_NET_BPS, &sites, rng);
+    }
+}
+
+/// Does nothing if `camps` is empty.
+fn add_net(scenario: &mut Scenario, feeders: &[usize], camps: &[usize], bps: u32, sites: &[Site], rng: &mut Random) {
+    if camps.is_empty() {
+        return;
+    }
+    let (net, stations) = (Net::new(format!("net-{}", scenario.nets.len())), [feeders, camps].concat());
+    let latency_ms = 50 * rng.random_range(30..=80);
+    for (index, &a) in stations.iter().enumerate() {
+        for &b in &stations[index + 1..] {
+            if index < feeders.len() || compute_effective_distance(sites[a], sites[b]) <= MAX_AUDIBLE_DISTANCE {
+                scenario.links.push(Link {
+                    net: Some(net.name.clone()),
+                    jitter: JITTER,
+                    loss: f64::from(rng.random_range(5..=55)) / 1000.0,
+                    bit_error_rate: 4e-5,
+                    fade: Some(Fade { mean_interval_s: 240.0, mean_duration_s: 7.0 }),
+                    frame_overhead_bytes: HF_OVERHEAD_BYTES,
+                    mtu_bytes: (bps / 2).clamp(120, 240),
+                    preamble_ms: 700,
+                    ..Link::new(format!("link-{}", scenario.links.len()), a, b, bps, latency_ms)
+                });
+            }
+        }
+    }
+    scenario.nets.push(net);
 }
 
 /// Gives each node one shared modem. Unless `is_complete`, each links to a few peers, preferring fast ones.

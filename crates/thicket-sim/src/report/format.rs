@@ -1,5 +1,6 @@
 //! Formats figures for the terminal summary and the page.
 
+use super::servers::rank_servers;
 use super::{Driver, Report};
 use crate::latency::LatencySummary;
 use crate::scenario::MICROSECONDS_PER_SECOND;
@@ -13,6 +14,24 @@ pub(super) fn format_count(count: u64) -> String {
 
 pub(super) fn format_percent(fraction: f64) -> String {
     format!("{:.0}%", 100.0 * fraction)
+}
+
+/// Describes how full a link is, by its airtime and by the largest part of its budget that one window held.
+pub(crate) fn format_load(utilization: f64, budget_share: f64) -> String {
+    let airtime = format!("{} busy", format_percent(utilization));
+    if budget_share > 0.0 {
+        format!("{airtime}, {} of its budget spent", format_percent(budget_share))
+    } else {
+        airtime
+    }
+}
+
+/// Describes the pairs that were never shown, if there are any.
+pub(super) fn describe_undelivered(report: &Report) -> Option<String> {
+    let servers = rank_servers(report).into_iter().filter(|server| server.has_undelivered());
+    let names: Vec<_> = servers.map(|server| server.name.clone()).collect();
+    let count = format_count(report.check.undelivered_count);
+    (!names.is_empty()).then(|| format!("{count} deliveries never happened, to or from {}", format_names(&names)))
 }
 
 /// Formats one percentile of a distribution with `sample_count` samples.
@@ -42,10 +61,12 @@ pub(super) fn describe_run(report: &Report) -> String {
         Driver::Simulator => "simulator",
         Driver::Cluster => "real processes",
     };
+    let link_count = scenario.links.iter().filter(|link| link.net.is_none()).count();
     let [nodes, links, rooms] =
-        [scenario.nodes.len(), scenario.links.len(), scenario.rooms.len()].map(|count| format_count(count as u64));
+        [scenario.nodes.len(), link_count, scenario.rooms.len()].map(|count| format_count(count as u64));
+    let nets = if scenario.nets.is_empty() { String::new() } else { format!(" {} nets,", scenario.nets.len()) };
     format!(
-        "{driver}, {nodes} servers, {links} links, {rooms} rooms, {:.2} messages/s, {} s, redundancy {}, seed {}",
+        "{driver}, {nodes} servers, {links} links,{nets} {rooms} rooms, {:.2} messages/s, {} s, redundancy {}, seed {}",
         report.bounds.messages_per_s,
         format_count(run.end_time_us / MICROSECONDS_PER_SECOND),
         run.redundancy,
@@ -56,13 +77,22 @@ pub(super) fn describe_run(report: &Report) -> String {
 /// Returns the labelled latency distributions that have samples.
 pub(super) fn list_latency_rows(report: &Report) -> Vec<(&'static str, LatencySummary)> {
     let latency = &report.check.latency;
-    let mut rows = vec![("all", latency.all), ("urgent", latency.urgent)];
+    let mut rows = match report.check.undelivered_count {
+        0 => vec![("all", latency.all), ("urgent", latency.urgent)],
+        _ => vec![
+            ("all, with undelivered", report.check.get_all_pairs().compute_summary()),
+            ("all with a path", latency.all),
+            ("urgent with a path", latency.urgent),
+        ],
+    };
     if latency.nodes_with_outages > 0 {
         rows.push(("bystanders of faults", latency.bystander));
         rows.push(("live to rejoined", latency.live_to_rejoined));
         rows.push(("live from rejoined", latency.live_from_rejoined));
     }
     rows.push(("physical floor", report.bounds.floor));
+    rows.push(("floor, ideal parity", report.bounds.floor_with_parity));
+    rows.push(("floor, ideal resends", report.bounds.floor_with_resends));
     rows.retain(|(_, summary)| summary.count > 0);
     rows
 }

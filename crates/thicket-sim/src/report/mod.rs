@@ -2,6 +2,7 @@
 //!
 //! A report contains no wall-clock time, so the same run gives the same bytes.
 
+mod activity;
 mod chart;
 mod cluster_figures;
 mod format;
@@ -9,6 +10,7 @@ mod layout;
 mod map;
 mod page;
 mod plots;
+mod servers;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -20,10 +22,14 @@ use serde::Serialize;
 use crate::analysis::{Bounds, MessageSize, Resilience};
 use crate::checker::{CheckResult, Promise};
 use crate::input::FileError;
-use crate::link_model::LinkCounters;
+use crate::link_model::{LinkCounters, MediaCounters};
 use crate::scenario::Scenario;
 use crate::simulator::SimulatorFigures;
+pub use activity::{LinkActivity, Resource, ResourceActivity};
+pub(crate) use activity::{get_actual_link, get_budget_share};
+use activity::{rank_links, rank_resources, sum_counters};
 pub use cluster_figures::{ClusterFigures, NodeUsage};
+pub(crate) use format::format_load;
 
 pub const JSON_FILE_NAME: &str = "report.json";
 pub const HTML_FILE_NAME: &str = "report.html";
@@ -106,16 +112,6 @@ impl Verdict {
     }
 }
 
-/// A link that carried at least one frame. Arrays hold the directions `a` to `b` and `b` to `a`.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct LinkActivity<'a> {
-    pub index: usize,
-    pub name: &'a str,
-    /// The share of the run in which the busier direction transmitted, or either direction of a half-duplex link.
-    pub utilization: f64,
-    pub counters: [LinkCounters; 2],
-}
-
 #[derive(Clone, Debug, Serialize)]
 pub struct Report<'a> {
     #[serde(skip)]
@@ -130,17 +126,22 @@ pub struct Report<'a> {
     pub protocol: ProtocolDetails,
     /// Busiest first.
     pub links: Vec<LinkActivity<'a>>,
+    /// Point-to-point links, nets and shared modems, with the highest load first.
+    pub resources: Vec<ResourceActivity>,
+    /// The sum over all links and nets.
+    pub totals: LinkCounters,
 }
 
 impl<'a> Report<'a> {
-    /// `link_counters` is [`LinkModel::list_counters`](crate::link_model::LinkModel::list_counters) after the run.
+    /// `counters` are those of the link model after the run.
     pub fn new(
         scenario: &'a Scenario,
         run: RunInfo,
         check: CheckResult,
-        link_counters: &[[LinkCounters; 2]],
+        counters: &MediaCounters,
         protocol: ProtocolDetails,
     ) -> Self {
+        let links = rank_links(scenario, counters);
         Self {
             scenario,
             scenario_name: &scenario.name,
@@ -150,7 +151,11 @@ impl<'a> Report<'a> {
             bounds: Bounds::new(scenario, MessageSize::default()),
             resilience: Resilience::new(scenario),
             protocol,
-            links: rank_links(scenario, link_counters, run.end_time_us),
+            resources: rank_resources(scenario, counters, &links),
+            links,
+            totals: sum_counters(
+                counters.links.iter().flatten().chain(counters.nets.iter().flat_map(|net| &net.stations)),
+            ),
         }
     }
 
@@ -168,10 +173,6 @@ impl<'a> Report<'a> {
     pub fn render_html(&self) -> String {
         page::render_page(self).into_string()
     }
-
-    fn sum_link_counters(&self, get_count: impl Fn(&LinkCounters) -> u64) -> u64 {
-        self.links.iter().flat_map(|link| &link.counters).map(get_count).sum()
-    }
 }
 
 fn decide_verdict(promise: Promise, check: &CheckResult, protocol: &ProtocolDetails) -> Verdict {
@@ -181,22 +182,4 @@ fn decide_verdict(promise: Promise, check: &CheckResult, protocol: &ProtocolDeta
         Promise::HealthyPath if protocol.healthy_path_check_count == 0 => Verdict::NotChecked,
         _ => Verdict::Kept,
     }
-}
-
-fn rank_links<'a>(scenario: &'a Scenario, link_counters: &[[LinkCounters; 2]], run_us: u64) -> Vec<LinkActivity<'a>> {
-    let mut links = Vec::new();
-    for (index, (link, &counters)) in scenario.links.iter().zip(link_counters).enumerate() {
-        if counters.iter().any(|direction| direction.offered_frames > 0) {
-            let [forward_us, reverse_us] = counters.map(|direction| direction.airtime_us);
-            let busy_us = if link.half_duplex.is_some() { forward_us + reverse_us } else { forward_us.max(reverse_us) };
-            links.push(LinkActivity {
-                index,
-                name: &link.name,
-                utilization: busy_us as f64 / run_us.max(1) as f64,
-                counters,
-            });
-        }
-    }
-    links.sort_by(|x, y| y.utilization.total_cmp(&x.utilization));
-    links
 }

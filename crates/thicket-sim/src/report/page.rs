@@ -5,15 +5,17 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use super::ClusterFigures;
 use super::chart::render_bars;
 use super::format::{
-    describe_run, format_count, format_latency, format_names, format_percent, format_percentiles, list_latency_rows,
+    describe_run, describe_undelivered, format_count, format_latency, format_load, format_names, format_percent,
+    format_percentiles, list_latency_rows,
 };
 use super::map::render_map;
 use super::plots::{render_distribution, render_timeline};
+use super::servers::{rank_servers, render_faults, render_servers};
 use super::{NamedAmount, Report, Verdict};
 use crate::analysis::FailurePoint;
 
 /// `report.json` has the complete lists.
-const MAX_TABLE_ROWS: usize = 10;
+pub(super) const MAX_TABLE_ROWS: usize = 10;
 
 pub(super) fn render_page(report: &Report) -> Markup {
     html! {
@@ -29,7 +31,14 @@ pub(super) fn render_page(report: &Report) -> Markup {
                 (render_header(report))
                 (render_promises(report))
                 @if report.check.latency.all.count > 0 { (render_latency(report)) }
-                @if !report.check.windows.is_empty() { section { h2 { "Over time" } (render_timeline(report)) } }
+                @if !report.check.windows.is_empty() {
+                    (render_servers(report))
+                    section {
+                        h2 { "Over time" }
+                        (render_timeline(report))
+                        @if !report.scenario.faults.is_empty() { (render_faults(report)) }
+                    }
+                }
                 (render_federation(report))
                 (render_traffic(report))
                 @if let Some(figures) = &report.protocol.cluster { (render_processes(figures)) }
@@ -43,21 +52,33 @@ fn render_header(report: &Report) -> Markup {
     let (check, floor) = (&report.check, &report.bounds.floor);
     let latency = &check.latency;
     let violation_count = check.violations.iter().map(|violation| violation.count).sum();
+    let scope = if check.undelivered_count > 0 { " with a path" } else { "" };
+    let worst_server = rank_servers(report)[0];
+    let worst_latency = match worst_server.has_undelivered() {
+        true => "never".to_owned(),
+        false => format_latency(worst_server.incoming.p99, worst_server.incoming.count),
+    };
     let figures = [
-        ("p99 latency", format_latency(latency.all.p99, latency.all.count)),
-        ("physical floor, p99", format_latency(floor.p99, floor.count)),
-        ("urgent, p99", format_latency(latency.urgent.p99, latency.urgent.count)),
-        ("worst server, p99", format_latency(latency.worst_server_p99_s, latency.all.count)),
-        ("sends saved", format_count(check.replies.ack)),
-        ("sends refused", format_count(check.replies.busy)),
+        (format!("p99 latency{scope}"), format_latency(latency.all.p99, latency.all.count)),
+        ("physical floor, p99".to_owned(), format_latency(floor.p99, floor.count)),
+        (format!("urgent{scope}, p99"), format_latency(latency.urgent.p99, latency.urgent.count)),
+        (format!("worst server: {}", worst_server.name), worst_latency),
+        ("sends saved".to_owned(), format_count(check.replies.ack)),
+    ];
+    let problems = [
+        ("sends refused", check.replies.busy),
+        ("sends failed", check.replies.error),
+        ("never delivered", check.undelivered_count),
+        ("violations", violation_count),
     ];
     html! {
         header {
             h1 { (report.scenario_name) }
             p.note { "Thicket report: " (describe_run(report)) }
+            @if let Some(text) = describe_undelivered(report) { p.alert { (text) "." } }
             dl.headline {
                 @for (label, value) in figures { div { dt { (label) } dd { (value) } } }
-                div { dt { "violations" } dd.violated[violation_count > 0] { (format_count(violation_count)) } }
+                @for (label, count) in problems { div { dt { (label) } dd.violated[count > 0] { (format_count(count)) } } }
             }
         }
     }
@@ -96,7 +117,8 @@ fn render_latency(report: &Report) -> Markup {
             h2 { "Latency" }
             p.note {
                 "From the client's send until each other server in the room shows the message. "
-                "The floor is each message alone on its fastest path, without loss."
+                "The physical floor is each message alone on its fastest path, without loss. The other floors add jitter, "
+                "loss and fades, and repeat a lost frame at once or a round trip later."
             }
             (render_distribution(report))
             table {
@@ -123,31 +145,25 @@ fn render_latency(report: &Report) -> Markup {
 }
 
 fn render_federation(report: &Report) -> Markup {
-    let scenario = report.scenario;
     html! {
         section {
             h2 { "Federation" }
-            p.note {
-                "Positions follow connectivity, not geography. Wider links are faster, and rings mark the roots of "
-                "trees. Hover over a link or a server for its figures."
-            }
             (render_map(report))
-            h3 { "Busiest links" }
+            h3 { "Busiest links, nets and modems, from the first message to the last" }
             table {
                 tr {
-                    th { "link" } th { "ends" }
-                    @for heading in ["bps", "frames", "wire bytes", "utilization"] { th.number { (heading) } }
+                    th { "name" } th { "used by" } th { "rate" } th { "load" }
+                    @for heading in ["frames", "wire bytes", "collided"] { th.number { (heading) } }
                 }
-                @for activity in report.links.iter().take(MAX_TABLE_ROWS) {
-                    @let link = &scenario.links[activity.index];
-                    @let [forward, reverse] = activity.counters;
+                @for activity in report.resources.iter().take(MAX_TABLE_ROWS) {
                     tr {
-                        td { (link.name) }
-                        td { (scenario.nodes[link.a].name) " – " (scenario.nodes[link.b].name) }
-                        td.number { (format_count(link.bps.into())) }
-                        td.number { (format_count(forward.offered_frames + reverse.offered_frames)) }
-                        td.number { (format_count(forward.offered_wire_bytes + reverse.offered_wire_bytes)) }
-                        td.number { (format_percent(activity.utilization)) }
+                        td { (activity.name) }
+                        td { (activity.users) }
+                        td { (activity.format_rate()) }
+                        td { (format_load(activity.utilization, activity.budget_share)) }
+                        td.number { (format_count(activity.sent.offered_frames)) }
+                        td.number { (format_count(activity.sent.offered_wire_bytes)) }
+                        td.number { (format_percent(activity.collision_share)) }
                     }
                 }
             }
@@ -165,12 +181,13 @@ fn render_processes(figures: &ClusterFigures) -> Markup {
 }
 
 fn render_traffic(report: &Report) -> Markup {
-    let wire_bits = 8.0 * report.sum_link_counters(|link| link.offered_wire_bytes) as f64;
+    let wire_bits = 8.0 * report.totals.offered_wire_bytes as f64;
     let frame_counts = [
-        ("frames offered", report.sum_link_counters(|link| link.offered_frames)),
-        ("frames lost on the air", report.sum_link_counters(|link| link.lost_frames)),
-        ("frames lost to cuts", report.sum_link_counters(|link| link.cut_frames)),
-        ("frames dropped by full modems", report.sum_link_counters(|link| link.overflow_frames)),
+        ("frames offered", report.totals.offered_frames),
+        ("frames lost on the air", report.totals.lost_frames),
+        ("frames lost to collisions", report.totals.collided_frames),
+        ("frames lost to cuts", report.totals.cut_frames),
+        ("frames dropped by full modems", report.totals.overflow_frames),
         ("hints shown", report.check.hint_shown),
         ("hints dropped", report.check.hint_dropped),
         ("messages lost with their origin's disk", report.check.lost_with_origin_disk),
@@ -199,8 +216,8 @@ fn render_traffic(report: &Report) -> Markup {
 
 /// Returns the protocol's categories and the rest of the wire bits, largest first.
 fn list_wire_bits(report: &Report) -> Vec<NamedAmount> {
-    let wire_bits = 8.0 * report.sum_link_counters(|link| link.offered_wire_bytes) as f64;
-    let datagram_bits = 8.0 * report.sum_link_counters(|link| link.offered_datagram_bytes) as f64;
+    let wire_bits = 8.0 * report.totals.offered_wire_bytes as f64;
+    let datagram_bits = 8.0 * report.totals.offered_datagram_bytes as f64;
     let mut categories = report.protocol.datagram_bits.clone();
     categories.iter_mut().for_each(|category| category.name = category.name.replace('_', " "));
     let remaining_bits = datagram_bits - categories.iter().map(|category| category.amount).sum::<f64>();
@@ -237,7 +254,7 @@ fn render_planning(report: &Report) -> Markup {
                     }
                 }
             }
-            (render_omitted_count(bounds.congested_cuts.len()))
+            (render_omitted_count(bounds.congested_cuts.len(), MAX_TABLE_ROWS))
             div.columns {
                 (render_failure_points("Links", &resilience.critical_links))
                 (render_failure_points("Relays", &resilience.critical_relays))
@@ -255,11 +272,11 @@ fn render_failure_points(subject: &str, failures: &[FailurePoint]) -> Markup {
                     tr { th scope="row" { (failure.name) } td { (format_names(&failure.disconnected_nodes)) } }
                 }
             }
-            (render_omitted_count(failures.len()))
+            (render_omitted_count(failures.len(), MAX_TABLE_ROWS))
         }
     }
 }
 
-fn render_omitted_count(row_count: usize) -> Markup {
-    html! { @if row_count > MAX_TABLE_ROWS { p.note { "report.json lists " (row_count - MAX_TABLE_ROWS) " more." } } }
+pub(super) fn render_omitted_count(row_count: usize, shown_count: usize) -> Markup {
+    html! { @if row_count > shown_count { p.note { "report.json lists " (row_count - shown_count) " more." } } }
 }

@@ -4,13 +4,14 @@ use maud::{Markup, html};
 
 use super::Report;
 use super::chart::{Axis, Band, LineChart, Series};
+use super::format::format_names;
 use crate::checker::{WINDOW_S, WindowFigures};
 use crate::latency::LatencyHistogram;
-use crate::scenario::{Fault, FaultKind, NodeSelector, Scenario};
+use crate::scenario::{Fault, FaultKind, NodeSelector};
 
 pub(super) fn render_distribution(report: &Report) -> Markup {
     let series = [
-        Series { label: "all", css_class: "primary", points: list_cumulative_percents(&report.check.all_histogram) },
+        Series { label: "all", css_class: "primary", points: list_cumulative_percents(&report.check.get_all_pairs()) },
         Series {
             label: "urgent",
             css_class: "accent",
@@ -56,12 +57,13 @@ pub(super) fn render_timeline(report: &Report) -> Markup {
         build_series("refused", "accent", |window| Some(window.replies.busy as f64)),
         build_series("failed", "reference", |window| Some(window.replies.error as f64)),
     ];
-    let convert_fault = |fault: &Fault| Band {
-        tooltip: describe_fault(scenario, fault),
+    let undelivered_series = [build_series("never delivered", "fault", |window| Some(window.undelivered_count as f64))];
+    let convert_fault = |(index, fault): (usize, &Fault)| Band {
+        tooltip: describe_fault(report, index),
         start: fault.at_s / unit_s,
         end: fault.get_end_s() / unit_s,
     };
-    let fault_bands: Vec<_> = scenario.faults.iter().map(convert_fault).collect();
+    let fault_bands: Vec<_> = scenario.faults.iter().enumerate().map(convert_fault).collect();
     let render_chart = |title: &str, height, y_axis, series: &[Series]| {
         let x_axis = Axis::new_linear(duration_s / unit_s, unit);
         LineChart { title, height, x_axis, y_axis, series, fault_bands: &fault_bands }.render_figure()
@@ -71,6 +73,10 @@ pub(super) fn render_timeline(report: &Report) -> Markup {
     let reply_title = format!("Sends in each {} minutes", WINDOW_S / 60);
     html! {
         (render_chart("Latency by send time", 300.0, Axis::new_logarithmic(minimum_s, maximum_s, " s"), &latency_series))
+        @if report.check.undelivered_count > 0 {
+            @let y_axis = Axis::new_linear(find_range(&undelivered_series, |(_, y)| y).1, "");
+            (render_chart("Deliveries that never happened, by send time; the chart above omits them", 200.0, y_axis, &undelivered_series))
+        }
         (render_chart(&reply_title, 200.0, Axis::new_linear(maximum_count, ""), &reply_series))
     }
 }
@@ -87,13 +93,21 @@ fn find_range(series: &[Series], get_coordinate: fn((f64, f64)) -> f64) -> (f64,
     values.fold((f64::INFINITY, 0.0), |(minimum, maximum), value| (minimum.min(value), maximum.max(value)))
 }
 
-fn describe_fault(scenario: &Scenario, fault: &Fault) -> String {
-    let target = match fault.kind {
-        FaultKind::CutLink { link, .. } | FaultKind::DegradeLink { link, .. } => scenario.links[link].name.clone(),
-        FaultKind::Partition { ref nodes } => format!("a group of {}", nodes.len()),
-        FaultKind::Node { node: NodeSelector::Index(node), .. } => scenario.nodes[node].name.clone(),
-        FaultKind::Node { node: NodeSelector::BusiestRelay, .. } => "the busiest relay".to_owned(),
-    };
+fn describe_fault(report: &Report, index: usize) -> String {
+    let (fault, target) = (&report.scenario.faults[index], describe_fault_target(report, index));
     let duration = fault.duration_s.map_or("permanent".to_owned(), |duration_s| format!("for {duration_s} s"));
     format!("{} of {target} at {} s, {duration}", fault.kind.get_name(), fault.at_s)
+}
+
+pub(super) fn describe_fault_target(report: &Report, index: usize) -> String {
+    let get_name = |node: usize| report.scenario.nodes[node].name.clone();
+    match report.scenario.faults[index].kind {
+        FaultKind::CutLink { link, .. } | FaultKind::DegradeLink { link, .. } => {
+            report.scenario.links[link].name.clone()
+        }
+        FaultKind::Partition { ref nodes } => format_names(&Vec::from_iter(nodes.iter().copied().map(get_name))),
+        FaultKind::Node { node: NodeSelector::Index(node), .. } => get_name(node),
+        FaultKind::Node { node: NodeSelector::BusiestRelay, .. } => report.check.fault_targets[index]
+            .map_or("the busiest relay".to_owned(), |node| format!("{}, the busiest relay", get_name(node))),
+    }
 }

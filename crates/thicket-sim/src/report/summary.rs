@@ -2,9 +2,13 @@
 
 use std::fmt;
 
-use super::format::{describe_run, format_count, format_latency, format_names, format_percentiles, list_latency_rows};
-use super::{Report, Verdict};
+use super::format::{
+    describe_run, describe_undelivered, format_count, format_latency, format_load, format_names, format_percent,
+    format_percentiles, list_latency_rows,
+};
+use super::{Report, Resource, Verdict};
 use crate::analysis::{Bounds, CutLoad, Resilience};
+use crate::scenario::Medium;
 
 /// The JSON output has the complete lists.
 const MAX_LISTED_ENTRIES: usize = 10;
@@ -13,6 +17,7 @@ impl fmt::Display for Report<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let (replies, latency) = (&self.check.replies, &self.check.latency);
         writeln!(formatter, "{}: {}\n", self.scenario_name, describe_run(self))?;
+        describe_undelivered(self).into_iter().try_for_each(|text| writeln!(formatter, "UNDELIVERED: {text}\n"))?;
         let rows = list_latency_rows(self);
         if !rows.is_empty() {
             write_latency_row(formatter, "latency", "deliveries", ["p50", "p95", "p99", "max"])?;
@@ -22,14 +27,28 @@ impl fmt::Display for Report<'_> {
             writeln!(formatter)?;
         }
         if let Some(name) = &latency.worst_server {
-            writeln!(formatter, "worst server: {name}, p99 {}", format_latency(latency.worst_server_p99_s, 1))?;
+            let scope = if self.check.undelivered_count > 0 { " with a path" } else { "" };
+            writeln!(formatter, "worst server{scope}: {name}, p99 {}", format_latency(latency.worst_server_p99_s, 1))?;
         }
         let [saved, busy, urgent_busy, failed] =
             [replies.ack, replies.busy, replies.urgent_busy, replies.error].map(format_count);
         writeln!(formatter, "sends: {saved} saved, {busy} refused ({urgent_busy} urgent), {failed} failed")?;
         let [shown, dropped] = [self.check.hint_shown, self.check.hint_dropped].map(format_count);
         writeln!(formatter, "hints: {shown} shown, {dropped} dropped")?;
-        writeln!(formatter, "wire bytes: {}", format_count(self.sum_link_counters(|link| link.offered_wire_bytes)))?;
+        writeln!(formatter, "wire bytes: {}", format_count(self.totals.offered_wire_bytes))?;
+        if let Some(bit_count) = self.check.frames.and_then(|frames| frames.net_wire_bits_per_message) {
+            writeln!(formatter, "net wire bits for each message on a net: {}", format_count(bit_count))?;
+        }
+        let nets =
+            self.resources.iter().filter(|activity| matches!(activity.resource, Resource::Medium(Medium::Net(_))));
+        let describe_net = |net: &super::ResourceActivity| {
+            let (load, collisions) =
+                (format_load(net.utilization, net.budget_share), format_percent(net.collision_share));
+            format!("{}: {}, {}, {load}, {collisions} of receptions collided", net.name, net.users, net.format_rate())
+        };
+        if !self.scenario.nets.is_empty() {
+            write_list(formatter, "nets, busiest first", Vec::from_iter(nets.map(describe_net)).iter())?;
+        }
         if let Some(cut) = self.bounds.congested_cuts.first() {
             writeln!(formatter, "congested cuts: {}, the fullest is {cut}", self.bounds.congested_cuts.len())?;
         }
@@ -59,6 +78,12 @@ impl fmt::Display for Bounds {
         )?;
         let [p50, _, p99, _] = format_percentiles(&self.floor);
         writeln!(formatter, "latency floor: p50 {p50}, p99 {p99}")?;
+        let [with_parity, with_resends] =
+            [self.floor_with_parity, self.floor_with_resends].map(|floor| format_latency(floor.p99, floor.count));
+        writeln!(
+            formatter,
+            "latency floor with loss: p99 {with_parity} with ideal parity, {with_resends} with ideal resends"
+        )?;
         if let (Some(rate), Some(cut)) = (self.max_messages_per_s, &self.tightest_cut) {
             writeln!(formatter, "capacity bound: {rate:.1} messages/s, limited by {cut}")?;
         }
@@ -92,7 +117,7 @@ fn write_latency_row(
     count: &str,
     [p50, p95, p99, max]: [impl fmt::Display; 4],
 ) -> fmt::Result {
-    writeln!(formatter, "{label:<21}{count:>12}{p50:>11}{p95:>11}{p99:>11}{max:>11}")
+    writeln!(formatter, "{label:<22}{count:>12}{p50:>11}{p95:>11}{p99:>11}{max:>11}")
 }
 
 fn write_list(

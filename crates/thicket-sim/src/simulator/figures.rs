@@ -9,7 +9,7 @@ use thicket_core::{BitClass, Node, TreeStatus};
 use super::delay::{CAUSE_NAMES, DelaySum};
 use super::utilization::AirtimeSample;
 use super::{ProtocolTotals, Simulator};
-use crate::report::{NamedAmount, ProtocolDetails, Tree};
+use crate::report::{NamedAmount, ProtocolDetails, Tree, format_load, get_actual_link, get_budget_share};
 use crate::scenario::convert_us_to_seconds;
 
 const MAX_REPORTED_LINKS: usize = 30;
@@ -24,7 +24,7 @@ pub struct SimulatorFigures {
     pub text_bits_per_crossing: f64,
     /// The mean of a frame's header, acknowledgement and tag.
     pub frame_header_bytes: f64,
-    /// The link direction or shared modem with the highest utilization in the second half of `duration_s`. Without a
+    /// The link direction, shared modem or net with the highest utilization in the traffic period. Without a
     /// workload, this is the cost of an idle federation.
     pub busiest_transmitter: Option<NamedAmount>,
     /// The mean seconds of all deliveries, by cause.
@@ -39,10 +39,15 @@ pub struct SimulatorFigures {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct TailLink {
     pub name: String,
+    /// An index in the scenario's links.
+    pub index: usize,
+    /// Both include the faults that degraded the link in the traffic period.
     pub bps: u32,
     pub loss: f64,
-    /// In the second half of `duration_s`.
+    /// In the traffic period.
     pub utilization: f64,
+    /// The largest part of a budget that one window held.
+    pub budget_share: f64,
     /// The fraction of the slowest 1% of deliveries that crossed the link.
     pub tail_share: f64,
     /// The mean seconds that those deliveries spent on it, by cause.
@@ -59,8 +64,10 @@ impl Simulator<'_> {
         tail_by_link.truncate(MAX_REPORTED_LINKS);
         let build_tail_link = |((index, from), sum): ((usize, usize), DelaySum)| TailLink {
             name: super::utilization::format_direction(self.scenario, index, from),
-            bps: self.scenario.links[index].bps,
-            loss: self.scenario.links[index].loss,
+            index,
+            bps: get_actual_link(self.scenario, index).bps,
+            loss: get_actual_link(self.scenario, index).loss,
+            budget_share: get_budget_share(&self.links.get_sender_counters(index, from)),
             utilization: interval.compute_link_utilization(self.scenario, index, from),
             tail_share: sum.count as f64 / tail.count as f64,
             delay_s: list_mean_delays(&sum),
@@ -142,7 +149,7 @@ impl fmt::Display for SimulatorFigures {
             "frames: {sent_frames}, {lost_frames} lost; resends: {resent_messages}; repairs: {repairs}; moves: {moves}"
         )?;
         if let Some(NamedAmount { name, amount }) = &self.busiest_transmitter {
-            writeln!(formatter, "busiest transmitter in the second half: {name}, {:.2}%", 100.0 * amount)?;
+            writeln!(formatter, "busiest transmitter in the traffic period: {name}, {:.2}%", 100.0 * amount)?;
         }
         if self.tail_links.is_empty() {
             return Ok(());
@@ -150,11 +157,12 @@ impl fmt::Display for SimulatorFigures {
         writeln!(formatter, "\n  total  {}  (mean seconds)", CAUSE_NAMES.join("  "))?;
         write_delay_row(formatter, &self.mean_delay_s, format_args!("all deliveries"))?;
         write_delay_row(formatter, &self.tail_delay_s, format_args!("slowest 1%, of which"))?;
-        for TailLink { name, bps, loss, utilization, tail_share, delay_s } in
+        for TailLink { name, bps, loss, utilization, budget_share, tail_share, delay_s, .. } in
             self.tail_links.iter().take(MAX_PRINTED_LINKS)
         {
-            let [share, utilization, loss] = [tail_share, utilization, loss].map(|fraction| 100.0 * fraction);
-            let label = format_args!("{share:3.0}% on {name}: {bps} bps, {utilization:.0}% busy, {loss:.0}% loss");
+            let ([share, loss], load) =
+                ([tail_share, loss].map(|fraction| 100.0 * fraction), format_load(*utilization, *budget_share));
+            let label = format_args!("{share:3.0}% on {name}: {bps} bps, {load}, {loss:.0}% loss");
             write_delay_row(formatter, delay_s, label)?;
         }
         Ok(())

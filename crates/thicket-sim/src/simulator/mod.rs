@@ -307,22 +307,14 @@ impl<'a> Simulator<'a> {
     pub fn run_to_report(
         mut self,
         rate_scale: f64,
-        mut observe: impl FnMut(&mut Self),
+        observe: impl FnMut(&mut Self),
     ) -> Result<Report<'a>, SimulationError> {
-        let duration_us = self.scenario.get_duration_us();
-        let mut samples = [(duration_us / 2, None), (duration_us, None)];
-        self.run_to_end(|simulator| {
-            for (_, sample) in samples.iter_mut().filter(|(time_us, _)| *time_us <= simulator.now_us) {
-                sample.get_or_insert_with(|| simulator.sample_airtime());
-            }
-            observe(simulator);
-        })?;
-        let [first_half, whole] = samples.map(|(_, sample)| sample.expect("a run lasts at least duration_s"));
-        let details = self.compute_details(&whole.subtract_sample(&first_half));
+        self.run_to_end(observe)?;
+        let (scenario, counters) = (self.scenario, self.links.collect_counters());
+        let details = self.compute_details(&AirtimeSample::from_traffic_period(scenario, &counters));
         let SimulatorOptions { seed, redundancy, .. } = self.options;
         let run = RunInfo { driver: Driver::Simulator, seed, rate_scale, redundancy, end_time_us: self.now_us };
-        let (scenario, link_counters) = (self.scenario, self.links.list_counters());
-        Ok(Report::new(scenario, run, self.finish()?, &link_counters, details))
+        Ok(Report::new(scenario, run, self.finish()?, &counters, details))
     }
 
     /// Returns whether `duration_s` and the faults are over, and every acknowledged message is shown where it is due.

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use thicket_cluster::cluster::hosts::{HostOptions, MergePlan, run_host};
 use thicket_cluster::cluster::{ClusterOptions, RunSettings, run_cluster};
+use thicket_sim::scenario::Scenario;
 
 use super::run_arguments::RunArguments;
 use crate::output::print_line;
@@ -78,7 +79,7 @@ async fn run_scenario(arguments: ClusterRunArguments) -> Result<()> {
         scenario.validate()?;
     }
     let options = ClusterOptions {
-        settings: get_settings(&run),
+        settings: get_settings(&run, &scenario),
         time_scale,
         executable: std::env::current_exe()?,
         nodes_directory: nodes_directory.unwrap_or_else(|| run.output_directory.join("nodes")),
@@ -96,7 +97,8 @@ async fn run_scenario(arguments: ClusterRunArguments) -> Result<()> {
 }
 
 fn merge_logs(MergeArguments { run, log_paths }: MergeArguments) -> Result<()> {
-    let plan = MergePlan::read_logs(&run.load_scenario()?, get_settings(&run), &log_paths)?;
+    let scenario = run.load_scenario()?;
+    let plan = MergePlan::read_logs(&scenario, get_settings(&run, &scenario), &log_paths)?;
     let scenario_path = plan.derived_scenario.save(&run.output_directory.join("derived"))?;
     let (report, placeholder_counts) = plan.write_results(&run.output_directory, run.is_tracing)?;
     print_line!("host failures: {}", plan.failures.len())?;
@@ -106,8 +108,9 @@ fn merge_logs(MergeArguments { run, log_paths }: MergeArguments) -> Result<()> {
     run.publish_report(&report)
 }
 
-fn get_settings(run: &RunArguments) -> RunSettings {
-    RunSettings { seed: run.seed, tree_count: run.tree_count, redundancy: run.redundancy, rate_scale: run.rate_scale }
+fn get_settings(run: &RunArguments, scenario: &Scenario) -> RunSettings {
+    let (tree_count, redundancy) = (run.get_tree_count(scenario), run.get_redundancy(scenario));
+    RunSettings { seed: run.seed, tree_count, redundancy, rate_scale: run.rate_scale }
 }
 
 fn resolve_address(text: &str) -> Result<SocketAddr> {

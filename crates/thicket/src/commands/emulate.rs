@@ -52,6 +52,7 @@ impl Command {
         let address_table = format_addresses(&scenario, &proxies);
         let options = EmulatorOptions { seed: self.seed, clock, proxies, tunnel: None, is_recording: false };
         let emulator = Emulator::start(&scenario, options)?;
+        emulator.access_links(|links, _| links.enforce_budgets());
         print_line!("{address_table}\nRunning until interrupted.")?;
 
         let serve_commands = async {

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
-use thicket_core::DEFAULT_TREE_COUNT;
 use thicket_server::provision::{Camp, FederationFile};
 use thicket_sim::analysis::{Bounds, MessageSize, Resilience};
 use thicket_sim::generator::{GeneratorOptions, generate_traffic, read_corpus};
@@ -52,8 +51,8 @@ impl Command {
             output_directory: self.output_directory,
             seed: self.seed,
             rate_scale: 1.0,
-            redundancy: file.redundancy.unwrap_or(1),
-            tree_count: file.tree_count.unwrap_or(DEFAULT_TREE_COUNT),
+            redundancy: None,
+            tree_count: None,
             is_tracing: false,
         };
         run_scenario(SimRunArguments { run, raw_text: false, ignores_load: false, has_links_on_nets: false })
@@ -76,7 +75,7 @@ fn build_topology(file: &FederationFile) -> Result<Scenario> {
         (!members.is_empty()).then(|| json!({ "name": room.name, "nodes": members }))
     });
     let scenario = json!({
-        "version": 1, "name": "plan", "duration_s": 0, "drain_s": 0,
+        "version": 1, "name": "plan", "duration_s": 0, "drain_s": 0, "tree_count": file.tree_count, "redundancy": file.redundancy,
         "nodes": nodes, "links": links.collect::<Vec<_>>(), "rooms": rooms.collect::<Vec<_>>(),
     });
     Ok(Scenario::from_json(&scenario.to_string())?)

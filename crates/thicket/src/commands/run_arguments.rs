@@ -23,12 +23,12 @@ pub struct RunArguments {
     /// Divide the time of every workload action by X
     #[arg(long, value_name = "X", default_value_t = 1.0)]
     pub rate_scale: f64,
-    /// The number of trees that each message travels down
-    #[arg(long, value_name = "R", default_value_t = 1)]
-    pub redundancy: usize,
-    /// The number of spanning trees
-    #[arg(long = "trees", value_name = "N", default_value_t = DEFAULT_TREE_COUNT)]
-    pub tree_count: usize,
+    /// The number of trees that each message travels down [default: the scenario's, or 1]
+    #[arg(long, value_name = "R")]
+    pub redundancy: Option<usize>,
+    /// The number of spanning trees [default: the scenario's, or a federation's default]
+    #[arg(long = "trees", value_name = "N")]
+    pub tree_count: Option<usize>,
     /// Also write frames.jsonl
     #[arg(long = "trace")]
     pub is_tracing: bool,
@@ -40,6 +40,14 @@ impl RunArguments {
         let mut scenario = Scenario::load(&self.scenario_path)?;
         scenario.scale_rate(self.rate_scale)?;
         Ok(scenario)
+    }
+
+    pub fn get_tree_count(&self, scenario: &Scenario) -> usize {
+        self.tree_count.or(scenario.tree_count).unwrap_or(DEFAULT_TREE_COUNT)
+    }
+
+    pub fn get_redundancy(&self, scenario: &Scenario) -> usize {
+        self.redundancy.or(scenario.redundancy).unwrap_or(1)
     }
 
     /// Writes the report files and prints the summary. Returns an error if a promise was violated.

@@ -77,9 +77,9 @@ pub struct CheckArguments {
     input: ScenarioArguments,
     /// The run's output directory
     result_directory: PathBuf,
-    /// How often a message may cross one link
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
-    redundancy: u8,
+    /// How often a message may cross one link [default: the scenario's redundancy, or 1]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    redundancy: Option<u8>,
 }
 
 impl Command {
@@ -144,7 +144,8 @@ fn print_bounds(arguments: &BoundsArguments) -> Result<()> {
 
 fn check_run(arguments: &CheckArguments) -> Result<()> {
     let scenario = arguments.input.load_scenario()?;
-    let result = check_files(&scenario, &arguments.result_directory, arguments.redundancy.into())?;
+    let redundancy = arguments.redundancy.map(usize::from).or(scenario.redundancy).unwrap_or(1);
+    let result = check_files(&scenario, &arguments.result_directory, redundancy)?;
     print_line!("{}", serde_json::to_string_pretty(&result)?)?;
     let violations: Vec<_> = result.violations.iter().map(ToString::to_string).collect();
     ensure!(violations.is_empty(), "the run violates promises:\n  {}", violations.join("\n  "));

@@ -46,8 +46,8 @@ pub(super) fn run_scenario(arguments: SimRunArguments) -> anyhow::Result<()> {
     let progress = create_progress_bar(scenario.get_duration_us() / MICROSECONDS_PER_SECOND, "s");
     let options = SimulatorOptions {
         seed: run.seed,
-        tree_count: run.tree_count,
-        redundancy: run.redundancy,
+        tree_count: run.get_tree_count(&scenario),
+        redundancy: run.get_redundancy(&scenario),
         raw_text,
         ignores_load,
         has_links_on_nets,
