@@ -99,11 +99,17 @@ impl Federation {
         self.rooms_by_server.get(usize::from(server.0))
     }
 
-    /// Returns `rooms` without the configured rooms that have none of `servers` as a member.
+    /// Returns the founding room that `room` is an alias of, or else `room`; see [`RoomId::from_seed_index`].
+    pub fn resolve_room_alias(&self, room: RoomId) -> RoomId {
+        room.get_seed_index().filter(|&index| index < self.rooms.len()).map_or(room, RoomId::from_configured_index)
+    }
+
+    /// Returns `rooms` without the other servers, and without the configured rooms that have none of `servers` as a member.
     pub(crate) fn restrict_rooms(&self, rooms: &RoomSet, servers: &[ServerId]) -> RoomSet {
         let mut restricted = rooms.get_created_rooms();
         let configured = servers.iter().filter_map(|&server| self.get_configured_rooms(server));
         configured.for_each(|server_rooms| restricted.union_with(server_rooms));
+        servers.iter().for_each(|&server| restricted.insert_server(server));
         restricted.intersect_with(rooms);
         restricted
     }

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 /// The largest payload: a body of 8,192 bytes that the text model cannot compress, with room for its escape code.
 pub const MAX_PAYLOAD_BYTES: usize = 8_200;
 pub const MAX_USER_NAME_BYTES: usize = 64;
+/// The same after encryption, which may add the author's name, padding and a tag.
+pub const MAX_ENCRYPTED_PAYLOAD_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_USER_NAME_BYTES + 16;
 
 /// A server's index in the roster. Indexes are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,6 +31,12 @@ impl RoomId {
     /// The room that every server is in. It carries records, such as membership changes, and no chat.
     pub const FEDERATION: Self = Self(0);
 
+    /// Stands for a private room in a message that names its recipients instead. No server is in it.
+    pub const UNDISCLOSED: Self = Self(1 << 61);
+    const DIRECT_FLAG: u64 = 1 << 62;
+    /// No server has this index.
+    const SEED_CREATOR: ServerId = ServerId(u16::MAX);
+
     /// Returns the ID of the room at `index` in [`Federation::rooms`](crate::Federation::get_rooms).
     pub const fn from_configured_index(index: usize) -> Self {
         Self(index as u64 + 1)
@@ -37,6 +45,37 @@ impl RoomId {
     /// Returns the ID of a room created at run time. `nonce` is random, because `creator` may have lost its disk.
     pub const fn from_creator(creator: ServerId, nonce: u32) -> Self {
         Self((creator.0 as u64 + 1) << 32 | nonce as u64)
+    }
+
+    /// Returns the ID of the room at `index` in the roster, if that room was added after the founding. For a founding room,
+    /// it is the alias under which a server that was added to the room subscribes to it.
+    pub const fn from_seed_index(index: usize) -> Self {
+        Self::from_creator(Self::SEED_CREATOR, index as u32)
+    }
+
+    /// Returns the ID of a direct room. It never crosses a link.
+    pub const fn from_pair_hash(hash: u64, generation: u8) -> Self {
+        Self(Self::DIRECT_FLAG | hash >> 11 << 8 | generation as u64)
+    }
+
+    /// Returns `None` unless this ID is from [`Self::from_pair_hash`].
+    pub fn get_direct_generation(self) -> Option<u8> {
+        (self.0 >> 61 == Self::DIRECT_FLAG >> 61).then_some(self.0 as u8)
+    }
+
+    /// Returns the room's index in the roster, or `None` for a room that a user created.
+    pub fn get_seed_index(self) -> Option<usize> {
+        let is_added = self.0 >> 32 == Self::from_seed_index(0).0 >> 32;
+        self.get_configured_index().or(is_added.then_some(self.0 as u32 as usize))
+    }
+
+    pub fn is_seeded(self) -> bool {
+        self.get_seed_index().is_some()
+    }
+
+    /// Returns `None` for a seeded room, and for an ID from [`Self::from_pair_hash`].
+    pub fn get_creator(self) -> Option<ServerId> {
+        (self.is_created() && !self.is_seeded()).then(|| ServerId(((self.0 >> 32) - 1) as u16))
     }
 
     /// Returns whether [`Self::from_creator`] can produce this ID.
@@ -64,6 +103,10 @@ pub struct MessageId {
     pub log: LogId,
     /// Counts from 0 over all rooms. Sequence 0 is always a [`MessageKind::Lineage`] record.
     pub sequence: u32,
+}
+
+impl MessageId {
+    pub const MIN: Self = Self { log: LogId { origin: ServerId(0), incarnation: 0 }, sequence: 0 };
 }
 
 impl fmt::Display for MessageId {
@@ -115,6 +158,9 @@ pub enum MessageKind {
 }
 
 impl MessageKind {
+    /// Earlier messages of a private room, for a server that has just been invited to it.
+    pub const ROOM_HISTORY: Self = Self::Extension(0);
+
     /// Returns whether retention deletes messages of this kind. The other kinds are records, which are kept for ever.
     pub fn expires(self) -> bool {
         matches!(self, Self::Text | Self::Extension(..128))
@@ -165,7 +211,7 @@ impl Draft {
 
     pub(crate) fn into_message(self, id: MessageId, sent_minute: u32, text_model: u32) -> Message {
         let Self { room, kind, priority, user, payload } = self;
-        Message { id, room, kind, priority, user, sent_minute, text_model, payload }
+        Message { id, room, kind, priority, user, sent_minute, text_model, payload, addressing: Addressing::default() }
     }
 }
 
@@ -182,6 +228,23 @@ pub struct Message {
     /// The origin's [`Config::text_model`](crate::Config::text_model).
     pub text_model: u32,
     pub payload: Payload,
+    pub addressing: Addressing,
+}
+
+/// Whom a message is for, besides the servers that subscribe to its room.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Addressing {
+    /// In ascending order. The trees know where each server is, so relays need no state for these.
+    pub recipients: Vec<ServerId>,
+    /// Set if the origin encrypted the author and the payload. It helps a recipient to find the key. A decrypted copy of the
+    /// message keeps it.
+    pub key_selector: Option<u8>,
+}
+
+impl Addressing {
+    pub fn is_encrypted(&self) -> bool {
+        self.key_selector.is_some()
+    }
 }
 
 /// How a shown message relates to the messages of its origin that were shown before it.
@@ -223,4 +286,6 @@ pub struct Hint {
     pub origin: ServerId,
     pub user: Arc<str>,
     pub kind: HintKind,
+    /// As in [`Addressing`].
+    pub recipients: Vec<ServerId>,
 }

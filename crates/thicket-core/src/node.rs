@@ -156,7 +156,7 @@ impl<S: Storage + 'static> Node<S> {
     /// Offers a hint to the other servers. A typing hint for a room that this server is not in is ignored.
     pub fn send_hint(&mut self, now: Instant, user: Arc<str>, kind: HintKind) {
         if user.len() <= MAX_USER_NAME_BYTES {
-            let hint = Hint { origin: self.config.server, user, kind };
+            let hint = Hint { origin: self.config.server, user, kind, recipients: Vec::new() };
             self.apply_input(|engine, store| engine.send_hint(now, store, hint)).ok();
         }
     }

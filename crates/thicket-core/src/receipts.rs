@@ -59,7 +59,14 @@ impl ReceiptQueries {
     }
 
     /// Returns `false` if a query for `id` is in progress, as after a loop, or if there were too many of late.
-    pub fn start_query(&mut self, context: &mut Context, source: Option<LinkId>, id: MessageId, room: RoomId) -> bool {
+    pub fn start_query(
+        &mut self,
+        context: &mut Context,
+        source: Option<LinkId>,
+        id: MessageId,
+        room: RoomId,
+        recipients: &[ServerId],
+    ) -> bool {
         let now = context.now;
         if self.queries.get(&id).is_some_and(|query| !query.receipts.is_final)
             || self.allowance.get_deficit_s(now) >= QUERY_INTERVAL_S * QUERY_BURST_COUNT
@@ -69,7 +76,7 @@ impl ReceiptQueries {
         self.allowance.spend_seconds(now, QUERY_INTERVAL_S);
 
         let mut receipts = Receipts::default();
-        if context.logs.get_own_rooms().contains(room) {
+        if source.is_none() || context.logs.get_own_rooms().matches_destination(room, recipients) {
             let is_missing =
                 context.store.read_messages(id.log, id.sequence..id.sequence.saturating_add(1), 1).is_empty();
             (if is_missing { &mut receipts.missing } else { &mut receipts.stored }).insert(context.config.server);
@@ -77,10 +84,14 @@ impl ReceiptQueries {
         let tree = context.config.federation.get_tree(id.log.origin, 0);
         let mut pending_links = context.forest.list_tree_links(tree).to_vec();
         pending_links.retain(|&link| {
-            Some(link) != source && context.forest.get_child_rooms(tree, link).is_none_or(|rooms| rooms.contains(room))
+            Some(link) != source
+                && context
+                    .forest
+                    .get_child_rooms(tree, link)
+                    .is_none_or(|rooms| rooms.matches_destination(room, recipients))
         });
         for &link in &pending_links {
-            context.links.enqueue_record(link, Record::Receipt(id, ReceiptRecord::Query(room)));
+            context.links.enqueue_record(link, Record::Receipt(id, ReceiptRecord::Query(room, recipients.to_vec())));
         }
         self.queries.insert(id, Query { source, pending_links, receipts, started_at: now, reported_at: now });
         true
@@ -88,8 +99,8 @@ impl ReceiptQueries {
 
     pub fn handle_record(&mut self, context: &mut Context, link: LinkId, id: MessageId, record: ReceiptRecord) {
         match record {
-            ReceiptRecord::Query(room) if self.start_query(context, Some(link), id, room) => {}
-            ReceiptRecord::Query(_) => {
+            ReceiptRecord::Query(room, recipients) if self.start_query(context, Some(link), id, room, &recipients) => {}
+            ReceiptRecord::Query(..) => {
                 send_report(context, link, id, Receipts { is_final: true, ..Receipts::default() })
             }
             ReceiptRecord::Report(report) => {

@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 
 use crate::bit_set::BitSet;
-use crate::message::RoomId;
+use crate::message::{Message, RoomId, ServerId};
 
-/// A set of rooms. Every set contains [`RoomId::FEDERATION`].
+/// A set of rooms, and of servers that each stand for the messages that name them. Every set contains
+/// [`RoomId::FEDERATION`].
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RoomSet {
     is_universal: bool,
     configured: BitSet<24>,
     created: BTreeSet<RoomId>,
+    servers: BitSet<8>,
 }
 
 impl RoomSet {
@@ -35,6 +37,24 @@ impl RoomSet {
             }
     }
 
+    pub fn insert_server(&mut self, server: ServerId) {
+        self.servers.insert(server.0.into());
+    }
+
+    /// Returns whether `message` is in one of the rooms, or names one of the servers.
+    pub fn matches(&self, message: &Message) -> bool {
+        self.matches_destination(message.room, &message.addressing.recipients)
+    }
+
+    pub fn matches_destination(&self, room: RoomId, recipients: &[ServerId]) -> bool {
+        self.contains(room) || recipients.iter().any(|server| self.servers.contains(server.0.into()))
+    }
+
+    /// Returns the servers of the set, without any room.
+    pub fn get_servers(&self) -> Self {
+        Self { servers: self.servers.clone(), ..Self::default() }
+    }
+
     /// Returns the rooms of the set that were created at run time.
     pub fn get_created_rooms(&self) -> Self {
         Self { created: self.created.clone(), ..Self::default() }
@@ -45,12 +65,14 @@ impl RoomSet {
             || std::ptr::eq(self, other)
             || !other.is_universal
                 && self.configured.is_superset(&other.configured)
+                && self.servers.is_superset(&other.servers)
                 && self.created.is_superset(&other.created)
     }
 
     pub fn union_with(&mut self, other: &Self) {
         self.is_universal |= other.is_universal;
         self.configured.union_with(&other.configured);
+        self.servers.union_with(&other.servers);
         self.created.extend(&other.created);
     }
 
@@ -59,6 +81,7 @@ impl RoomSet {
             self.clone_from(other);
         } else if !other.is_universal {
             self.configured.intersect_with(&other.configured);
+            self.servers.intersect_with(&other.servers);
             self.created.retain(|room| other.created.contains(room));
         }
     }

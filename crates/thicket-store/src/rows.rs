@@ -1,13 +1,13 @@
 //! Converts between the core's types and column values.
 
 use rusqlite::{Connection, Row, ffi};
-use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
+use thicket_core::{Addressing, Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
 
 /// The columns that [`decode_message`] expects at the start of a row.
 pub const MESSAGE_COLUMNS: &str = "messages.log, messages.sequence, messages.room, messages.kind, messages.is_urgent, \
     messages.user, messages.sent_minute, messages.text_model, messages.bit_count, messages.payload, \
-    messages.checksum";
-pub(crate) const MESSAGE_COLUMN_COUNT: usize = 11;
+    messages.checksum, messages.addressing";
+pub(crate) const MESSAGE_COLUMN_COUNT: usize = 12;
 
 /// Returns the value of the `log` column.
 pub fn encode_log(log: LogId) -> i64 {
@@ -56,8 +56,35 @@ pub(crate) fn decode_delivery(row: &Row<'_>, column: usize) -> rusqlite::Result<
     }
 }
 
-/// Reads a message from a row that starts with [`MESSAGE_COLUMNS`], and verifies its checksum.
+/// The room and the payload of an encrypted message as they cross the links, if its row has the plaintext.
+type Ciphertext = Option<(RoomId, Payload)>;
+
+/// Returns the value of the `addressing` column. `encrypted` is the message of which `message` is the plaintext.
+pub(crate) fn encode_addressing(message: &Message, encrypted: Option<&Message>) -> Option<Vec<u8>> {
+    let ciphertext = encrypted.map(|encrypted| (encrypted.room, &encrypted.payload));
+    (message.addressing != Addressing::default())
+        .then(|| postcard::to_stdvec(&(&message.addressing, ciphertext)).expect("the value is serializable"))
+}
+
+/// Reads a message from a row that starts with [`MESSAGE_COLUMNS`], and verifies its checksum. An encrypted message is
+/// returned as plaintext if it has been shown.
 pub fn decode_message(row: &Row<'_>) -> rusqlite::Result<Message> {
+    Ok(decode_row(row)?.0)
+}
+
+/// Like [`decode_message`], but returns every message as it crosses the links.
+pub(crate) fn decode_wire_message(row: &Row<'_>) -> rusqlite::Result<Message> {
+    Ok(match decode_row(row)? {
+        (message, Some((room, payload))) => Message { room, user: Default::default(), payload, ..message },
+        (message, None) => message,
+    })
+}
+
+fn decode_row(row: &Row<'_>) -> rusqlite::Result<(Message, Ciphertext)> {
+    let addressing_bytes: Option<Vec<u8>> = row.get(11)?;
+    // Bytes that do not decode are damaged, and so fail the checksum.
+    let (addressing, ciphertext) =
+        addressing_bytes.as_ref().and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
     let message = Message {
         id: MessageId { log: decode_log(row.get(0)?), sequence: row.get(1)? },
         room: RoomId(row.get::<_, i64>(2)? as u64),
@@ -67,17 +94,18 @@ pub fn decode_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         sent_minute: row.get(6)?,
         text_model: row.get(7)?,
         payload: Payload { bit_count: row.get::<_, u32>(8)? as usize, bytes: row.get(9)? },
+        addressing,
     };
-    if compute_checksum(&message) != row.get::<_, u32>(10)? {
+    if compute_checksum(&message, addressing_bytes.as_deref()) != row.get::<_, u32>(10)? {
         let description = format!("stored message {} does not match its checksum", message.id);
         return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(description)));
     }
-    Ok(message)
+    Ok((message, ciphertext))
 }
 
 /// SQLite does not detect a flipped bit within a value, and a damaged payload would decode to plausible, wrong text.
-pub(crate) fn compute_checksum(message: &Message) -> u32 {
-    let Message { id, room, kind, priority, user, sent_minute, text_model, payload } = message;
+pub(crate) fn compute_checksum(message: &Message, addressing: Option<&[u8]>) -> u32 {
+    let Message { id, room, kind, priority, user, sent_minute, text_model, payload, .. } = message;
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&encode_log(id.log).to_le_bytes());
     hasher.update(&room.0.to_le_bytes());
@@ -87,6 +115,7 @@ pub(crate) fn compute_checksum(message: &Message) -> u32 {
     hasher.update(&[encode_kind(*kind) as u8, u8::from(*priority == Priority::Urgent)]);
     hasher.update(user.as_bytes());
     hasher.update(&payload.bytes);
+    hasher.update(addressing.unwrap_or_default());
     hasher.finalize()
 }
 

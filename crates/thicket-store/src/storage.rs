@@ -11,7 +11,9 @@ use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage,
 use crate::directory::{lock_directory, lock_opening, open_database};
 use crate::error::convert_error;
 use crate::identity::claim_database;
-use crate::rows::{MESSAGE_COLUMNS, compute_checksum, decode_message, encode_delivery, encode_kind, encode_log};
+use crate::rows::{
+    MESSAGE_COLUMNS, compute_checksum, decode_wire_message, encode_addressing, encode_delivery, encode_kind, encode_log,
+};
 use crate::timeline::GAP_ROOM;
 use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity};
 
@@ -121,6 +123,19 @@ fn record_epoch(connection: &Connection, position: i64, tag: i64) -> rusqlite::R
     connection.prepare_cached(sql)?.execute([position, tag]).map(drop)
 }
 
+/// Makes the row `row_id` read as `plaintext` to clients, and keeps its encrypted form for the links.
+fn store_plaintext(connection: &Connection, row_id: i64, plaintext: &Message) -> rusqlite::Result<()> {
+    let mut statement = connection.prepare_cached(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE id = ?"))?;
+    let addressing = encode_addressing(plaintext, Some(&statement.query_row([row_id], decode_wire_message)?));
+    let mut statement = connection.prepare_cached(
+        "UPDATE messages SET (room, user, bit_count, payload, checksum, addressing) = (?, ?, ?, ?, ?, ?) WHERE id = ?",
+    )?;
+    let (room, payload) = (plaintext.room.0 as i64, &plaintext.payload);
+    let checksum = compute_checksum(plaintext, addressing.as_deref());
+    let values = params![room, plaintext.user, payload.bit_count as i64, payload.bytes, checksum, addressing, row_id];
+    statement.execute(values).map(drop)
+}
+
 impl Storage for SqliteStorage {
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
         self.read(|connection| {
@@ -138,9 +153,11 @@ impl Storage for SqliteStorage {
         self.write(|connection| {
             let mut statement = connection.prepare_cached(
                 "INSERT INTO messages
-                 (log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload, checksum)
-                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+                 (log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload, checksum,
+                  addressing)
+                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
             )?;
+            let addressing = encode_addressing(message, None);
             let row_count = statement.execute(params![
                 encode_log(message.id.log),
                 message.id.sequence,
@@ -152,7 +169,8 @@ impl Storage for SqliteStorage {
                 message.text_model,
                 message.payload.bit_count as i64,
                 message.payload.bytes,
-                compute_checksum(message),
+                compute_checksum(message, addressing.as_deref()),
+                addressing,
             ])?;
             Ok(row_count == 1)
         })
@@ -169,7 +187,8 @@ impl Storage for SqliteStorage {
                 "SELECT {MESSAGE_COLUMNS} FROM messages WHERE log = ? AND sequence >= ? AND sequence < ?
                  ORDER BY sequence"
             ))?;
-            let rows = statement.query_map(params![encode_log(log), sequences.start, sequences.end], decode_message)?;
+            let rows =
+                statement.query_map(params![encode_log(log), sequences.start, sequences.end], decode_wire_message)?;
             rows.take(limit).map(|message| message.map(Arc::new)).collect()
         })
     }
@@ -182,6 +201,9 @@ impl Storage for SqliteStorage {
                 .query_row(params![encode_log(message.id.log), message.id.sequence], |row| row.try_into())?;
             if is_shown {
                 return Ok(false);
+            }
+            if message.addressing.is_encrypted() {
+                store_plaintext(connection, row_id, message)?;
             }
             let position = connection
                 .prepare_cached("INSERT INTO timeline (room, shown_at_ms, message, delivery) VALUES (?, ?, ?, ?)")?

@@ -60,6 +60,7 @@ mod tests {
             user: name.clone(),
             sent_minute: 0,
             text_model: 0,
+            addressing: Default::default(),
             payload: Vec::new().into(),
         };
         // A `DeclareUser` of version 1 that is not a join.

@@ -172,7 +172,7 @@ impl Engine {
 
     pub fn request_receipts(&mut self, now: Instant, store: &mut Store, id: MessageId, room: RoomId) -> bool {
         let (Services { receipts, .. }, mut context) = self.split_services(now, store);
-        receipts.start_query(&mut context, None, id, room)
+        receipts.start_query(&mut context, None, id, room, &[])
     }
 
     /// Derives from the inputs since the last call what to request, send and save.

@@ -108,7 +108,7 @@ impl Hints {
             context.now.get_seconds_since(*sent_at) < REPETITION_INTERVAL_S
                 && (*earlier == hint || !has_same_subject(earlier, &hint))
         });
-        if context.logs.get_own_rooms().contains(get_room(hint.kind))
+        if (context.logs.get_own_rooms().contains(get_room(hint.kind)) || !hint.recipients.is_empty())
             && recent.iter().all(|(_, earlier)| *earlier != hint)
         {
             recent.truncate(MAX_QUEUED_HINTS - 1);
@@ -120,8 +120,12 @@ impl Hints {
     fn forward_hint(&mut self, context: &Context, hint: &Hint, age_steps: u32, source: Option<LinkId>) {
         let (tree, policy) = (context.config.federation.get_tree(hint.origin, 0), get_policy(hint.kind));
         for link in context.forest.list_tree_links(tree) {
-            let is_pruned =
-                || context.forest.get_child_rooms(tree, link).is_some_and(|rooms| !rooms.contains(get_room(hint.kind)));
+            let is_pruned = || {
+                context
+                    .forest
+                    .get_child_rooms(tree, link)
+                    .is_some_and(|rooms| !rooms.matches_destination(get_room(hint.kind), &hint.recipients))
+            };
             if Some(link) == source || is_pruned() {
                 continue;
             }
@@ -193,16 +197,16 @@ impl Hints {
         link: LinkId,
         reader: &mut BitReader,
     ) -> DecodeResult<()> {
-        while let Some(HintItem { code, origin, age_steps, user }) = HintItem::decode(reader)? {
+        while let Some(HintItem { code, origin, age_steps, user, recipients }) = HintItem::decode(reader)? {
             let kind = match code {
                 HintCode::Typing(room) => HintKind::Typing(resolve_room(context, link, room)?),
                 HintCode::Presence(presence) => HintKind::Presence(presence),
             };
-            let hint = Hint { origin, user: replicator.decode_user(link, user)?, kind };
+            let hint = Hint { origin, user: replicator.decode_user(link, user)?, kind, recipients };
             let (suppliers, _) = context.forest.find_suppliers(context.config.federation.get_tree(origin, 0), origin);
             if suppliers.first() == Some(&link) {
                 self.forward_hint(context, &hint, age_steps, Some(link));
-                if context.logs.get_own_rooms().contains(get_room(kind)) {
+                if context.logs.get_own_rooms().matches_destination(get_room(kind), &hint.recipients) {
                     context.logs.events.push(Event::Hint(hint));
                 }
             }
@@ -223,5 +227,11 @@ fn build_item(context: &Context, replicator: &Replicator, link: LinkId, hint: &H
         HintKind::Typing(room) => HintCode::Typing(encode_room(&context.config.federation, room, get_created_index)),
         HintKind::Presence(presence) => HintCode::Presence(presence),
     };
-    HintItem { code, origin: hint.origin, age_steps, user: replicator.find_user_code(link, &hint.user) }
+    HintItem {
+        code,
+        origin: hint.origin,
+        age_steps,
+        user: replicator.find_user_code(link, &hint.user),
+        recipients: hint.recipients.clone(),
+    }
 }

@@ -81,6 +81,7 @@ impl Log {
 
 pub struct Logs {
     server: ServerId,
+    federation: Arc<crate::Federation>,
     logs: Vec<Log>,
     /// By server index.
     by_origin: Vec<SmallVec<[LogIndex; 2]>>,

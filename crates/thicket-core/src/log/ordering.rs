@@ -43,7 +43,7 @@ impl Logs {
 
     fn is_visible(&self, message: &Message) -> bool {
         message.kind != MessageKind::Lineage
-            && (message.id.log.origin == self.server || self.own_rooms.contains(message.room))
+            && (message.id.log.origin == self.server || self.own_rooms.matches(message))
     }
 
     /// Returns the first stored messages of `sequences` before which nothing is missing, and the end of that run.

@@ -28,10 +28,12 @@ impl Logs {
         store: &mut Store,
         draw_incarnation: impl FnMut() -> u32,
     ) -> Result<Self, StorageError> {
-        let configured_rooms =
-            Arc::new(config.federation.get_configured_rooms(config.server).cloned().unwrap_or_default());
+        let mut configured_rooms = config.federation.get_configured_rooms(config.server).cloned().unwrap_or_default();
+        configured_rooms.insert_server(config.server);
+        let configured_rooms = Arc::new(configured_rooms);
         let mut logs = Self {
             server: config.server,
+            federation: config.federation.clone(),
             logs: Vec::new(),
             by_origin: Default::default(),
             current: 0,
@@ -114,6 +116,8 @@ impl Logs {
 
     fn rebuild_own_rooms(&mut self) {
         self.own_rooms = self.configured_rooms.clone();
-        self.joined_rooms.iter().for_each(|&room| Arc::make_mut(&mut self.own_rooms).insert(room));
+        for &room in &self.joined_rooms {
+            Arc::make_mut(&mut self.own_rooms).insert(self.federation.resolve_room_alias(room));
+        }
     }
 }

@@ -45,6 +45,7 @@ impl Replicator {
                 messages.retain(|message| {
                     new_rooms.contains(message.room)
                         && !old_rooms.contains(message.room)
+                        && message.addressing.recipients.is_empty()
                         && self.minute.saturating_sub(message.sent_minute) >= MIN_SKIPPED_AGE_MINUTES
                 });
                 let sequences: RangeSet = messages.iter().map(|message| message.id.sequence).collect();
@@ -68,8 +69,8 @@ impl Replicator {
         sequences: &RangeSet,
         rooms: &[RoomId],
     ) {
-        let mut other_rooms = RoomSet::default();
         let subtree_rooms = context.forest.get_subtree_rooms(context.get_tree(log, replica));
+        let mut other_rooms = subtree_rooms.get_servers();
         let configured_rooms = (0..context.config.federation.get_rooms().len()).map(RoomId::from_configured_index);
         configured_rooms
             .chain(subtree_rooms.iter())

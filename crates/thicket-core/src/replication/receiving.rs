@@ -94,7 +94,10 @@ impl Replicator {
         let room = resolve_room(context, link, envelope.room)?;
         let user = self.decode_user(link, envelope.user)?;
         let draft = Draft { room, kind, priority: envelope.priority, user, payload };
-        Ok(Arc::new(draft.into_message(id, envelope.sent_minute, text_model)))
+        Ok(Arc::new(Message {
+            addressing: envelope.addressing,
+            ..draft.into_message(id, envelope.sent_minute, text_model)
+        }))
     }
 
     /// Returns `false` if the message was stored already.

@@ -182,7 +182,7 @@ impl Replicator {
             pending.get_intersection(&(known_end.saturating_sub(MAX_RECENT_COUNT)..known_end).into()).iter()
         {
             let mut messages = context.store.read_messages(id, sequences, MAX_RECENT_COUNT as usize);
-            messages.retain(|message| rooms.contains(message.room) && channel.is_unsent(message.id.sequence));
+            messages.retain(|message| rooms.matches(message) && channel.is_unsent(message.id.sequence));
             for message in messages {
                 let is_queued = |queue: &FairQueue| queue.find_message(subscription, message.id.sequence).is_some();
                 if is_recent(context, link, &message, self.minute)

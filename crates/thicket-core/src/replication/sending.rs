@@ -140,7 +140,8 @@ pub fn build_body(
     let envelope = (message.kind != MessageKind::Lineage).then(|| Envelope {
         room: encode_room(federation, message.room, get_created_index),
         priority: message.priority,
-        user: encode_user(&message.user),
+        addressing: message.addressing.clone(),
+        user: if message.addressing.is_encrypted() { UserCode::new_empty() } else { encode_user(&message.user) },
         sent_minute: message.sent_minute,
     });
     Body { kind: message.kind, envelope, payload: message.payload.clone() }

@@ -47,7 +47,7 @@ pub fn find_unskippable(
     log.coverage.remove_covered(&mut unskippable, rooms);
     for message in stored {
         let sequences = message.id.sequence..message.id.sequence + 1;
-        if rooms.contains(message.room) {
+        if rooms.matches(message) {
             unskippable.insert(sequences);
         } else if !unskippable.is_empty() {
             unskippable.remove(sequences);
@@ -96,7 +96,7 @@ impl Replicator {
                     context.get_tree(log, replica),
                     stream,
                 );
-                if rooms.is_some_and(|rooms| rooms.contains(message.room)) {
+                if rooms.is_some_and(|rooms| rooms.matches(message)) {
                     let queues = &mut self.peers.get_mut(channel.link).queues;
                     let is_live = is_live && !predates_link(context, channel.link, message, self.minute)
                         || is_recent(context, channel.link, message, self.minute);
@@ -297,9 +297,8 @@ impl Replicator {
             let mut remaining = pending.start..pending.end.min(log.state.known_end);
             while !remaining.is_empty() {
                 let stored = context.store.read_messages(log.id, remaining.clone(), SCAN_BATCH);
-                let message_index = stored
-                    .iter()
-                    .position(|message| rooms.contains(message.room) && channel.is_unsent(message.id.sequence));
+                let message_index =
+                    stored.iter().position(|message| rooms.matches(message) && channel.is_unsent(message.id.sequence));
                 let message = message_index.map(|index| &stored[index]);
                 let batch_end = stored.get(SCAN_BATCH - 1).map_or(remaining.end, |last| last.id.sequence + 1);
                 let window = remaining.start..message.map_or(batch_end, |message| message.id.sequence);

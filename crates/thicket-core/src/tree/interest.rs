@@ -69,7 +69,8 @@ impl Interest {
         let configured =
             self.servers.iter().filter_map(|index| federation.get_configured_rooms(ServerId(index as u16)));
         configured.for_each(|server_rooms| rooms.union_with(server_rooms));
-        self.joined_rooms.iter().for_each(|&room| rooms.insert(room));
+        self.joined_rooms.iter().for_each(|&room| rooms.insert(federation.resolve_room_alias(room)));
+        self.list_servers().for_each(|server| rooms.insert_server(server));
         rooms
     }
 }

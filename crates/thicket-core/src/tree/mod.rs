@@ -203,8 +203,10 @@ impl Forest {
     /// Counts a live message toward the estimate of its room's traffic.
     pub fn record_message(&mut self, now: Instant, message: &Message) {
         let index = self.federation.get_tree(message.id.log.origin, 0);
-        if message.kind != MessageKind::Lineage && self.trees[index].rooms.contains(message.room) {
-            self.traffic.record_message(now, index, message);
+        let rooms = &self.trees[index].rooms;
+        if message.kind != MessageKind::Lineage && rooms.matches(message) {
+            let room = if rooms.contains(message.room) { message.room } else { RoomId::UNDISCLOSED };
+            self.traffic.record_message(now, index, room, message);
         }
     }
 

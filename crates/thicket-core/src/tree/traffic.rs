@@ -70,10 +70,10 @@ impl TrafficEstimate {
         }
     }
 
-    pub fn record_message(&mut self, now: Instant, tree: usize, message: &Message) {
+    pub fn record_message(&mut self, now: Instant, tree: usize, room: RoomId, message: &Message) {
         let previous_at = self.last_message_at.replace(now).unwrap_or(now);
         self.busy_s += now.get_seconds_since(previous_at).min(QUIET_TIMEOUT_S);
-        self.trees[tree].new_messages.push((message.room, message.payload.bit_count + HEADER_BITS));
+        self.trees[tree].new_messages.push((room, message.payload.bit_count + HEADER_BITS));
     }
 
     /// Accounts for the time since the last call for `tree`, during which it carried `rooms`.

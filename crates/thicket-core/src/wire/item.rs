@@ -3,16 +3,21 @@
 use std::sync::Arc;
 
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
-use super::fields::{read_created_room, read_sequence, write_created_room};
-use crate::message::{MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, MessageKind, Payload, Priority, RoomId};
+use super::fields::{read_created_room, read_sequence, read_servers, write_created_room, write_servers};
+use crate::message::{
+    Addressing, MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, MessageKind, Payload, Priority,
+    RoomId,
+};
 
 pub const NEAR_START_BITS: u32 = 4;
 pub const NEAR_MINUTE_BITS: u32 = 2;
-/// The longest encoding of a [`Body`] that is split into fragments.
-pub const MAX_BODY_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_USER_NAME_BYTES + 32;
+/// The longest encoding of a [`Body`] that is split into fragments. The last term allows for thousands of recipients.
+pub const MAX_BODY_BYTES: usize = MAX_ENCRYPTED_PAYLOAD_BYTES + 4096;
 /// The unary code, in place of a context or an item, after which the hint section starts.
 pub const END_OF_DATA_CODE: u32 = 4;
 const PAYLOAD_LENGTH_ORDER: u32 = 6;
+/// The length of an encrypted payload is in bytes.
+const ENCRYPTED_LENGTH_ORDER: u32 = 5;
 const EXTENSION_ORDER: u32 = 1;
 /// The next unary code is that of [`MessageKind::Extension`].
 const KINDS: [MessageKind; 4] = [MessageKind::Lineage, MessageKind::Text, MessageKind::Directory, MessageKind::Roster];
@@ -88,7 +93,7 @@ pub struct Run {
 pub enum RoomCode {
     /// The rank of a configured room; or their number, plus an index in the rooms that the receiver has grafted.
     Index(u32),
-    /// [`RoomId::FEDERATION`], or a room created at run time.
+    /// [`RoomId::FEDERATION`], [`RoomId::UNDISCLOSED`], or a room created at run time.
     Literal(RoomId),
 }
 
@@ -114,7 +119,9 @@ pub struct Body {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Envelope {
     pub room: RoomCode,
+    pub addressing: Addressing,
     pub priority: Priority,
+    /// [`UserCode::new_empty`] for an encrypted message.
     pub user: UserCode,
     pub sent_minute: u32,
 }
@@ -241,8 +248,13 @@ fn write_range(start: StartCode, skipped_count: u32, writer: &mut BitWriter) {
 impl Body {
     /// Returns the number of bits that the payload and its length took.
     pub fn encode(&self, base_minute: u32, writer: &mut BitWriter) -> usize {
+        let addressing = self.envelope.as_ref().map(|envelope| &envelope.addressing);
+        let is_encrypted = addressing.is_some_and(Addressing::is_encrypted);
+        let addressing = addressing.filter(|addressing| is_encrypted || !addressing.recipients.is_empty());
         match (self.kind, self.envelope.as_ref().map(|envelope| envelope.room)) {
-            (MessageKind::Text, Some(RoomCode::Index(index))) => writer.write_golomb(index + 1, 2),
+            (MessageKind::Text, Some(RoomCode::Index(index))) if addressing.is_none() => {
+                writer.write_golomb(index + 1, 2)
+            }
             (kind, room) => {
                 writer.write_golomb(0, 2);
                 writer.write_unary(KINDS.iter().take_while(|&&other| other != kind).count() as u32);
@@ -251,16 +263,23 @@ impl Body {
                 }
                 if let Some(room) = room {
                     write_escaped_room(room, writer);
+                    write_addressing(addressing, writer);
                 }
             }
         }
         if let Some(envelope) = &self.envelope {
             writer.write_flag(envelope.priority == Priority::Urgent);
-            envelope.user.encode(writer);
+            if !is_encrypted {
+                envelope.user.encode(writer);
+            }
             writer.write_difference(envelope.sent_minute, base_minute);
         }
         let start = writer.get_bit_count();
-        writer.write_golomb(self.payload.bit_count as u32, PAYLOAD_LENGTH_ORDER);
+        if is_encrypted {
+            writer.write_golomb(self.payload.bytes.len() as u32, ENCRYPTED_LENGTH_ORDER);
+        } else {
+            writer.write_golomb(self.payload.bit_count as u32, PAYLOAD_LENGTH_ORDER);
+        }
         writer.write_payload(&self.payload);
         writer.get_bit_count() - start
     }
@@ -270,17 +289,47 @@ impl Body {
         let kind = if room_index.is_some() { MessageKind::Text } else { read_kind(reader)? };
         let mut envelope = None;
         if kind != MessageKind::Lineage {
+            let (room, addressing) = match room_index {
+                Some(index) => (RoomCode::Index(index), Addressing::default()),
+                None => (read_escaped_room(reader)?, read_addressing(reader)?),
+            };
             envelope = Some(Envelope {
-                room: room_index.map_or_else(|| read_escaped_room(reader), |index| Ok(RoomCode::Index(index)))?,
+                room,
                 priority: if reader.read_flag()? { Priority::Urgent } else { Priority::Normal },
-                user: UserCode::decode(reader)?,
+                user: if addressing.is_encrypted() { UserCode::new_empty() } else { UserCode::decode(reader)? },
+                addressing,
                 sent_minute: reader.read_difference(base_minute)?,
             });
         }
-        let bit_count =
-            check_below("payload length", reader.read_golomb(PAYLOAD_LENGTH_ORDER)?, MAX_PAYLOAD_BYTES * 8 + 1)?;
+        let bit_count = if envelope.as_ref().is_some_and(|envelope| envelope.addressing.is_encrypted()) {
+            let byte_count = reader.read_golomb(ENCRYPTED_LENGTH_ORDER)?;
+            8 * check_below("encrypted payload length", byte_count, MAX_ENCRYPTED_PAYLOAD_BYTES + 1)?
+        } else {
+            check_below("payload length", reader.read_golomb(PAYLOAD_LENGTH_ORDER)?, MAX_PAYLOAD_BYTES * 8 + 1)?
+        };
         Ok(Self { kind, envelope, payload: reader.read_payload(bit_count as usize)? })
     }
+}
+
+/// `addressing` is `None` if it has the default value.
+fn write_addressing(addressing: Option<&Addressing>, writer: &mut BitWriter) {
+    writer.write_flag(addressing.is_some());
+    if let Some(Addressing { recipients, key_selector }) = addressing {
+        write_servers(recipients, writer);
+        writer.write_flag(key_selector.is_some());
+        key_selector.iter().for_each(|&selector| writer.write_bits(selector, 8));
+    }
+}
+
+fn read_addressing(reader: &mut BitReader) -> DecodeResult<Addressing> {
+    if !reader.read_flag()? {
+        return Ok(Addressing::default());
+    }
+    let recipients = read_servers(reader)?;
+    Ok(Addressing {
+        recipients,
+        key_selector: reader.read_flag()?.then(|| reader.read_bits(8)).transpose()?.map(|bits| bits as u8),
+    })
 }
 
 fn read_kind(reader: &mut BitReader) -> DecodeResult<MessageKind> {
@@ -294,7 +343,8 @@ fn read_kind(reader: &mut BitReader) -> DecodeResult<MessageKind> {
 
 pub(super) fn write_escaped_room(room: RoomCode, writer: &mut BitWriter) {
     match room {
-        RoomCode::Literal(RoomId::FEDERATION) => writer.write_unary(0),
+        RoomCode::Literal(RoomId::UNDISCLOSED) => writer.write_unary(0),
+        RoomCode::Literal(RoomId::FEDERATION) => writer.write_unary(3),
         RoomCode::Literal(room) => {
             writer.write_unary(1);
             write_created_room(room, writer);
@@ -307,14 +357,19 @@ pub(super) fn write_escaped_room(room: RoomCode, writer: &mut BitWriter) {
 }
 
 pub(super) fn read_escaped_room(reader: &mut BitReader) -> DecodeResult<RoomCode> {
-    Ok(match reader.read_unary(3)? {
-        0 => RoomCode::Literal(RoomId::FEDERATION),
+    Ok(match reader.read_unary(4)? {
+        0 => RoomCode::Literal(RoomId::UNDISCLOSED),
+        3 => RoomCode::Literal(RoomId::FEDERATION),
         1 => RoomCode::Literal(read_created_room(reader)?),
         _ => RoomCode::Index(reader.read_golomb(2)?),
     })
 }
 
 impl UserCode {
+    pub fn new_empty() -> Self {
+        Self::Literal { name: Arc::default(), new_index: None }
+    }
+
     pub fn encode(&self, writer: &mut BitWriter) {
         let (name, new_index) = match self {
             Self::Index(index) => return writer.write_golomb(index + 1, 3),

@@ -4,13 +4,13 @@ use super::bits::{BitReader, BitWriter, DecodeResult};
 use super::fields::{
     read_created_room, read_sequence, read_server, read_servers, write_created_room, write_server, write_servers,
 };
-use crate::message::{LogId, MessageId, RoomId};
+use crate::message::{LogId, MessageId, RoomId, ServerId};
 use crate::receipts::Receipts;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ReceiptRecord {
-    /// Asks the receiver, and the servers of this room beyond it.
-    Query(RoomId),
+    /// Asks the receiver, and the servers beyond it that subscribe to this room or are in this list.
+    Query(RoomId, Vec<ServerId>),
     /// The answers since the sender's previous `Report`.
     Report(Box<Receipts>),
 }
@@ -19,10 +19,16 @@ pub fn write_receipt_record(id: MessageId, record: &ReceiptRecord, writer: &mut 
     write_server(id.log.origin, writer);
     writer.write_bits(id.log.incarnation, 32);
     writer.write_golomb(id.sequence, 8);
-    writer.write_flag(matches!(record, ReceiptRecord::Query(_)));
+    writer.write_flag(matches!(record, ReceiptRecord::Query(..)));
     match record {
-        ReceiptRecord::Query(room) if writer.write_flag(room.is_created()) => write_created_room(*room, writer),
-        ReceiptRecord::Query(room) => writer.write_golomb(room.0 as u32, 4),
+        ReceiptRecord::Query(room, recipients) => {
+            if writer.write_flag(room.is_created()) {
+                write_created_room(*room, writer);
+            } else {
+                writer.write_golomb(room.get_configured_index().map_or(0, |index| index as u32 + 1), 4);
+            }
+            write_servers(recipients, writer);
+        }
         ReceiptRecord::Report(receipts) => {
             writer.write_flag(receipts.is_final);
             for servers in [&receipts.stored, &receipts.missing] {
@@ -36,8 +42,12 @@ pub fn read_receipt_record(reader: &mut BitReader) -> DecodeResult<(MessageId, R
     let log = LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? };
     let id = MessageId { log, sequence: read_sequence(reader, 8, 0)? };
     let record = match (reader.read_flag()?, reader.read_flag()?) {
-        (true, true) => ReceiptRecord::Query(read_created_room(reader)?),
-        (true, false) => ReceiptRecord::Query(RoomId(reader.read_golomb(4)?.into())),
+        (true, true) => ReceiptRecord::Query(read_created_room(reader)?, read_servers(reader)?),
+        (true, false) => {
+            let index = reader.read_golomb(4)?.checked_sub(1);
+            let room = index.map_or(RoomId::UNDISCLOSED, |index| RoomId::from_configured_index(index as usize));
+            ReceiptRecord::Query(room, read_servers(reader)?)
+        }
         (false, is_final) => {
             let mut read_set = || read_servers(reader).map(FromIterator::from_iter);
             ReceiptRecord::Report(Box::new(Receipts { stored: read_set()?, missing: read_set()?, is_final }))

@@ -73,7 +73,7 @@ impl Hints {
 
     async fn send_hint(&self, session: &Session, kind: HintKind) -> Result<()> {
         let user = session.get_user()?.clone();
-        self.receive_hint(&Hint { origin: self.context.server_id, user: user.clone(), kind });
+        self.receive_hint(&Hint { origin: self.context.server_id, user: user.clone(), kind, recipients: Vec::new() });
         // A hint may be dropped, so a storage failure does not fail the request.
         self.context.node.call(move |node, now| node.send_hint(now, user, kind)).await.ok();
         Ok(())

@@ -228,8 +228,20 @@ impl RoomDriver<'_, '_> {
         };
         if let Some(Ok(id)) = self.commit_operation(node, |core, now| core.send_message(now, draft.clone()))? {
             let Draft { room, kind, priority, user, payload } = draft;
-            self.saved_messages
-                .insert(id, Message { id, room, kind, priority, user, sent_minute: 0, text_model: 0, payload });
+            self.saved_messages.insert(
+                id,
+                Message {
+                    id,
+                    room,
+                    kind,
+                    priority,
+                    user,
+                    sent_minute: 0,
+                    text_model: 0,
+                    payload,
+                    addressing: Default::default(),
+                },
+            );
         }
         Ok(())
     }

@@ -125,10 +125,12 @@ prop_compose! {
         priority in select(&[Priority::Normal, Priority::Urgent][..]),
         user in "(?s).{0,8}|007",
         padding_bits in 0..8usize,
+        (recipient, key_selector) in any::<(Option<u16>, Option<u8>)>(),
     ) -> Arc<Message> {
         let payload = Payload { bit_count: (bytes.len() * 8).saturating_sub(padding_bits), bytes };
-        let (room, user) = (RoomId(room), user.into());
-        Arc::new(Message { id, room, kind, priority, user, sent_minute, text_model, payload })
+        let (room, user) = (RoomId(room), if key_selector.is_some() { "" } else { &user }.into());
+        let addressing = thicket_core::Addressing { recipients: recipient.map(ServerId).into_iter().collect(), key_selector };
+        Arc::new(Message { id, room, kind, priority, user, sent_minute, text_model, payload, addressing })
     }
 }
 

@@ -29,6 +29,7 @@ fn create_message(sequence: u32) -> Arc<Message> {
         user: "amina".into(),
         sent_minute: 30_000_000,
         text_model: 0,
+        addressing: Default::default(),
         payload: Payload::from(format!("payload {sequence}").into_bytes()),
     })
 }

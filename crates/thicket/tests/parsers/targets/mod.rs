@@ -60,6 +60,7 @@ pub fn apply_directory_records(input: &[u8]) {
             user: "amina".into(),
             sent_minute: 0,
             text_model: 0,
+            addressing: Default::default(),
             payload: bytes.to_vec().into(),
         });
     }
