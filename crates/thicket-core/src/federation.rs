@@ -76,13 +76,21 @@ impl Federation {
         })
     }
 
+    /// Adds the names of the founding servers and rooms to the digest, so that neighbours whose files give one number to
+    /// different servers or rooms refuse each other.
+    pub fn with_names<'a>(self, names: impl Iterator<Item = &'a str>) -> Self {
+        let hasher = Sha256::new_with_prefix(self.digest.to_be_bytes());
+        let digest = names.fold(hasher, |hasher, name| hasher.chain_update(name).chain_update([0])).finalize();
+        Self { digest: u32::from_be_bytes([digest[0], digest[1], digest[2], digest[3]]), ..self }
+    }
+
     /// Returns the member servers of each configured room, in ascending order.
     pub fn get_rooms(&self) -> &[Vec<ServerId>] {
         &self.rooms
     }
 
     /// Returns the highest server index in any configured room, plus 1.
-    pub(crate) fn get_founder_count(&self) -> usize {
+    pub fn get_founder_count(&self) -> usize {
         self.rooms_by_server.len()
     }
 

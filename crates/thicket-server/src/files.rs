@@ -1,13 +1,15 @@
 //! Reads and writes the text files that operators handle.
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::{NamedTempFile, PersistError};
+use thicket_store::get_parent_directory;
 
 use crate::keys::is_private_key;
 
@@ -38,16 +40,38 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     write_text(path, &toml::to_string(value)?)
 }
 
-/// Replaces `path` by a rename, so that an interruption or a full disk leaves the previous content.
+/// Durably replaces `path` by a rename, so that a power cut or a full disk leaves the previous content.
 pub fn write_text(path: &Path, text: &str) -> Result<()> {
-    let temporary_path = path.with_added_extension("new");
-    let result = fs::write(&temporary_path, text).and_then(|()| fs::rename(&temporary_path, path));
-    result.with_context(|| format!("cannot write {}", path.display()))
+    write_file(path, text, 0o666, NamedTempFile::persist).with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Creates a file that only its owner can read. Fails if `path` exists.
+/// Durably creates a file that only its owner can read, whole or not at all. Fails if `path` exists.
 pub fn create_private_file(path: &Path, content: &str) -> Result<()> {
-    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(content.as_bytes()).and_then(|()| file.sync_all()))
+    write_file(path, content, 0o600, NamedTempFile::persist_noclobber)
         .with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn write_file<'a>(
+    path: &'a Path,
+    content: &str,
+    mode: u32,
+    persist: fn(NamedTempFile, &'a Path) -> Result<File, PersistError>,
+) -> io::Result<()> {
+    let directory = get_parent_directory(path);
+    let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
+    file.write_all(content.as_bytes())?;
+    file.as_file().sync_all()?;
+    persist(file, path)?;
+    File::open(directory)?.sync_all()
+}
+
+/// Durably creates `path` and its missing ancestors.
+pub fn create_directory(path: &Path) -> Result<()> {
+    if !path.is_dir() {
+        let parent = get_parent_directory(path);
+        create_directory(parent)?;
+        let result = fs::create_dir(path).and_then(|()| File::open(parent)?.sync_all());
+        result.with_context(|| format!("cannot create {}", path.display()))?;
+    }
+    Ok(())
 }

@@ -18,7 +18,13 @@ pub const DATABASE_FILE_NAME: &str = "thicket.db";
 const OPENING_LOCK_FILE_NAME: &str = "opening.lock";
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+    if !path.is_dir() {
+        let parent = get_parent_directory(path);
+        create_private_directory(parent)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        File::open(parent)?.sync_all()?;
+    }
+    Ok(())
 }
 
 /// Waits until no other process is opening the database. One that creates it holds the directory's lock meanwhile, and
@@ -124,7 +130,8 @@ pub(crate) fn enable_write_ahead_log(path: &Path) -> Result<(), OpenError> {
         .map_err(|cause| OpenError::from_sqlite(path, cause))
 }
 
-fn get_parent_directory(path: &Path) -> &Path {
+/// Returns `.` for a bare file name.
+pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

@@ -13,12 +13,12 @@ use crate::OpenError;
 pub struct ServerIdentity {
     pub id: ServerId,
     pub name: String,
-    /// Identifies the federation, if its roster has this key.
+    /// The federation's first coalition key, if its roster has one.
     pub coalition_key: Option<[u8; 32]>,
 }
 
 impl ServerIdentity {
-    fn is_same_server(&self, other: &Self) -> bool {
+    pub fn is_same_server(&self, other: &Self) -> bool {
         let keys = self.coalition_key.zip(other.coalition_key);
         self.id == other.id && keys.map_or(self.name == other.name, |(key, other_key)| key == other_key)
     }

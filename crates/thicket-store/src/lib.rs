@@ -21,7 +21,7 @@ mod table_copy;
 pub mod timeline;
 
 pub use backup::create_backup;
-pub use directory::DATABASE_FILE_NAME;
+pub use directory::{DATABASE_FILE_NAME, get_parent_directory};
 pub use error::OpenError;
 pub use identity::ServerIdentity;
 pub use integrity::write_page_checksum;

@@ -166,6 +166,15 @@ fn federation_takes_fourth_camp_and_retires_one_while_chatting() {
     wait_until("the retirement", || shell.run_script(show_roster).contains("south version 1 (retired)"));
     south.send_message(room, "after retirement");
 
+    shell.run_section("Rebuild the coordinator's directory");
+    shell.run_script("for camp in hq north; do cmp {site,rebuilt}/camps/$camp/thicket.toml; done");
+    shell.run_script("cmp {site,rebuilt}/roster.toml && test ! -e rebuilt/camps/east/thicket.toml");
+    shell.run_script("thicket backup east.db --config site/camps/east/thicket.toml && rm rebuilt/coalition.key");
+    assert!(shell.run_section("Replace the coalition's key").contains("south version 1 (retired): sent"));
+    assert!(shell.run_script(show_roster).contains("south version 1 (retired)"));
+    let apply_old_updates = "thicket roster apply --config site/camps/hq/thicket.toml site/roster-updates.txt";
+    assert!(shell.run_script(&format!("! {apply_old_updates} 2>&1")).contains("is not signed by coalition_key"));
+
     drop(stop_sender);
     let mut expected = sender_thread.join().unwrap();
     hq.send_message(room, "last");
@@ -178,6 +187,7 @@ fn federation_takes_fourth_camp_and_retires_one_while_chatting() {
 
     let logs = shell.run_script("for pid in $(cat *.pid); do kill -TERM $pid; wait $pid; done; cat *.log");
     assert_eq!(logs.matches("server stopped").count(), 5);
+    shell.run_script("thicket restore east.db --config site/camps/east/thicket.toml");
     let private_keys = shell.run_script("cut -d ' ' -f 2 site/camps/*/server.key");
     assert!(private_keys.lines().chain(["report 0", "after retirement"]).all(|secret| !logs.contains(secret)));
 }

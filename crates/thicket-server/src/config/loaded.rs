@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use thicket_store::{DATABASE_FILE_NAME, ReaderPool, ServerIdentity, list_roster_payloads};
 
 use super::ServerConfig;
-use crate::keys::ServerKey;
+use crate::keys::{PublicKey, ServerKey};
 use crate::problems::Problems;
 use crate::roster::Roster;
 use crate::text::TextCodec;
@@ -14,7 +14,7 @@ use crate::text::TextCodec;
 pub struct LoadedFiles {
     pub(crate) config: Arc<ServerConfig>,
     /// The roster file, without the updates in the database.
-    base_roster: Roster,
+    pub(crate) base_roster: Roster,
     pub(crate) key: ServerKey,
     pub(crate) previous_key: Option<ServerKey>,
     pub(crate) codec: Arc<TextCodec>,
@@ -57,20 +57,40 @@ impl LoadedFiles {
 
     /// Returns the roster file with the updates in the database applied, if there is a database.
     pub fn read_effective_roster(&self) -> Result<Roster> {
+        Ok(self.build_roster(&self.read_roster_payloads()?))
+    }
+
+    pub(crate) fn read_roster_payloads(&self) -> Result<Vec<Vec<u8>>> {
         let directory = &self.config.data_directory;
         let has_database = directory.join(DATABASE_FILE_NAME).exists();
-        let payloads = if has_database { ReaderPool::new(directory).read(list_roster_payloads)? } else { Vec::new() };
-        Ok(self.build_roster(&payloads))
+        Ok(if has_database { ReaderPool::new(directory).read(list_roster_payloads)? } else { Vec::new() })
+    }
+
+    /// Rewrites the roster file with the updates so far, and with `key` as the only one that verifies further updates.
+    pub fn trust_coalition_key(&self, key: PublicKey) -> Result<()> {
+        let mut roster = self.read_effective_roster()?;
+        roster.replace_coalition_key(key)?;
+        roster.save(&self.config.roster_file)
+    }
+
+    /// Reads the roster file again. It must give this server the same identity.
+    pub(crate) fn reload_roster_file(&mut self) -> Result<()> {
+        let roster = Roster::load(&self.config.roster_file)?;
+        let is_same_server = self.get_identity()?.is_same_server(&roster.get_identity(&self.config.name)?);
+        ensure!(is_same_server, "{} is the roster of another federation", self.config.roster_file.display());
+        self.base_roster = roster;
+        Ok(())
     }
 
     /// Returns the disagreements with `roster`. They do not prevent a start, since an update may resolve them.
     pub fn find_roster_conflicts(&self, roster: &Roster) -> Problems {
         let mut problems = Problems::default();
-        if let Some(entry) = roster.find_entry(&self.config.name) {
+        roster.disputes.iter().for_each(|dispute| problems.add_problem(dispute.to_string()));
+        if let Some(entry) = self.base_roster.find_server(&self.config.name).and_then(|id| roster.get_server(id)) {
             let public_key = self.key.get_public_key();
             if entry.retired {
                 problems.add_problem(format!("server {:?} is retired, so no other server accepts it", entry.name));
-            } else if entry.public_key != public_key {
+            } else if entry.name == self.config.name && entry.public_key != public_key {
                 let expected = entry.public_key;
                 problems.add_problem(format!("key_file has public key {public_key}, but the roster has {expected}"));
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use thicket_core::{Config, ConfigError, Federation, ServerId};
 
 use super::{LinkConfig, LoadedFiles, ModemConfig};
@@ -18,8 +18,8 @@ pub(crate) struct ResolvedConfig {
 impl ResolvedConfig {
     pub fn new(files: &LoadedFiles, roster: &Roster) -> Result<Self> {
         let (config, text_model) = (&files.config, files.codec.get_sending_model());
-        let server = roster.find_server(&config.name);
-        let server = server.with_context(|| format!("name {:?} is not in the roster", config.name))?;
+        // `roster` lacks the name while the ID is disputed.
+        let server = files.get_identity()?.id;
         let (mut links, mut link_indexes) = (Vec::new(), Vec::new());
         for (index, link) in config.links.iter().enumerate() {
             if let Some(peer) = roster.find_server(&link.peer)

@@ -11,6 +11,7 @@ use thicket_store::{has_roster_message, list_roster_payloads};
 
 use super::{Driver, NodeHandle};
 use crate::config::ResolvedConfig;
+use crate::roster::RosterUpdate;
 
 impl Driver {
     /// Recomputes the roster, and restarts the protocol if a neighbour changed. No transaction may be open.
@@ -42,6 +43,30 @@ impl Driver {
 }
 
 impl NodeHandle {
+    /// Makes a changed roster file take effect.
+    pub(crate) async fn reload_roster_file(&self) -> Result<()> {
+        let reload = |driver: &mut Driver, _| {
+            driver.is_roster_stale = true;
+            driver.files.reload_roster_file()
+        };
+        self.call_driver(reload).await?.0?;
+        // The roster is recomputed between two batches.
+        Ok(self.inspect(|_, _| ()).await?)
+    }
+
+    /// Fails if one of `updates` is new and conflicts with the roster.
+    pub(crate) async fn check_roster_updates(&self, updates: &[(RosterUpdate, Vec<u8>)]) -> Result<()> {
+        let (stored, roster) = self
+            .call_driver(|driver, _| {
+                (driver.node.get_storage_mut().read(list_roster_payloads), driver.roster.borrow().clone())
+            })
+            .await?
+            .0;
+        let stored = stored?;
+        let mut new_updates = updates.iter().filter(|(_, payload)| !stored.contains(payload));
+        new_updates.try_for_each(|(update, _)| roster.check_conflicts(update))
+    }
+
     /// Sends a verified update to every server. Returns `false` if the federation already carries it.
     pub(crate) async fn publish_roster_update(&self, payload: Vec<u8>) -> Result<bool> {
         let result = self.call(|node, now| -> Result<bool, SendError> {

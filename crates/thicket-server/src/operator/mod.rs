@@ -62,6 +62,7 @@ pub(crate) async fn start_operator_listener(context: ServerContext) -> Result<im
         .route("/metrics", get(get_metrics))
         .route("/health", get(get_health))
         .route("/roster", post(post_roster_updates))
+        .route("/roster/reload", post(reload_roster_file))
         .layer(middleware::map_request_with_state(context.config.operator.allow_remote, check_host))
         .with_state(context.node);
     let server = axum::serve(listener, router).with_graceful_shutdown(context.shutdown.cancelled_owned());
@@ -104,11 +105,17 @@ async fn get_health(State(node): State<NodeHandle>) -> HttpResult<&'static str> 
     }
 }
 
+async fn reload_roster_file(State(node): State<NodeHandle>) -> HttpResult<()> {
+    node.reload_roster_file().await.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}\n")))
+}
+
 /// Verifies every update in the body before it sends any.
 async fn post_roster_updates(State(node): State<NodeHandle>, body: String) -> HttpResult<String> {
     let updates = parse_update_file(&body, &node.get_roster());
+    let updates = updates.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}\n")))?;
+    node.check_roster_updates(&updates).await.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}\n")))?;
     let mut response = String::new();
-    for (update, payload) in updates.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}\n")))? {
+    for (update, payload) in updates {
         let outcome = match node.publish_roster_update(payload).await {
             Ok(true) => "sent",
             Ok(false) => "already sent",

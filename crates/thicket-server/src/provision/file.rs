@@ -34,6 +34,9 @@ pub struct Camp {
     pub address: Option<SocketAddr>,
     #[serde(default)]
     pub retired: bool,
+    /// Writes no files for this camp, because this file does not describe all of its settings and links.
+    #[serde(default)]
+    pub keep_config: bool,
     /// Fields of [`ServerConfig`], copied to the camp's configuration.
     #[serde(flatten)]
     settings: Table,
@@ -121,9 +124,13 @@ impl FederationFile {
         problems
     }
 
-    /// Returns the validated configuration of each camp that is not retired.
+    /// Returns the validated configuration of each camp that is neither retired nor keeps its own.
     pub(super) fn build_configs(&self) -> Result<Vec<ServerConfig>> {
-        let mut configs = self.list_active_camps().map(Camp::build_config).collect::<Result<Vec<_>>>()?;
+        let mut configs = self
+            .list_active_camps()
+            .filter(|camp| !camp.keep_config)
+            .map(Camp::build_config)
+            .collect::<Result<Vec<_>>>()?;
         let mut problems = Problems::default();
         for (link, ends) in self.list_active_links() {
             problems.record_error(format_args!("link {}", link.get_name()), add_link(&mut configs, link, ends));
@@ -168,7 +175,7 @@ fn build_link(link: &Link, peer: &str) -> Result<LinkConfig> {
 fn add_link(configs: &mut [ServerConfig], link: &Link, [a, b]: [&Camp; 2]) -> Result<()> {
     let mut has_modem = false;
     for (camp, peer, udp, kiss) in [(a, b, link.a_udp, &link.a_kiss), (b, a, link.b_udp, &link.b_kiss)] {
-        let config = configs.iter_mut().find(|config| config.name == camp.name).expect("both ends are active camps");
+        let Some(config) = configs.iter_mut().find(|config| config.name == camp.name) else { continue };
         let mut end = LinkConfig { udp, kiss: kiss.clone(), ..build_link(link, &peer.name)? };
         if udp.is_none() && kiss.is_none() {
             end.udp = Some(UdpConfig { bind: get_bind_address(camp.get_address()?), remote: peer.get_address()? });
@@ -178,7 +185,9 @@ fn add_link(configs: &mut [ServerConfig], link: &Link, [a, b]: [&Camp; 2]) -> Re
         config.links.push(end);
     }
     match link.settings.get("modem") {
-        Some(modem) if !has_modem => bail!("modem is {modem}, which neither {:?} nor {:?} lists", a.name, b.name),
+        Some(modem) if !has_modem && !a.keep_config && !b.keep_config => {
+            bail!("modem is {modem}, which neither {:?} nor {:?} lists", a.name, b.name)
+        }
         _ => Ok(()),
     }
 }

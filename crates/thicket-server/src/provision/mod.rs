@@ -3,15 +3,17 @@
 //! The roster in the output directory records the federation's state, so a second run changes only what the file does.
 
 mod file;
+mod rebuild;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 pub use file::{Camp, FederationFile, Link, Room};
+pub use rebuild::{FEDERATION_FILE_NAME, ServerExport, rebuild_directory, replace_coalition_key};
 
 use crate::config::ServerConfig;
-use crate::files::write_text;
+use crate::files::{create_directory, write_text};
 use crate::keys::{CoalitionKey, PublicKey, ServerKey};
 use crate::problems::Problems;
 use crate::roster::{Roster, RosterRoom, RosterServer, format_update_file};
@@ -72,8 +74,7 @@ pub fn provision_federation(
     roster.find_problems().into_result()?;
 
     for camp in &file.camps {
-        let directory = camps_directory.join(&camp.name);
-        fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        create_directory(&camps_directory.join(&camp.name))?;
     }
     if is_new_key {
         coalition_key.save(coalition_key_path)?;

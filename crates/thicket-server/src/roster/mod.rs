@@ -1,5 +1,6 @@
 //! The roster: the servers, configured rooms and settings that the whole federation shares.
 
+mod conflicts;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod update;
@@ -8,7 +9,8 @@ use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
+pub use conflicts::Dispute;
 use serde::{Deserialize, Serialize};
 use thicket_core::{DEFAULT_TREE_COUNT, Federation, RoomId, ServerId};
 use thicket_store::ServerIdentity;
@@ -24,12 +26,16 @@ use crate::problems::Problems;
 pub struct Roster {
     /// The Ed25519 key that verifies updates. Without it every update is rejected.
     pub coalition_key: Option<PublicKey>,
+    /// The first `coalition_key`, once that has been replaced. It identifies the federation and verifies nothing.
+    pub founding_key: Option<PublicKey>,
     pub tree_count: usize,
     pub redundancy: usize,
     /// A server's index is its [`ServerId`], so entries are never removed or reordered.
     pub servers: Vec<RosterServer>,
     /// A room's index determines its [`RoomId`].
     pub rooms: Vec<RosterRoom>,
+    #[serde(skip)]
+    pub disputes: Vec<Dispute>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,8 +75,16 @@ pub struct RosterRoom {
 
 impl Default for Roster {
     fn default() -> Self {
-        let (servers, rooms) = Default::default();
-        Self { coalition_key: None, tree_count: DEFAULT_TREE_COUNT, redundancy: 1, servers, rooms }
+        let (servers, rooms, disputes) = Default::default();
+        Self {
+            coalition_key: None,
+            founding_key: None,
+            tree_count: DEFAULT_TREE_COUNT,
+            redundancy: 1,
+            servers,
+            rooms,
+            disputes,
+        }
     }
 }
 
@@ -109,7 +123,24 @@ impl Roster {
     /// Returns what the database of the server `name` records as its owner.
     pub fn get_identity(&self, name: &str) -> Result<ServerIdentity> {
         let id = self.find_server(name).with_context(|| format!("name {name:?} is not a server in roster_file"))?;
-        Ok(ServerIdentity { id, name: name.to_owned(), coalition_key: self.coalition_key.map(|key| key.0) })
+        Ok(ServerIdentity { id, name: name.to_owned(), coalition_key: self.get_founding_key().map(|key| key.0) })
+    }
+
+    pub fn get_founding_key(&self) -> Option<PublicKey> {
+        self.founding_key.or(self.coalition_key)
+    }
+
+    /// Makes `key` the only one that verifies updates. Apply those of the previous key first.
+    pub fn replace_coalition_key(&mut self, key: PublicKey) -> Result<()> {
+        if let Some(dispute) = self.disputes.first() {
+            bail!("{dispute}");
+        }
+        let is_founding_key = self.founding_key == Some(key);
+        ensure!(!is_founding_key, "{key} is the federation's first coalition key, which has been replaced");
+        if self.coalition_key != Some(key) {
+            (self.founding_key, self.coalition_key) = (self.get_founding_key(), Some(key));
+        }
+        Ok(())
     }
 
     pub fn find_entry(&self, name: &str) -> Option<&RosterServer> {
@@ -141,6 +172,8 @@ impl Roster {
             room.servers.iter().map(resolve_member).collect()
         };
         let rooms = self.rooms.iter().map(resolve_members).collect::<Result<_>>()?;
-        Ok(Federation::new(rooms, self.tree_count, self.redundancy)?)
+        let federation = Federation::new(rooms, self.tree_count, self.redundancy)?;
+        let founders = self.servers[..federation.get_founder_count()].iter().map(|server| server.name.as_str());
+        Ok(federation.with_names(founders.chain(self.rooms.iter().map(|room| room.name.as_str()))))
     }
 }

@@ -3,10 +3,13 @@
 //! An update carries the whole entry of one server, and the entry with the highest version wins. So updates apply in
 //! any order, and a lost one never blocks the retirement of another server.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, VerifyingKey};
 use thicket_core::ServerId;
 
+use super::conflicts::merge_entries;
 use super::{Roster, RosterServer};
 use crate::keys::{CoalitionKey, PublicKey};
 
@@ -48,13 +51,6 @@ pub(super) fn sign_body(body: &[u8], key: &CoalitionKey) -> Vec<u8> {
     [body, &key.0.sign(&[SIGNATURE_CONTEXT, body].concat()).to_bytes()].concat()
 }
 
-impl RosterServer {
-    /// A total order of the entries for one server. Retirement outranks every version, so it is permanent.
-    fn get_precedence(&self) -> impl Ord {
-        (self.retired, self.version, self.public_key.0, self.name.as_str())
-    }
-}
-
 impl Roster {
     /// Decodes `payload` if this roster's `coalition_key` signed it.
     pub fn verify_update(&self, payload: &[u8]) -> Result<RosterUpdate> {
@@ -80,15 +76,20 @@ impl Roster {
 
     /// Applies the valid updates among `payloads`. One that adds a server has no effect while a lower index is missing.
     pub fn apply_updates(&mut self, payloads: &[Vec<u8>]) {
-        let mut updates: Vec<_> = payloads.iter().filter_map(|payload| self.verify_update(payload).ok()).collect();
-        updates.sort_by_key(|update| update.server);
-        for RosterUpdate { server, entry } in updates {
+        let mut entries = BTreeMap::<_, Vec<_>>::new();
+        for RosterUpdate { server, entry } in payloads.iter().filter_map(|payload| self.verify_update(payload).ok()) {
+            entries.entry(server).or_insert_with(|| Vec::from_iter(self.get_server(server).cloned())).push(entry);
+        }
+        for (server, entries) in entries {
             let index = usize::from(server.0);
-            if index == self.servers.len() {
-                self.servers.push(entry);
-            } else if self.get_server(server).is_some_and(|current| current.get_precedence() < entry.get_precedence()) {
-                self.servers[index] = entry;
+            let Some((entry, dispute)) = merge_entries(server, &entries).filter(|_| index <= self.servers.len()) else {
+                break;
+            };
+            match self.servers.get_mut(index) {
+                Some(current) => *current = entry,
+                None => self.servers.push(entry),
             }
+            self.disputes.extend(dispute);
         }
     }
 }

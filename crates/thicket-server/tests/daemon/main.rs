@@ -13,5 +13,6 @@ mod operator;
 mod provisioning;
 mod restored_rooms;
 mod rooms;
+mod roster_conflicts;
 mod storage;
 mod support;

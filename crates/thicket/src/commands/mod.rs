@@ -61,7 +61,7 @@ pub enum Command {
     /// Create a server's key or print its public half
     #[command(subcommand)]
     Key(key::Command),
-    /// Show the roster or send signed updates
+    /// Show the roster, send signed updates, or recover the coordinator's directory and key
     #[command(subcommand)]
     Roster(roster::Command),
     /// Copy a running or stopped server's database to a new file

@@ -44,6 +44,10 @@ impl OperatorClient {
         Ok((client, report))
     }
 
+    pub fn reload_roster_file(&self) -> Result<()> {
+        read_body(self.agent.post(format!("{}roster/reload", self.url)).send_empty()).map(drop)
+    }
+
     /// Returns a line for each update in `update_text`.
     pub fn post_roster_updates(&self, update_text: &str) -> Result<String> {
         read_body(self.agent.post(format!("{}roster", self.url)).send(update_text))
