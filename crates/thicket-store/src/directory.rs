@@ -15,6 +15,9 @@ use crate::{OpenError, recovery, schema};
 
 pub const DATABASE_FILE_NAME: &str = "thicket.db";
 
+/// `secure_delete` overwrites expired text. The timeout outlasts any transaction of a command, even on a stalled disk.
+const WRITER_SETTINGS: &str = "PRAGMA busy_timeout = 120000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+    PRAGMA journal_size_limit = 8388608; PRAGMA secure_delete = ON";
 const OPENING_LOCK_FILE_NAME: &str = "opening.lock";
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
@@ -79,7 +82,7 @@ pub(crate) fn open_database(data_directory: &Path, directory_lock: Option<&File>
     // A running server of an earlier release could not use the upgraded tables.
     let _lock = if version < schema::SCHEMA_VERSION { ensure_lock()? } else { None };
     connection
-        .execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8388608")
+        .execute_batch(WRITER_SETTINGS)
         .and_then(|()| schema::upgrade_schema(&connection, version))
         .and_then(|()| connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false))
         .map_err(convert_error)?;

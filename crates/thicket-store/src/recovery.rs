@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, Result};
 
-use crate::client::accounts::get_access_version;
+use crate::client::accounts::{advance_access_version, get_access_version};
 use crate::list_roster_payloads;
 use crate::table_copy::TableCopy;
 
@@ -42,6 +42,7 @@ pub fn handle_rollback(connection: &Connection) -> Result<Option<usize>> {
 }
 
 pub(crate) fn revoke_all_tokens(connection: &Connection) -> Result<usize> {
+    advance_access_version(connection)?;
     connection.execute("DELETE FROM tokens", [])
 }
 

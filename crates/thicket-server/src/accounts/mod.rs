@@ -1,13 +1,15 @@
 //! Users, passwords and tokens.
 
 mod password;
+mod password_check;
 mod rate_limit;
+mod temporary_tokens;
 
 use anyhow::{Context, Result, ensure};
-pub(crate) use password::PasswordVerifier;
 pub use password::generate_password;
-pub(crate) use rate_limit::LoginLimiter;
+pub(crate) use password_check::PasswordChecker;
 use sha2::{Digest, Sha256};
+pub(crate) use temporary_tokens::TemporaryTokens;
 use thicket_core::{MAX_USER_NAME_BYTES, RoomId};
 use thicket_store::client::{accounts, open_shared_connection, rooms};
 use thicket_store::rusqlite::{self, Connection, TransactionBehavior};
@@ -35,11 +37,12 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    pub(crate) fn create(connection: &Connection, user: &str, device: Option<String>) -> rusqlite::Result<Self> {
-        let device = device.unwrap_or_else(|| hex::encode_upper(&generate_secret()[..5]));
-        let token = generate_token();
-        accounts::insert_token(connection, &hash_token(&token), user, &device)?;
-        Ok(Self { token, device })
+    pub(crate) fn generate(device: Option<String>) -> Self {
+        Self { token: generate_token(), device: device.unwrap_or_else(|| hex::encode_upper(&generate_secret()[..5])) }
+    }
+
+    pub(crate) fn save(self, connection: &Connection, user: &str) -> rusqlite::Result<Self> {
+        accounts::insert_token(connection, &hash_token(&self.token), user, &self.device).map(|()| self)
     }
 }
 
@@ -105,13 +108,17 @@ impl Accounts {
     pub fn create_token(&mut self, name: &str) -> Result<Credentials> {
         self.edit_user(name, |connection, user| {
             ensure!(!user.is_disabled, "user {name:?} is disabled");
-            Ok(Credentials::create(connection, name, None)?)
+            Ok(Credentials::generate(None).save(connection, name)?)
         })
     }
 
     /// Revokes the token of `device`, or all of the user's tokens. Returns their number.
     pub fn revoke_tokens(&mut self, name: &str, device: Option<&str>) -> Result<usize> {
-        self.edit_user(name, |connection, _| Ok(accounts::delete_tokens(connection, name, device)?))
+        self.edit_user(name, |connection, _| {
+            // This ends the tokens that exist only in the server's memory.
+            accounts::advance_access_version(connection)?;
+            Ok(accounts::delete_tokens(connection, name, device)?)
+        })
     }
 
     /// Adds the user to the configured room `room_name`, or removes the user from it.

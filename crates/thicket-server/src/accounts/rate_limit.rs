@@ -17,7 +17,7 @@ fn list_limits(user: &str, address: IpAddr) -> [(Key, u32); 3] {
     [((user.clone(), Some(address)), 5), ((user, None), 20), ((None, Some(address)), 60)]
 }
 
-/// An attempt counts as failed from its start until it succeeds, so concurrent attempts cannot exceed a limit.
+/// An attempt counts as failed from its start until it succeeds, so an abandoned one counts too.
 pub(crate) struct LoginLimiter {
     /// The end of the window, and the failures within it.
     counters: LruCache<Key, (Instant, u32)>,
@@ -30,17 +30,22 @@ impl Default for LoginLimiter {
 }
 
 impl LoginLimiter {
-    /// Counts an attempt, or returns the time until one is allowed.
-    pub fn begin_attempt(&mut self, now: Instant, user: &str, address: IpAddr) -> Result<(), Duration> {
-        let limits = list_limits(user, address);
-        for (key, limit) in &limits {
+    /// Returns the time until an attempt is allowed, if it is not now.
+    pub fn check_limits(&mut self, now: Instant, user: &str, address: IpAddr) -> Result<(), Duration> {
+        for (key, limit) in &list_limits(user, address) {
             match self.counters.get(key) {
                 Some(&(window_end, _)) if window_end <= now => drop(self.counters.pop(key)),
                 Some(&(window_end, count)) if count >= *limit => return Err(window_end - now),
                 _ => {}
             }
         }
-        for (key, _) in limits {
+        Ok(())
+    }
+
+    /// Like [`Self::check_limits`], but also counts the attempt.
+    pub fn begin_attempt(&mut self, now: Instant, user: &str, address: IpAddr) -> Result<(), Duration> {
+        self.check_limits(now, user, address)?;
+        for (key, _) in list_limits(user, address) {
             self.counters.get_or_insert_mut(key, || (now + WINDOW, 0)).1 += 1;
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! The `[client]` section.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -29,6 +29,9 @@ pub struct ClientConfig {
     pub allow_plain_http: bool,
     /// A file with one service token a line. Such a token acts as any user, in all of this server's rooms.
     pub service_token_file: Option<PathBuf>,
+    /// The reverse proxies whose `X-Forwarded-For` header gives a client's address.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<IpAddr>,
     pub tls: Option<TlsConfig>,
 }
 

@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use thicket_store::{DATABASE_FILE_NAME, ReaderPool, ServerIdentity, list_roster_payloads};
 
 use super::ServerConfig;
+use super::certificate::CertificatePeriods;
 use crate::keys::{PublicKey, ServerKey};
 use crate::problems::Problems;
 use crate::roster::Roster;
@@ -18,6 +19,7 @@ pub struct LoadedFiles {
     pub(crate) key: ServerKey,
     pub(crate) previous_key: Option<ServerKey>,
     pub(crate) codec: Arc<TextCodec>,
+    pub(crate) certificate_periods: CertificatePeriods,
 }
 
 impl LoadedFiles {
@@ -38,7 +40,16 @@ impl LoadedFiles {
         }
         match (roster, key, codec) {
             (Some(base_roster), Some(key), Some(codec)) if problems.is_empty() => {
-                Ok(Self { config: Arc::new(config), base_roster, key, previous_key, codec: Arc::new(codec) })
+                let certificate_periods =
+                    config.client.tls.as_ref().map(CertificatePeriods::load).transpose()?.unwrap_or_default();
+                Ok(Self {
+                    config: Arc::new(config),
+                    base_roster,
+                    key,
+                    previous_key,
+                    codec: Arc::new(codec),
+                    certificate_periods,
+                })
             }
             _ => bail!(problems),
         }

@@ -1,5 +1,6 @@
 //! One server's configuration file. `docs/configuration.md` describes every field.
 
+mod certificate;
 mod client;
 mod link;
 mod loaded;

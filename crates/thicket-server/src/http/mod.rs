@@ -1,13 +1,16 @@
 //! The listener of the client APIs and the web page.
 
 pub(crate) mod extract;
+mod proxy;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{HeaderValue, header};
+use axum::middleware::map_request_with_state;
 use axum::routing::get;
 use axum_server::accept::{TcpConfigAcceptor, TcpSocketConfig};
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
@@ -31,6 +34,7 @@ pub(crate) async fn start_client_apis(
     listener: TcpListener,
 ) -> Result<impl Future<Output = Result<()>> + Send + 'static> {
     let tls = context.config.client.load_tls()?;
+    let proxies = Arc::from(context.config.client.trusted_proxies.as_slice());
     let (service, follow_node) = Service::start(context).await?;
     let set_header = |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     let application = crate::api::build_router(service.clone())
@@ -40,6 +44,7 @@ pub(crate) async fn start_client_apis(
         .layer((
             set_header(header::CACHE_CONTROL, "no-store"),
             set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            map_request_with_state(proxies, proxy::apply_forwarded_address),
             RequestBodyTimeoutLayer::new(READ_TIMEOUT),
             DefaultBodyLimit::max(MAX_REQUEST_BYTES),
         ))

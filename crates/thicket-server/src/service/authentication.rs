@@ -2,14 +2,13 @@
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
 
 use thicket_core::directory::{ChangeError, is_valid_name};
 use thicket_store::client::{accounts, rooms};
 
 use super::session::AccessVersion;
 use super::{Database, Error, Result, Rooms, Session, lock_mutex};
-use crate::accounts::{Credentials, LoginLimiter, PasswordVerifier, TokenHash, hash_token};
+use crate::accounts::{Credentials, PasswordChecker, TemporaryTokens, TokenHash, hash_token};
 
 fn check_name(field: &str, name: &str) -> Result<()> {
     let describe_error = || Error::Invalid(format!("{field}: {}", ChangeError::InvalidName(name.to_owned())));
@@ -21,8 +20,8 @@ pub struct Authenticator {
     database: Arc<Database>,
     rooms: Arc<Rooms>,
     service_tokens: Vec<TokenHash>,
-    password_verifier: PasswordVerifier,
-    login_limiter: Mutex<LoginLimiter>,
+    password_checker: PasswordChecker,
+    temporary_tokens: Mutex<TemporaryTokens>,
 }
 
 impl Authenticator {
@@ -31,8 +30,8 @@ impl Authenticator {
             database,
             rooms,
             service_tokens,
-            password_verifier: PasswordVerifier::default(),
-            login_limiter: Mutex::default(),
+            password_checker: PasswordChecker::default(),
+            temporary_tokens: Mutex::default(),
         }
     }
 
@@ -64,7 +63,9 @@ impl Authenticator {
             };
             let (user, device, rooms) = if authenticator.service_tokens.contains(&token_hash) {
                 (acting_user, None, authenticator.rooms.list_server_rooms())
-            } else if let Some((user, device)) = accounts::find_token(connection, &token_hash)? {
+            } else if let Some((user, device)) = accounts::find_token(connection, &token_hash)?.or_else(|| {
+                lock_mutex(&authenticator.temporary_tokens).find_token(&token_hash, access_version.accounts)
+            }) {
                 let user = Arc::from(user);
                 let rooms = authenticator.rooms.list_user_rooms(&user, rooms::list_user_rooms(connection, &user)?);
                 (Some(user), Some(device), rooms)
@@ -86,22 +87,31 @@ impl Authenticator {
     ) -> Result<Credentials> {
         check_name("user", &user)?;
         device.as_deref().map(|device| check_name("device", device)).transpose()?;
-        let refuse_attempt = |retry_after| Error::RateLimited { requests: "login attempts", retry_after };
-        lock_mutex(&self.login_limiter).begin_attempt(Instant::now(), &user, address).map_err(refuse_attempt)?;
         let name = user.clone();
-        let row = self.database.read(move |connection| accounts::find_user(connection, &name)).await?;
+        let account = self.database.read(move |connection| {
+            Ok((accounts::find_user(connection, &name)?, accounts::get_access_version(connection)?))
+        });
+        let (row, access_version) = account.await?;
         let hash = row.as_ref().filter(|row| !row.is_disabled).and_then(|row| row.password_hash.clone());
-        let is_correct = self.password_verifier.verify_password(password, hash).await;
-        if !is_correct.ok_or(refuse_attempt(Duration::from_secs(5)))? {
+        let outcome = self.password_checker.check_password(&user, address, password, hash).await;
+        if !outcome.map_err(|retry_after| Error::RateLimited { requests: "login attempts", retry_after })? {
             return Err(Error::IncorrectPassword);
         }
-        lock_mutex(&self.login_limiter).record_success(&user, address);
-        let credentials = self.database.write(move |connection| {
+        let (name, credentials) = (user.clone(), Credentials::generate(device.clone()));
+        let saved_credentials = self.database.write(move |connection| {
             // The user may have been disabled or reset during the verification.
-            let is_unchanged = accounts::find_user(connection, &user)? == row;
-            is_unchanged.then(|| Credentials::create(connection, &user, device)).transpose()
+            let is_unchanged = accounts::find_user(connection, &name)? == row;
+            is_unchanged.then(|| credentials.save(connection, &name)).transpose()
         });
-        credentials.await?.ok_or(Error::IncorrectPassword)
+        saved_credentials
+            .await
+            .unwrap_or_else(|_| {
+                let credentials = Credentials::generate(device);
+                let (hash, device) = (hash_token(&credentials.token), credentials.device.clone());
+                lock_mutex(&self.temporary_tokens).insert_token(hash, access_version, user, device);
+                Some(credentials)
+            })
+            .ok_or(Error::IncorrectPassword)
     }
 
     pub async fn log_out(&self, session: &Session) -> Result<()> {
@@ -110,6 +120,11 @@ impl Authenticator {
                 "a service token is revoked by removing it from client.service_token_file".into(),
             ));
         };
+        if lock_mutex(&self.temporary_tokens).remove_token(&session.token_hash) {
+            // This ends the token's open streams, if the disk has space again.
+            self.database.write(accounts::advance_access_version).await.ok();
+            return Ok(());
+        }
         self.database.write(move |connection| accounts::delete_tokens(connection, &user, Some(&device)).map(drop)).await
     }
 }

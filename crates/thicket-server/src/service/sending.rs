@@ -1,6 +1,7 @@
 //! Saves messages, once for each idempotency key.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sha2::{Digest, Sha256};
 use thicket_codec::MAX_TEXT_BYTES;
@@ -13,6 +14,7 @@ use crate::ServerContext;
 use crate::driver::SqliteNode;
 
 const MAX_KEY_BYTES: usize = 255;
+const PUBLISHING_TIMEOUT: Duration = Duration::from_millis(40);
 
 pub struct SendRequest {
     pub room: RoomId,
@@ -108,8 +110,9 @@ impl Sender {
                 sent.id
             )));
         }
-        // Lets the sender's next read see the message. It is saved whether or not this succeeds.
-        self.feed.publish_timeline().await.ok();
+        // Lets the sender's next sync see the message, unless a backlog must be decoded first.
+        let feed = self.feed.clone();
+        tokio::time::timeout(PUBLISHING_TIMEOUT, tokio::spawn(async move { feed.publish_timeline().await })).await.ok();
         Ok(sent.id)
     }
 }

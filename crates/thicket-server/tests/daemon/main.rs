@@ -7,6 +7,7 @@ mod counters;
 mod federation;
 mod fixture;
 mod forwarded;
+mod logins;
 mod matrix;
 mod messages;
 mod operator;

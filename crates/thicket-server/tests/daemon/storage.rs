@@ -102,3 +102,18 @@ async fn server_refuses_database_of_other_server_or_federation() {
     }
     deployment.start_server("hq").await;
 }
+
+#[tokio::test]
+async fn send_waits_for_slow_transaction_of_another_process() {
+    let (deployment, server) = start_single_server(|_| {}).await;
+    let data_directory = deployment.load_config("hq").data_directory;
+    let writer =
+        thicket_store::client::open_shared_connection(&data_directory, &deployment.load_identity("hq")).unwrap();
+    writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let finish_transaction = async {
+        // SQLite's default timeout in rusqlite is 5 s.
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        writer.execute_batch("COMMIT").unwrap();
+    };
+    tokio::join!(send_text(&server, "saved"), finish_transaction).0.unwrap();
+}

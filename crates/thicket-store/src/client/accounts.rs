@@ -64,6 +64,10 @@ pub fn get_access_version(connection: &Connection) -> Result<i64> {
     connection.prepare_cached("SELECT version FROM access_version")?.query_row([], |row| row.get(0))
 }
 
+pub fn advance_access_version(connection: &Connection) -> Result<()> {
+    connection.execute("UPDATE access_version SET version = version + 1", []).map(drop)
+}
+
 pub fn put_account_data(connection: &Connection, user: &str, data_type: &str, content: &str) -> Result<()> {
     connection.execute("INSERT OR REPLACE INTO account_data VALUES (?, ?, ?)", [user, data_type, content]).map(drop)
 }

@@ -3,6 +3,7 @@
 //! Run it with `cargo bench --bench large_store`. It needs Linux and about 3 GB in the target directory.
 
 mod history;
+mod urgent_send;
 
 use std::fmt::Write;
 use std::fs;
@@ -36,6 +37,9 @@ struct Arguments {
     start_count: usize,
     #[arg(long, default_value_t = 5)]
     repeat_count: usize,
+    /// Instead, time urgent sends to an idle server and to one that decodes a backlog
+    #[arg(long)]
+    urgent_send: bool,
     /// Passed by `cargo bench`
     #[arg(long, hide = true)]
     bench: bool,
@@ -155,6 +159,15 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     if !arguments.bench {
         // `cargo test --all-targets` also runs this target.
+        return Ok(());
+    }
+    if arguments.urgent_send {
+        for _ in 0..arguments.repeat_count {
+            for (name, times) in ["idle", "backlog"].into_iter().zip(urgent_send::measure_urgent_sends().await?) {
+                let [median, p99, maximum] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+                println!("{name:8}{:5} sends, median {median:.1?}, p99 {p99:.1?}, maximum {maximum:.1?}", times.len());
+            }
+        }
         return Ok(());
     }
     let (empty, full) = (Deployment::provision()?, Deployment::provision()?);
