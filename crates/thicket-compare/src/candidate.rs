@@ -8,12 +8,12 @@ use serde::Serialize;
 use thicket_sim::scenario::Scenario;
 use thicket_sim::simulator::SimulatorOptions;
 
-use crate::measurement::Measurement;
-use crate::overlay::{Mapping, Overlays};
-use crate::protocols::{Flooding, FullMesh, Plumtree, Tuning};
-use crate::simulation::Network;
+use crate::protocols::{Flooding, NetFlooding, Plumtree, Tuning};
 use crate::thicket::measure_thicket;
-use crate::workload::{TextEncoding, Workload};
+use thicket_sim::baseline::Measurement;
+use thicket_sim::baseline::Network;
+use thicket_sim::baseline::{FullMesh, Mapping, Overlays};
+use thicket_sim::baseline::{TextEncoding, Workload};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -22,6 +22,12 @@ pub enum System {
     FullMesh,
     /// Each server forwards the first copy to all its other neighbors
     Flooding,
+    /// Broadcast on nets; a station repeats a message unless it has heard two copies
+    NetFlooding2,
+    /// The same with three copies
+    NetFlooding3,
+    /// The same with four copies
+    NetFlooding4,
     /// The iroh-gossip crate with its default settings
     Plumtree,
     /// The iroh-gossip crate with settings for slow links
@@ -30,6 +36,8 @@ pub enum System {
     ThicketOneTree,
     /// Thicket with fastest-path trees that ignore load
     ThicketUnbalanced,
+    /// Thicket with its point-to-point protocol between the stations of each net
+    ThicketLinksOnNets,
     /// Thicket with its default settings
     Thicket,
 }
@@ -51,10 +59,18 @@ pub struct RunOptions {
 }
 
 impl System {
+    /// Returns whether the system differs from another one only on nets.
+    pub fn requires_nets(self) -> bool {
+        matches!(self, Self::NetFlooding2 | Self::NetFlooding3 | Self::NetFlooding4 | Self::ThicketLinksOnNets)
+    }
+
     pub fn list_candidates(self, text: TextEncoding) -> Vec<Candidate> {
         let mappings = match self {
-            Self::FullMesh | Self::ThicketOneTree | Self::ThicketUnbalanced | Self::Thicket => vec![None],
-            _ => [Mapping::Federation, Mapping::RoomMesh, Mapping::RoomTree].map(Some).to_vec(),
+            Self::Flooding | Self::Plumtree | Self::PlumtreeTuned => {
+                [Mapping::Federation, Mapping::RoomMesh, Mapping::RoomTree].map(Some).to_vec()
+            }
+            Self::NetFlooding2 | Self::NetFlooding3 | Self::NetFlooding4 => vec![Some(Mapping::RoomTree)],
+            _ => vec![None],
         };
         mappings.into_iter().map(|mapping| Candidate { system: self, mapping, text }).collect()
     }
@@ -69,22 +85,31 @@ impl Candidate {
         let run_plumtree = |tuning| {
             Network::new(scenario, messages, seed).run_workload(Plumtree::new(scenario, build_overlays(), tuning, seed))
         };
-        let run_thicket = |tree_count, ignores_load| {
-            let scenario = Scenario { workload: workload.list_actions(messages_per_s), ..scenario.clone() };
-            let raw_text = self.text == TextEncoding::Raw;
-            measure_thicket(
-                &scenario,
-                SimulatorOptions { seed, tree_count, raw_text, ignores_load, ..SimulatorOptions::default() },
-            )
+        let run_net_flooding = |copy_limit| {
+            Network::new(scenario, messages, seed).run_workload(NetFlooding::new(
+                scenario,
+                build_overlays(),
+                copy_limit,
+                seed,
+            ))
+        };
+        let defaults =
+            SimulatorOptions { seed, raw_text: self.text == TextEncoding::Raw, ..SimulatorOptions::default() };
+        let run_thicket = |options| {
+            measure_thicket(&Scenario { workload: workload.list_actions(messages_per_s), ..scenario.clone() }, options)
         };
         Ok(match self.system {
             System::FullMesh => Network::new(scenario, messages, seed).run_workload(FullMesh::new(scenario)),
             System::Flooding => Network::new(scenario, messages, seed).run_workload(Flooding::new(build_overlays())),
+            System::NetFlooding2 => run_net_flooding(2),
+            System::NetFlooding3 => run_net_flooding(3),
+            System::NetFlooding4 => run_net_flooding(4),
             System::Plumtree => run_plumtree(Tuning::Defaults),
             System::PlumtreeTuned => run_plumtree(Tuning::SlowLinks),
-            System::ThicketOneTree => run_thicket(1, false)?,
-            System::ThicketUnbalanced => run_thicket(SimulatorOptions::default().tree_count, true)?,
-            System::Thicket => run_thicket(SimulatorOptions::default().tree_count, false)?,
+            System::ThicketOneTree => run_thicket(SimulatorOptions { tree_count: 1, ..defaults })?,
+            System::ThicketUnbalanced => run_thicket(SimulatorOptions { ignores_load: true, ..defaults })?,
+            System::ThicketLinksOnNets => run_thicket(SimulatorOptions { has_links_on_nets: true, ..defaults })?,
+            System::Thicket => run_thicket(defaults)?,
         })
     }
 }

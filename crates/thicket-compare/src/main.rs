@@ -4,17 +4,11 @@
 
 mod candidate;
 mod capacity;
-mod measurement;
-mod overlay;
 mod protocols;
-mod simulation;
-mod stream;
 mod table;
 #[cfg(test)]
 mod tests;
 mod thicket;
-mod transport;
-mod workload;
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -27,9 +21,9 @@ use thicket_sim::scenario::Scenario;
 
 use candidate::{Candidate, RunOptions, System};
 use capacity::search_capacity;
-use measurement::SERVER_P99_LIMIT_S;
 use table::{Comparison, Row};
-use workload::{TextEncoding, Workload};
+use thicket_sim::baseline::CapacityLimits;
+use thicket_sim::baseline::{TextEncoding, Workload};
 
 /// The run at the scenario's own rate ends at most this long after the last send.
 const DRAIN_S: f64 = 3600.0;
@@ -46,9 +40,11 @@ struct Arguments {
     /// Encodings of the text
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = TextEncoding::value_variants().to_vec())]
     text: Vec<TextEncoding>,
-    /// Skip the search for the highest rate with p99 <= 120 s, every server's p99 <= 300 s and no refusal
+    /// Skip the search for the highest rate within the latency limits and without a refusal
     #[arg(long)]
     no_capacity: bool,
+    #[command(flatten)]
+    limits: CapacityLimits,
     /// Seed of the link model
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -66,13 +62,16 @@ fn main() -> Result<()> {
     let load_workload =
         |path: &PathBuf| Workload::new(Scenario::load(path)?).with_context(|| path.display().to_string());
     let workloads = arguments.scenarios.iter().map(load_workload).collect::<Result<Vec<_>>>()?;
-    let mut candidates = Vec::new();
-    for &text in &arguments.text {
-        candidates.extend(arguments.systems.iter().flat_map(|system| system.list_candidates(text)));
-    }
+    let list_candidates = |workload: &Workload| {
+        let systems = || arguments.systems.iter().filter(|system| workload.has_nets() || !system.requires_nets());
+        Vec::from_iter(
+            arguments.text.iter().flat_map(|&text| systems().flat_map(move |system| system.list_candidates(text))),
+        )
+    };
 
-    let progress = ProgressBar::new((workloads.len() * candidates.len()) as u64);
+    let progress = ProgressBar::new(workloads.iter().map(|workload| list_candidates(workload).len() as u64).sum());
     let compare_candidates = |workload: &Workload| {
+        let candidates = list_candidates(workload);
         let rows = candidates.par_iter().with_max_len(1).map(|&candidate| measure_row(workload, candidate, &arguments));
         let rows = rows.inspect(|_| progress.inc(1)).collect::<Result<_>>()?;
         Ok(Comparison { scenario: workload.get_name().to_owned(), messages_per_s: workload.messages_per_s, rows })
@@ -93,12 +92,15 @@ fn measure_row(workload: &Workload, candidate: Candidate, arguments: &Arguments)
         result.with_context(|| format!("{candidate} on {} at {messages_per_s} messages/s", workload.get_name()))
     };
     let measurement = measure_run(workload.messages_per_s, DRAIN_S)?;
+    let limits = arguments.limits;
+    let search_drain_s =
+        [limits.p99_s, limits.server_p99_s].into_iter().filter(|limit_s| limit_s.is_finite()).fold(0.0, f64::max);
     let is_sustained = |rate| {
         if rate == workload.messages_per_s {
-            return Ok(measurement.is_within_limits());
+            return Ok(measurement.is_within_limits(limits));
         }
         // A pair that is undelivered after this drain exceeds both latency limits.
-        Ok(measure_run(rate, SERVER_P99_LIMIT_S)?.is_within_limits())
+        Ok(measure_run(rate, search_drain_s)?.is_within_limits(limits))
     };
     let capacity = (!arguments.no_capacity).then(|| search_capacity(workload.messages_per_s, is_sustained));
     Ok(Row { candidate, measurement, capacity_messages_per_s: capacity.transpose()? })

@@ -5,9 +5,9 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::candidate::Candidate;
-use crate::measurement::{Measurement, P99_LIMIT_S};
+use thicket_sim::baseline::{Measurement, TIMELY_LIMIT_S};
 
-const COLUMN_WIDTHS: [usize; 8] = [33, 9, 9, 12, 12, 7, 10, 10];
+const COLUMN_WIDTHS: [usize; 8] = [38, 9, 9, 12, 12, 7, 10, 10];
 
 #[derive(Serialize)]
 pub struct Comparison {
@@ -30,7 +30,7 @@ pub struct Row {
 impl fmt::Display for Comparison {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         writeln!(formatter, "{} at {:.2} messages/s (simulator)\n", self.scenario, self.messages_per_s)?;
-        let timely_heading = format!("within {P99_LIMIT_S} s");
+        let timely_heading = format!("within {TIMELY_LIMIT_S} s");
         write_row(
             formatter,
             ["system", "p50", "p99", "worst server", &timely_heading, "refused", "bytes/pair", "capacity/s"],

@@ -1,12 +1,12 @@
 use clap::ValueEnum;
 use thicket_sim::generator::{GeneratorOptions, Preset, generate_scenario};
-use thicket_sim::scenario::{Link, Node, Room, Scenario};
+use thicket_sim::scenario::{Link, Net, Node, Room, Scenario};
 
 use crate::candidate::{RunOptions, System};
-use crate::overlay::{Mapping, Overlays};
-use crate::protocols::{Flooding, FullMesh, Plumtree, Tuning};
-use crate::simulation::Network;
-use crate::workload::{Message, TextEncoding, Workload};
+use crate::protocols::{Flooding, NetFlooding, Plumtree, Tuning};
+use thicket_sim::baseline::Network;
+use thicket_sim::baseline::{CapacityLimits, FullMesh, Mapping, Overlays};
+use thicket_sim::baseline::{Message, TextEncoding, Workload};
 
 fn generate_workload(preset: Preset) -> Workload {
     let options = GeneratorOptions {
@@ -36,7 +36,10 @@ fn every_candidate_delivers_light_load_reproducibly() {
     for preset in [Preset::Chaos, Preset::Uplink, Preset::Radio] {
         let workload = generate_workload(preset);
         let options = RunOptions { messages_per_s: 0.01, drain_s: 3600.0, seed: 1 };
-        for candidate in System::value_variants().iter().flat_map(|system| system.list_candidates(TextEncoding::Coded))
+        for candidate in System::value_variants()
+            .iter()
+            .filter(|system| !system.requires_nets())
+            .flat_map(|system| system.list_candidates(TextEncoding::Coded))
         {
             let measurement = candidate.measure_run(&workload, options).unwrap();
             assert_eq!(measurement, candidate.measure_run(&workload, options).unwrap(), "{preset:?}: {candidate}");
@@ -82,7 +85,10 @@ fn transport_loses_nothing_under_overload() {
         let (scenario, messages) = (workload.build_topology(1e6), workload.list_messages(5.0, TextEncoding::Raw));
         let flooding = Flooding::new(Overlays::new(&scenario, Mapping::Federation));
         let measurement = Network::new(&scenario, &messages, 1).run_workload(flooding);
-        assert!(measurement.latency.max.is_some() && !measurement.is_within_limits(), "{preset:?}: {measurement:?}");
+        assert!(
+            measurement.latency.max.is_some() && !measurement.is_within_limits(CapacityLimits::default()),
+            "{preset:?}: {measurement:?}"
+        );
     }
 }
 
@@ -95,4 +101,20 @@ fn replayed_workload_keeps_its_interval_at_any_rate() {
         assert!(messages.is_sorted_by_key(|message| message.sent_us));
         assert!((messages.len() as f64 / interval_s / rate - 1.0).abs() < 0.03, "rate={rate}");
     }
+}
+
+#[test]
+fn net_serves_all_receivers_with_one_broadcast_but_unicast_takes_turns() {
+    let mut scenario = Scenario { nets: vec![Net::new("hf")], ..build_triangle() };
+    scenario.links.iter_mut().for_each(|link| link.net = Some("hf".to_owned()));
+    let messages = [Message { sent_us: 0, origin: 0, room: 0, payload_bytes: 98 }];
+    let run_flooding = |copy_limit| {
+        let flooding = NetFlooding::new(&scenario, Overlays::new(&scenario, Mapping::RoomTree), copy_limit, 1);
+        Network::new(&scenario, &messages, 1).run_workload(flooding)
+    };
+    assert_eq!([1, 2, 3].map(|copy_limit| 2.0 * run_flooding(copy_limit).wire_bytes_per_pair / 98.0), [1.0, 2.0, 3.0]);
+    assert!(run_flooding(1).latency.max.is_some());
+
+    let latency = Network::new(&scenario, &messages, 1).run_workload(FullMesh::new(&scenario)).latency;
+    assert_eq!((latency.p50, latency.max), (Some(2.0), Some(3.0)));
 }

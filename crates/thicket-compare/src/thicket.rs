@@ -5,7 +5,7 @@ use thicket_sim::checker::ViolationKind;
 use thicket_sim::scenario::Scenario;
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
-use crate::measurement::Measurement;
+use thicket_sim::baseline::Measurement;
 
 pub fn measure_thicket(scenario: &Scenario, options: SimulatorOptions) -> Result<Measurement> {
     let mut simulator = Simulator::new(scenario, options)?;
@@ -15,6 +15,5 @@ pub fn measure_thicket(scenario: &Scenario, options: SimulatorOptions) -> Result
     if let Some(violation) = result.violations.iter().find(|violation| violation.kind != ViolationKind::Undelivered) {
         bail!("the run violates a promise: {violation}");
     }
-    let wire_bytes = result.frames.map_or(0, |frames| frames.wire_bytes);
-    Ok(Measurement::new(&result.all_histogram, &result.latency.by_server, wire_bytes, result.replies.busy))
+    Ok(Measurement::from_check(&result))
 }

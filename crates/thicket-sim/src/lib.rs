@@ -1,6 +1,7 @@
 //! Simulator, fuzzer, promise checker and reports.
 
 pub mod analysis;
+pub mod baseline;
 pub mod checker;
 pub mod fuzz;
 pub mod generator;

@@ -4,9 +4,9 @@ use std::convert::Infallible;
 
 use fixedbitset::FixedBitSet;
 
-use crate::overlay::Overlays;
-use crate::simulation::{Network, Protocol};
-use crate::transport::Hop;
+use thicket_sim::baseline::Hop;
+use thicket_sim::baseline::Overlays;
+use thicket_sim::baseline::{Network, Protocol};
 
 pub struct Flooding {
     overlays: Overlays,

@@ -1,9 +1,9 @@
 //! The alternatives. None stores, orders or encrypts messages, and none carries hints.
 
 mod flooding;
-mod full_mesh;
+mod net_flooding;
 mod plumtree;
 
 pub use flooding::Flooding;
-pub use full_mesh::FullMesh;
+pub use net_flooding::NetFlooding;
 pub use plumtree::{Plumtree, Tuning};

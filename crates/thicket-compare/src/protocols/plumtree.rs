@@ -13,9 +13,9 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
 use thicket_sim::scenario::Scenario;
 
-use crate::overlay::Overlays;
-use crate::simulation::{Network, Protocol};
-use crate::transport::Hop;
+use thicket_sim::baseline::Hop;
+use thicket_sim::baseline::Overlays;
+use thicket_sim::baseline::{Network, Protocol};
 
 /// The crate's network layer writes this before each message.
 const LENGTH_PREFIX_BYTES: usize = 4;

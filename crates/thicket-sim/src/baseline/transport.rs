@@ -2,16 +2,17 @@
 //!
 //! It has no frame header, handshake or acknowledgements, and its queues are unbounded. It fills frames to the MTU,
 //! learns of a lost frame at once and resends it next, and never overruns a budget or a receiver's shared modem.
+//! The links of a net take turns without gaps or collisions, but each frame serves one receiver.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
 
+use crate::link_model::{Arrival, LinkModel, compute_serialization_us};
+use crate::scenario::{Budget, Link, Medium, Scenario, convert_seconds_to_us};
 use rustc_hash::FxHashMap;
-use thicket_sim::link_model::{Arrival, LinkModel, compute_serialization_us};
-use thicket_sim::scenario::{Budget, Scenario, convert_seconds_to_us};
 
-use crate::stream::Stream;
+use super::stream::Stream;
 
 /// The link model drops a frame that would wait longer than this for the receiver's modem.
 const RECEIVE_WINDOW_US: u64 = 60_000_000;
@@ -23,8 +24,16 @@ pub struct Hop {
     pub from: usize,
 }
 
-/// (node, index in `Node::modems`).
-type ModemId = (usize, usize);
+/// What several links share.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum ModemId {
+    /// `index` is in the modems of `node`.
+    Modem {
+        node: usize,
+        index: usize,
+    },
+    Net(usize),
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Wakeup {
@@ -82,9 +91,10 @@ impl<'a, Packet> Transport<'a, Packet> {
     pub fn new(scenario: &'a Scenario, seed: u64) -> Self {
         let create_sender =
             || Sender { stream: Stream::new(), is_scheduled: false, budget_pacer: BudgetPacer::default() };
+        let links = scenario.links.iter().map(|link| Link { net: None, ..link.clone() }).collect();
         Self {
             scenario,
-            model: LinkModel::new(scenario, seed),
+            model: LinkModel::new(&Scenario { nodes: scenario.nodes.clone(), links, ..Scenario::default() }, seed),
             senders: scenario.links.iter().map(|_| [create_sender(), create_sender()]).collect(),
             modems: FxHashMap::default(),
             wakeups: BinaryHeap::new(),
@@ -147,7 +157,9 @@ impl<'a, Packet> Transport<'a, Packet> {
             return;
         };
         let wire_bytes = link.get_wire_bytes((segment.end - segment.start) as usize);
-        let transmitter = self.find_modem(hop.link, hop.from, wire_bytes);
+        let net =
+            self.scenario.find_net(link).map(|net| (ModemId::Net(net), compute_serialization_us(wire_bytes, link.bps)));
+        let transmitter = net.or(self.find_modem(hop.link, hop.from, wire_bytes));
         if let Some((modem_id, _)) = transmitter
             && self.get_modem(modem_id).is_transmitting
         {
@@ -159,10 +171,13 @@ impl<'a, Packet> Transport<'a, Packet> {
                 return receiver.blocked_senders.push(hop);
             }
         }
-        if let Some((modem_id @ (node, modem_index), frame_us)) = transmitter {
+        if let Some((modem_id, frame_us)) = transmitter {
             let follows_previous_frame = self.model.get_busy_until_us(hop.link, hop.from) == now_us;
             let preamble_us = if follows_previous_frame { 0 } else { u64::from(link.preamble_ms) * 1000 };
-            let budget = self.scenario.nodes[node].modems[modem_index].budget;
+            let budget = match modem_id {
+                ModemId::Modem { node, index } => self.scenario.nodes[node].modems[index].budget,
+                ModemId::Net(_) => None,
+            };
             let modem = self.get_modem(modem_id);
             modem.is_transmitting = true;
             let ready_us =
@@ -176,12 +191,7 @@ impl<'a, Packet> Transport<'a, Packet> {
         let link = &self.scenario.links[hop.link];
         let datagram_bytes = (segment.end - segment.start) as usize;
         let wire_bytes = link.get_wire_bytes(datagram_bytes);
-        let outcome = self.model.offer_frame(
-            now_us,
-            thicket_sim::scenario::Medium::Link(hop.link),
-            hop.from,
-            vec![0; datagram_bytes],
-        );
+        let outcome = self.model.offer_frame(now_us, Medium::Link(hop.link), hop.from, vec![0; datagram_bytes]);
         // The lower limit makes time advance even if the transmit buffer refused the frame.
         let idle_us = self.model.get_busy_until_us(hop.link, hop.from).max(now_us + 1000);
         let sender = self.get_sender(hop);
@@ -222,7 +232,10 @@ impl<'a, Packet> Transport<'a, Packet> {
     /// Returns the modem that `link` shares at `node`, and its time for `wire_bytes`.
     fn find_modem(&self, link: usize, node: usize, wire_bytes: u64) -> Option<(ModemId, u64)> {
         let index = self.scenario.nodes[node].find_modem(&self.scenario.links[link])?;
-        Some(((node, index), compute_serialization_us(wire_bytes, self.scenario.nodes[node].modems[index].bps)))
+        Some((
+            ModemId::Modem { node, index },
+            compute_serialization_us(wire_bytes, self.scenario.nodes[node].modems[index].bps),
+        ))
     }
 
     fn get_modem(&mut self, modem_id: ModemId) -> &mut ModemState {

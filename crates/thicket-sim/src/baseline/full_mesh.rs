@@ -2,11 +2,11 @@
 
 use std::convert::Infallible;
 
-use thicket_sim::scenario::Scenario;
+use crate::scenario::Scenario;
 
-use crate::overlay::Routes;
-use crate::simulation::{Network, Protocol};
-use crate::transport::Hop;
+use super::overlay::Routes;
+use super::simulation::{Network, Protocol};
+use super::transport::Hop;
 
 const DESTINATION_BYTES: usize = 2;
 

@@ -1,10 +1,10 @@
 //! Replays a scenario's workload at any rate, and gives each message its size.
 
+use crate::scenario::{Action, ActionKind, Scenario, convert_us_to_seconds};
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use thicket_codec::Model;
-use thicket_sim::scenario::{Action, ActionKind, Scenario, convert_us_to_seconds};
 
 /// Origin, sequence number and room in 2 bytes each; user and length in 1 byte each.
 const MESSAGE_HEADER_BYTES: usize = 8;
@@ -64,6 +64,10 @@ impl Workload {
 
     pub fn get_name(&self) -> &str {
         &self.topology.name
+    }
+
+    pub fn has_nets(&self) -> bool {
+        !self.topology.nets.is_empty()
     }
 
     /// Returns a scenario without faults or actions that ends `drain_s` after the last send.

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use thicket_sim::scenario::Scenario;
+use crate::scenario::Scenario;
 
-use crate::measurement::{DeliveryLog, Measurement};
-use crate::transport::{Hop, Transport};
-use crate::workload::Message;
+use super::measurement::{DeliveryLog, Measurement};
+use super::transport::{Hop, Transport};
+use super::workload::Message;
 
 /// The state of all nodes. `message` is an index into [`Network::messages`].
 pub trait Protocol: Sized {
@@ -18,6 +18,11 @@ pub trait Protocol: Sized {
     fn handle_packet(&mut self, network: &mut Network<Self>, hop: Hop, packet: Self::Packet);
 
     fn handle_timer(&mut self, _network: &mut Network<Self>, _timer: Self::Timer) {}
+
+    /// Returns the wire bytes that the protocol offered to nets itself, without the ideal transport.
+    fn count_net_wire_bytes(&self) -> u64 {
+        0
+    }
 }
 
 pub struct Network<'a, P: Protocol> {
@@ -45,7 +50,7 @@ impl<'a, P: Protocol> Network<'a, P> {
             protocol.handle_send(&mut self, index);
         }
         self.run_until(&mut protocol, self.scenario.get_deadline_us());
-        self.deliveries.into_measurement(self.transport.count_wire_bytes())
+        self.deliveries.into_measurement(self.transport.count_wire_bytes() + protocol.count_net_wire_bytes())
     }
 
     /// Handles every event up to `deadline_us`, and leaves the clock at the last of them.

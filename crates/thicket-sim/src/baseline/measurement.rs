@@ -1,14 +1,31 @@
 //! The figures of one run, and the criterion that defines capacity.
 
+use crate::checker::CheckResult;
+use crate::latency::{LatencyHistogram, LatencySummary};
+use crate::scenario::{Scenario, convert_us_to_seconds};
 use fixedbitset::FixedBitSet;
 use serde::Serialize;
-use thicket_sim::latency::{LatencyHistogram, LatencySummary};
-use thicket_sim::scenario::{Scenario, convert_us_to_seconds};
 
-use crate::workload::Message;
+use super::workload::Message;
 
-pub const P99_LIMIT_S: f64 = 120.0;
-pub const SERVER_P99_LIMIT_S: f64 = 300.0;
+pub const TIMELY_LIMIT_S: f64 = 120.0;
+
+/// The latencies within which a rate counts as sustained.
+#[derive(Clone, Copy, Debug, PartialEq, clap::Args)]
+pub struct CapacityLimits {
+    /// The highest p99 of a sustained rate
+    #[arg(long = "p99-limit-s", value_name = "SECONDS", default_value_t = Self::default().p99_s)]
+    pub p99_s: f64,
+    /// The highest p99 of any server at a sustained rate; `inf` removes this limit
+    #[arg(long = "server-p99-limit-s", value_name = "SECONDS", default_value_t = Self::default().server_p99_s)]
+    pub server_p99_s: f64,
+}
+
+impl Default for CapacityLimits {
+    fn default() -> Self {
+        Self { p99_s: TIMELY_LIMIT_S, server_p99_s: 300.0 }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Measurement {
@@ -16,7 +33,7 @@ pub struct Measurement {
     pub latency: LatencySummary,
     /// `None` if some server lacks more than 1% of its messages.
     pub worst_server_p99_s: Option<f64>,
-    /// The share of the pairs that were delivered within [`P99_LIMIT_S`].
+    /// The share of the pairs that were delivered within [`TIMELY_LIMIT_S`].
     pub timely_share: f64,
     pub wire_bytes_per_pair: f64,
     pub refused_count: u64,
@@ -32,7 +49,7 @@ impl Measurement {
         let latency = histogram.compute_summary();
         let pair_count = latency.count.max(1) as f64;
         let last_timely_bucket =
-            histogram.list_cumulative_counts().into_iter().rfind(|&(latency_s, _)| latency_s <= P99_LIMIT_S);
+            histogram.list_cumulative_counts().into_iter().rfind(|&(latency_s, _)| latency_s <= TIMELY_LIMIT_S);
         let mut measured_servers = by_server.iter().filter(|summary| summary.count > 0);
         Self {
             latency,
@@ -43,10 +60,17 @@ impl Measurement {
         }
     }
 
-    pub fn is_within_limits(&self) -> bool {
+    /// Returns the figures of a run of Thicket itself. Its undelivered pairs count as infinitely late.
+    pub fn from_check(result: &CheckResult) -> Self {
+        let by_server: Vec<_> = result.servers.iter().map(|server| server.incoming).collect();
+        let wire_bytes = result.frames.map_or(0, |frames| frames.wire_bytes);
+        Self::new(&result.get_all_pairs(), &by_server, wire_bytes, result.replies.busy)
+    }
+
+    pub fn is_within_limits(&self, limits: CapacityLimits) -> bool {
         self.refused_count == 0
-            && self.latency.p99.is_some_and(|p99_s| p99_s <= P99_LIMIT_S)
-            && self.worst_server_p99_s.is_some_and(|p99_s| p99_s <= SERVER_P99_LIMIT_S)
+            && self.latency.p99.is_some_and(|p99_s| p99_s <= limits.p99_s)
+            && self.worst_server_p99_s.unwrap_or(f64::INFINITY) <= limits.server_p99_s
     }
 }
 

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use crate::analysis::{PathFinder, PathTree};
+use crate::scenario::Scenario;
 use serde::Serialize;
-use thicket_sim::analysis::{PathFinder, PathTree};
-use thicket_sim::scenario::Scenario;
 
 /// Paths are the fastest for a message of about 60 bytes.
 const ROUTED_PAYLOAD_BITS: f64 = 480.0;
