@@ -1,29 +1,35 @@
 //! Counts of the tokens that follow a context, in a frozen table or earlier in the same text.
 //!
 //! The table is a list of little-endian `u32`: the start index of each of 2^16 buckets, the total record count, then
-//! the records. The top 16 bits of a context's hash select its bucket. A record holds the next 17 bits of the hash, an
-//! 11-bit token and a 4-bit index into [`COUNT_LEVELS`]. The records of a bucket are sorted.
+//! the records. The top 16 bits of a context's hash select its bucket. From its lowest bit, a record holds a 4-bit
+//! index into [`COUNT_LEVELS`], a token, and the next bits of the hash as a check. The records of a bucket are sorted.
 
 use crate::FormatError;
-use crate::vocabulary::{TOKEN_BITS, Token, VOCABULARY_SIZE, Vocabulary};
+use crate::file_format::{Sections, Version};
+use crate::vocabulary::Token;
 
 /// A little-endian `u32` of the table.
 pub(crate) type Record = [u8; 4];
 
 /// The part of the preceding normalized text that a count is conditioned on.
 #[derive(Clone, Copy)]
-pub(crate) struct Context {
+struct Context {
     /// The last word may be incomplete.
     word_count: usize,
     /// Shortens the context in long words, and in scripts without spaces.
     max_bytes: usize,
 }
 
-pub(crate) const TABLE_CONTEXTS: [Context; 3] = [
-    Context { word_count: 1, max_bytes: 1 },
-    Context { word_count: 1, max_bytes: 7 },
-    Context { word_count: 2, max_bytes: 16 },
-];
+pub(crate) const TABLE_CONTEXT_COUNT: usize = 3;
+
+fn list_table_contexts(version: Version) -> [Context; TABLE_CONTEXT_COUNT] {
+    let limits = match version {
+        Version::One => [(1, 1), (1, 7), (2, 16)],
+        Version::Two => [(1, 3), (1, 12), (2, 24)],
+    };
+    limits.map(|(word_count, max_bytes)| Context { word_count, max_bytes })
+}
+
 /// Context lengths of the counts within a text, in tokens.
 pub(crate) const RECENT_ORDERS: [usize; 3] = [0, 1, 2];
 /// Only this many of the latest tokens are counted, which keeps coding time linear in the length of the text.
@@ -31,22 +37,21 @@ const RECENT_TOKEN_COUNT: usize = 512;
 
 const COUNT_LEVELS: [u64; 16] = [1, 2, 3, 4, 6, 8, 12, 17, 25, 38, 60, 100, 170, 300, 550, 1000];
 const COUNT_BITS: u32 = 4;
-const CHECK_SHIFT: u32 = COUNT_BITS + TOKEN_BITS;
 const BUCKET_BITS: u32 = 16;
 const INDEX_LENGTH: usize = (1 << BUCKET_BITS) + 1;
 
-/// Returns the bucket in bits 32 to 47 and the check in bits 15 to 31, as in a record.
-fn hash_context(text: &[u8], Context { word_count, max_bytes }: Context) -> u64 {
+fn get_check_shift(version: Version) -> u32 {
+    COUNT_BITS + version.get_token_bits()
+}
+
+/// Returns the bucket in bits 32 to 47, and the check at its position in a record.
+fn hash_context(text: &[u8], Context { word_count, max_bytes }: Context, check_shift: u32) -> u64 {
     let suffix = &text[text.len().saturating_sub(max_bytes)..];
     let byte_count = suffix.rsplit(|&byte| byte == b' ').take(word_count).map(|word| word.len() + 1).sum();
     let mix_value = |hash: u64, value: u64| (hash.rotate_left(29) ^ (value + 1)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let bytes = suffix.iter().rev().take(byte_count);
     let hash = bytes.fold(mix_value(0, max_bytes as u64), |hash, &byte| mix_value(hash, byte.into()));
-    hash >> (32 - BUCKET_BITS + CHECK_SHIFT) << CHECK_SHIFT
-}
-
-pub(crate) fn get_token(record: &Record) -> usize {
-    (u32::from_le_bytes(*record) >> COUNT_BITS) as usize % VOCABULARY_SIZE
+    hash >> (32 - BUCKET_BITS + check_shift) << check_shift
 }
 
 pub(crate) fn sum_counts(records: &[Record]) -> u64 {
@@ -54,7 +59,14 @@ pub(crate) fn sum_counts(records: &[Record]) -> u64 {
 }
 
 /// Splits `records`, whose counts sum to `total`, before token `middle`. Returns both parts and their sums.
-pub(crate) fn split_records(records: &[Record], total: u64, middle: usize) -> ([&[Record]; 2], [u64; 2]) {
+pub(crate) fn split_records(
+    records: &[Record],
+    total: u64,
+    middle: usize,
+    version: Version,
+) -> ([&[Record]; 2], [u64; 2]) {
+    let token_mask = version.get_vocabulary_size() - 1;
+    let get_token = |record: &Record| (u32::from_le_bytes(*record) >> COUNT_BITS) as usize & token_mask;
     let (lower, upper) = records.split_at(records.partition_point(|record| get_token(record) < middle));
     let lower_total = if lower.len() <= upper.len() { sum_counts(lower) } else { total - sum_counts(upper) };
     ([lower, upper], [lower_total, total - lower_total])
@@ -76,13 +88,14 @@ pub(crate) fn validate_table(table: &[Record]) -> Result<(), FormatError> {
     Err(FormatError::InvalidSection { section: "count table", defect: "a bucket is out of bounds or not sorted" })
 }
 
-/// Returns the records of `table` for `context` at the end of `text`.
-pub(crate) fn find_table_records<'a>(table: &'a [Record], text: &[u8], context: Context) -> &'a [Record] {
-    let hash = hash_context(text, context);
-    let (bucket, check) = (get_bucket(table, (hash >> 32) as usize).unwrap_or_default(), hash as u32 >> CHECK_SHIFT);
+/// Returns the records of the table for context `context_index` at the end of `text`.
+pub(crate) fn find_table_records<'a>(sections: Sections<'a>, text: &[u8], context_index: usize) -> &'a [Record] {
+    let (table, check_shift) = (sections.table, get_check_shift(sections.version));
+    let hash = hash_context(text, list_table_contexts(sections.version)[context_index], check_shift);
+    let (bucket, check) = (get_bucket(table, (hash >> 32) as usize).unwrap_or_default(), hash as u32 >> check_shift);
     // A binary search would wait for one cache miss after another.
     let find_start = |check: u32| {
-        bucket.iter().map(|&record| u32::from(u32::from_le_bytes(record) >> CHECK_SHIFT < check)).sum::<u32>() as usize
+        bucket.iter().map(|&record| u32::from(u32::from_le_bytes(record) >> check_shift < check)).sum::<u32>() as usize
     };
     &bucket[find_start(check)..find_start(check + 1)]
 }
@@ -100,24 +113,25 @@ pub(crate) fn collect_recent_records(history: &[Token], order: usize) -> Vec<Rec
 ///
 /// A context that occurs once is always dropped: it predicts little, and would store its message verbatim.
 pub(crate) fn build_table<'a>(
-    vocabulary: Vocabulary<'_>,
+    base: Sections<'_>,
     messages: impl Iterator<Item = &'a Vec<Token>>,
     max_bytes: usize,
 ) -> Vec<Record> {
     let Some(max_record_count) = (max_bytes / size_of::<Record>()).checked_sub(INDEX_LENGTH) else {
         return Vec::new();
     };
+    let (vocabulary, check_shift) = (base.get_vocabulary(), get_check_shift(base.version));
     let mut occurrences = Vec::new();
     for tokens in messages {
         let mut text = Vec::new();
         for &token in tokens {
-            let hashes = TABLE_CONTEXTS.map(|context| hash_context(&text, context));
+            let hashes = list_table_contexts(base.version).map(|context| hash_context(&text, context, check_shift));
             occurrences.extend(hashes.map(|hash| hash | u64::from(token) << COUNT_BITS));
             text.extend(vocabulary.get_bytes(token));
         }
     }
     occurrences.sort_unstable();
-    let contexts = occurrences.chunk_by(|left, right| left >> CHECK_SHIFT == right >> CHECK_SHIFT);
+    let contexts = occurrences.chunk_by(|left, right| left >> check_shift == right >> check_shift);
     let mut contexts: Vec<&[u64]> = contexts.filter(|context| context.len() >= 2).collect();
     contexts.sort_by_cached_key(|context| {
         std::cmp::Reverse(context.len() as u64 * 256 / (context.chunk_by(u64::eq).count() as u64 + 1))

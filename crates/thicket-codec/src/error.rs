@@ -40,7 +40,7 @@ pub enum ModelError {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum FormatError {
-    #[error("the file does not start with the header of a version 1 Thicket text model")]
+    #[error("the file does not start with the header of a version 1 or 2 Thicket text model")]
     MissingHeader,
     #[error("the file has {actual_bytes} bytes, but its header declares {expected_bytes}")]
     LengthMismatch { expected_bytes: u64, actual_bytes: u64 },

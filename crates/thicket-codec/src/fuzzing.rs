@@ -4,51 +4,66 @@ use std::sync::LazyLock;
 
 use crate::Model;
 use crate::counts::{Record, build_table};
-use crate::file_format::{Sections, build_file_from_sections};
-use crate::kernel::BLOCK_ROWS;
-use crate::normalization::normalize_text;
-use crate::vocabulary::VOCABULARY_SIZE;
+use crate::file_format::{Sections, Version, build_file_from_sections};
 
 const TEXT: &str = "Road 7 open, road é";
 const EDIT_BYTES: usize = 8;
 
-/// A count table in which every context of [`TEXT`] has a record.
-static TABLE: LazyLock<Vec<Record>> = LazyLock::new(|| {
-    let vocabulary = Model::get_builtin().get_sections().get_vocabulary();
-    let tokens = vocabulary.tokenize_text(&normalize_text(TEXT));
-    build_table(vocabulary, [&tokens; 2].into_iter(), usize::MAX)
+/// For each built-in model, a count table in which every context of [`TEXT`] has a record.
+static BASES: LazyLock<[(Sections, Vec<Record>); 2]> = LazyLock::new(|| {
+    [Model::get_first_builtin(), Model::get_builtin()].map(|model| {
+        let sections = model.get_sections();
+        (sections, build_table(sections, [&sections.tokenize_text(TEXT); 2].into_iter(), usize::MAX))
+    })
 });
 
 /// Edits the sections of a small model and gives it a correct hash. If it loads, checks a round trip and returns it.
 ///
-/// The first byte of `input` selects the network's dimensions. Each further 8 bytes are one edit.
+/// The first byte of `input` selects the version and the dimensions. Each further 8 bytes are one edit.
 pub fn check_model_sections(input: &[u8]) -> Option<Model> {
     let (&dimension_bits, edits) = input.split_first()?;
-    let Sections { vocabulary, mixer_weights, .. } = Model::get_builtin().get_sections();
+    let (base, table) = &BASES[usize::from(dimension_bits >> 7)];
+    let network = build_network(base, dimension_bits);
     let mut sections =
-        [vocabulary, &build_network(dimension_bits), mixer_weights.as_flattened(), TABLE.as_flattened()].map(Vec::from);
+        [base.vocabulary, &network, base.mixer_weights.as_flattened(), table.as_flattened()].map(Vec::from);
     edits.as_chunks().0.iter().for_each(|&edit| apply_edit(&mut sections, edit));
-    let file = build_file_from_sections(sections.each_ref().map(Vec::as_slice));
+    let file = build_file_from_sections(base.version, sections.each_ref().map(Vec::as_slice));
     let model = Model::from_bytes(file).ok()?;
     let coded = model.encode(TEXT).unwrap();
     assert_eq!(model.decode(&coded.bytes, coded.bit_count).unwrap(), TEXT);
     Some(model)
 }
 
-/// Returns a valid network section, whose weights are arbitrary bytes of the built-in one.
-fn build_network(dimension_bits: u8) -> Vec<u8> {
-    let widths = std::array::from_fn(|index| BLOCK_ROWS << (dimension_bits >> index & 1));
-    let [token_width, pair_width, state_width, hidden_width, output_width] = widths;
-    let (pair_count, feature_count) = (1 + usize::from(dimension_bits >> 5), token_width + pair_width + state_width);
+/// Returns a valid network section, whose weights are arbitrary bytes of that of `base`.
+fn build_network(base: &Sections, dimension_bits: u8) -> Vec<u8> {
+    let widths: [usize; 5] = std::array::from_fn(|index| 64 << (dimension_bits >> index & 1));
+    let (pair_count, token_count) = (1 + usize::from(dimension_bits >> 5 & 3), base.version.get_vocabulary_size());
     let get_layer_bytes = |row_count: usize, column_count: usize| row_count * (column_count / 2 + 8);
-    let weight_bytes = VOCABULARY_SIZE * (token_width + 4)
-        + pair_count * (pair_width + 4)
-        + get_layer_bytes(4 * state_width + hidden_width, feature_count)
-        + get_layer_bytes(output_width, hidden_width)
-        + get_layer_bytes(VOCABULARY_SIZE, output_width);
-    let mut network =
-        Model::get_builtin().get_sections().network[..crate::network::HEADER_BYTES + weight_bytes].to_vec();
-    for (field, value) in network.as_chunks_mut().0.iter_mut().zip([pair_count].into_iter().chain(widths)) {
+    let (dimensions, weight_bytes) = match base.version {
+        Version::One => {
+            let [token_width, pair_width, state_width, hidden_width, output_width] = widths;
+            let weight_bytes = token_count * (token_width + 4)
+                + pair_count * (pair_width + 4)
+                + get_layer_bytes(4 * state_width + hidden_width, token_width + pair_width + state_width)
+                + get_layer_bytes(output_width, hidden_width)
+                + get_layer_bytes(token_count, output_width);
+            ([&[pair_count], &widths[..]].concat(), weight_bytes)
+        }
+        Version::Two => {
+            let [block_count, width, hidden_width] = [widths[0] / 64, widths[1], widths[2]];
+            let block_bytes = token_count * (64 + 4)
+                + get_layer_bytes(2 * width + 256 + hidden_width, width)
+                + get_layer_bytes(width, hidden_width);
+            let weight_bytes = 128 * 128
+                + token_count * (width / 2 + 4)
+                + pair_count * (width / 4 + 4)
+                + block_count * block_bytes
+                + get_layer_bytes(token_count, width);
+            (vec![pair_count, block_count, width, hidden_width], weight_bytes)
+        }
+    };
+    let mut network = base.network[..64 + weight_bytes].to_vec();
+    for (field, value) in network.as_chunks_mut().0.iter_mut().zip(dimensions) {
         *field = (value as u32).to_le_bytes();
     }
     network
@@ -83,7 +98,7 @@ mod tests {
             code in any::<[u8; 4]>(),
         ) {
             prop_assert!(check_model_sections(&input[..1]).is_some(), "the model without edits is invalid");
-            // A degenerate model decodes up to `MAX_NORMALIZED_BYTES` tokens, which is too slow with coverage instrumentation.
+            // A degenerate model decodes up to `MAX_TOKEN_COUNT` tokens, which is too slow with coverage instrumentation.
             if let Some(Ok(text)) = check_model_sections(&input).map(|model| model.decode(&code, 32)) {
                 prop_assert!(text.len() <= crate::MAX_TEXT_BYTES);
             }

@@ -17,8 +17,6 @@ mod file_format;
 mod fixed_point;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
-mod kernel;
-mod length_code;
 mod mixer;
 mod model;
 mod network;
@@ -29,7 +27,6 @@ mod vocabulary;
 
 pub use error::{DecodeError, EncodeError, FormatError, ModelError, TrainError};
 pub use file_format::ModelId;
-pub use length_code::{decode_bit_count, encode_bit_count};
 pub use model::{CodedText, Model};
 pub use trainer::{MAX_ARCHIVE_BYTES, MIN_ARCHIVE_MESSAGES, TrainOptions, train_model};
 

@@ -3,18 +3,18 @@
 //! The result is the network's logit plus a weighted sum of features, so zero weights give the network alone.
 
 use crate::arithmetic::{PROBABILITY_BITS, PROBABILITY_ONE};
-use crate::counts::{RECENT_ORDERS, TABLE_CONTEXTS};
+use crate::counts::{RECENT_ORDERS, TABLE_CONTEXT_COUNT};
 use crate::fixed_point::{compute_log2, compute_sigmoid, shift_rounded};
 
 /// The table's contexts come first, then those within the text.
-pub(crate) const CONTEXT_COUNT: usize = TABLE_CONTEXTS.len() + RECENT_ORDERS.len();
+pub(crate) const CONTEXT_COUNT: usize = TABLE_CONTEXT_COUNT + RECENT_ORDERS.len();
 /// The network's probability smooths a context's counts as this many quarters of an observation, one feature each.
 const PRIOR_STRENGTHS: [u64; 2] = [2, 32];
 /// Lower bounds of the classes of a context's total count, after the class of count 1.
 const COUNT_THRESHOLDS: [u64; 5] = [2, 3, 6, 16, 64];
 /// A class is the count class, the relation to the next longer context (3 cases) and unanimity (2 cases).
 const CLASS_COUNT: usize = (COUNT_THRESHOLDS.len() + 1) * 3 * 2;
-const NETWORK_WEIGHT_COUNT: usize = TABLE_CONTEXTS.len() + 1;
+const NETWORK_WEIGHT_COUNT: usize = TABLE_CONTEXT_COUNT + 1;
 const WEIGHTS_PER_SET: usize = NETWORK_WEIGHT_COUNT + CONTEXT_COUNT * CLASS_COUNT * PRIOR_STRENGTHS.len();
 pub(crate) const WEIGHT_COUNT: usize = (DecisionKind::LongWordContinuation as usize + 1) * WEIGHTS_PER_SET;
 const WEIGHT_FRACTION_BITS: u32 = 20;
@@ -56,7 +56,7 @@ impl MixerInput {
         self.features.clear();
         let totals = counts.map(|[zero_count, one_count]| zero_count + one_count);
         let set_start = kind as usize * WEIGHTS_PER_SET;
-        let match_count = totals[..TABLE_CONTEXTS.len()].iter().filter(|&&total| total > 0).count();
+        let match_count = totals[..TABLE_CONTEXT_COUNT].iter().filter(|&&total| total > 0).count();
         self.push_feature(set_start + match_count, network_logit);
 
         let zero_prior = compute_sigmoid(network_logit) as u64;
@@ -65,7 +65,7 @@ impl MixerInput {
             if total == 0 {
                 continue;
             }
-            let is_longest = index + 1 == TABLE_CONTEXTS.len() || index + 1 == CONTEXT_COUNT;
+            let is_longest = index + 1 == TABLE_CONTEXT_COUNT || index + 1 == CONTEXT_COUNT;
             let longer_total = if is_longest { 0 } else { totals[index + 1] };
             let count_class = COUNT_THRESHOLDS.partition_point(|&threshold| threshold <= total);
             let relation = usize::from(longer_total > 0) + usize::from(longer_total * 2 > total);

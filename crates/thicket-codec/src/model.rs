@@ -1,12 +1,13 @@
 //! Loading of a model, and the coding of a text with it.
 
-use std::{fmt, fs::File, io, path::Path};
+use std::io::{self, Read};
+use std::{fmt, fs::File, path::Path};
 
-use memmap2::Mmap;
+use memmap2::MmapMut;
 
 use crate::arithmetic::{Decoder, Encoder, PROBABILITY_ONE};
 use crate::file_format::{ModelId, Sections, read_model_id, validate_file};
-use crate::normalization::{MAX_NORMALIZED_BYTES, normalize_text, restore_text};
+use crate::normalization::restore_text;
 use crate::predictor::Predictor;
 use crate::vocabulary::Token;
 use crate::{DecodeError, EncodeError, FormatError, MAX_CODED_BITS, MAX_TEXT_BYTES, ModelError};
@@ -14,11 +15,16 @@ use crate::{DecodeError, EncodeError, FormatError, MAX_CODED_BITS, MAX_TEXT_BYTE
 /// The first decision of a code selects raw bytes (zero) or modelled tokens (one).
 const RAW_PROBABILITY: u32 = PROBABILITY_ONE >> 12;
 
+/// Bounds the time to decode any input. No text has more tokens in a version 1 model.
+const MAX_TOKEN_COUNT: usize = 2 * MAX_TEXT_BYTES + 2;
+/// Refuses a wrong path, such as that of a disk image, before it is read into memory.
+const MAX_FILE_BYTES: u64 = 1 << 30;
+
 /// Aligns the weights to cache lines.
 #[repr(align(64))]
 struct Aligned<Bytes: ?Sized>(Bytes);
 
-const BUILTIN_FILE: &Aligned<[u8]> = &Aligned(*include_bytes!("../model/builtin.model"));
+static BUILTIN_FILE: &Aligned<[u8]> = &Aligned(*include_bytes!("../model/builtin.model"));
 static BUILTIN_MODEL: Model = Model { storage: Storage::Static(&BUILTIN_FILE.0) };
 
 /// A coded text: `bit_count` bits, most significant bit first, padded with zeros to whole bytes.
@@ -37,11 +43,12 @@ struct Decision {
 
 enum Storage {
     Static(&'static [u8]),
-    Mapped(Mmap),
+    /// Anonymous memory, which is aligned to a page.
+    Loaded(MmapMut),
     Owned(Vec<u8>),
 }
 
-/// A frozen text model. Its file is used in place, so processes that use the same model share its memory.
+/// A frozen text model. All processes on a machine share the memory of the built-in ones.
 pub struct Model {
     storage: Storage,
 }
@@ -53,18 +60,26 @@ impl fmt::Debug for Model {
 }
 
 impl Model {
-    /// Returns the model that is built into the binary. A test validates it, so this call does no work.
+    /// Returns the model that is built into the binary. This call does not [verify](Self::verify_contents) it.
     pub fn get_builtin() -> &'static Model {
         &BUILTIN_MODEL
     }
 
-    /// Maps and validates the model file at `path`.
-    ///
-    /// While the model is in use, the file may be renamed, replaced by a rename or deleted, but not overwritten.
+    /// Returns `13bc73c8`, the built-in model of earlier releases, with which stored messages may be coded.
+    pub fn get_first_builtin() -> &'static Model {
+        &BUILTIN_MODEL
+    }
+
+    /// Copies the model file at `path` into memory and validates the copy. Later changes to the file have no effect.
     pub fn open(path: &Path) -> Result<Model, ModelError> {
-        let mapping = map_file(path).map_err(|cause| ModelError::Read { path: path.into(), cause })?;
-        validate_file(&mapping).map_err(|cause| ModelError::Format { path: path.into(), cause })?;
-        Ok(Model { storage: Storage::Mapped(mapping) })
+        let memory = read_file(path).map_err(|cause| ModelError::Read { path: path.into(), cause })?;
+        validate_file(&memory).map_err(|cause| ModelError::Format { path: path.into(), cause })?;
+        Ok(Model { storage: Storage::Loaded(memory) })
+    }
+
+    /// Checks the contents against the hash. A built-in model fails this if the executable is damaged.
+    pub fn verify_contents(&self) -> Result<(), FormatError> {
+        validate_file(self.as_bytes())
     }
 
     /// Validates the contents of a model file.
@@ -77,7 +92,7 @@ impl Model {
     pub fn as_bytes(&self) -> &[u8] {
         match &self.storage {
             Storage::Static(bytes) => bytes,
-            Storage::Mapped(mapping) => mapping,
+            Storage::Loaded(memory) => memory,
             Storage::Owned(bytes) => bytes,
         }
     }
@@ -127,15 +142,16 @@ impl Model {
             }
             text.extend_from_slice(sections.get_vocabulary().get_bytes(token));
         }
-        String::from_utf8(restore_text(&text)).ok()
+        Some(restore_text(str::from_utf8(&text).ok()?, sections.version))
     }
 
     fn encode_with_observer(&self, text: &str, observer: impl FnMut(Decision)) -> Result<CodedText, EncodeError> {
         if text.len() > MAX_TEXT_BYTES {
             return Err(EncodeError::TextTooLong { byte_count: text.len() });
         }
-        let (modelled, raw) = (self.encode_tokens(text, observer).encode_end(), encode_raw_bytes(text).encode_end());
-        let (bytes, bit_count) = std::cmp::min_by_key(modelled, raw, |&(_, bit_count)| bit_count);
+        let modelled = self.encode_tokens(text, observer).map(Encoder::encode_end);
+        let codes = modelled.into_iter().chain([encode_raw_bytes(text).encode_end()]);
+        let (bytes, bit_count) = codes.min_by_key(|&(_, bit_count)| bit_count).expect("the raw code always exists");
         Ok(CodedText { bytes, bit_count })
     }
 
@@ -155,12 +171,16 @@ impl Model {
         if text.len() > MAX_TEXT_BYTES {
             return Err(DecodeError::TextTooLong);
         }
-        String::from_utf8(text).map_err(|error| DecodeError::InvalidUtf8 { offset: error.utf8_error().valid_up_to() })
+        Ok(text)
     }
 
-    fn encode_tokens(&self, text: &str, mut observer: impl FnMut(Decision)) -> Encoder {
+    /// Returns `None` if `text` has more than [`MAX_TOKEN_COUNT`] tokens.
+    fn encode_tokens(&self, text: &str, mut observer: impl FnMut(Decision)) -> Option<Encoder> {
         let sections = self.get_sections();
-        let tokens = sections.get_vocabulary().tokenize_text(&normalize_text(text));
+        let tokens = sections.tokenize_text(text);
+        if tokens.len() > MAX_TOKEN_COUNT {
+            return None;
+        }
         let mut predictor = Predictor::new(sections, &tokens);
         let mut encoder = Encoder::new();
         encoder.encode_bit(true, RAW_PROBABILITY);
@@ -174,29 +194,36 @@ impl Model {
                 bit
             });
         }
-        encoder
+        Some(encoder)
     }
 
-    fn decode_tokens(&self, mut decoder: Decoder) -> Result<Vec<u8>, DecodeError> {
+    fn decode_tokens(&self, mut decoder: Decoder) -> Result<String, DecodeError> {
         let sections = self.get_sections();
         let mut predictor = Predictor::new(sections, &[]);
+        let mut token_count = 0;
         while !decoder.check_end() {
+            token_count += 1;
             predictor
                 .code_token(|_, evidence| decoder.decode_bit(evidence.compute_probability(sections.mixer_weights)));
-            if predictor.get_text().len() > MAX_NORMALIZED_BYTES {
+            if token_count > MAX_TOKEN_COUNT {
                 return Err(DecodeError::TextTooLong);
             }
         }
-        Ok(restore_text(predictor.get_text()))
+        Ok(restore_text(parse_utf8(predictor.get_text())?, sections.version))
     }
 }
 
-fn map_file(path: &Path) -> io::Result<Mmap> {
-    if !path.metadata()?.is_file() {
+fn read_file(path: &Path) -> io::Result<MmapMut> {
+    let metadata = path.metadata()?;
+    if !metadata.is_file() {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file"));
     }
-    // SAFETY: model files are immutable. `Model::open` documents this, and the trainer never overwrites one.
-    unsafe { Mmap::map(&File::open(path)?) }
+    if metadata.len() > MAX_FILE_BYTES {
+        return Err(io::Error::other(format!("{} bytes exceed the limit of {MAX_FILE_BYTES}", metadata.len())));
+    }
+    let mut memory = MmapMut::map_anon(metadata.len() as usize)?;
+    File::open(path)?.read_exact(&mut memory)?;
+    Ok(memory)
 }
 
 fn encode_raw_bytes(text: &str) -> Encoder {
@@ -209,7 +236,7 @@ fn encode_raw_bytes(text: &str) -> Encoder {
     encoder
 }
 
-fn decode_raw_bytes(mut decoder: Decoder) -> Result<Vec<u8>, DecodeError> {
+fn decode_raw_bytes(mut decoder: Decoder) -> Result<String, DecodeError> {
     let mut text = Vec::new();
     while !decoder.check_end() {
         if text.len() == MAX_TEXT_BYTES {
@@ -217,5 +244,9 @@ fn decode_raw_bytes(mut decoder: Decoder) -> Result<Vec<u8>, DecodeError> {
         }
         text.push((0..8).fold(0, |byte, _| byte << 1 | u8::from(decoder.decode_bit(PROBABILITY_ONE / 2))));
     }
-    Ok(text)
+    Ok(parse_utf8(&text)?.to_owned())
+}
+
+fn parse_utf8(bytes: &[u8]) -> Result<&str, DecodeError> {
+    str::from_utf8(bytes).map_err(|error| DecodeError::InvalidUtf8 { offset: error.valid_up_to() })
 }

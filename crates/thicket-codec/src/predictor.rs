@@ -1,15 +1,17 @@
 //! Predicts each token of a text as a series of binary decisions. The encoder, decoder and trainer all use it.
 
-use crate::counts::{self, RECENT_ORDERS, Record, TABLE_CONTEXTS};
+use std::ops::Range;
+
+use crate::counts::{self, RECENT_ORDERS, Record, TABLE_CONTEXT_COUNT};
 use crate::file_format::Sections;
 use crate::fixed_point::compute_log2;
 use crate::mixer::{CONTEXT_COUNT, DecisionKind, MixerInput};
-use crate::network::{Network, accumulate_weights};
-use crate::vocabulary::{Token, VOCABULARY_SIZE};
+use crate::network::{Network, convert_to_weights, sum_weights};
+use crate::vocabulary::Token;
 
 const LONG_WORD_BYTES: usize = 3;
 /// The network predicts this many known tokens in one pass over its weights.
-const BATCH_TOKENS: usize = 16;
+const BATCH_TOKENS: usize = 24;
 
 pub(crate) struct Predictor<'a> {
     network: Network<'a>,
@@ -49,36 +51,40 @@ impl<'a> Predictor<'a> {
     ///
     /// `code_bit` returns the value of the bit. The vocabulary is sorted, so each decision splits an alphabetic range.
     pub(crate) fn code_token(&mut self, mut code_bit: impl FnMut(Token, &MixerInput) -> bool) -> Token {
-        let cumulative_weights = self.predict_token();
+        let weight_range = self.predict_token();
+        let weights = &self.logits[weight_range];
         let recent_records = RECENT_ORDERS.map(|order| counts::collect_recent_records(&self.history, order));
-        let mut contexts: [&[Record]; CONTEXT_COUNT] = std::array::from_fn(|index| match TABLE_CONTEXTS.get(index) {
-            Some(&context) => counts::find_table_records(self.sections.table, &self.text, context),
-            None => &recent_records[index - TABLE_CONTEXTS.len()],
-        });
+        let mut contexts: [&[Record]; CONTEXT_COUNT] =
+            std::array::from_fn(|index| match index.checked_sub(TABLE_CONTEXT_COUNT) {
+                None => counts::find_table_records(self.sections, &self.text, index),
+                Some(order_index) => &recent_records[order_index],
+            });
         let mut totals = contexts.map(counts::sum_counts);
-        let (mut start, mut end) = (0, cumulative_weights.len() - 1);
+        let (mut start, mut end, mut total_weight) = (0, weights.len(), sum_weights(weights));
         while end - start > 1 {
             let middle = (start + end) / 2;
             let (mut halves, mut counts) = ([[&[][..]; 2]; CONTEXT_COUNT], [[0; 2]; CONTEXT_COUNT]);
             for (index, records) in contexts.iter().enumerate().filter(|(_, records)| !records.is_empty()) {
-                (halves[index], counts[index]) = counts::split_records(records, totals[index], middle);
+                (halves[index], counts[index]) =
+                    counts::split_records(records, totals[index], middle, self.sections.version);
             }
-            let network_logit = compute_log2(cumulative_weights[middle] - cumulative_weights[start])
-                - compute_log2(cumulative_weights[end] - cumulative_weights[middle]);
+            let lower_weight = sum_weights(&weights[start..middle]);
+            let network_logit = compute_log2(lower_weight) - compute_log2(total_weight - lower_weight);
             self.mixer_input.compute_features(self.classify_decision(start, end), network_logit, &counts);
             let bit = code_bit((middle - start) as Token, &self.mixer_input);
             for index in 0..CONTEXT_COUNT {
                 (contexts[index], totals[index]) = (halves[index][usize::from(bit)], counts[index][usize::from(bit)]);
             }
-            (start, end) = if bit { (middle, end) } else { (start, middle) };
+            (start, end, total_weight) =
+                if bit { (middle, end, total_weight - lower_weight) } else { (start, middle, lower_weight) };
         }
         self.history.push(start as Token);
         self.text.extend(self.sections.get_vocabulary().get_bytes(start as Token));
         start as Token
     }
 
-    /// Returns the cumulative weights of the next token: element `i` is the sum over the tokens below `i`.
-    fn predict_token(&mut self) -> Vec<u64> {
+    /// Returns the range of `logits` that now holds the weight of each possible next token.
+    fn predict_token(&mut self) -> Range<usize> {
         if self.used_logit_count == self.logits.len() {
             let step = self.history.len();
             self.logits = match self.known_tokens {
@@ -87,8 +93,10 @@ impl<'a> Predictor<'a> {
             };
             self.used_logit_count = 0;
         }
-        self.used_logit_count += VOCABULARY_SIZE;
-        accumulate_weights(&mut self.logits[self.used_logit_count - VOCABULARY_SIZE..self.used_logit_count])
+        let range = self.used_logit_count..self.used_logit_count + self.sections.version.get_vocabulary_size();
+        self.used_logit_count = range.end;
+        convert_to_weights(&mut self.logits[range.clone()]);
+        range
     }
 
     /// Classifies the decision among the tokens `start..end`. Those that continue a word sort after all others.

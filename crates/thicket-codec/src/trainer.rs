@@ -7,7 +7,6 @@ use crate::counts::{Record, build_table};
 use crate::file_format::Sections;
 use crate::fixed_point::shift_rounded;
 use crate::mixer::{MixerInput, WEIGHT_COUNT, Weight};
-use crate::normalization::normalize_text;
 use crate::predictor::Predictor;
 use crate::vocabulary::Token;
 use crate::{Model, TrainError};
@@ -51,17 +50,15 @@ pub fn train_model(archive: &[&str], options: &TrainOptions<'_>) -> Result<Model
         return Err(TrainError::ArchiveTooLarge { byte_count });
     }
     let base = options.base_model.get_sections();
-    let vocabulary = base.get_vocabulary();
-    let tokenize_messages = |messages: &[&str]| -> Vec<Vec<Token>> {
-        messages.iter().map(|message| vocabulary.tokenize_text(&normalize_text(message))).collect()
-    };
+    let tokenize_messages =
+        |messages: &[&str]| -> Vec<Vec<Token>> { messages.iter().map(|message| base.tokenize_text(message)).collect() };
     let messages = tokenize_messages(archive);
     let max_bytes = options.max_table_bytes as usize;
-    let table = build_table(vocabulary, messages.iter(), max_bytes);
+    let table = build_table(base, messages.iter(), max_bytes);
 
     let decisions = if options.tuning_messages.is_empty() {
         let period = compute_sampling_period(&messages).max(TUNING_PERIOD);
-        let partial_table = build_table(vocabulary, messages.chunks(period).flat_map(|chunk| &chunk[1..]), max_bytes);
+        let partial_table = build_table(base, messages.chunks(period).flat_map(|chunk| &chunk[1..]), max_bytes);
         collect_decisions(base, &partial_table, messages.iter().step_by(period))
     } else {
         let tuning_messages = tokenize_messages(options.tuning_messages);

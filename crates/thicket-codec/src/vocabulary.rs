@@ -5,9 +5,6 @@ use crate::FormatError;
 /// An index into the vocabulary.
 pub(crate) type Token = u16;
 
-pub(crate) const TOKEN_BITS: u32 = 11;
-pub(crate) const VOCABULARY_SIZE: usize = 1 << TOKEN_BITS;
-
 /// Up to 15 bytes, padded with zeros, then their count.
 type Entry = [u8; 16];
 
@@ -26,10 +23,10 @@ impl<'a> Vocabulary<'a> {
     }
 
     /// Checks the properties that the other methods rely on.
-    pub(crate) fn validate_entries(self) -> Result<(), FormatError> {
+    pub(crate) fn validate_entries(self, token_count: usize) -> Result<(), FormatError> {
         let tokens = self.entries.iter().map(get_entry_bytes);
-        let defect = if self.entries.len() != VOCABULARY_SIZE {
-            "the token count is not 2048"
+        let defect = if self.entries.len() != token_count {
+            "the token count is wrong for the version of the file"
         } else if !tokens.clone().is_sorted_by(|left, right| !left.is_empty() && left < right) {
             "the tokens are not sorted, distinct and non-empty"
         } else if tokens.filter(|token| token.len() == 1).count() != 256 {

@@ -36,6 +36,18 @@ fn file_copy_of_the_builtin_model_is_valid_and_codes_identically() {
 }
 
 #[test]
+fn overwriting_or_truncating_the_file_does_not_affect_an_open_model() {
+    let (original, directory) = (train_greek_model(&TrainOptions::default()), tempfile::tempdir().unwrap());
+    let path = directory.path().join("camp.model");
+    fs::write(&path, original.as_bytes()).unwrap();
+    let (model, text) = (Model::open(&path).unwrap(), &generate_greek_messages(7..8)[0]);
+    for contents in [&vec![0x55; original.as_bytes().len()][..], &[]] {
+        fs::write(&path, contents).unwrap();
+        assert_eq!((model.get_id(), model.encode(text)), (original.get_id(), original.encode(text)));
+    }
+}
+
+#[test]
 fn open_errors_name_the_path_and_the_cause() {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("empty"), "").unwrap();

@@ -1,6 +1,6 @@
 //! Pins the exact output of the built-in model, on which stored history and mixed-version federations depend.
 
-use thicket_codec::{Model, encode_bit_count};
+use thicket_codec::Model;
 
 /// (text, bit_count, bytes in hexadecimal)
 const VECTORS: &[(&str, usize, &str)] = &[
@@ -43,9 +43,9 @@ fn long_text_has_the_published_code() {
 }
 
 #[test]
-fn operational_lines_average_at_most_120_bits() {
+fn operational_lines_average_at_most_111_bits_without_their_length() {
     let lines: Vec<&str> = include_str!("data/operational.txt").lines().collect();
     let bit_counts = lines.iter().map(|line| Model::get_builtin().encode(line).unwrap().bit_count);
-    let total_bits: usize = bit_counts.map(|bit_count| bit_count + encode_bit_count(bit_count).1 as usize).sum();
-    assert!(total_bits <= 120 * lines.len(), "{total_bits} bits for {} lines", lines.len());
+    let total_bits: usize = bit_counts.sum();
+    assert!(total_bits <= 111 * lines.len(), "{total_bits} bits for {} lines", lines.len());
 }

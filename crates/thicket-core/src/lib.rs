@@ -45,3 +45,4 @@ pub use receipts::Receipts;
 pub use status::*;
 pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry};
 pub use time::Instant;
+pub use wire::payload_length::count_payload_length_bits;

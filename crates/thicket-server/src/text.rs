@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use thicket_codec::{DecodeError, EncodeError, Model};
 use thicket_core::{Message, Payload};
 
@@ -29,6 +29,7 @@ pub struct TextCodec {
 
 impl TextCodec {
     pub fn load(config: &TextConfig) -> anyhow::Result<Self> {
+        Model::get_builtin().verify_contents().context("the executable is damaged in its text model; reinstall it")?;
         let mut codec = Self::default();
         for path in config.additional_models.iter().chain(&config.model) {
             let model = Model::open(path)?;

@@ -3,7 +3,8 @@
 use std::{fs, path::Path, process::Command};
 
 use serde_json::Value;
-use thicket_codec::{Model, encode_bit_count};
+use thicket_codec::Model;
+use thicket_core::count_payload_length_bits;
 
 /// Runs `thicket codec ARGUMENTS` in `directory`, and returns its JSON output or its error output.
 fn run_codec(directory: &Path, arguments: &str) -> Result<Value, String> {
@@ -20,7 +21,7 @@ fn run_codec(directory: &Path, arguments: &str) -> Result<Value, String> {
 fn measure_includes_the_length_code_and_ignores_line_ending_style() {
     let directory = tempfile::tempdir().unwrap();
     let bit_counts = ["Road open", "ETA 14:35"].map(|text| Model::get_builtin().encode(text).unwrap().bit_count);
-    let expected_bits: usize = bit_counts.iter().map(|&count| count + encode_bit_count(count).1 as usize).sum();
+    let expected_bits: usize = bit_counts.iter().map(|&count| count + count_payload_length_bits(count)).sum();
     for contents in ["Road open\nETA 14:35\n", "\u{feff}Road open\r\n\r\nETA 14:35"] {
         fs::write(directory.path().join("input"), contents).unwrap();
         let summary = run_codec(directory.path(), "measure input").unwrap();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
 use super::fields::{read_created_room, read_sequence, read_servers, write_created_room, write_servers};
+use super::payload_length::{read_payload_length, write_payload_length};
 use crate::message::{
     Addressing, MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, MessageKind, Payload, Priority,
     RoomId,
@@ -15,7 +16,6 @@ pub const NEAR_MINUTE_BITS: u32 = 2;
 pub const MAX_BODY_BYTES: usize = MAX_ENCRYPTED_PAYLOAD_BYTES + 4096;
 /// The unary code, in place of a context or an item, after which the hint section starts.
 pub const END_OF_DATA_CODE: u32 = 4;
-const PAYLOAD_LENGTH_ORDER: u32 = 6;
 /// The length of an encrypted payload is in bytes.
 const ENCRYPTED_LENGTH_ORDER: u32 = 5;
 const EXTENSION_ORDER: u32 = 1;
@@ -278,7 +278,7 @@ impl Body {
         if is_encrypted {
             writer.write_golomb(self.payload.bytes.len() as u32, ENCRYPTED_LENGTH_ORDER);
         } else {
-            writer.write_golomb(self.payload.bit_count as u32, PAYLOAD_LENGTH_ORDER);
+            write_payload_length(self.payload.bit_count, writer);
         }
         writer.write_payload(&self.payload);
         writer.get_bit_count() - start
@@ -305,7 +305,7 @@ impl Body {
             let byte_count = reader.read_golomb(ENCRYPTED_LENGTH_ORDER)?;
             8 * check_below("encrypted payload length", byte_count, MAX_ENCRYPTED_PAYLOAD_BYTES + 1)?
         } else {
-            check_below("payload length", reader.read_golomb(PAYLOAD_LENGTH_ORDER)?, MAX_PAYLOAD_BYTES * 8 + 1)?
+            check_below("payload length", read_payload_length(reader)?, MAX_PAYLOAD_BYTES * 8 + 1)?
         };
         Ok(Self { kind, envelope, payload: reader.read_payload(bit_count as usize)? })
     }

@@ -9,6 +9,7 @@ pub mod frame;
 pub mod hint;
 pub mod item;
 pub mod lineage;
+pub mod payload_length;
 pub mod receipt;
 mod type_code;
 

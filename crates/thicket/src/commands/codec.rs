@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use thicket_codec::{MAX_TEXT_BYTES, Model, TrainOptions, encode_bit_count, train_model};
+use thicket_codec::{MAX_TEXT_BYTES, Model, TrainOptions, train_model};
+use thicket_core::count_payload_length_bits;
 
 use crate::output::print_line;
 
@@ -71,7 +72,7 @@ fn measure_file(arguments: &MeasureArguments) -> anyhow::Result<serde_json::Valu
         encode_time += decode_start - encode_start;
         ensure!(decoded == *message, "round trip failed: {message:?} decoded as {decoded:?}");
         text_bits += coded.bit_count;
-        length_bits += encode_bit_count(coded.bit_count).1 as usize;
+        length_bits += count_payload_length_bits(coded.bit_count);
     }
     let compute_mean = |total: f64| (total / messages.len() as f64 * 1000.0).round() / 1000.0;
     Ok(serde_json::json!({

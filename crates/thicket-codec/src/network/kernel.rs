@@ -12,18 +12,18 @@ pub(crate) const MAX_COLUMNS: usize = 2048;
 
 type ColumnPair = [u8; BLOCK_ROWS];
 
-/// Returns the product of `block` and `inputs`, whose length is a multiple of 4, with the widest instructions available.
-pub(crate) fn multiply_block(block: &[u8], inputs: &[i16]) -> [i32; BLOCK_ROWS] {
-    let (levels, inputs) = (block.as_chunks().0, inputs.as_chunks().0);
+/// Returns the product of `block` and each of `inputs`, whose length is even, with the widest instructions available.
+pub(crate) fn multiply_block<const STEPS: usize>(block: &[u8], inputs: [&[i16]; STEPS]) -> [[i32; BLOCK_ROWS]; STEPS] {
+    let (levels, inputs) = (block.as_chunks().0, inputs.map(|inputs| inputs.as_chunks().0));
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vnni") {
         // SAFETY: the processor supports AVX-512 BW and VNNI.
         return unsafe { x86::multiply_avx512(levels, inputs) };
     } else if is_x86_feature_detected!("avx2") {
         // SAFETY: the processor supports AVX2.
-        return unsafe { x86::multiply_avx2(levels, inputs) };
+        return inputs.map(|inputs| unsafe { x86::multiply_avx2(levels, inputs) });
     }
-    multiply_portable(levels, inputs)
+    inputs.map(|inputs| multiply_portable(levels, inputs))
 }
 
 fn multiply_portable(levels: &[ColumnPair], inputs: &[[i16; 2]]) -> [i32; BLOCK_ROWS] {
@@ -47,27 +47,36 @@ mod x86 {
     use super::{BLOCK_ROWS, ColumnPair};
 
     #[target_feature(enable = "avx512bw,avx512vnni")]
-    pub(super) fn multiply_avx512(levels: &[ColumnPair], inputs: &[[i16; 2]]) -> [i32; BLOCK_ROWS] {
-        // Two sets of accumulators hide the latency of the multiply-add instruction.
-        let mut sums = [[_mm512_setzero_si512(); 4]; 2];
-        for (pairs, inputs) in levels.as_chunks::<2>().0.iter().zip(inputs.as_chunks::<2>().0) {
-            for ((sums, &pair), &input) in sums.iter_mut().zip(pairs).zip(inputs) {
-                let (lanes, input) = (must_cast(pair), _mm512_set1_epi32(must_cast(input)));
-                sums[0] = _mm512_dpwssd_epi32(sums[0], _mm512_and_si512(lanes, _mm512_set1_epi16(15)), input);
-                sums[1] = _mm512_dpwssd_epi32(sums[1], _mm512_srli_epi16::<4>(lanes), input);
-                sums[2] = _mm512_dpwssd_epi32(sums[2], _mm512_srli_epi16::<8>(lanes), input);
-                sums[3] = _mm512_dpwssd_epi32(sums[3], _mm512_srli_epi16::<12>(lanes), input);
+    pub(super) fn multiply_avx512<const STEPS: usize>(
+        levels: &[ColumnPair],
+        inputs: [&[[i16; 2]]; STEPS],
+    ) -> [[i32; BLOCK_ROWS]; STEPS] {
+        assert!(inputs.iter().all(|inputs| inputs.len() == levels.len()));
+        let mut sums = [[_mm512_setzero_si512(); 4]; STEPS];
+        for (pair_index, &pair) in levels.iter().enumerate() {
+            let lanes = must_cast(pair);
+            let nibbles = [
+                _mm512_and_si512(lanes, _mm512_set1_epi16(15)),
+                _mm512_srli_epi16::<4>(lanes),
+                _mm512_srli_epi16::<8>(lanes),
+                _mm512_srli_epi16::<12>(lanes),
+            ];
+            for step in 0..STEPS {
+                let input = _mm512_set1_epi32(must_cast(inputs[step][pair_index]));
+                for index in 0..4 {
+                    sums[step][index] = _mm512_dpwssd_epi32(sums[step][index], nibbles[index], input);
+                }
             }
         }
-        let [mut sums, other_sums] = sums;
-        for (sum, other) in sums.iter_mut().zip(other_sums) {
-            *sum = _mm512_add_epi32(*sum, other);
+        let mut products = [[0; BLOCK_ROWS]; STEPS];
+        for (products, mut sums) in products.iter_mut().zip(sums) {
+            // Nibbles 1 and 2 were not masked, so each of their sums includes 16 times the next, modulo 2^32.
+            for index in [1, 2] {
+                sums[index] = _mm512_sub_epi32(sums[index], _mm512_slli_epi32::<4>(sums[index + 1]));
+            }
+            *products = must_cast(sums);
         }
-        // Nibbles 1 and 2 were not masked, so each of their sums includes 16 times the next, modulo 2^32.
-        for index in [1, 2] {
-            sums[index] = _mm512_sub_epi32(sums[index], _mm512_slli_epi32::<4>(sums[index + 1]));
-        }
-        must_cast(sums)
+        products
     }
 
     #[target_feature(enable = "avx2")]
@@ -104,7 +113,7 @@ mod tests {
                 let get_level = |column| u16::from_le_bytes(get_lane(column)) >> (row / 16 * 4) & 15;
                 (0..64).map(|column| i32::from(get_level(column)) * i32::from(inputs[column])).sum()
             });
-            prop_assert_eq!(multiply_block(&block, &inputs), expected);
+            prop_assert_eq!(multiply_block(&block, [&inputs, &[0; 64]]), [expected, [0; BLOCK_ROWS]]);
             prop_assert_eq!(multiply_portable(block.as_chunks().0, inputs.as_chunks().0), expected);
             #[cfg(target_arch = "x86_64")]
             if is_x86_feature_detected!("avx2") {
