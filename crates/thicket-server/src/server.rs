@@ -59,7 +59,7 @@ impl Server {
         let listener =
             TcpListener::bind(config.listen).await.with_context(|| format!("cannot bind listen {}", config.listen))?;
         let client_address = listener.local_addr()?;
-        let (adapters, senders) = Adapters::open(&config.links)?;
+        let (adapters, senders) = Adapters::open(&config.links, &config.nets)?;
 
         let (node, run_driver) =
             Driver::new(files, resolved, roster, storage, senders)?.into_runner(adapters.udp_sockets)?;

@@ -69,7 +69,8 @@ pub struct KissConfig {
     /// With `peer_station`, selects a 2-byte address header, for a channel with more than two stations.
     pub station: Option<u8>,
     pub peer_station: Option<u8>,
-    /// With `peer_callsign`, selects a 16-byte AX.25 header, for a TNC that accepts only AX.25.
+    /// With `peer_callsign`, selects a 16-byte AX.25 header, for a TNC that accepts only AX.25. A net
+    /// has no `peer_callsign`.
     pub callsign: Option<String>,
     pub peer_callsign: Option<String>,
 }

@@ -114,6 +114,11 @@ impl LoadedFiles {
             };
             problems.add_problem(format!("links[{index}].peer {:?} is {cause}, so the link is disabled", link.peer));
         }
+        for net in &self.config.nets {
+            for station in net.stations.iter().filter(|station| roster.find_entry(station).is_none()) {
+                problems.add_problem(format!("station {station:?} of net {:?} is not in the roster", net.name));
+            }
+        }
         problems
     }
 }

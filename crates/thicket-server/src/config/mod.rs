@@ -4,6 +4,7 @@ mod certificate;
 mod client;
 mod link;
 mod loaded;
+mod net;
 mod resolve;
 mod validation;
 
@@ -14,6 +15,7 @@ use anyhow::Result;
 pub use client::*;
 pub use link::*;
 pub use loaded::LoadedFiles;
+pub use net::{ModemProfile, NetConfig, NetProperties};
 pub(crate) use resolve::ResolvedConfig;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +52,8 @@ pub struct ServerConfig {
     pub modems: Vec<ModemConfig>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<LinkConfig>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub nets: Vec<NetConfig>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub testing: TestingConfig,
 }
@@ -112,6 +116,7 @@ impl ServerConfig {
             text: TextConfig::default(),
             modems: Vec::new(),
             links: Vec::new(),
+            nets: Vec::new(),
             testing: TestingConfig::default(),
         }
     }
@@ -135,6 +140,7 @@ impl ServerConfig {
             .chain(&mut self.text.model)
             .chain(&mut self.text.additional_models)
             .chain(self.links.iter_mut().filter_map(|link| link.kiss.as_mut()?.serial.as_mut()))
+            .chain(self.nets.iter_mut().filter_map(|net| net.kiss.as_mut()?.serial.as_mut()))
             .chain(&mut self.testing.trace_file)
             .chain(&mut self.testing.fault_file)
             .for_each(|path| *path = base_directory.join(&path));

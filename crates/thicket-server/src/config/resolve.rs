@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use thicket_core::{Config, ConfigError, Federation, ServerId};
+use thicket_core::{Config, ConfigError, Federation, ServerId, Station};
 
-use super::{LinkConfig, LoadedFiles, ModemConfig};
+use super::{LinkConfig, LoadedFiles, ModemConfig, NetConfig};
 use crate::roster::Roster;
 
 pub(crate) struct ResolvedConfig {
@@ -29,6 +29,13 @@ impl ResolvedConfig {
                 link_indexes.push(index);
             }
         }
+        let find_station = |name: &String| {
+            let station = roster.find_server(name)?;
+            let entry = roster.get_server(station).filter(|entry| !entry.retired || station == server)?;
+            Some(Station { server: station, public_key: entry.public_key.0 })
+        };
+        let build_net = |net: &NetConfig| net.to_core_config(net.stations.iter().filter_map(find_station).collect());
+        let nets = config.nets.iter().map(build_net).collect::<Result<_>>()?;
         let federation = Arc::new(roster.build_federation()?);
         let modems = config.modems.iter().map(ModemConfig::to_core_config).collect();
         let core = Config {
@@ -38,7 +45,7 @@ impl ResolvedConfig {
             federation,
             links,
             modems,
-            nets: Vec::new(),
+            nets,
             text_model,
         };
         core.validate()?;
@@ -50,14 +57,30 @@ impl ResolvedConfig {
 pub(super) fn validate_link(link: &LinkConfig, modem: Option<&ModemConfig>) -> Result<(), ConfigError> {
     let modems = modem.map_or(&[][..], std::slice::from_ref);
     let config = Config {
+        links: vec![link.to_core_config(ServerId(1), [0; 32], modems)],
+        modems: modems.iter().map(ModemConfig::to_core_config).collect(),
+        ..build_empty_config()?
+    };
+    config.validate().map_err(|error| ConfigError { field: error.field.replace("links[0].", ""), ..error })
+}
+
+/// Like [`validate_link`], for a net.
+pub(super) fn validate_net(net: &NetConfig) -> Result<()> {
+    let indexes = (0..=u16::MAX).take(net.stations.len().max(1));
+    let stations = indexes.map(|index| Station { server: ServerId(index), public_key: [0; 32] }).collect();
+    let config = Config { nets: vec![net.to_core_config(stations)?], ..build_empty_config()? };
+    Ok(config.validate().map_err(|error| ConfigError { field: error.field.replace("nets[0].", ""), ..error })?)
+}
+
+fn build_empty_config() -> Result<Config, ConfigError> {
+    Ok(Config {
         server: ServerId(0),
         private_key: [0; 32],
         previous_private_key: None,
         federation: Arc::new(Federation::new(Vec::new(), 1, 1)?),
-        links: vec![link.to_core_config(ServerId(1), [0; 32], modems)],
-        modems: modems.iter().map(ModemConfig::to_core_config).collect(),
+        links: Vec::new(),
+        modems: Vec::new(),
         nets: Vec::new(),
         text_model: 0,
-    };
-    config.validate().map_err(|error| ConfigError { field: error.field.replace("links[0].", ""), ..error })
+    })
 }

@@ -1,7 +1,7 @@
 //! The checks that need only the configuration file.
 
-use super::resolve::validate_link;
-use super::{LinkConfig, ServerConfig};
+use super::resolve::{validate_link, validate_net};
+use super::{LinkConfig, NetConfig, ServerConfig, UdpConfig};
 use crate::links::kiss::Route;
 use crate::problems::Problems;
 
@@ -37,7 +37,61 @@ impl ServerConfig {
             check_adapter(link, &self.links[..index], &mut link_problems);
             problems.add_problems(format_args!("links[{index}] ({})", link.name), link_problems);
         }
+        problems.check_names("nets", self.nets.iter().map(|net| &net.name));
+        for (index, net) in self.nets.iter().enumerate() {
+            let mut net_problems = self.find_net_problems(net);
+            self.check_net_adapter(net, &self.nets[..index], &mut net_problems);
+            problems.add_problems(format_args!("nets[{index}] ({})", net.name), net_problems);
+        }
         problems
+    }
+
+    fn find_net_problems(&self, net: &NetConfig) -> Problems {
+        let mut problems = Problems::default();
+        let rule = format_args!("a list that includes this server, {:?}", self.name);
+        problems.check_value(net.stations.contains(&self.name), "stations", &net.stations, rule);
+        for (index, station) in net.stations.iter().enumerate() {
+            let is_unique = !net.stations[..index].contains(station);
+            problems.check_value(is_unique, format_args!("stations[{index}]"), station, "unique");
+        }
+        check_frame_sizes(
+            [net.mtu_bytes, net.frame_overhead_bytes, net.block_bytes].map(|size| size.unwrap_or(0)),
+            &mut problems,
+        );
+        if let (Some(profile), Some(mtu_bytes)) = (net.profile, net.mtu_bytes)
+            && let Ok(defaults) = (NetConfig { mtu_bytes: None, ..net.clone() }).resolve_properties()
+            && profile.get_properties().block_bytes > 1
+        {
+            let rule = format_args!("at most {}, since this modem truncates longer frames", defaults.mtu_bytes);
+            problems.check_value(mtu_bytes <= defaults.mtu_bytes, "mtu_bytes", mtu_bytes, rule);
+        }
+        if let Err(error) = validate_net(net) {
+            problems.add_problem(error.to_string());
+        }
+        problems
+    }
+
+    /// Checks that `net` has one adapter, which neither a link nor one of `earlier_nets` uses.
+    fn check_net_adapter(&self, net: &NetConfig, earlier_nets: &[NetConfig], problems: &mut Problems) {
+        match (net.udp, net.resolve_kiss()) {
+            (Some(udp), None) => {
+                let others = self.links.iter().map(|link| link.udp).chain(earlier_nets.iter().map(|net| net.udp));
+                check_udp(udp, others, problems);
+            }
+            (None, Some(kiss)) => {
+                let Some(route) = problems.record_error("kiss", Route::for_net(&kiss)) else { return };
+                let link_routes =
+                    self.links.iter().filter_map(|link| Some((&link.name, Route::new(link.kiss.as_ref()?))));
+                let net_routes =
+                    earlier_nets.iter().filter_map(|net| Some((&net.name, Route::for_net(&net.resolve_kiss()?))));
+                for (name, other) in link_routes.chain(net_routes).filter_map(|(name, route)| Some((name, route.ok()?)))
+                {
+                    problems
+                        .record_error(format_args!("kiss conflicts with {name:?}"), route.check_separate_port(&other));
+                }
+            }
+            _ => problems.add_problem("exactly one of udp and kiss must be set".to_owned()),
+        }
     }
 
     fn find_link_problems(&self, link: &LinkConfig) -> Problems {
@@ -47,18 +101,7 @@ impl ServerConfig {
         if let Some(name) = &link.modem {
             problems.check_value(modem.is_some(), "modem", name, "the name of an entry of modems");
         }
-        for (field, value) in [
-            ("mtu_bytes", link.mtu_bytes),
-            ("frame_overhead_bytes", link.frame_overhead_bytes),
-            ("block_bytes", link.block_bytes),
-        ] {
-            problems.check_value(
-                value <= MAX_DATAGRAM_BYTES,
-                field,
-                value,
-                format_args!("at most {MAX_DATAGRAM_BYTES}"),
-            );
-        }
+        check_frame_sizes([link.mtu_bytes, link.frame_overhead_bytes, link.block_bytes], &mut problems);
         if let Err(error) = validate_link(link, modem.filter(|modem| modem.bps > 0)) {
             problems.add_problem(error.to_string());
         }
@@ -66,17 +109,25 @@ impl ServerConfig {
     }
 }
 
+fn check_frame_sizes(sizes: [u32; 3], problems: &mut Problems) {
+    for (field, value) in ["mtu_bytes", "frame_overhead_bytes", "block_bytes"].into_iter().zip(sizes) {
+        problems.check_value(value <= MAX_DATAGRAM_BYTES, field, value, format_args!("at most {MAX_DATAGRAM_BYTES}"));
+    }
+}
+
+fn check_udp(udp: UdpConfig, mut others: impl Iterator<Item = Option<UdpConfig>>, problems: &mut Problems) {
+    let is_specific = udp.remote.port() != 0 && !udp.remote.ip().is_unspecified();
+    problems.check_value(is_specific, "udp.remote", udp.remote, "a specific address and port");
+    let is_same_family = udp.bind.is_ipv4() == udp.remote.is_ipv4();
+    problems.check_value(is_same_family, "udp.remote", udp.remote, "of the same IP version as udp.bind");
+    let is_unique = others.all(|other| other != Some(udp));
+    problems.check_value(is_unique, "udp.remote", udp.remote, "unique among the links with the same udp.bind");
+}
+
 /// Checks that `link` has one adapter, and that its datagrams can be told from those of `earlier_links`.
 fn check_adapter(link: &LinkConfig, earlier_links: &[LinkConfig], problems: &mut Problems) {
     match (&link.udp, &link.kiss) {
-        (Some(udp), None) => {
-            let is_specific = udp.remote.port() != 0 && !udp.remote.ip().is_unspecified();
-            problems.check_value(is_specific, "udp.remote", udp.remote, "a specific address and port");
-            let is_same_family = udp.bind.is_ipv4() == udp.remote.is_ipv4();
-            problems.check_value(is_same_family, "udp.remote", udp.remote, "of the same IP version as udp.bind");
-            let is_unique = earlier_links.iter().all(|other| other.udp != link.udp);
-            problems.check_value(is_unique, "udp.remote", udp.remote, "unique among the links with the same udp.bind");
-        }
+        (Some(udp), None) => check_udp(*udp, earlier_links.iter().map(|other| other.udp), problems),
         (None, Some(kiss)) => {
             let Some(route) = problems.record_error("kiss", Route::new(kiss)) else { return };
             let (overhead_bytes, header_bytes) = (link.frame_overhead_bytes as usize, route.get_header_bytes());

@@ -16,7 +16,7 @@ pub use clock::Clock;
 use handle::Input;
 pub use handle::{CallError, NodeHandle};
 use inputs::{InputReceiver, create_input_channel};
-use thicket_core::{Event, Instant, LinkId, MessageId, MessageKind, Node, StorageError};
+use thicket_core::{Event, Instant, LinkId, MessageId, MessageKind, NetId, Node, StorageError};
 use thicket_store::SqliteStorage;
 use tokio::sync::{broadcast, watch};
 
@@ -37,7 +37,7 @@ pub(crate) struct Driver {
     node_start: Instant,
     files: LoadedFiles,
     resolved: ResolvedConfig,
-    /// In the order of `files.config.links`.
+    /// In the order of `files.config.links`, then of `files.config.nets`.
     senders: Vec<LinkSender>,
     clock: Arc<Clock>,
     events: broadcast::Sender<Event>,
@@ -143,12 +143,17 @@ impl Driver {
     }
 
     fn handle_datagram(&mut self, now: Instant, link_index: usize, datagram: &[u8]) {
-        if let Ok(link) = self.resolved.link_indexes.binary_search(&link_index)
-            && let Some(messages) = self.node.handle_datagram(now, LinkId(link), datagram)
-            && let Some(trace) = &mut self.trace
-        {
+        let config = &self.files.config;
+        let (name, messages) = match link_index.checked_sub(config.links.len()) {
+            Some(net) => (&config.nets[net].name, self.node.handle_net_datagram(now, NetId(net), datagram)),
+            None => {
+                let Ok(link) = self.resolved.link_indexes.binary_search(&link_index) else { return };
+                (&config.links[link_index].name, self.node.handle_datagram(now, LinkId(link), datagram))
+            }
+        };
+        if let (Some(messages), Some(trace)) = (messages, &mut self.trace) {
             let messages = messages.iter().map(ToString::to_string).collect();
-            trace.write_event(TraceEvent::Arrive { link: self.files.config.links[link_index].name.clone(), messages });
+            trace.write_event(TraceEvent::Arrive { link: name.clone(), messages });
         }
     }
 
@@ -156,6 +161,9 @@ impl Driver {
     fn transmit_datagrams(&mut self) {
         while let Some(transmit) = self.node.poll_transmit(self.clock.get_now()) {
             self.senders[self.resolved.link_indexes[transmit.link.0]].send_datagram(&transmit.datagram);
+        }
+        while let Some(transmit) = self.node.poll_net_transmit(self.clock.get_now()) {
+            self.senders[self.files.config.links.len() + transmit.net.0].send_datagram(&transmit.datagram);
         }
     }
 

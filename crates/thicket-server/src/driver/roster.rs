@@ -26,7 +26,7 @@ impl Driver {
             }
         }
         let resolved = ResolvedConfig::new(&self.files, &roster)?;
-        if resolved.core.links != self.resolved.core.links {
+        if resolved.core.links != self.resolved.core.links || resolved.core.nets != self.resolved.core.nets {
             let find_previous_link = |index| self.resolved.link_indexes.binary_search(index).ok().map(LinkId);
             let previous_links: Vec<_> = resolved.link_indexes.iter().map(find_previous_link).collect();
             self.node.restart_with_config(self.clock.get_now(), resolved.core.clone(), &previous_links)?;

@@ -10,11 +10,11 @@ use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 pub(crate) use udp::UdpSockets;
 
-use crate::config::LinkConfig;
+use crate::config::{LinkConfig, NetConfig};
 
 /// Receives the datagrams of the TNCs.
 pub(crate) trait DatagramSink: Clone + Send + Sync + 'static {
-    /// `link_index` is an index in `ServerConfig::links`.
+    /// `link_index` is an index in `ServerConfig::links` followed by `ServerConfig::nets`.
     fn deliver_datagram(&self, link_index: usize, datagram: Vec<u8>) -> impl Future<Output = ()> + Send;
 }
 
@@ -76,15 +76,23 @@ pub(crate) struct Adapters {
 }
 
 impl Adapters {
-    /// Binds the UDP sockets; TNCs connect later. Returns a sender for each of `links`.
-    pub fn open(links: &[LinkConfig]) -> Result<(Self, Vec<LinkSender>)> {
+    /// Binds the UDP sockets; TNCs connect later. Returns a sender for each of `links`, then of `nets`.
+    pub fn open(links: &[LinkConfig], nets: &[NetConfig]) -> Result<(Self, Vec<LinkSender>)> {
         let mut adapters = Self::default();
         let open_link = |(index, link): (usize, &LinkConfig)| match (link.udp, &link.kiss) {
             (Some(udp), None) => adapters.udp_sockets.add_link(index, udp).map(LinkSender::Udp),
             (None, Some(kiss)) => adapters.tncs.add_link(index, kiss).map(LinkSender::Kiss),
             _ => bail!("links[{index}] must have exactly one of udp and kiss"),
         };
-        let senders = links.iter().enumerate().map(open_link).collect::<Result<_>>()?;
+        let mut senders = links.iter().enumerate().map(open_link).collect::<Result<Vec<_>>>()?;
+        for net in nets {
+            let (index, has_carrier_sense) = (senders.len(), net.resolve_properties()?.carrier_sense);
+            senders.push(match (net.udp, net.resolve_kiss()) {
+                (Some(udp), None) => LinkSender::Udp(adapters.udp_sockets.add_link(index, udp)?),
+                (None, Some(kiss)) => LinkSender::Kiss(adapters.tncs.add_net(index, &kiss, has_carrier_sense)?),
+                _ => bail!("net {:?} must have exactly one of udp and kiss", net.name),
+            });
+        }
         Ok((adapters, senders))
     }
 }

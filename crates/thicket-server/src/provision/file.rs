@@ -1,4 +1,4 @@
-//! `federation.toml`: the one file that lists a federation's camps, links and rooms.
+//! `federation.toml`: the one file that lists a federation's camps, links, nets and rooms.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::Table;
 
+use super::nets::{Net, convert_shared_links};
 use crate::config::{KissConfig, LinkConfig, ServerConfig, UdpConfig};
 use crate::files::read_toml;
 use crate::keys::PublicKey;
@@ -21,6 +22,9 @@ pub struct FederationFile {
     pub camps: Vec<Camp>,
     #[serde(default)]
     pub links: Vec<Link>,
+    /// After loading, also the links that share a KISS port.
+    #[serde(default)]
+    pub nets: Vec<Net>,
     #[serde(default)]
     pub rooms: Vec<Room>,
 }
@@ -73,13 +77,22 @@ impl Link {
     pub fn get_name(&self) -> String {
         self.name.clone().unwrap_or_else(|| format!("{}-{}", self.a, self.b))
     }
+
+    /// Returns the camp and the TNC of each end that has one.
+    pub(super) fn list_kiss_ends(&self) -> impl Iterator<Item = (&str, &KissConfig)> {
+        let ends = [(&self.a, &self.a_kiss), (&self.b, &self.b_kiss)];
+        ends.into_iter().filter_map(|(camp, kiss)| Some((camp.as_str(), kiss.as_ref()?)))
+    }
 }
 
 impl FederationFile {
     /// Parses the file, and checks its names, its references and the types of its fields.
     pub fn load(path: &Path) -> Result<Self> {
-        let file: Self = read_toml(path)?;
-        file.find_problems().into_result().with_context(|| format!("{} is invalid", path.display()))?;
+        let mut file: Self = read_toml(path)?;
+        let describe_file = || format!("{} is invalid", path.display());
+        file.find_problems().into_result().with_context(describe_file)?;
+        file.nets.extend(convert_shared_links(&mut file.links, &file.camps).with_context(describe_file)?);
+        file.find_problems().into_result().with_context(describe_file)?;
         Ok(file)
     }
 
@@ -115,6 +128,10 @@ impl FederationFile {
             problems.check_value((0.0..=1.0).contains(&link.loss), field, link.loss, "between 0 and 1");
             problems.record_error(format_args!("links[{index}] ({})", link.get_name()), build_link(link, &link.b));
         }
+        problems.check_names("nets", self.nets.iter().map(|net| &net.name));
+        for (index, net) in self.nets.iter().enumerate() {
+            problems.add_problems(format_args!("nets[{index}] ({})", net.name), net.find_problems(&self.camps));
+        }
         for (index, room) in self.rooms.iter().enumerate() {
             for name in room.camps.iter().flatten() {
                 let field = format_args!("an entry of rooms[{index}].camps");
@@ -135,7 +152,10 @@ impl FederationFile {
         for (link, ends) in self.list_active_links() {
             problems.record_error(format_args!("link {}", link.get_name()), add_link(&mut configs, link, ends));
         }
-        for config in &configs {
+        for config in &mut configs {
+            for net in self.nets.iter().filter(|net| net.stations.contains(&config.name)) {
+                config.nets.push(net.build_config(&config.name)?);
+            }
             problems.add_problems(format_args!("camp {}", config.name), config.find_problems());
         }
         problems.into_result()?;
@@ -147,6 +167,7 @@ impl Camp {
     /// Returns the camp's configuration without its links.
     pub fn build_config(&self) -> Result<ServerConfig> {
         ensure!(!self.settings.contains_key("links"), "links must be listed in [[links]], outside the camp");
+        ensure!(!self.settings.contains_key("nets"), "nets must be listed in [[nets]], outside the camp");
         parse_settings(&self.settings, &[("name", &self.name)])
     }
 
@@ -158,13 +179,13 @@ impl Camp {
 }
 
 /// Deserializes `settings` together with `extra_fields`.
-fn parse_settings<T: DeserializeOwned>(settings: &Table, extra_fields: &[(&str, &str)]) -> Result<T> {
+pub(super) fn parse_settings<T: DeserializeOwned>(settings: &Table, extra_fields: &[(&str, &str)]) -> Result<T> {
     let mut table = settings.clone();
     table.extend(extra_fields.iter().map(|&(name, value)| (name.to_owned(), value.into())));
     table.try_into().map_err(|error: toml::de::Error| anyhow::Error::msg(error.to_string().trim().replace('\n', " ")))
 }
 
-fn build_link(link: &Link, peer: &str) -> Result<LinkConfig> {
+pub(super) fn build_link(link: &Link, peer: &str) -> Result<LinkConfig> {
     if let Some(field) = ["peer", "udp", "kiss"].into_iter().find(|&field| link.settings.contains_key(field)) {
         bail!("{field} differs between the two ends; use a, b, a_udp, b_udp, a_kiss or b_kiss");
     }

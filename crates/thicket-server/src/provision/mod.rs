@@ -3,6 +3,7 @@
 //! The roster in the output directory records the federation's state, so a second run changes only what the file does.
 
 mod file;
+mod nets;
 mod rebuild;
 
 use std::fs;
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 pub use file::{Camp, FederationFile, Link, Room};
+pub use nets::Net;
 pub use rebuild::{FEDERATION_FILE_NAME, ServerExport, rebuild_directory, replace_coalition_key};
 
 use crate::config::ServerConfig;

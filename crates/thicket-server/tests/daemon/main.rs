@@ -10,6 +10,7 @@ mod forwarded;
 mod logins;
 mod matrix;
 mod messages;
+mod net_provisioning;
 mod operator;
 mod provisioning;
 mod restored_rooms;

@@ -6,6 +6,8 @@ const TFEND: u8 = 0xdc;
 const TFESC: u8 = 0xdd;
 /// The low half of the type byte. The high half is the port.
 const DATA_COMMAND: u8 = 0;
+const PERSISTENCE_COMMAND: u8 = 2;
+const SLOT_TIME_COMMAND: u8 = 3;
 /// Longer frames are discarded, so that a stream without delimiters cannot exhaust memory.
 const MAX_FRAME_BYTES: usize = 65_536;
 
@@ -17,9 +19,18 @@ pub(super) struct DataFrame {
 }
 
 pub(super) fn encode_frame(frame: &DataFrame) -> Vec<u8> {
+    encode_command(frame.port, DATA_COMMAND, &frame.data)
+}
+
+/// Returns the commands that make `port` transmit as soon as the channel is clear.
+pub(super) fn encode_immediate_access(port: u8) -> Vec<u8> {
+    [encode_command(port, PERSISTENCE_COMMAND, &[u8::MAX]), encode_command(port, SLOT_TIME_COMMAND, &[0])].concat()
+}
+
+fn encode_command(port: u8, command: u8, data: &[u8]) -> Vec<u8> {
     let mut bytes = vec![FEND];
     // The type byte is escaped too: for port 12 it equals FEND.
-    for &byte in [frame.port << 4 | DATA_COMMAND].iter().chain(&frame.data) {
+    for &byte in [port << 4 | command].iter().chain(data) {
         match byte {
             FEND => bytes.extend([FESC, TFEND]),
             FESC => bytes.extend([FESC, TFESC]),

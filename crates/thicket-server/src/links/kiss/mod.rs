@@ -1,4 +1,4 @@
-//! Links through a KISS TNC, over TCP or a serial port.
+//! Links and nets through a KISS TNC, over TCP or a serial port.
 
 mod framing;
 #[cfg(any(test, fuzzing))]
@@ -14,15 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use framing::{FrameDecoder, encode_frame};
+use framing::{FrameDecoder, encode_frame, encode_immediate_access};
 use route::Endpoint;
-pub(crate) use route::Route;
+pub(crate) use route::{AX25_HEADER_BYTES, Route};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_serial::SerialStream;
 use tokio_util::either::Either;
 
@@ -32,8 +32,10 @@ use crate::config::KissConfig;
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 /// The limit for a connection attempt and for one write, and the interval of TCP keep-alives.
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
-/// The node paces its frames, so more than a few wait only if the TNC has stopped reading.
-const MAX_QUEUED_FRAMES: usize = 16;
+/// The node offers one turn at a time, so this many frames wait only if the TNC has stopped reading.
+const MAX_QUEUED_FRAMES: usize = 64;
+/// A serial TNC forgets its settings in a power cut that the host does not notice, so they are repeated this often.
+const SETTINGS_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct KissSender {
     route: Route,
@@ -55,15 +57,26 @@ pub(crate) struct Tncs(HashMap<Endpoint, (Tnc, mpsc::Sender<Vec<u8>>)>);
 
 impl Tncs {
     pub fn add_link(&mut self, link_index: usize, config: &KissConfig) -> Result<KissSender> {
-        let route = Route::new(config)?;
+        Ok(self.add_route(link_index, Route::new(config)?, Vec::new()))
+    }
+
+    /// Only a modem with carrier sense is sent commands. Mercury, which has none, would transmit them as data.
+    pub fn add_net(&mut self, link_index: usize, config: &KissConfig, has_carrier_sense: bool) -> Result<KissSender> {
+        let route = Route::for_net(config)?;
+        let settings = if has_carrier_sense { encode_immediate_access(route.port) } else { Vec::new() };
+        Ok(self.add_route(link_index, route, settings))
+    }
+
+    fn add_route(&mut self, link_index: usize, route: Route, settings: Vec<u8>) -> KissSender {
         let (tnc, frames) = self.0.entry(route.endpoint.clone()).or_insert_with(|| {
             let (sender, frames) = mpsc::channel(MAX_QUEUED_FRAMES);
             let state = Arc::new(AdapterState::new(format!("kiss {}", route.endpoint)));
             state.lock_status().error = Some("not connected yet".to_owned());
-            (Tnc { routes: Vec::new(), frames, state }, sender)
+            (Tnc { routes: Vec::new(), settings: Vec::new(), frames, state }, sender)
         });
         tnc.routes.push((link_index, route.clone()));
-        Ok(KissSender { route, frames: frames.clone(), state: tnc.state.clone() })
+        tnc.settings.extend(settings);
+        KissSender { route, frames: frames.clone(), state: tnc.state.clone() }
     }
 
     pub fn spawn_tasks(self, sink: &impl DatagramSink, tasks: &mut JoinSet<Result<()>>) {
@@ -76,6 +89,8 @@ impl Tncs {
 struct Tnc {
     /// Each with the index of its link.
     routes: Vec<(usize, Route)>,
+    /// Encoded commands that precede the data.
+    settings: Vec<u8>,
     frames: mpsc::Receiver<Vec<u8>>,
     state: Arc<AdapterState>,
 }
@@ -98,7 +113,7 @@ impl Tnc {
         self.state.set_error(None);
         tokio::select! {
             result = receive_frames(reader, &self.routes, &self.state, sink) => result,
-            result = send_frames(writer, &mut self.frames) => result,
+            result = send_frames(writer, &self.settings, &mut self.frames) => result,
         }
     }
 }
@@ -123,9 +138,14 @@ async fn open_stream(endpoint: &Endpoint) -> io::Result<Either<TcpStream, Serial
 
 async fn send_frames(
     mut writer: impl AsyncWrite + Unpin,
+    settings: &[u8],
     frames: &mut mpsc::Receiver<Vec<u8>>,
 ) -> io::Result<Infallible> {
-    while let Some(frame) = frames.recv().await {
+    let mut settings_time = None::<Instant>;
+    while let Some(mut frame) = frames.recv().await {
+        if settings_time.is_none_or(|time| time.elapsed() >= SETTINGS_INTERVAL) {
+            (frame, settings_time) = ([settings, &frame].concat(), Some(Instant::now()));
+        }
         timeout(IO_TIMEOUT, writer.write_all(&frame)).await??;
     }
     std::future::pending().await

@@ -1,4 +1,4 @@
-//! Which TNC, port and address header belong to a link.
+//! Which TNC, port and address header belong to a link or net.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -11,13 +11,15 @@ use crate::config::KissConfig;
 
 const DEFAULT_BAUD: u32 = 9600;
 const AX25_ADDRESS_BYTES: usize = 7;
-const AX25_HEADER_BYTES: usize = 2 * AX25_ADDRESS_BYTES + 2;
+pub(crate) const AX25_HEADER_BYTES: usize = 2 * AX25_ADDRESS_BYTES + 2;
 // Flags in the last byte of an AX.25 address.
 const AX25_COMMAND_BIT: u8 = 0x80;
 const AX25_RESERVED_BITS: u8 = 0x60;
 const AX25_LAST_ADDRESS_BIT: u8 = 0x01;
 /// The control field of an unnumbered information frame, and the protocol identifier for no layer 3.
 const AX25_UI_FIELDS: [u8; 2] = [0x03, 0xf0];
+/// The customary destination of a frame for all stations.
+const AX25_BROADCAST_CALLSIGN: &str = "QST";
 
 /// The connection to a TNC.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -38,9 +40,11 @@ impl fmt::Display for Endpoint {
 #[derive(Clone, Debug)]
 pub(crate) struct Route {
     pub(super) endpoint: Endpoint,
-    port: u8,
+    pub(super) port: u8,
     outgoing_header: Vec<u8>,
     incoming_header: Vec<u8>,
+    /// Whether frames are accepted from every source address.
+    is_net: bool,
 }
 
 impl Route {
@@ -64,11 +68,26 @@ impl Route {
             };
         let has_distinct_ends = outgoing_header.is_empty() || outgoing_header != incoming_header;
         ensure!(has_distinct_ends, "the station or callsign of this server equals that of the peer");
-        Ok(Self { endpoint, port: config.port, outgoing_header, incoming_header })
+        Ok(Self { endpoint, port: config.port, outgoing_header, incoming_header, is_net: false })
+    }
+
+    pub fn for_net(config: &KissConfig) -> Result<Self> {
+        let has_addresses = config.station.or(config.peer_station).is_some() || config.peer_callsign.is_some();
+        ensure!(!has_addresses, "station, peer_station and peer_callsign apply only to a link");
+        let header = config.callsign.as_ref().map(|callsign| build_ax25_header(AX25_BROADCAST_CALLSIGN, callsign));
+        let header = header.transpose()?.unwrap_or_default();
+        let route = Self::new(&KissConfig { callsign: None, ..config.clone() })?;
+        Ok(Self { outgoing_header: header.clone(), incoming_header: header, is_net: true, ..route })
     }
 
     pub fn get_header_bytes(&self) -> usize {
         self.outgoing_header.len()
+    }
+
+    pub fn check_separate_port(&self, other: &Self) -> Result<()> {
+        let is_shared = (&self.endpoint, self.port) == (&other.endpoint, other.port);
+        ensure!(!is_shared, "both use port {} of {}, but a net needs a port of its own", self.port, self.endpoint);
+        self.check_compatibility(other, false)
     }
 
     /// Checks that two links of one server can have `self` and `other`.
@@ -90,14 +109,14 @@ impl Route {
         DataFrame { port: self.port, data: [&self.outgoing_header, datagram].concat() }
     }
 
-    /// Returns `None` if `frame` is not from this link's peer to this server.
+    /// Returns `None` if `frame` is not from this link's peer to this server, or not for this net.
     pub(super) fn extract_datagram<'a>(&self, frame: &'a DataFrame) -> Option<&'a [u8]> {
         let (header, datagram) = frame.data.split_at_checked(self.incoming_header.len())?;
         let is_match = header.iter().zip(&self.incoming_header).enumerate().all(|(index, (actual, expected))| {
             // AX.25 implementations differ in the command and reserved bits.
             let has_flags = header.len() == AX25_HEADER_BYTES && index % AX25_ADDRESS_BYTES == AX25_ADDRESS_BYTES - 1;
             let ignored_bits = if has_flags { AX25_COMMAND_BIT | AX25_RESERVED_BITS } else { 0 };
-            (actual ^ expected) & !ignored_bits == 0
+            (actual ^ expected) & !ignored_bits == 0 || (self.is_net && index / AX25_ADDRESS_BYTES == 1)
         });
         (is_match && frame.port == self.port).then_some(datagram)
     }

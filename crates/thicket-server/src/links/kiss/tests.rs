@@ -28,6 +28,10 @@ impl TestAdapter {
     fn start(configs: &[KissConfig]) -> Self {
         let mut tncs = Tncs::default();
         let senders = configs.iter().enumerate().map(|(index, config)| tncs.add_link(index, config).unwrap()).collect();
+        Self::spawn_tncs(tncs, senders)
+    }
+
+    fn spawn_tncs(tncs: Tncs, senders: Vec<KissSender>) -> Self {
         let (sink, received) = mpsc::channel(16);
         let mut tasks = JoinSet::new();
         tncs.spawn_tasks(&sink, &mut tasks);
@@ -145,4 +149,34 @@ async fn exchanges_ax25_frames_with_kissutil() {
     let input = b"[3] NORTH-15>HQ-2:for another station\n[3] NORTH-15>HQ-1:a<0xc0>b<0xdb>c<0xdc><0xdd>d\n";
     kissutil.stdin.as_mut().unwrap().write_all(input).await.unwrap();
     assert_eq!(adapter.receive_datagram().await, (0, datagram.to_vec()));
+}
+
+#[tokio::test]
+async fn net_sets_immediate_access_only_with_carrier_sense() {
+    for (has_carrier_sense, settings) in [(true, &b"\xc0\x12\xff\xc0\xc0\x13\x00\xc0"[..]), (false, &[])] {
+        let (listener, config) = bind_listener().await;
+        let mut tncs = Tncs::default();
+        let sender = tncs.add_net(0, &KissConfig { port: 1, ..config }, has_carrier_sense).unwrap();
+        let adapter = TestAdapter::spawn_tncs(tncs, vec![sender]);
+        let mut tnc = accept_connection(&listener).await;
+        adapter.wait_for_connection_state(true).await;
+        [b"a", b"b"].iter().for_each(|datagram| adapter.senders[0].send_datagram(*datagram));
+        let expected = [settings, b"\xc0\x10a\xc0\xc0\x10b\xc0"].concat();
+        let mut actual = vec![0; expected.len()];
+        timeout(TEST_TIMEOUT, tnc.read_exact(&mut actual)).await.unwrap().unwrap();
+        assert_eq!(actual, expected);
+    }
+}
+
+#[test]
+fn net_with_callsigns_accepts_broadcasts_from_every_station_and_no_other_frame() {
+    let build_config = |callsign: &str| KissConfig {
+        serial: Some("unused".into()),
+        callsign: Some(callsign.to_owned()),
+        ..KissConfig::default()
+    };
+    let [receiver, sender] = ["HQ-1", "NORTH-15"].map(|callsign| Route::for_net(&build_config(callsign)).unwrap());
+    assert_eq!(receiver.extract_datagram(&sender.build_frame(b"text")), Some(&b"text"[..]));
+    let link = Route::new(&KissConfig { peer_callsign: Some("HQ-1".to_owned()), ..build_config("NORTH") }).unwrap();
+    assert_eq!(receiver.extract_datagram(&link.build_frame(b"text")), None);
 }

@@ -1,0 +1,151 @@
+//! The `[[nets]]` section: radio frequencies that several stations share.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use thicket_core::{Budget, Station};
+
+use super::{BudgetConfig, DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES, KissConfig, UdpConfig};
+use crate::links::kiss::AX25_HEADER_BYTES;
+
+/// A software modem and its mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ModemProfile {
+    #[serde(rename = "direwolf-300")]
+    DireWolf300,
+    #[serde(rename = "direwolf-1200")]
+    DireWolf1200,
+    #[serde(rename = "mercury-datac1")]
+    MercuryDatac1,
+    #[serde(rename = "mercury-datac3")]
+    MercuryDatac3,
+}
+
+/// What a net's modems do. The fields are those of [`NetConfig`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct NetProperties {
+    pub bps: u32,
+    pub latency_ms: u32,
+    pub jitter: f64,
+    pub frame_overhead_bytes: u32,
+    pub mtu_bytes: u32,
+    pub block_bytes: u32,
+    pub preamble_ms: u32,
+    pub carrier_sense: bool,
+}
+
+impl ModemProfile {
+    /// The figures were measured with the modem's default settings; `journal/modem-profiles.md` has the method.
+    pub fn get_properties(self) -> NetProperties {
+        // Bit stuffing takes 1.6% of the line rate, and each frame has a checksum and two flags.
+        let build_direwolf = |baud: u32, mtu_bytes| NetProperties {
+            bps: baud * 61 / 62,
+            latency_ms: 100,
+            jitter: 0.9,
+            frame_overhead_bytes: 4,
+            mtu_bytes,
+            block_bytes: 1,
+            preamble_ms: 400,
+            carrier_sense: true,
+        };
+        // Mercury keys the radio for each frame and pads it to a fixed size, so the rate includes the preamble.
+        let build_mercury = |block_bytes: u32, frame_interval_ms: u32| NetProperties {
+            bps: block_bytes * 8000 / frame_interval_ms,
+            latency_ms: 400,
+            jitter: 0.9,
+            frame_overhead_bytes: 3,
+            mtu_bytes: block_bytes - 3,
+            block_bytes,
+            preamble_ms: 0,
+            carrier_sense: false,
+        };
+        match self {
+            Self::DireWolf300 => build_direwolf(300, 128),
+            Self::DireWolf1200 => build_direwolf(1200, 240),
+            Self::MercuryDatac1 => build_mercury(510, 5000),
+            Self::MercuryDatac3 => build_mercury(126, 4000),
+        }
+    }
+
+    /// Returns the address at which the modem accepts KISS connections by default, on this machine.
+    fn get_default_address(self) -> SocketAddr {
+        let port = if matches!(self, Self::DireWolf300 | Self::DireWolf1200) { 8001 } else { 8100 };
+        (Ipv4Addr::LOCALHOST, port).into()
+    }
+}
+
+/// A field that is `None` has the value of `profile`, or else the default of a link.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetConfig {
+    pub name: String,
+    /// The roster names of all stations, this server included. Every station must list the same ones.
+    pub stations: Vec<String>,
+    pub profile: Option<ModemProfile>,
+    pub bps: Option<u32>,
+    pub latency_ms: Option<u32>,
+    pub jitter: Option<f64>,
+    pub frame_overhead_bytes: Option<u32>,
+    pub mtu_bytes: Option<u32>,
+    pub block_bytes: Option<u32>,
+    pub preamble_ms: Option<u32>,
+    /// Whether the modem waits for a clear channel, and takes the KISS commands for persistence and slot time.
+    pub carrier_sense: Option<bool>,
+    pub budget: Option<BudgetConfig>,
+    /// Frames are sent to `remote`, and those of all other stations arrive from it.
+    pub udp: Option<UdpConfig>,
+    pub kiss: Option<KissConfig>,
+}
+
+impl NetConfig {
+    /// Fails if there is no `profile` and a field without a default is missing.
+    pub fn resolve_properties(&self) -> Result<NetProperties> {
+        let profile = self.profile.map(ModemProfile::get_properties);
+        let has_callsign = self.kiss.as_ref().is_some_and(|kiss| kiss.callsign.is_some());
+        let header_bytes = if has_callsign { AX25_HEADER_BYTES as u32 } else { 0 };
+        let block_bytes = self.block_bytes.or(profile.map(|profile| profile.block_bytes)).unwrap_or(1);
+        let get_profile_mtu = |profile: NetProperties| profile.mtu_bytes - header_bytes * u32::from(block_bytes > 1);
+        Ok(NetProperties {
+            bps: self.bps.or(profile.map(|profile| profile.bps)).context("set profile or bps")?,
+            latency_ms: (self.latency_ms.or(profile.map(|profile| profile.latency_ms)))
+                .context("set profile or latency_ms")?,
+            jitter: self.jitter.or(profile.map(|profile| profile.jitter)).unwrap_or(0.0),
+            frame_overhead_bytes: (self.frame_overhead_bytes)
+                .or(profile.map(|profile| profile.frame_overhead_bytes + header_bytes))
+                .unwrap_or(DEFAULT_FRAME_OVERHEAD_BYTES),
+            mtu_bytes: self.mtu_bytes.or(profile.map(get_profile_mtu)).unwrap_or(DEFAULT_MTU_BYTES),
+            block_bytes,
+            preamble_ms: self.preamble_ms.or(profile.map(|profile| profile.preamble_ms)).unwrap_or(0),
+            // Packet TNCs sense carriers. Modems with frames of a fixed size generally do not.
+            carrier_sense: (self.carrier_sense.or(profile.map(|profile| profile.carrier_sense)))
+                .unwrap_or(block_bytes == 1),
+        })
+    }
+
+    /// Returns `kiss`, with the default address of `profile` unless the net names an address or a serial port.
+    pub fn resolve_kiss(&self) -> Option<KissConfig> {
+        let default_address = self.profile.filter(|_| self.udp.is_none()).map(ModemProfile::get_default_address);
+        let mut kiss = self.kiss.clone().or(default_address.map(|_| KissConfig::default()))?;
+        kiss.tcp = kiss.tcp.or(default_address.filter(|_| kiss.serial.is_none()));
+        Some(kiss)
+    }
+
+    pub fn to_core_config(&self, mut stations: Vec<Station>) -> Result<thicket_core::NetConfig> {
+        let properties = self.resolve_properties()?;
+        stations.sort_by_key(|station| station.server);
+        Ok(thicket_core::NetConfig {
+            stations,
+            bps: properties.bps.into(),
+            latency: Duration::from_millis(properties.latency_ms.into()),
+            jitter: properties.jitter,
+            frame_overhead_bytes: properties.frame_overhead_bytes as usize,
+            mtu_bytes: properties.mtu_bytes as usize,
+            block_bytes: properties.block_bytes as usize,
+            preamble: Duration::from_millis(properties.preamble_ms.into()),
+            has_carrier_sense: properties.carrier_sense,
+            budget: self.budget.map(Budget::from),
+        })
+    }
+}

@@ -1,0 +1,162 @@
+//! The `[[nets]]` of a federation file, and the conversion of links that share a KISS port into a net.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use toml::Table;
+
+use super::file::{Camp, Link, build_link, parse_settings};
+use crate::config::{BudgetConfig, KissConfig, LinkConfig, NetConfig, UdpConfig};
+use crate::problems::Problems;
+
+/// The size of the header that `station` and `peer_station` select, which a net does without.
+const STATION_HEADER_BYTES: u32 = 2;
+
+#[derive(Debug, Deserialize)]
+pub struct Net {
+    pub name: String,
+    pub stations: Vec<String>,
+    /// The expected fraction of lost frames. Only planning uses it.
+    #[serde(default)]
+    pub loss: f64,
+    /// Pairs of stations that are not expected to hear each other. Only planning uses it.
+    #[serde(default)]
+    pub hidden: Vec<[String; 2]>,
+    /// What differs between stations, by station name.
+    #[serde(default)]
+    radios: BTreeMap<String, Radio>,
+    /// Fields of [`NetConfig`], copied to every station.
+    #[serde(flatten)]
+    settings: Table,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Radio {
+    udp: Option<UdpConfig>,
+    kiss: Option<KissConfig>,
+    budget: Option<BudgetConfig>,
+}
+
+impl Net {
+    /// Returns the net as it appears in the configuration of `station`.
+    pub fn build_config(&self, station: &str) -> Result<NetConfig> {
+        let mut settings = self.settings.clone();
+        settings.insert("stations".to_owned(), self.stations.clone().into());
+        let mut config: NetConfig = parse_settings(&settings, &[("name", &self.name)])?;
+        if let Some(radio) = self.radios.get(station) {
+            config.budget = radio.budget.or(config.budget);
+            if radio.udp.is_some() || radio.kiss.is_some() {
+                (config.udp, config.kiss) = (radio.udp, radio.kiss.clone());
+            }
+        }
+        Ok(config)
+    }
+
+    pub(super) fn find_problems(&self, camps: &[Camp]) -> Problems {
+        let mut problems = Problems::default();
+        for name in &self.stations {
+            let is_camp = camps.iter().any(|camp| camp.name == *name);
+            problems.check_value(is_camp, "an entry of stations", name, "the name of a camp");
+        }
+        let radio_names = self.radios.keys().map(|name| ("a key of radios", name));
+        for (field, name) in radio_names.chain(self.hidden.iter().flatten().map(|name| ("an entry of hidden", name))) {
+            problems.check_value(self.stations.contains(name), field, name, "one of stations");
+        }
+        problems.check_value(self.stations.len() >= 2, "stations", &self.stations, "at least two camps");
+        problems.check_value((0.0..=1.0).contains(&self.loss), "loss", self.loss, "between 0 and 1");
+        let resolve_station = |station: &String| self.build_config(station)?.resolve_properties();
+        match self.stations.iter().map(resolve_station).collect::<Result<Vec<_>>>() {
+            Err(error) => problems.add_problem(format!("{error:#}")),
+            Ok(_) => {
+                let has_callsign = |station: &&String| {
+                    self.build_config(station).is_ok_and(|net| net.kiss.is_some_and(|kiss| kiss.callsign.is_some()))
+                };
+                let named: Vec<_> = self.stations.iter().filter(has_callsign).collect();
+                let is_uniform = named.is_empty() || named.len() == self.stations.len();
+                problems.check_value(is_uniform, "the list of stations with a callsign", named, "empty or complete");
+            }
+        }
+        problems
+    }
+}
+
+/// Removes each group of `links` that is connected through shared KISS ports, and returns a net for it.
+///
+/// Links on one port share a frequency. As separate links they would repeat each message for every peer, and collide.
+pub(super) fn convert_shared_links(links: &mut Vec<Link>, camps: &[Camp]) -> Result<Vec<Net>> {
+    let shares_port = |left: &Link, right: &Link| {
+        left.list_kiss_ends().any(|(camp, kiss)| {
+            let get_port = |kiss: &KissConfig| (kiss.tcp, kiss.serial.clone(), kiss.port);
+            right.list_kiss_ends().any(|(other_camp, other)| camp == other_camp && get_port(kiss) == get_port(other))
+        })
+    };
+    let (mut nets, mut index) = (Vec::new(), 0);
+    while index < links.len() {
+        let mut group = vec![links.remove(index)];
+        while let Some(next) = links.iter().position(|link| group.iter().any(|member| shares_port(link, member))) {
+            group.push(links.remove(next));
+        }
+        if group.len() == 1 {
+            links.insert(index, group.remove(0));
+            index += 1;
+        } else {
+            let context = || format!("link {} shares a KISS port, so it becomes part of a net", group[0].get_name());
+            nets.push(merge_links(&group, camps).with_context(context)?);
+        }
+    }
+    Ok(nets)
+}
+
+/// Returns a net with the least favourable properties of `links`.
+fn merge_links(links: &[Link], camps: &[Camp]) -> Result<Net> {
+    let configs = links.iter().map(|link| build_link(link, &link.b)).collect::<Result<Vec<_>>>()?;
+    let mut radios: BTreeMap<String, Radio> = BTreeMap::new();
+    let (mut bps, mut frame_overhead_bytes) = (u32::MAX, 0);
+    for (link, config) in links.iter().zip(&configs) {
+        ensure!(link.list_kiss_ends().count() == 2, "link {} must have both a_kiss and b_kiss", link.get_name());
+        for (name, kiss) in link.list_kiss_ends() {
+            let camp = camps.iter().find(|camp| camp.name == name).expect("the names of camps were checked");
+            let modems = camp.build_config()?.modems;
+            let modem = modems.iter().find(|modem| Some(&modem.name) == config.modem.as_ref());
+            bps = bps.min(config.bps).min(modem.map_or(u32::MAX, |modem| modem.bps));
+            let header_bytes = if kiss.station.is_some() { STATION_HEADER_BYTES } else { 0 };
+            frame_overhead_bytes = frame_overhead_bytes.max(config.frame_overhead_bytes.saturating_sub(header_bytes));
+            let radio = radios.entry(name.to_owned()).or_default();
+            radio.kiss = Some(KissConfig { station: None, peer_station: None, peer_callsign: None, ..kiss.clone() });
+            for budget in config.budget.into_iter().chain(modem.and_then(|modem| modem.budget)) {
+                radio.budget = Some(match radio.budget {
+                    None => budget,
+                    Some(other) if other.window_s == budget.window_s => {
+                        BudgetConfig { bytes: other.bytes.min(budget.bytes), ..budget }
+                    }
+                    Some(_) => bail!("camp {name:?} has budgets with different window_s, but a station has one budget"),
+                });
+            }
+        }
+    }
+    let find_maximum = |get_field: fn(&LinkConfig) -> u32| configs.iter().map(get_field).max();
+    let mut settings = Table::try_from(NetConfig {
+        bps: Some(bps),
+        latency_ms: find_maximum(|link| link.latency_ms),
+        jitter: configs.iter().map(|link| link.jitter).reduce(f64::max),
+        frame_overhead_bytes: Some(frame_overhead_bytes),
+        mtu_bytes: configs.iter().map(|link| link.mtu_bytes).min(),
+        block_bytes: find_maximum(|link| link.block_bytes),
+        preamble_ms: find_maximum(|link| link.preamble_ms),
+        ..NetConfig::default()
+    })?;
+    settings.remove("name");
+    let stations: Vec<String> = radios.keys().cloned().collect();
+    let pairs = stations.iter().flat_map(|a| stations.iter().filter(move |b| a < *b).map(|b| [a.clone(), b.clone()]));
+    let is_linked = |pair: &[String; 2]| links.iter().any(|link| pair.contains(&link.a) && pair.contains(&link.b));
+    Ok(Net {
+        name: configs[0].modem.as_ref().map_or(links[0].get_name(), |modem| format!("{}-{modem}", links[0].a)),
+        hidden: pairs.filter(|pair| !is_linked(pair)).collect(),
+        loss: links.iter().map(|link| link.loss).fold(0.0, f64::max),
+        stations,
+        radios,
+        settings,
+    })
+}
