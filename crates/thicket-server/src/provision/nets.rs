@@ -66,16 +66,15 @@ impl Net {
         }
         problems.check_value(self.stations.len() >= 2, "stations", &self.stations, "at least two camps");
         problems.check_value((0.0..=1.0).contains(&self.loss), "loss", self.loss, "between 0 and 1");
-        let resolve_station = |station: &String| self.build_config(station)?.resolve_properties();
-        match self.stations.iter().map(resolve_station).collect::<Result<Vec<_>>>() {
+        let build_station = |station: &String| {
+            let config = self.build_config(station)?;
+            config.resolve_properties().map(|_| config.kiss.and_then(|kiss| kiss.callsign))
+        };
+        match self.stations.iter().map(build_station).collect::<Result<Vec<_>>>() {
             Err(error) => problems.add_problem(format!("{error:#}")),
-            Ok(_) => {
-                let has_callsign = |station: &&String| {
-                    self.build_config(station).is_ok_and(|net| net.kiss.is_some_and(|kiss| kiss.callsign.is_some()))
-                };
-                let named: Vec<_> = self.stations.iter().filter(has_callsign).collect();
-                let is_uniform = named.is_empty() || named.len() == self.stations.len();
-                problems.check_value(is_uniform, "the list of stations with a callsign", named, "empty or complete");
+            Ok(callsigns) => {
+                let is_uniform = callsigns.windows(2).all(|pair| pair[0].is_some() == pair[1].is_some());
+                problems.check_value(is_uniform, "kiss.callsign", callsigns, "set for all stations or for none");
             }
         }
         problems

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
 use super::{COALITION_KEY_FILE_NAME, ROSTER_FILE_NAME};
-use crate::config::{LinkConfig, LoadedFiles, ServerConfig};
+use crate::config::{LinkConfig, LoadedFiles, NetConfig, ServerConfig};
 use crate::files::{create_directory, read_toml, write_toml};
 use crate::keys::{CoalitionKey, PublicKey};
 use crate::roster::{Dispute, Roster, RosterServer};
@@ -84,7 +84,7 @@ fn merge_rosters(exports: &[ServerExport]) -> Result<Roster> {
 
 fn build_federation_file(roster: &Roster, exports: &[ServerExport]) -> Result<Table> {
     let find_config = |name: &str| exports.iter().map(|export| &export.config).find(|config| config.name == name);
-    let (mut camps, mut links) = (Vec::new(), Vec::<Table>::new());
+    let (mut camps, mut links, mut nets) = (Vec::new(), Vec::<Table>::new(), Vec::new());
     for entry in &roster.servers {
         let config = find_config(&entry.name);
         camps.push(build_camp(entry, config)?);
@@ -92,6 +92,9 @@ fn build_federation_file(roster: &Roster, exports: &[ServerExport]) -> Result<Ta
             config.iter().flat_map(|config| &config.links).filter(|link| roster.find_server(&link.peer).is_some())
         {
             add_link_end(&mut links, &entry.name, link)?;
+        }
+        for net in config.iter().flat_map(|config| &config.nets) {
+            add_station(&mut nets, &entry.name, net)?;
         }
     }
     let rooms = roster.rooms.iter().map(|room| {
@@ -105,6 +108,7 @@ fn build_federation_file(roster: &Roster, exports: &[ServerExport]) -> Result<Ta
         ("redundancy".to_owned(), Value::try_from(roster.redundancy)?),
         ("camps".to_owned(), camps.into()),
         ("links".to_owned(), links.into()),
+        ("nets".to_owned(), nets.into()),
         ("rooms".to_owned(), rooms.collect::<Vec<_>>().into()),
     ]))
 }
@@ -112,6 +116,7 @@ fn build_federation_file(roster: &Roster, exports: &[ServerExport]) -> Result<Ta
 fn build_camp(entry: &RosterServer, config: Option<&ServerConfig>) -> Result<Table> {
     let mut camp = config.map(Table::try_from).transpose()?.unwrap_or_default();
     camp.remove("links");
+    camp.remove("nets");
     camp.insert("name".to_owned(), entry.name.as_str().into());
     camp.insert("public_key".to_owned(), entry.public_key.to_string().into());
     let flags = [("retired", entry.retired), ("keep_config", config.is_none() && !entry.retired)];
@@ -133,6 +138,21 @@ fn add_link_end(links: &mut Vec<Table>, camp: &str, link: &LinkConfig) -> Result
     for (field, value) in Table::try_from(link)?.into_iter().filter(|(field, _)| field != "peer") {
         let field = if ["udp", "kiss"].contains(&field.as_str()) { format!("{end}_{field}") } else { field };
         links[index].entry(field).or_insert(value);
+    }
+    Ok(())
+}
+
+/// Adds the radio of `camp` to the entry for `net`, which the first of its stations makes.
+fn add_station(nets: &mut Vec<Table>, camp: &str, net: &NetConfig) -> Result<()> {
+    let mut settings = Table::try_from(net)?;
+    let take_field = |field: &str| Some((field.to_owned(), settings.remove(field)?));
+    let radio: Table = ["udp", "kiss", "budget"].into_iter().filter_map(take_field).collect();
+    let index = nets.iter().position(|other| other["name"] == settings["name"]).unwrap_or_else(|| {
+        nets.push(settings);
+        nets.len() - 1
+    });
+    if let Value::Table(radios) = nets[index].entry("radios").or_insert(Table::new().into()) {
+        radios.insert(camp.to_owned(), radio.into());
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Nets in the federation file, and links that become one.
 
 use thicket_server::config::BudgetConfig;
+use thicket_server::provision::{ServerExport, rebuild_directory};
 
 use crate::support::*;
 
@@ -26,6 +27,18 @@ fn each_station_gets_the_net_with_its_own_radio() {
 }
 
 #[test]
+fn rebuilt_federation_file_has_the_nets() {
+    let (original, rebuilt) = (Deployment::new(&format!("{CAMPS}{NET}")), Deployment::new_empty());
+    let export_camp = |name| ServerExport::read_from_server(&original.get_path(&format!("camps/{name}/thicket.toml")));
+    rebuild_directory(&["hq", "north"].map(|name| export_camp(name).unwrap()), &rebuilt.get_path("")).unwrap();
+    std::fs::copy(original.get_path("coalition.key"), rebuilt.get_path("coalition.key")).unwrap();
+    rebuilt.provision_text(&rebuilt.read_file("federation.toml")).unwrap();
+    for name in ["hq", "north"] {
+        assert_eq!(rebuilt.load_config(name).nets, original.load_config(name).nets);
+    }
+}
+
+#[test]
 fn invalid_net_is_rejected_with_its_cause() {
     let profile = "profile = 'mercury-datac3'";
     for (original, replacement, expected) in [
@@ -38,7 +51,7 @@ fn invalid_net_is_rejected_with_its_cause() {
         (profile, &format!("{profile}\nmtu_bytes = 240"), "mtu_bytes is 240, but must be at most 123"),
         (profile, &format!("{profile}\njitter = 40"), "jitter is 40"),
         (profile, &format!("{profile}\nkiss.station = 1"), "apply only to a link"),
-        ("'/dev/ttyUSB0'", "'/dev/ttyUSB0', callsign = 'NORTH'", "stations with a callsign"),
+        ("'/dev/ttyUSB0'", "'/dev/ttyUSB0', callsign = 'NORTH'", "set for all stations or for none"),
         ("[[nets]]", &format!("{}[[nets]]", NET.replace("valley", "ridge")), "a net needs a port of its own"),
     ] {
         let text = format!("{CAMPS}{}", NET.replace(original, replacement));
