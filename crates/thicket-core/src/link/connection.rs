@@ -357,9 +357,6 @@ impl Link {
         }
         if let Some(modem) = modem {
             modem.transmit_queue.record_offer(now, modem_s);
-            if let Some((earlier, wait_s)) = self.path.transmit_wait.take() {
-                modem.pacer.postpone_offers(modem.transmit_queue.get_drain_time(earlier, wait_s));
-            }
         }
     }
 }

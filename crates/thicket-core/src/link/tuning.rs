@@ -190,8 +190,6 @@ pub const TOLERATED_RECEIVE_QUEUE_S: f64 = 5.0;
 /// From this round trip on, the receive queue of the peer's modem may be about to overflow.
 pub const OVERFLOW_WARNING_S: f64 = 0.75 * MAX_RECEIVE_QUEUE_S;
 pub const PEER_QUEUE_MEMORY_S: f64 = 300.0;
-/// On a half-duplex link, content waits for this share of the queueing time in a round trip.
-pub const HALF_DUPLEX_DRAIN_SHARE: f64 = 0.25;
 /// A late frame multiplies the widening of the reordering window by the factor, and adds the step.
 pub const REORDERING_GROWTH_FACTOR: f64 = 1.5;
 pub const REORDERING_STEP_S: f64 = 0.5;

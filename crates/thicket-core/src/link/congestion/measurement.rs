@@ -1,7 +1,6 @@
 //! Updates a link's estimates from arrivals, losses and round trips.
 
 use super::PathEstimate;
-use super::transmit_queue::TransmitQueue;
 use crate::config::MIN_MTU_BYTES;
 use crate::link::congestion::rate::{RateEstimator, RoundTrip};
 use crate::link::tuning::*;
@@ -14,13 +13,13 @@ pub struct Departure {
     pub ended_at: Instant,
     pub wire_bytes: usize,
     peer_turns_s: f64,
-    transmit_queue: TransmitQueue,
+    transmit_wait_s: f64,
 }
 
 impl PathEstimate {
     pub fn build_departure(&self, ended_at: Instant, datagram_bytes: usize) -> Departure {
         let (wire_bytes, peer_turns_s) = (self.config.get_wire_bytes(datagram_bytes), self.peer_turns_s);
-        Departure { ended_at, wire_bytes, peer_turns_s, transmit_queue: self.transmit_queue }
+        Departure { ended_at, wire_bytes, peer_turns_s, transmit_wait_s: self.transmit_queue.max_wait_s }
     }
 
     pub fn had_peer_queue(&self, now: Instant) -> bool {
@@ -75,10 +74,8 @@ impl PathEstimate {
         let tolerated_queue_s = if delay.has_receive_queue { TOLERATED_RECEIVE_QUEUE_S } else { 0.0 };
         let min_timeout_s =
             2.0 * self.get_max_latency_s() + MIN_REPORTED_DELAY_S + tolerated_queue_s + TIMEOUT_MARGIN_S;
-        let transmit_wait_s = (total_s - endpoint_s - min_timeout_s).clamp(0.0, frame.transmit_queue.max_wait_s);
+        let transmit_wait_s = (total_s - endpoint_s - min_timeout_s).clamp(0.0, frame.transmit_wait_s);
         let transmit_wait_s = if delay.has_receive_queue { 0.0 } else { transmit_wait_s };
-        // On a half-duplex link the acknowledgement has passed the same queue.
-        self.transmit_wait = (transmit_wait_s > 0.0).then_some((frame.transmit_queue, transmit_wait_s / 2.0));
         let sample = RoundTrip {
             round_trip_s: total_s - endpoint_s - transmit_wait_s,
             nominal_timeout_s: self.get_nominal_timeout_s().max(min_timeout_s),
@@ -97,15 +94,6 @@ impl PathEstimate {
             (self.endpoint_delay_s / 2.0).max(endpoint_s.min(total_s - self.get_response_timeout_s()));
         if delay.has_receive_queue && total_s > self.get_response_timeout_s() {
             self.peer_queue_at = Some(now);
-        } else if self.is_half_duplex() {
-            // The round trip passed the link's one queue twice, and the peer waits for the other half of it.
-            let queues_s = total_s
-                - f64::from(delay.seconds)
-                - self.receive_wait_s
-                - self.get_response_timeout_s().max(2.0 * self.get_max_latency_s() + 2.0 * self.get_full_frame_s());
-            if queues_s > 0.0 {
-                self.half_duplex_drained_at = now.add_seconds(HALF_DUPLEX_DRAIN_SHARE * queues_s.min(endpoint_s));
-            }
         }
     }
 

@@ -41,12 +41,8 @@ pub struct PathEstimate {
     endpoint_delay_s: f64,
     /// When a queue at the peer's shared modem last made an acknowledgement exceed the response timeout.
     peer_queue_at: Option<Instant>,
-    /// When the queue that the last round trip showed on a half-duplex link has been sent.
-    half_duplex_drained_at: Instant,
     /// The state of this node's shared modem when the latest frame was begun.
     pub(in crate::link) transmit_queue: TransmitQueue,
-    /// The state of that modem when a frame was offered, and how long its round trip shows it to have waited there.
-    pub(in crate::link) transmit_wait: Option<(TransmitQueue, f64)>,
     pub(in crate::link) throttle: Throttle,
     pub(in crate::link) rate: RateEstimator,
     /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a queue.
@@ -76,9 +72,7 @@ impl PathEstimate {
             peer_turns_s: 0.0,
             endpoint_delay_s: 0.0,
             peer_queue_at: None,
-            half_duplex_drained_at: Instant::default(),
             transmit_queue: TransmitQueue::default(),
-            transmit_wait: None,
             throttle: Throttle::default(),
             rate: RateEstimator::new(nominal_bps),
             bps: nominal_bps,
@@ -171,6 +165,6 @@ impl PathEstimate {
 
     /// Returns when the queues on the way to the peer are short enough for further content.
     pub fn get_content_ready_time(&self) -> Instant {
-        self.throttle.get_ready_time().max(self.half_duplex_drained_at)
+        self.throttle.get_ready_time()
     }
 }

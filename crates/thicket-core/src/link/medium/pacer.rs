@@ -69,10 +69,6 @@ impl Pacer {
         self.ready_at
     }
 
-    pub fn postpone_offers(&mut self, until: Instant) {
-        self.ready_at = self.ready_at.max(until);
-    }
-
     pub fn get_available_bytes(&self, now: Instant) -> usize {
         self.limits.iter().map(|limit| limit.get_tokens(now) as usize).min().unwrap_or(0)
     }

@@ -157,8 +157,6 @@ impl Session {
         {
             let is_drained = self.sent.get_request_time() == Instant::NEVER;
             path.record_round_trip(now, &frame.departure, header.acknowledgement_delay, is_drained);
-            // A lost frame can withhold the acknowledgement of later ones for minutes, which is no wait in the modem.
-            path.transmit_wait.take_if(|_| outcomes.iter().any(|&(_, is_lost)| is_lost));
         }
         Ok(outcomes)
     }
