@@ -8,7 +8,6 @@ mod context;
 pub mod directory;
 mod engine;
 mod event;
-mod failure_notices;
 mod federation;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;

@@ -17,7 +17,6 @@ use crate::catch_up::CatchUp;
 use crate::config::Config;
 use crate::context::Context;
 use crate::event::{Event, SendError};
-use crate::failure_notices::FailureNotices;
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
@@ -47,7 +46,6 @@ pub(crate) struct Engine {
     pub forest: Forest,
     replicator: Replicator,
     hints: Hints,
-    failure_notices: FailureNotices,
     catch_up: CatchUp,
     start_recovery: StartRecovery,
     pub receipts: ReceiptQueries,
@@ -87,7 +85,6 @@ impl Engine {
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::default(),
             catch_up: CatchUp::default(),
-            failure_notices: FailureNotices::default(),
             hints: Hints::new(&config),
             receipts: ReceiptQueries::default(),
             config,
@@ -236,8 +233,8 @@ impl Engine {
                 let (byte_count, messages, state) = (transmit.datagram.len(), &transmit.messages, &self.links[link]);
                 let description = format_args!("sent bytes={byte_count} messages={} {state}", messages.len());
                 trace_link_event(now, &self.config, link, description);
-                if !self.links.is_responsive(link) && self.forest.set_responsive(now, link, false) {
-                    self.failure_notices.report_failure(now, &mut self.links, link);
+                if !self.links.is_responsive(link) {
+                    self.forest.set_responsive(now, link, false);
                 }
                 return Some(transmit);
             }

@@ -86,7 +86,6 @@ impl Engine {
             (Record::Hello { .. }, true) | (_, false) => {}
             (Record::Optional { .. }, _) => {}
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
-            (Record::Failure(notice), _) => self.failure_notices.handle_notice(now, &mut self.links, link, notice),
             (Record::Congestion(changes), _) => self.admission.handle_changes(link, &changes),
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
             (Record::Release, _) => self.links.handle_release(link),

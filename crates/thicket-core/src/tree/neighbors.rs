@@ -111,18 +111,16 @@ impl Forest {
         }
     }
 
-    /// Returns whether the value has changed.
-    pub fn set_responsive(&mut self, now: Instant, link: LinkId, is_responsive: bool) -> bool {
+    pub fn set_responsive(&mut self, now: Instant, link: LinkId, is_responsive: bool) {
         let Some(neighbor) = self.neighbors.get_mut(&link).filter(|neighbor| neighbor.is_responsive != is_responsive)
         else {
-            return false;
+            return;
         };
         (self.stale_trees, self.changed_trees) = (ALL_TREES, ALL_TREES);
         (neighbor.is_responsive, neighbor.changed_at) = (is_responsive, now);
         if !is_responsive {
             (0..self.trees.len()).for_each(|tree| self.abandon_link(now, tree, link));
         }
-        true
     }
 
     pub fn handle_load(&mut self, link: LinkId, load: Load) {

@@ -3,9 +3,7 @@
 use super::WIRE_VERSION;
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
 use super::congestion::{read_level_changes, write_level_changes};
-use super::control::{
-    FailureNotice, Load, LogName, LogRecord, ModemSharing, Record, Root, SearchOutcome, Summary, TreeRecord,
-};
+use super::control::{Load, LogName, LogRecord, ModemSharing, Record, Root, SearchOutcome, Summary, TreeRecord};
 use super::fields::{
     read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, read_text_model,
     write_created_room, write_ranges, write_rooms, write_server, write_servers, write_text_model,
@@ -18,7 +16,6 @@ use crate::range_set::OPEN_END;
 /// The width of a logarithmic code of `tree::metric`.
 const METRIC_BITS: u32 = 6;
 const CAPACITY_CLASS_BITS: u32 = 5;
-const HOP_COUNT_BITS: u32 = 2;
 const MARGINAL_SHARE_BITS: u32 = 3;
 /// The orders of the Exp-Golomb codes.
 const TYPE_CODE_ORDER: u32 = 1;
@@ -69,10 +66,6 @@ impl BatchCoder {
                 encode_tree_record(record, writer);
             }
             Record::Load(load) => encode_load(load, writer),
-            Record::Failure(notice) => {
-                write_server(notice.server, writer);
-                writer.write_bits(notice.hop_count, HOP_COUNT_BITS);
-            }
             Record::Congestion(changes) => write_level_changes(changes, writer),
             Record::Receipt(id, record) => write_receipt_record(*id, record, writer),
             Record::Optional { kind, body } => {
@@ -228,10 +221,6 @@ impl BatchCoder {
             }
             type_code::LATE_FRAME => return Ok(Record::LateFrame),
             type_code::RELEASE => return Ok(Record::Release),
-            type_code::FAILURE => {
-                let (server, hop_count) = (read_server(reader)?, reader.read_bits(HOP_COUNT_BITS)?);
-                return Ok(Record::Failure(FailureNotice { server, hop_count }));
-            }
             type_code::CONGESTION => return read_level_changes(reader).map(Record::Congestion),
             type_code::MODEM => {
                 let (bps, link_count) =

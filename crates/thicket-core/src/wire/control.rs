@@ -20,7 +20,6 @@ pub enum Record {
     Tree(usize, TreeRecord),
     Load(Load),
     Log(LogRecord),
-    Failure(FailureNotice),
     Congestion(LevelChanges),
     Receipt(MessageId, ReceiptRecord),
     /// A record that a server ignores unless it knows `kind`. A reader also ignores the bits after the fields that it knows.
@@ -35,14 +34,6 @@ impl Record {
     pub fn is_advisory(&self) -> bool {
         matches!(self, Self::Modem(_) | Self::Load(_) | Self::Optional { .. } | Self::Tree(_, TreeRecord::Summary(_)))
     }
-}
-
-/// A neighbour of `server` has found it unresponsive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FailureNotice {
-    pub server: ServerId,
-    /// The number of further links that the notice may cross; below 4.
-    pub hop_count: u32,
 }
 
 /// The sender's shared modem, which also limits what it can receive.

@@ -37,7 +37,6 @@ pub const OPTIONAL: u32 = 31;
 pub const QUERY_RESULT: u32 = 33;
 pub const UNAVAILABLE: u32 = 34;
 pub const SKIPPED: u32 = 37;
-pub const FAILURE: u32 = 38;
 pub const RECEIPT: u32 = 40;
 pub const RAISE: u32 = 41;
 pub const RANK: u32 = 42;
@@ -67,7 +66,6 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Barrier) => BARRIER,
         Record::Log(LogRecord::BarrierEcho) => BARRIER_ECHO,
         Record::Log(LogRecord::Expired { .. }) => EXPIRED,
-        Record::Failure(_) => FAILURE,
         Record::Congestion(_) => CONGESTION,
         Record::Hello { .. } => HELLO,
         Record::Log(LogRecord::Ready) => READY,

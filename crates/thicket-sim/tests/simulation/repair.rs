@@ -1,31 +1,8 @@
 //! How fast, and at what cost, the trees recover from a failure.
 
-use thicket_core::LinkState;
-use thicket_sim::scenario::{FaultKind, NodeFault, NodeSelector, Priority, Room};
+use thicket_sim::scenario::{Priority, Room};
 
 use crate::support::*;
-
-/// Returns the state of a 100 bps link to node 0, a minute after `fault` has silenced node 0 on its fast link.
-fn get_slow_link_state_after(fault: FaultKind) -> LinkState {
-    let mut scenario = build_network(2000, [(0, 1), (1, 2), (0, 2)]);
-    scenario.links[2].bps = 100;
-    scenario.add_load(START_S..START_S + 400.0, 10.0, 0..2);
-    scenario.add_fault(START_S + 300.0, Some(300.0), fault);
-    let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, START_S + 360.0);
-    get_link_status(&simulator, 2, 0).state
-}
-
-#[test]
-fn failure_notice_speeds_up_detection_on_slow_link() {
-    let node = NodeSelector::Index(0);
-    assert_eq!(get_slow_link_state_after(FaultKind::Node { node, fault: NodeFault::Kill }), LinkState::Unresponsive);
-}
-
-#[test]
-fn failure_notice_does_not_fail_working_link() {
-    assert_eq!(get_slow_link_state_after(FaultKind::CutLink { link: 0, from: None }), LinkState::Up);
-}
 
 /// Returns the messages sent to a new parent, if its first child loses its old parent `cut_s` after the first message.
 fn count_messages_to_new_parent(cut_s: f64) -> u64 {
