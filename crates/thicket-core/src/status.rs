@@ -84,6 +84,8 @@ pub struct LinkCounters {
     pub unauthenticated_datagrams: u64,
     /// Authentic datagrams that had arrived before, had been recovered from parity, or had been reported as lost.
     pub replayed_datagrams: u64,
+    /// This node's own frames, which the modem returned.
+    pub echoed_datagrams: u64,
     /// Authentic frames that could not be parsed. Each ends the session.
     pub malformed_frames: u64,
     pub established_sessions: u64,
@@ -99,6 +101,7 @@ impl LinkCounters {
         self.received_frames += other.received_frames;
         self.unauthenticated_datagrams += other.unauthenticated_datagrams;
         self.replayed_datagrams += other.replayed_datagrams;
+        self.echoed_datagrams += other.echoed_datagrams;
         self.malformed_frames += other.malformed_frames;
         self.established_sessions += other.established_sessions;
     }
@@ -124,8 +127,22 @@ pub struct LinkStatus {
     /// The sending rate estimated from acknowledgements; at most the nominal rate.
     pub measured_bps: f64,
     pub round_trip_s: Option<f64>,
-    /// The recent fraction of sent frames that were lost.
+    /// The recent fraction of sent frames that were lost outside outages.
     pub loss: f64,
+    /// What is left of `measured_bps` after loss, short frames, turnarounds and the budget, outside outages.
+    pub goodput_bps: f64,
+    /// The longest datagram that is sent. It is below the MTU where long frames are lost too often.
+    pub max_frame_bytes: usize,
+    /// Whether the stations take turns, because their frames seemed to collide.
+    pub is_alternating: bool,
+    /// The time since the last authentic datagram, if there has been one since the start.
+    pub last_heard_s: Option<f64>,
+    /// For how long the peer has not been heard, if answers are overdue or there is no session. Otherwise 0.
+    pub silence_s: f64,
+    /// The recent fraction of the time without an outage, the number of recent outages and their mean length.
+    pub availability: f64,
+    pub outage_count: f64,
+    pub mean_outage_s: f64,
     /// How long the oldest live message has waited for this link.
     pub queue_delay_s: f64,
     /// Sequence numbers that the peer has requested and that exist. Some may be for rooms that it does not need.

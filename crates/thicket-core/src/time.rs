@@ -19,6 +19,10 @@ impl Instant {
         self.0
     }
 
+    pub(crate) fn as_seconds(self) -> f64 {
+        self.get_seconds_since(Self(0))
+    }
+
     pub(crate) fn add_seconds(self, seconds: f64) -> Self {
         Self(self.0.saturating_add((seconds * 1e6).ceil() as u64))
     }

@@ -229,7 +229,7 @@ impl Engine {
                 self.end_session(now, link);
                 self.timers.schedule(Timer::SelectPeers, now);
             } else if let Some(transmit) = self.build_datagram(now, store, link, minute) {
-                self.links.record_offer(now, link, transmit.datagram.len());
+                self.links.record_offer(now, link, &transmit.datagram);
                 let (byte_count, messages, state) = (transmit.datagram.len(), &transmit.messages, &self.links[link]);
                 let description = format_args!("sent bytes={byte_count} messages={} {state}", messages.len());
                 trace_link_event(now, &self.config, link, description);

@@ -11,7 +11,7 @@ use crate::link::congestion::PathEstimate;
 use crate::link::medium::modem::Modem;
 use crate::link::medium::pacer::Pacer;
 use crate::link::medium::turns::Turns;
-use crate::link::session::cipher::FrameCipher;
+use crate::link::session::cipher::{FrameCipher, derive_random_fraction};
 use crate::link::session::handshake::{HandshakeOutcome, Handshaker};
 use crate::link::tuning::*;
 use crate::message::Payload;
@@ -41,6 +41,8 @@ pub struct Link {
     pub counters: LinkCounters,
     /// Why the peer's last `Hello` was rejected.
     pub incompatibility: Option<String>,
+    /// When the last new and authentic datagram arrived.
+    pub heard_at: Option<Instant>,
     /// When the node last saw a message, if it depends on this link for messages.
     traffic_at: Option<Instant>,
     /// The cached result of [`Session::get_request_time`].
@@ -76,6 +78,7 @@ impl Link {
             session: None,
             counters: LinkCounters::default(),
             incompatibility: None,
+            heard_at: None,
             traffic_at: None,
             request_at: Instant::NEVER,
             pacer,
@@ -99,10 +102,12 @@ impl Link {
         modem: Option<&mut Modem>,
         rng: &mut ChaCha12Rng,
     ) -> Option<Reception> {
-        let replay_count = self.counters.replayed_datagrams;
+        let count_copies = |counters: &LinkCounters| counters.replayed_datagrams + counters.echoed_datagrams;
+        let copy_count = count_copies(&self.counters);
         let reception = self.authenticate_datagram(now, datagram, rng);
+        self.heard_at = self.heard_at.max(reception.as_ref().map(|_| now));
         // A copy of a datagram took no airtime.
-        if self.counters.replayed_datagrams == replay_count {
+        if count_copies(&self.counters) == copy_count {
             let receive_wait_s = modem.map_or(0.0, |modem| {
                 modem.transmit_queue.max_wait_s += self.path.compute_turn_s(datagram.len());
                 modem.record_arrival(now, self.path.get_config().get_wire_bytes(datagram.len()));
@@ -143,6 +148,12 @@ impl Link {
                 self.counters.replayed_datagrams += 1;
                 return None;
             }
+            HandshakeOutcome::Unauthenticated
+                if self.session.as_ref().is_some_and(|session| session.is_echo(datagram)) =>
+            {
+                self.counters.echoed_datagrams += 1;
+                return None;
+            }
             HandshakeOutcome::Unauthenticated => {
                 self.counters.unauthenticated_datagrams += 1;
                 return None;
@@ -153,7 +164,7 @@ impl Link {
 
     fn start_session(&mut self, now: Instant, cipher: FrameCipher) {
         self.counters.established_sessions += 1;
-        self.path.reset_rate();
+        self.path.start_session(now);
         (self.dial_count, self.request_at, self.incompatibility) = (0, now, None);
         self.session = Some(Box::new(Session::new(now, cipher)));
     }
@@ -166,7 +177,6 @@ impl Link {
 
     pub fn end_session(&mut self, now: Instant) {
         self.session = None;
-        self.path.reset_rate();
         self.dial_at = now.add_seconds(self.path.get_response_timeout_s());
     }
 
@@ -198,9 +208,16 @@ impl Link {
         let session = self.session.as_mut().expect("a frame was decrypted by this session");
         let summary = session.read_frame(&mut self.path, now, number, plaintext)?;
         self.counters.received_frames += 1;
-        let lost_count = summary.outcomes.iter().filter(|(_, is_lost)| *is_lost).count() as u64;
-        self.counters.lost_frames += lost_count;
+        let lost_count = summary.outcomes.iter().filter(|(_, is_lost)| *is_lost).count();
+        self.counters.lost_frames += lost_count as u64;
         self.has_resend |= lost_count > 0;
+        if self.path.is_half_duplex() {
+            let has_reverse_loss =
+                session.has_declared_loss(now, COLLISION_TIMEOUTS * self.path.get_response_timeout_s());
+            if self.turns.record_outcomes(now, summary.outcomes.len() - lost_count, lost_count, has_reverse_loss) {
+                self.path.reset_loss();
+            }
+        }
         self.set_traffic_time(self.traffic_at);
         Ok(summary)
     }
@@ -213,12 +230,17 @@ impl Link {
         }
     }
 
-    /// Probes a silent peer at once, because another node has found it unresponsive. A radio's silence may be a fade.
-    pub fn suspect_peer(&mut self, now: Instant) {
-        if let Some(session) = self.session.as_mut().filter(|_| !self.path.is_half_duplex()) {
-            session.suspect_peer(now);
-            self.set_traffic_time(self.traffic_at);
+    /// Returns for how long the peer has not been heard, once two requests are unanswered. Otherwise returns 0.
+    pub fn get_silence_s(&self, now: Instant) -> f64 {
+        match &self.session {
+            Some(session) => session.get_silence_s(&self.path, now),
+            None => now.get_seconds_since(self.heard_at.unwrap_or(self.created_at)),
         }
+    }
+
+    /// Returns whether the two stations take turns because their frames seemed to collide.
+    pub fn is_alternating(&self, now: Instant) -> bool {
+        self.turns.is_alternating(now)
     }
 
     /// Shortens the wait for the next handshake attempt, because the node has traffic.
@@ -268,7 +290,9 @@ impl Link {
 
     /// Does not include the wait for a shared modem.
     pub fn get_ready_time(&self) -> Instant {
-        self.pacer.get_ready_time().max(self.turns.busy_until)
+        let session_at =
+            self.session.as_ref().filter(|_| !self.handshaker.has_response()).map(|session| session.get_ready_time());
+        self.pacer.get_ready_time().max(self.turns.get_ready_time()).max(session_at.unwrap_or_default())
     }
 
     /// Returns the handshake message that is due, if any. `has_traffic` shortens the interval to the next attempt.
@@ -276,7 +300,8 @@ impl Link {
         let mut datagram = self.handshaker.take_response();
         if datagram.is_none() && self.session.is_none() {
             let interval_s = self.path.get_dial_interval_s(self.dial_count, has_traffic);
-            self.dial_at = now.add_seconds(interval_s * rng.random_range(INITIATOR_DIAL_FACTORS));
+            let factors = if self.path.is_half_duplex() { HALF_DUPLEX_DIAL_FACTORS } else { INITIATOR_DIAL_FACTORS };
+            self.dial_at = now.add_seconds(interval_s * rng.random_range(factors));
             self.dial_count += 1;
             datagram = self.handshaker.build_initiation(rng, now.add_seconds(self.path.get_initiation_overlap_s()));
         }
@@ -326,6 +351,8 @@ impl Link {
         if !has_body && !is_due && session.get_optional_frame_time() > now {
             return None;
         }
+        // An alternating peer takes its turn only if it has something to answer.
+        let is_request = is_request || frame.has_content() && self.turns.is_alternating(now);
         let is_full = frame.body.get_bit_count() + TYPICAL_MESSAGE_BITS > frame.target_bits;
         self.last_fill = FrameFill { has_content: frame.has_content(), is_full: is_full && frame.has_content() };
         let (datagram, bit_counts) =
@@ -338,7 +365,8 @@ impl Link {
     }
 
     /// Charges a datagram that is offered at `now` to the link and its modem.
-    pub fn record_offer(&mut self, now: Instant, datagram_bytes: usize, mut modem: Option<&mut Modem>) {
+    pub fn record_offer(&mut self, now: Instant, datagram: &[u8], mut modem: Option<&mut Modem>) {
+        let datagram_bytes = datagram.len();
         let wire_bytes = self.path.get_config().get_wire_bytes(datagram_bytes);
         self.counters.sent_bits.add_bits(BitClass::ModemOverhead, (wire_bytes - datagram_bytes) * 8);
         self.turns.record_offer(&self.path, now, datagram_bytes);
@@ -347,6 +375,9 @@ impl Link {
         let interval_s = self.frame_interval_s.min(reception_s + MAX_FRAME_GAP_S);
         self.next_data_at = if self.last_fill.is_full { now } else { now.add_seconds(interval_s) };
         let link_s = self.turns.busy_until.get_seconds_since(now);
+        if self.turns.is_alternating(now) {
+            self.turns.await_reply(&self.path, derive_random_fraction(datagram));
+        }
         let modem_s = modem.as_ref().map_or(0.0, |modem| self.path.get_preamble_s() + modem.get_airtime_s(wire_bytes));
         let modem_pacer = modem.as_mut().map(|modem| (modem_s, &mut modem.pacer));
         for (airtime_s, pacer) in std::iter::once((link_s, &mut self.pacer)).chain(modem_pacer) {

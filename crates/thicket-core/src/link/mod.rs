@@ -188,9 +188,9 @@ impl Links {
         link.begin_frame(now, modem.as_deref(), tree_count)
     }
 
-    pub fn record_offer(&mut self, now: Instant, link: LinkId, datagram_bytes: usize) {
+    pub fn record_offer(&mut self, now: Instant, link: LinkId, datagram: &[u8]) {
         let (link, modem) = self.split_link(link);
-        link.record_offer(now, datagram_bytes, modem);
+        link.record_offer(now, datagram, modem);
     }
 }
 

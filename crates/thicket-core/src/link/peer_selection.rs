@@ -128,6 +128,8 @@ impl Links {
                 self.active.retain(|other| *other != link);
             }
         }
+        let is_unresponsive = |&&link: &&LinkId| self[link].session.is_some() && !self.is_responsive(link);
+        let target_count = target_count + links.iter().filter(is_unresponsive).count();
         for _ in 0..target_count.saturating_sub(self.count_active(links)).max(should_explore.into()) {
             // A weighted random choice, so that no peer is everybody's first choice.
             let standby = links.iter().filter(|link| !self.active.contains(link));

@@ -28,6 +28,7 @@ pub const TYPICAL_MESSAGE_BITS: usize = 160;
 pub const MAX_PARITY_UTILIZATION: f64 = 0.7;
 /// The dial interval is multiplied by a random factor: one after this node's initiation, and a larger one after the peer's.
 pub const INITIATOR_DIAL_FACTORS: Range<f64> = 1.0..1.25;
+pub const HALF_DUPLEX_DIAL_FACTORS: Range<f64> = 0.75..1.75;
 pub const RESPONDER_DIAL_FACTORS: Range<f64> = 2.0..2.5;
 /// After a start, a peer counts as unreachable only after this many of the shortest dial intervals.
 pub const FIRST_SESSION_DIAL_COUNT: f64 = 4.0;
@@ -40,7 +41,7 @@ pub const MAX_REMEMBERED_INITIATIONS: usize = 256;
 
 /// No content is sent while this many frames are unresolved.
 pub const CONTENT_WINDOW_FRAMES: usize = 96;
-/// The session ends if this many control records wait, or this many losses are unconfirmed, which bounds its memory.
+/// The session ends if this many control records wait, which bounds its memory.
 pub const MAX_QUEUE_LENGTH: usize = 1 << 17;
 /// When the window could fill within a round trip, one in this many frames requests an acknowledgement.
 pub const EXTRA_REQUEST_FRAMES: usize = 8;
@@ -61,8 +62,8 @@ pub const RETAINED_RECORD_CAPACITY: usize = 32;
 
 // Loss recovery
 
-/// A header lists losses up to this many bits, and acknowledges only up to the first loss that it omits.
-pub const MAX_LOSS_LIST_BITS: usize = 80;
+/// While the list of losses is longer, frames carry no content and request the acknowledgement that shortens it.
+pub const MAX_LOSS_LIST_BITS: usize = 100;
 /// Above this loss a second probe follows the first.
 pub const SECOND_PROBE_LOSS: f64 = 0.02;
 /// After a parity frame, a probe waits this many times longer.
@@ -82,17 +83,24 @@ pub const FADE_TIMEOUT_S: f64 = 50.0;
 pub const MAX_RECEIVE_QUEUE_S: f64 = 60.0;
 /// A peer with a shared modem does not count as unresponsive this soon after the start of the session.
 pub const MODEM_START_TIMEOUT_S: f64 = 120.0;
-/// The session ends after this many further requests to an unresponsive peer.
-pub const FINAL_REQUEST_COUNT: u32 = 12;
-/// Those requests are this multiple of the probe interval apart.
-pub const FINAL_INTERVAL_FACTOR: f64 = 4.0;
-pub const MIN_FINAL_INTERVAL_S: f64 = 12.0;
-/// A peer that another node has found unresponsive gets a series of this length, if it has been silent for this long.
-pub const SUSPECT_SERIES_LENGTH: u32 = 3;
-pub const SUSPECT_SILENCE_S: f64 = 12.0;
-/// In response timeouts: the wait after the last request of a full series, of a suspect's, and if the peer is still heard.
+/// The session ends when no acknowledgement has advanced for this long.
+pub const SESSION_TIMEOUT_S: f64 = 900.0;
+/// Probes of an unresponsive peer are at least this share of its silence apart.
+pub const OUTAGE_PROBE_SHARE: f64 = 0.04;
+/// Where they take airtime or budget from others, they are also this many probe intervals apart.
+pub const SHARED_OUTAGE_PROBE_INTERVALS: f64 = 4.0;
+/// Beyond this many unresolved frames, each further one lengthens the pause after it by the step. The frame numbers
+/// then last for [`SESSION_TIMEOUT_S`], whatever the peer requests.
+pub const UNPACED_WINDOW_FRAMES: usize = 104;
+pub const WINDOW_PAUSE_STEP_S: f64 = 4.0;
+/// A run of missing frames is an outage if it lasts this long, and random loss explains it with less than this probability.
+pub const MIN_OUTAGE_S: f64 = 5.0;
+pub const FALSE_OUTAGE_PROBABILITY: f64 = 1e-4;
+pub const OUTAGE_MEMORY_S: f64 = 7200.0;
+/// The share of outages is taken over at least this time.
+pub const MIN_OBSERVATION_S: f64 = 600.0;
+/// In response timeouts: the wait after the last request of a series, and the same if the peer is still heard.
 pub const VERDICT_TIMEOUTS: f64 = 0.6;
-pub const SUSPECT_VERDICT_TIMEOUTS: f64 = 0.8;
 pub const HEARD_VERDICT_TIMEOUTS: f64 = 3.0;
 
 // Pacing
@@ -117,6 +125,15 @@ pub const ARRIVAL_MARGIN_S: f64 = 0.1;
 /// A node waits for at most this many full frames of the peer before it offers one of its own.
 pub const MAX_YIELDED_TURNS: f64 = 2.5;
 pub const YIELD_MARGIN: f64 = 1.2;
+/// Stations take turns for this long once they suspect collisions.
+pub const ALTERNATION_S: f64 = 600.0;
+/// A run of losses in both directions adds 1 to that suspicion, and each delivered frame multiplies it by the decay.
+pub const COLLISION_THRESHOLD: f64 = 1.5;
+pub const COLLISION_DECAY: f64 = 0.9;
+/// Losses count as simultaneous within this many response timeouts.
+pub const COLLISION_TIMEOUTS: f64 = 4.0;
+/// A station that hears no reply waits for one turn of its peer, and for a random time of up to this many more.
+pub const MAX_BACKOFF_TURNS: f64 = 2.0;
 
 // Frame lengths and capacity
 
@@ -126,8 +143,13 @@ pub const EMPTY_FRAME_BYTES: usize = 11;
 pub const FULL_FRAME_BYTES: usize = 270;
 /// Added to the longest round trip that the configuration explains.
 pub const TIMEOUT_MARGIN_S: f64 = 0.5;
-/// The loss estimate starts as if this many frames had been delivered.
-pub const INITIAL_LOSS_SAMPLE_COUNT: f64 = 32.0;
+/// Some modems drop shorter datagrams. After this many of them without an acknowledgement, a session pads its frames.
+pub const PADDED_FRAME_BYTES: usize = 15;
+pub const SHORT_FRAME_TRIAL_COUNT: u32 = 4;
+/// A frame may exceed the length with the highest goodput by this factor, which spares many messages fragmentation.
+pub const FITTED_LENGTH_FACTOR: f64 = 1.2;
+/// The rate of a link is reduced for its loss only where a smaller share of its frames arrives.
+pub const ORDINARY_DELIVERY_PROBABILITY: f64 = 0.85;
 /// The target length of a frame, as airtime.
 pub const TARGET_FRAME_S: f64 = 3.0;
 /// The least target length of a frame, as a multiple of an empty frame.
@@ -182,8 +204,18 @@ pub const MIN_INITIATION_OVERLAP_TIMEOUTS: f64 = 0.7;
 
 // Measurement
 
-/// The loss estimate is the mean over about this many frames.
-pub const LOSS_MEMORY_FRAMES: f64 = 512.0;
+/// The loss estimate covers between half this many frames and this many, and is a share of at least the minimum.
+pub const LOSS_MEMORY_FRAMES: f64 = 640.0;
+pub const MIN_LOSS_SAMPLE_COUNT: f64 = 32.0;
+/// The candidates for the two causes of loss. They are compared after each loss, and after this many deliveries.
+pub const BIT_ERROR_RATES: [f64; 10] = [0.0, 5e-5, 1e-4, 2e-4, 3.5e-4, 6e-4, 1e-3, 1.5e-3, 2.2e-3, 3.3e-3];
+pub const FRAME_LOSS_RATES: [f64; 7] = [0.01, 0.04, 0.1, 0.18, 0.28, 0.4, 0.55];
+pub const LOSS_FIT_INTERVAL_FRAMES: u32 = 16;
+/// The log-likelihood by which bit errors must explain the losses better.
+pub const BIT_ERROR_EVIDENCE: f64 = 4.0;
+/// After this many losses of frames that are longer than any delivered one, frames are limited for this time.
+pub const LENGTH_LIMIT_LOSS_COUNT: u32 = 4;
+pub const LENGTH_LIMIT_TIMEOUT_S: f64 = 1800.0;
 pub const ROUND_TRIP_MEMORY_SAMPLES: f64 = 8.0;
 /// A peer's shared modem may delay frames by this much before the sender slows down.
 pub const TOLERATED_RECEIVE_QUEUE_S: f64 = 5.0;
@@ -208,27 +240,44 @@ pub const UNOBSERVED_WAIT_S: f64 = 6.0;
 
 // Rate estimation
 
-/// Loss can only lengthen a round trip, so the shortest of this many is taken as the latency.
-pub const MEASUREMENT_COUNT: u32 = 3;
+/// The lowest rate that is found, as a share of the configured one.
+pub const MIN_RATE_SHARE: f64 = 1.0 / 24.0;
+/// Probes of an unresponsive peer fit into this share of the configured rate, or into this rate if that is higher.
+pub const SLOWEST_RATE_SHARE: f64 = 1.0 / 20.0;
+pub const SLOWEST_BPS: f64 = 75.0;
+/// Content requests a report of its arrival when the last one is this old.
+pub const RATE_SAMPLE_INTERVAL_S: f64 = 90.0;
+/// For this long after a reduction it does so in every round trip, and one late frame suffices for another reduction.
+pub const RATE_REDUCTION_MEMORY_S: f64 = 300.0;
+pub const MAX_RATE_FRAMES: usize = 128;
+/// The highest relative drift between the clocks of the two ends.
+pub const MAX_CLOCK_DRIFT: f64 = 2e-4;
+/// A frame is late if its delay exceeds the jitter and the known waits by this much.
+pub const LATENESS_MARGIN_S: f64 = 1.0;
+/// Frames that arrive closer together than this have waited for the process, so their times say nothing about the link.
+pub const MIN_ARRIVAL_INTERVAL_S: f64 = 0.01;
+/// The share of the measured rate that is used.
+pub const MEASURED_RATE_SHARE: f64 = 0.95;
+/// The most loss that is taken to have happened on the air while the modem had a queue.
+pub const MAX_AIR_LOSS: f64 = 0.3;
+/// A reduction to less than this share of the rate is verified in a pause.
+pub const MIN_UNVERIFIED_RATE_SHARE: f64 = 0.6;
+/// The delay was a queue if one of this many empty frames has less than this share of it.
+pub const DRAIN_PROBE_COUNT: u32 = 3;
+pub const DRAINED_DELAY_SHARE: f64 = 0.4;
+/// A link that uses this share of its rate without a queue tries a higher one, in steps that grow by the factor.
+pub const SATURATED_SHARE: f64 = 0.75;
+pub const MIN_RATE_INCREASE: f64 = 0.005;
+pub const MAX_RATE_INCREASE: f64 = 0.25;
+pub const RATE_INCREASE_GROWTH: f64 = 1.3;
+/// Without any evidence, a reduced rate doubles in this time.
+pub const RATE_DOUBLING_S: f64 = 3600.0;
+/// Loss and queues can only lengthen a round trip, so the shortest of this many is taken as the latency.
+pub const LATENCY_SAMPLE_COUNT: usize = 3;
 /// The ratio of a long round trip to a short one.
 pub const JITTER_FACTOR: f64 = 1.6;
-pub const MIN_RATE_SHARE: f64 = 1.0 / 16.0;
-/// A round trip is late beyond this multiple of the response timeout.
-pub const LATE_FACTOR: f64 = 1.25;
-/// Beyond this multiple a single round trip pauses the link. Below it, two in a row are needed.
-pub const VERY_LATE_FACTOR: f64 = 2.5;
-/// The rate grows by this factor for each timely acknowledgement, or for each interval if they are rarer.
-pub const RATE_INCREASE: f64 = 1.15;
-pub const RATE_INCREASE_INTERVAL_S: f64 = 30.0;
-/// A queue reduces the rate by a factor between these two.
-pub const MIN_RATE_DECREASE: f64 = 0.4;
-pub const MAX_RATE_DECREASE: f64 = 0.8;
-/// The delay was a queue if the pause shortens the round trip to less than this share of the longest late one.
-pub const DRAINED_ROUND_TRIP_SHARE: f64 = 0.7;
-/// The new rate is then this share of the rate at which the queue drained.
-pub const DELIVERED_RATE_SHARE: f64 = 0.9;
-/// Timely round trips reduce `extra_delay_s` with a time constant of this many samples.
-pub const EXTRA_DELAY_MEMORY_SAMPLES: f64 = 16.0;
+/// Shorter round trips reduce the extra delay with a time constant of this many samples.
+pub const EXTRA_DELAY_MEMORY_SAMPLES: f64 = 6.0;
 
 // Sharing the peer's modem
 

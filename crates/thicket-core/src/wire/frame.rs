@@ -2,12 +2,17 @@
 
 use smallvec::SmallVec;
 
-use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
+use super::bits::{BitReader, BitWriter, DecodeResult, check_below, get_golomb_length};
 use crate::message::Payload;
 
 pub const ACKNOWLEDGEMENT_BITS: u32 = 7;
 /// A parity frame covers frames among this many directly before it.
 pub const PARITY_SPAN: u64 = 12;
+/// Arrival times are sent in these units, modulo the period.
+pub const ARRIVAL_UNIT_S: f64 = 0.25;
+pub const ARRIVAL_PERIOD_S: f64 = ARRIVAL_UNIT_S * (1 << ARRIVAL_BITS) as f64;
+const ARRIVAL_BITS: u32 = 12;
+pub const PADDING_BITS: u32 = 24;
 pub const SEGMENT_INDEX_BITS: u32 = 6;
 /// Two segments of this length fit beside a typical header in a frame of 51 bytes, and one beside the longest header
 /// in a frame of the smallest MTU.
@@ -22,68 +27,95 @@ pub struct FrameHeader {
     pub reorder_count: u32,
     /// The low bits of the first of the peer's frame numbers that is neither received nor declared lost.
     pub acknowledgement: u32,
-    /// The declared losses, newest first. Each is the number of frames between it and the entry before it, or
-    /// `acknowledgement`.
-    pub loss_distances: SmallVec<[u32; 4]>,
+    /// The declared losses, newest first.
+    pub loss_runs: SmallVec<[LossRun; 4]>,
     /// In a parity frame, bit `i` is set if the frame numbered `i + 1` lower is covered. Otherwise 0.
     pub parity_mask: u32,
-    pub acknowledgement_delay: AcknowledgementDelay,
+    pub report: TimingReport,
+    /// Whether the header has [`PADDING_BITS`] that carry nothing.
+    pub is_padded: bool,
 }
 
-/// What delayed an acknowledgement at its sender. A frame that reports nothing has the default value.
+/// Consecutive lost frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LossRun {
+    /// The number of frames between this run and the newer one, or `acknowledgement`.
+    pub distance: u32,
+    /// At least 1.
+    pub length: u32,
+}
+
+impl LossRun {
+    /// Returns the two numbers that code each of `runs`. Only the first run can have a distance of 0.
+    fn list_codes(runs: &[Self]) -> impl Iterator<Item = [u32; 2]> {
+        runs.iter().enumerate().map(|(index, run)| [run.distance - u32::from(index > 0), run.length - 1])
+    }
+
+    pub fn count_bits(runs: &[Self]) -> usize {
+        runs.len() + Self::list_codes(runs).flatten().map(|code| get_golomb_length(code, 0)).sum::<usize>()
+    }
+}
+
+/// When the newest acknowledged frame arrived. A frame that reports nothing has the default value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct AcknowledgementDelay {
-    /// The whole seconds for which it waited for the transmitter.
-    pub seconds: u8,
-    /// The newest acknowledged frame may also have waited in the receive queue of a shared modem, for an unknown time.
+pub struct TimingReport {
+    /// The whole seconds from that arrival until this frame is transmitted.
+    pub delay_s: u8,
+    /// That frame may also have waited in the receive queue of a shared modem, for an unknown time.
     pub has_receive_queue: bool,
+    /// The sender's monotonic clock at the arrival, in [`ARRIVAL_UNIT_S`]. Only the low bits are sent.
+    pub arrival_time: Option<u16>,
 }
 
 impl FrameHeader {
     /// Returns the number of bits that the acknowledgement and the losses took.
     pub fn encode(&self, writer: &mut BitWriter) -> usize {
-        let has_delay = self.acknowledgement_delay != AcknowledgementDelay::default();
-        let is_extended = has_delay || self.parity_mask != 0;
+        let has_report = self.is_padded || self.report != TimingReport::default();
+        let is_extended = has_report || self.parity_mask != 0;
         if writer.write_flag(self.requests_acknowledgement || is_extended) && writer.write_flag(is_extended) {
             writer.write_flag(self.requests_acknowledgement);
             writer.write_golomb(self.parity_mask, 3);
-            if writer.write_flag(has_delay) {
-                writer.write_golomb(self.acknowledgement_delay.seconds.into(), 2);
-                writer.write_flag(self.acknowledgement_delay.has_receive_queue);
+            if writer.write_flag(has_report) {
+                writer.write_golomb(self.report.delay_s.into(), 1);
+                writer.write_flag(self.report.has_receive_queue);
+                writer.write_flag(self.report.arrival_time.is_some());
+                self.report.arrival_time.iter().for_each(|&time| writer.write_bits(time, ARRIVAL_BITS));
+                if writer.write_flag(self.is_padded) {
+                    writer.write_bits(0u8, PADDING_BITS);
+                }
             }
         }
         writer.write_golomb(self.reorder_count, 0);
         let start = writer.get_bit_count();
         writer.write_bits(self.acknowledgement, ACKNOWLEDGEMENT_BITS);
-        for &distance in &self.loss_distances {
+        for codes in LossRun::list_codes(&self.loss_runs) {
             writer.write_flag(true);
-            writer.write_golomb(distance, 0);
+            codes.into_iter().for_each(|code| writer.write_golomb(code, 0));
         }
         writer.write_flag(false);
         writer.get_bit_count() - start
     }
 
     pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
-        let (mut requests_acknowledgement, mut parity_mask) = (reader.read_flag()?, 0);
-        let mut acknowledgement_delay = AcknowledgementDelay::default();
-        if requests_acknowledgement && reader.read_flag()? {
-            requests_acknowledgement = reader.read_flag()?;
-            parity_mask = check_below("parity_mask", reader.read_golomb(3)?, 1 << PARITY_SPAN)?;
+        let mut header = Self { requests_acknowledgement: reader.read_flag()?, ..Self::default() };
+        if header.requests_acknowledgement && reader.read_flag()? {
+            header.requests_acknowledgement = reader.read_flag()?;
+            header.parity_mask = check_below("parity_mask", reader.read_golomb(3)?, 1 << PARITY_SPAN)?;
             if reader.read_flag()? {
-                let seconds = check_below("acknowledgement delay", reader.read_golomb(2)?, 1 << u8::BITS)? as u8;
-                acknowledgement_delay = AcknowledgementDelay { seconds, has_receive_queue: reader.read_flag()? };
+                header.report = TimingReport {
+                    delay_s: check_below("acknowledgement delay", reader.read_golomb(1)?, 1 << u8::BITS)? as u8,
+                    has_receive_queue: reader.read_flag()?,
+                    arrival_time: if reader.read_flag()? { Some(reader.read_bits(ARRIVAL_BITS)? as u16) } else { None },
+                };
+                header.is_padded = reader.read_flag()?;
+                reader.read_bits(if header.is_padded { PADDING_BITS } else { 0 })?;
             }
         }
-        let mut header = Self {
-            requests_acknowledgement,
-            parity_mask,
-            acknowledgement_delay,
-            reorder_count: reader.read_golomb(0)?,
-            acknowledgement: reader.read_bits(ACKNOWLEDGEMENT_BITS)?,
-            loss_distances: SmallVec::new(),
-        };
+        header.reorder_count = reader.read_golomb(0)?;
+        header.acknowledgement = reader.read_bits(ACKNOWLEDGEMENT_BITS)?;
         while reader.read_flag()? {
-            header.loss_distances.push(reader.read_golomb(0)?);
+            let distance = reader.read_golomb(0)?.saturating_add(u32::from(!header.loss_runs.is_empty()));
+            header.loss_runs.push(LossRun { distance, length: reader.read_golomb(0)?.saturating_add(1) });
         }
         Ok(header)
     }

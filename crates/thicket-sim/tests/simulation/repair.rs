@@ -1,6 +1,6 @@
 //! How fast, and at what cost, the trees recover from a failure.
 
-use thicket_sim::scenario::{Priority, Room};
+use thicket_sim::scenario::{FaultKind, Priority, Room};
 
 use crate::support::*;
 

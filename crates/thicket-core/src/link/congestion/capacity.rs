@@ -12,9 +12,20 @@ impl PathEstimate {
         ((bits / 8.0) as usize).min(self.get_max_frame_bytes())
     }
 
-    /// Returns the datagram length beyond which a radio's bit errors cost more than its preambles, or else the MTU.
+    /// Returns the length of the longest datagram that is sent: the MTU, unless long frames are lost too often.
     pub fn get_max_frame_bytes(&self) -> usize {
-        self.config.mtu_bytes.min(if self.is_half_duplex() { MAX_RADIO_FRAME_BYTES } else { usize::MAX })
+        let radio_bytes = if self.is_half_duplex() { MAX_RADIO_FRAME_BYTES } else { usize::MAX };
+        self.config.mtu_bytes.min(radio_bytes).min(self.fitted_frame_bytes)
+    }
+
+    /// Returns the longest datagram that suits the measured loss.
+    ///
+    /// The goodput of a frame of `x` bytes is proportional to `(x - header) / (x + overhead) * exp(-byte_error_rate * x)`.
+    pub(super) fn fit_frame_length(&self) -> usize {
+        let (header, overhead) = (EMPTY_FRAME_BYTES as f64, self.get_frame_overhead_bits() / 8.0);
+        let best_payload = overhead / 2.0 * ((1.0 + 0.5 / (self.loss.get_bit_error_rate() * overhead)).sqrt() - 1.0);
+        let limit = self.loss.get_length_limit().map(|bytes| bytes.saturating_sub(self.config.frame_overhead_bytes));
+        ((FITTED_LENGTH_FACTOR * (header + best_payload)) as usize).min(limit.unwrap_or(usize::MAX)).max(MIN_MTU_BYTES)
     }
 
     /// Returns the length of the longest datagram that the throttle allows.
@@ -24,16 +35,18 @@ impl PathEstimate {
         wire_bytes.saturating_sub(self.config.frame_overhead_bytes).max(MIN_MTU_BYTES)
     }
 
-    /// Returns the rate of an ordinary link that would carry as many messages as this one. It is below the line rate
-    /// under a budget, with a small MTU, and where each frame needs a preamble or a turnaround.
+    /// Returns the rate of an ordinary link that would carry as many messages as this one. Outages do not count. It is below the line rate
+    /// under a budget, with short frames or high loss, and where each frame needs a preamble or a turnaround.
     pub fn get_sustained_bps(&self) -> f64 {
-        let (mtu_bytes, frame_s) = (self.config.mtu_bytes, self.get_airtime_s(self.get_target_frame_bytes()));
+        let (mtu_bytes, frame_s) = (self.get_max_frame_bytes(), self.get_airtime_s(self.get_target_frame_bytes()));
         let get_efficiency = |bytes| (bytes - EMPTY_FRAME_BYTES - UNFILLED_BYTES) as f64 / self.get_wire_bits(bytes);
         let mtu_factor = get_efficiency(mtu_bytes.min(ORDINARY_MTU_BYTES)) / get_efficiency(ORDINARY_MTU_BYTES);
         let gap_s = self.get_turnaround_s() + self.get_preamble_s() * self.sharing_count as f64;
         let throttle = self.throttle.get_reduced_share().zip(self.peer_modem);
         let throttled_bps = throttle.map_or(f64::INFINITY, |(share, modem)| share * f64::from(modem.line_bps));
-        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(throttled_bps) * mtu_factor
+        let delivered_share = self.loss.get_delivery_probability(self.get_wire_bits(self.get_target_frame_bytes()));
+        let loss_factor = (delivered_share / ORDINARY_DELIVERY_PROBABILITY).min(1.0);
+        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(throttled_bps) * mtu_factor * loss_factor
     }
 
     /// Returns the rate of an ordinary modem that would carry as many messages as a shared modem of `modem_bps` that

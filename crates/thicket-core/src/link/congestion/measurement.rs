@@ -2,33 +2,37 @@
 
 use super::PathEstimate;
 use crate::config::MIN_MTU_BYTES;
-use crate::link::congestion::rate::{RateEstimator, RoundTrip};
+use crate::link::congestion::rate::ArrivalSample;
 use crate::link::tuning::*;
 use crate::time::Instant;
-use crate::wire::frame::AcknowledgementDelay;
+use crate::wire::frame::{ARRIVAL_UNIT_S, TimingReport};
 
 /// The state of the path when a frame was offered, with which its acknowledgement is compared.
 #[derive(Clone, Copy)]
 pub struct Departure {
-    pub ended_at: Instant,
-    pub wire_bytes: usize,
+    started_at: Instant,
+    paced_airtime_s: f64,
+    pub datagram_bytes: usize,
+    /// Whether all content was acknowledged, and the frame had none.
+    is_drained: bool,
     peer_turns_s: f64,
     transmit_wait_s: f64,
 }
 
 impl PathEstimate {
-    pub fn build_departure(&self, ended_at: Instant, datagram_bytes: usize) -> Departure {
-        let (wire_bytes, peer_turns_s) = (self.config.get_wire_bytes(datagram_bytes), self.peer_turns_s);
-        Departure { ended_at, wire_bytes, peer_turns_s, transmit_wait_s: self.transmit_queue.max_wait_s }
+    pub fn build_departure(&self, started_at: Instant, datagram_bytes: usize, is_drained: bool) -> Departure {
+        let (peer_turns_s, transmit_wait_s) = (self.peer_turns_s, self.transmit_queue.max_wait_s);
+        let paced_airtime_s = self.get_airtime_s(datagram_bytes);
+        Departure { started_at, paced_airtime_s, datagram_bytes, is_drained, peer_turns_s, transmit_wait_s }
     }
 
     pub fn had_peer_queue(&self, now: Instant) -> bool {
         self.peer_queue_at.is_some_and(|time| now.get_seconds_since(time) < PEER_QUEUE_MEMORY_S)
     }
 
-    /// Returns to the configured rate and delay, since what a failing session measured says little about the next.
-    pub fn reset_rate(&mut self) {
-        (self.rate, self.bps) = (RateEstimator::new(self.nominal_bps), self.nominal_bps);
+    pub fn start_session(&mut self, now: Instant) {
+        self.rate.start_session();
+        self.outages.start_observation(now);
     }
 
     /// Records a datagram of the peer that is not a copy of an earlier one.
@@ -40,16 +44,21 @@ impl PathEstimate {
     }
 
     /// A frame that `has_parity` is no sample of the loss, because the peer acknowledges it if it was recovered.
-    pub fn record_outcome(&mut self, wire_bytes: usize, is_lost: bool, has_parity: bool) {
-        if !has_parity {
-            self.loss_sample_count = (self.loss_sample_count + 1.0).min(LOSS_MEMORY_FRAMES);
-            self.loss += (f64::from(is_lost) - self.loss) / self.loss_sample_count;
+    pub fn record_outcome(&mut self, now: Instant, frame: &Departure, is_lost: bool, has_parity: bool) {
+        let wire_bytes = self.config.get_wire_bytes(frame.datagram_bytes);
+        if self.loss.record_outcome(now, wire_bytes, is_lost, has_parity || self.rate.is_paused()) {
+            self.fitted_frame_bytes = self.fit_frame_length();
         }
         if let Some(modem) = self.peer_modem.filter(|_| !is_lost) {
             self.throttle.record_delivery(wire_bytes as f64 * 8.0 / f64::from(modem.line_bps));
         }
         self.extra_reordering_s *= REORDERING_DECAY_PER_FRAME;
-        self.rate.record_outcome(wire_bytes, is_lost);
+        self.rate.record_outcome(frame.started_at, wire_bytes, is_lost);
+    }
+
+    /// Forgets the losses so far, which had a cause that is now removed.
+    pub fn reset_loss(&mut self) {
+        (self.loss, self.fitted_frame_bytes) = (Default::default(), usize::MAX);
     }
 
     pub fn record_late_frame(&mut self) {
@@ -57,60 +66,96 @@ impl PathEstimate {
             (self.extra_reordering_s * REORDERING_GROWTH_FACTOR + REORDERING_STEP_S).min(MAX_EXTRA_REORDERING_S);
     }
 
-    /// `frame` is the newest one covered by a requested acknowledgement, which is in the peer's last datagram.
-    pub fn record_round_trip(
-        &mut self,
-        now: Instant,
-        frame: &Departure,
-        delay: AcknowledgementDelay,
-        is_drained: bool,
-    ) {
-        let total_s = now.get_seconds_since(frame.ended_at);
-        let smoothed_s = self.round_trip_s.get_or_insert(total_s);
-        *smoothed_s += (total_s - *smoothed_s) / ROUND_TRIP_MEMORY_SAMPLES;
-        let endpoint_s = self.compute_endpoint_wait_s(frame, delay).min(total_s);
-        self.record_endpoint_waits(now, delay, total_s, endpoint_s);
-
-        let tolerated_queue_s = if delay.has_receive_queue { TOLERATED_RECEIVE_QUEUE_S } else { 0.0 };
+    /// `frame` is the newest one that the acknowledgement in the peer's last datagram covers. That datagram
+    /// `is_answer` if it was requested.
+    pub fn record_report(&mut self, now: Instant, frame: &Departure, report: TimingReport, is_answer: bool) {
+        let ended_at = frame.started_at.add_seconds(frame.paced_airtime_s);
+        let total_s = now.get_seconds_since(ended_at);
+        let endpoint_s = self.compute_endpoint_wait_s(frame, report).min(total_s);
+        let tolerated_queue_s = if report.has_receive_queue { TOLERATED_RECEIVE_QUEUE_S } else { 0.0 };
         let min_timeout_s =
             2.0 * self.get_max_latency_s() + MIN_REPORTED_DELAY_S + tolerated_queue_s + TIMEOUT_MARGIN_S;
-        let transmit_wait_s = (total_s - endpoint_s - min_timeout_s).clamp(0.0, frame.transmit_wait_s);
-        let transmit_wait_s = if delay.has_receive_queue { 0.0 } else { transmit_wait_s };
-        let sample = RoundTrip {
-            round_trip_s: total_s - endpoint_s - transmit_wait_s,
-            nominal_timeout_s: self.get_nominal_timeout_s().max(min_timeout_s),
-            has_receive_queue: delay.has_receive_queue,
-            is_drained,
-        };
-        if !self.update_throttle(now, frame, sample, min_timeout_s) {
-            self.rate.record_round_trip(now, sample);
-            self.bps = self.rate.bps;
+        let transmit_wait_s = if report.has_receive_queue { 0.0 } else { frame.transmit_wait_s };
+        let round_trip_s = total_s - endpoint_s - (total_s - endpoint_s - min_timeout_s).clamp(0.0, transmit_wait_s);
+        let timeout_s = self.get_nominal_timeout_s().max(min_timeout_s);
+        let lateness_s = report.arrival_time.map_or(0.0, |time| {
+            self.update_rate(now, frame, f64::from(time) * ARRIVAL_UNIT_S, (round_trip_s - timeout_s).max(0.0))
+        });
+        if !is_answer {
+            return;
         }
-    }
-
-    /// Records a round trip of `total_s`, of which up to `endpoint_s` passed at either end.
-    fn record_endpoint_waits(&mut self, now: Instant, delay: AcknowledgementDelay, total_s: f64, endpoint_s: f64) {
-        self.endpoint_delay_s =
-            (self.endpoint_delay_s / 2.0).max(endpoint_s.min(total_s - self.get_response_timeout_s()));
-        if delay.has_receive_queue && total_s > self.get_response_timeout_s() {
+        let answer_s = (total_s - f64::from(report.delay_s)).max(0.0);
+        let smoothed_s = self.round_trip_s.get_or_insert(answer_s);
+        *smoothed_s += (answer_s - *smoothed_s) / ROUND_TRIP_MEMORY_SAMPLES;
+        let excess_s = total_s - self.get_response_timeout_s();
+        // A longer wait is an earlier answer that an outage took.
+        let endpoint_s = if endpoint_s > MAX_RECEIVE_QUEUE_S { 0.0 } else { endpoint_s };
+        self.endpoint_delay_s = (self.endpoint_delay_s / 2.0).max(endpoint_s.min(excess_s));
+        if !report.has_receive_queue {
+            self.update_extra_delay(round_trip_s - lateness_s.max(0.0), timeout_s);
+        } else if excess_s > 0.0 {
             self.peer_queue_at = Some(now);
         }
+        if let Some(modem) = self.peer_modem {
+            if report.has_receive_queue && round_trip_s > min_timeout_s {
+                self.throttle.record_queue(now);
+            }
+            let delay_ratio =
+                if report.has_receive_queue { round_trip_s / (timeout_s + self.extra_delay_s) } else { 0.0 };
+            self.throttle.record_round_trip(ended_at.add_seconds(round_trip_s), delay_ratio, modem.link_count);
+            // The link pauses only if the shortest frames at the longest interval are still too much.
+            if self.get_throttled_frame_bytes() == MIN_MTU_BYTES && round_trip_s > OVERFLOW_WARNING_S {
+                self.rate.drained_at = now.add_seconds(round_trip_s);
+            }
+        }
     }
 
-    /// Returns whether `sample` is late because of a queue at the peer's shared modem that the throttle alone corrects.
-    fn update_throttle(&mut self, now: Instant, frame: &Departure, sample: RoundTrip, min_timeout_s: f64) -> bool {
-        let Some(modem) = self.peer_modem else { return false };
-        if sample.has_receive_queue && sample.round_trip_s > min_timeout_s {
-            self.throttle.record_queue(now);
+    /// Returns how late `frame` arrived.
+    fn update_rate(&mut self, now: Instant, frame: &Departure, arrival_s: f64, round_trip_excess_s: f64) -> f64 {
+        let receive_wait_s = if self.peer_modem.is_some() { MIN_RECEIVE_QUEUE_S } else { 0.0 };
+        let transmit_wait_s = frame.transmit_wait_s + self.transmit_queue.unobserved_wait_s;
+        // The shortest delay is about half the mean.
+        let latency_s = self.config.latency.as_secs_f64() + 2.0 * self.rate.added_latency_s;
+        let sample = ArrivalSample {
+            started_at: frame.started_at,
+            nominal_airtime_s: self.get_nominal_airtime_s(frame.datagram_bytes),
+            paced_airtime_s: frame.paced_airtime_s,
+            arrival_s,
+            round_trip_excess_s,
+            jitter_s: 2.0 * self.config.jitter * latency_s + self.extra_reordering_s + ARRIVAL_UNIT_S,
+            max_wait_s: self.compute_turn_wait_s(frame) + self.get_preamble_s() + transmit_wait_s + receive_wait_s,
+            is_drained: frame.is_drained,
+            loss: self.get_loss(),
+        };
+        let was_paused = self.rate.is_paused();
+        let lateness_s = self.rate.record_arrival(now, sample);
+        // The modem may have overflowed before the first late frame was reported.
+        if was_paused && !self.rate.is_paused() {
+            self.reset_loss();
         }
-        let is_at_minimum = self.get_throttled_frame_bytes() == MIN_MTU_BYTES;
-        let delay_ratio = sample.round_trip_s / (sample.nominal_timeout_s + self.rate.extra_delay_s);
-        let delay_ratio = if sample.has_receive_queue { delay_ratio } else { 0.0 };
-        let received_at = frame.ended_at.add_seconds(sample.round_trip_s);
-        self.throttle.record_round_trip(received_at, delay_ratio, modem.link_count);
-        // The link pauses only if the shortest frames at the longest interval are still too much.
-        let may_overflow = is_at_minimum && sample.round_trip_s > OVERFLOW_WARNING_S;
-        delay_ratio > 1.0 && !may_overflow && !self.rate.is_paused()
+        self.bps = self.rate.bps;
+        lateness_s
+    }
+
+    fn update_extra_delay(&mut self, round_trip_s: f64, timeout_s: f64) {
+        self.recent_round_trips_s.rotate_right(1);
+        self.recent_round_trips_s[0] = round_trip_s;
+        let min_round_trip_s = self.recent_round_trips_s.into_iter().fold(f64::INFINITY, f64::min);
+        let excess_s = (JITTER_FACTOR * min_round_trip_s - timeout_s).max(0.0);
+        if min_round_trip_s > timeout_s + self.extra_delay_s / 2.0 {
+            self.extra_delay_s = self.extra_delay_s.max(excess_s);
+        }
+        self.extra_delay_s += (excess_s.min(self.extra_delay_s) - self.extra_delay_s) / EXTRA_DELAY_MEMORY_SAMPLES;
+    }
+
+    /// On a half-duplex link both directions queue behind the peer's frames, behind this node's frames that those have
+    /// displaced, and behind the one in progress.
+    fn compute_turn_wait_s(&self, frame: &Departure) -> f64 {
+        if self.is_half_duplex() {
+            2.0 * (self.peer_turns_s - frame.peer_turns_s) + self.get_full_frame_s()
+        } else {
+            0.0
+        }
     }
 
     fn get_full_frame_s(&self) -> f64 {
@@ -118,15 +163,13 @@ impl PathEstimate {
     }
 
     /// Returns the most that a link with its configured rate adds to the round trip of `frame`, apart from latency.
-    fn compute_endpoint_wait_s(&self, frame: &Departure, delay: AcknowledgementDelay) -> f64 {
+    fn compute_endpoint_wait_s(&self, frame: &Departure, report: TimingReport) -> f64 {
         let airtime_s = if self.is_half_duplex() {
-            // Both directions queue behind the peer's frames, behind this node's frames that those have displaced,
-            // and behind the one in progress.
-            2.0 * (self.peer_turns_s - frame.peer_turns_s) + self.get_full_frame_s()
+            self.compute_turn_wait_s(frame)
         } else {
             self.get_preamble_s() + self.get_peer_airtime_s(self.peer_frame_bytes[1])
         };
         // The wait for this node's modem is only an upper bound, which would hide any queue at the peer's.
-        f64::from(delay.seconds) + airtime_s + if delay.has_receive_queue { 0.0 } else { self.receive_wait_s }
+        f64::from(report.delay_s) + airtime_s + if report.has_receive_queue { 0.0 } else { self.receive_wait_s }
     }
 }

@@ -1,14 +1,18 @@
 //! Estimates of a link's rate, delay and loss, and the airtime of its datagrams.
 
-pub mod acknowledgement_delay;
 mod capacity;
+mod loss;
 mod measurement;
+mod outages;
 mod rate;
 mod throttle;
 mod timeouts;
+pub mod timing_report;
 pub mod transmit_queue;
 
+use loss::LossEstimator;
 pub use measurement::Departure;
+use outages::Outages;
 
 use crate::config::LinkConfig;
 use crate::link::congestion::rate::RateEstimator;
@@ -45,12 +49,17 @@ pub struct PathEstimate {
     pub(in crate::link) transmit_queue: TransmitQueue,
     pub(in crate::link) throttle: Throttle,
     pub(in crate::link) rate: RateEstimator,
-    /// The pacing rate. It falls below `nominal_bps` when acknowledgements show a queue.
+    /// The pacing rate. It falls below `nominal_bps` when frames arrive late.
     pub bps: f64,
     pub round_trip_s: Option<f64>,
-    /// The recent fraction of frames that were lost on the air, whether or not parity recovered them.
-    pub loss: f64,
-    loss_sample_count: f64,
+    /// The last round trips, without the known waits at either end.
+    recent_round_trips_s: [f64; LATENCY_SAMPLE_COUNT],
+    /// The part of the round trip that neither the configuration nor this node's queue explains.
+    extra_delay_s: f64,
+    loss: LossEstimator,
+    /// The cached result of [`Self::fit_frame_length`].
+    fitted_frame_bytes: usize,
+    pub outages: Outages,
     /// Added to the reordering window after a frame arrived late.
     extra_reordering_s: f64,
     arrival_at: Option<Instant>,
@@ -77,8 +86,11 @@ impl PathEstimate {
             rate: RateEstimator::new(nominal_bps),
             bps: nominal_bps,
             round_trip_s: None,
-            loss: 0.0,
-            loss_sample_count: INITIAL_LOSS_SAMPLE_COUNT,
+            recent_round_trips_s: [0.0; LATENCY_SAMPLE_COUNT],
+            extra_delay_s: 0.0,
+            loss: LossEstimator::default(),
+            fitted_frame_bytes: usize::MAX,
+            outages: Outages::default(),
             extra_reordering_s: 0.0,
             arrival_at: None,
         }
@@ -95,6 +107,11 @@ impl PathEstimate {
             link_count: self.sharing_count as u32,
         };
         self.config.modem.and(Some(modem))
+    }
+
+    /// Returns the recent fraction of frames that were lost outside fades, whether or not parity recovered them.
+    pub fn get_loss(&self) -> f64 {
+        self.loss.get_loss()
     }
 
     pub fn is_half_duplex(&self) -> bool {
@@ -118,7 +135,7 @@ impl PathEstimate {
     }
 
     pub fn get_latency_s(&self) -> f64 {
-        self.config.latency.as_secs_f64() + self.rate.extra_delay_s / 2.0
+        self.config.latency.as_secs_f64() + self.extra_delay_s / 2.0
     }
 
     fn get_wire_bits(&self, datagram_bytes: usize) -> f64 {
@@ -165,6 +182,6 @@ impl PathEstimate {
 
     /// Returns when the queues on the way to the peer are short enough for further content.
     pub fn get_content_ready_time(&self) -> Instant {
-        self.throttle.get_ready_time()
+        self.throttle.get_ready_time().max(self.rate.drained_at)
     }
 }

@@ -34,7 +34,7 @@ impl PathEstimate {
     }
 
     pub(super) fn get_nominal_timeout_s(&self) -> f64 {
-        let peer_frame_s = self.get_wire_bits(self.get_target_frame_bytes()) / self.budget_bps;
+        let peer_frame_s = self.get_wire_bits(self.get_target_frame_bytes()) / self.budget_bps.min(self.bps);
         let modem_wait_s: f64 = self.get_modem_cycles_s(TYPICAL_FRAME_BYTES).iter().sum();
         2.0 * self.get_max_latency_s() + peer_frame_s + self.get_peer_turn_s() + modem_wait_s + TIMEOUT_MARGIN_S
     }
@@ -42,7 +42,7 @@ impl PathEstimate {
     /// Returns the longest time from the end of a frame to its acknowledgement, if no queue has built up.
     pub fn get_response_timeout_s(&self) -> f64 {
         // No acknowledgement passes a lost frame before a later one exposes it.
-        (self.get_nominal_timeout_s() + self.rate.extra_delay_s).max(self.get_hole_timeout_s())
+        (self.get_nominal_timeout_s() + self.extra_delay_s).max(self.get_hole_timeout_s())
     }
 
     /// Returns the response timeout plus what an acknowledgement may take beyond it. It waits for one frame of the
@@ -72,9 +72,8 @@ impl PathEstimate {
 
     /// Returns whether parity for a frame of `datagram_bytes` saves more time than it takes from other frames.
     pub fn is_parity_useful(&self, datagram_bytes: usize) -> bool {
-        self.loss > MIN_PARITY_LOSS
+        self.get_loss() > MIN_PARITY_LOSS
             && !self.is_half_duplex()
-            && self.bps == self.nominal_bps
             && self.get_saturation_interval_s(datagram_bytes) < self.get_latency_s()
     }
 
@@ -94,9 +93,20 @@ impl PathEstimate {
     }
 
     pub fn get_probe_interval_s(&self) -> f64 {
-        (self.get_response_timeout_s() / MAX_PROBES_PER_TIMEOUT)
+        // Probes and their answers would keep a queue from draining.
+        (self.get_response_timeout_s() / if self.rate.is_paused() { 1.0 } else { MAX_PROBES_PER_TIMEOUT })
             .max(self.extra_reordering_s)
             .max(PROBE_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES))
+    }
+
+    /// Returns the interval between probes of a peer that has been unresponsive for `silence_s`. They must not fill
+    /// a link that runs far below its configured rate.
+    pub fn get_outage_probe_interval_s(&self, silence_s: f64) -> f64 {
+        let slowest_bps = (SLOWEST_RATE_SHARE * self.nominal_bps).max(SLOWEST_BPS);
+        let factor = if self.has_own_transmitter() { 1.0 } else { SHARED_OUTAGE_PROBE_INTERVALS };
+        (factor * self.get_probe_interval_s())
+            .max(PROBE_INTERVALS * self.get_empty_frame_bits() / slowest_bps)
+            .max(OUTAGE_PROBE_SHARE * silence_s)
     }
 
     /// Returns how long the peer may be silent before it is probed. `idle_s` is the time since traffic was expected.

@@ -1,4 +1,7 @@
 //! Estimates when a link has finished transmitting, which on a half-duplex link also depends on the peer.
+//!
+//! Stations without carrier sense destroy each other's frames. Once losses suggest that, they *alternate*: each waits
+//! after its frame until it hears the other, or for a random time.
 
 use crate::link::congestion::PathEstimate;
 use crate::link::tuning::*;
@@ -12,11 +15,57 @@ pub struct Turns {
     /// The peer's frames do not move `busy_until` beyond this, so a peer that never pauses cannot starve this node.
     yield_deadline: Instant,
     needs_turnaround: bool,
+    collision_suspicion: f64,
+    alternating_until: Instant,
+    /// When an alternating station stops waiting for the peer's frame.
+    reply_deadline: Instant,
 }
 
 impl Turns {
     pub fn new(now: Instant) -> Self {
-        Self { offered_at: now, busy_until: now, yield_deadline: now, needs_turnaround: false }
+        Self {
+            offered_at: now,
+            busy_until: now,
+            yield_deadline: now,
+            needs_turnaround: false,
+            collision_suspicion: 0.0,
+            alternating_until: now,
+            reply_deadline: now,
+        }
+    }
+
+    pub fn get_ready_time(&self) -> Instant {
+        self.busy_until.max(self.reply_deadline)
+    }
+
+    pub fn is_alternating(&self, now: Instant) -> bool {
+        now < self.alternating_until
+    }
+
+    /// Records the frames that one acknowledgement resolves. `has_reverse_loss` if the peer's were lost at that time too.
+    /// Returns whether the stations start to alternate.
+    pub fn record_outcomes(
+        &mut self,
+        now: Instant,
+        delivered_count: usize,
+        lost_count: usize,
+        has_reverse_loss: bool,
+    ) -> bool {
+        self.collision_suspicion *= COLLISION_DECAY.powi(delivered_count as i32);
+        self.collision_suspicion += f64::from(has_reverse_loss && lost_count >= delivered_count.max(2));
+        let is_suspected = self.collision_suspicion >= COLLISION_THRESHOLD;
+        let was_alternating = self.is_alternating(now);
+        if is_suspected {
+            (self.alternating_until, self.collision_suspicion) = (now.add_seconds(ALTERNATION_S), 0.0);
+        }
+        is_suspected && !was_alternating
+    }
+
+    /// Makes an alternating station wait for the reply to the frame that it has just offered. `random` is from 0 to 1.
+    pub fn await_reply(&mut self, path: &PathEstimate, random: f64) {
+        let turn_s = 2.0 * path.get_max_latency_s()
+            + path.compute_turn_s(path.get_config().mtu_bytes.min(MAX_RADIO_FRAME_BYTES));
+        self.reply_deadline = self.busy_until.add_seconds(turn_s * (1.0 + MAX_BACKOFF_TURNS * random));
     }
 
     /// Returns when the first bit of a frame that is offered at `now` is sent.
@@ -37,11 +86,15 @@ impl Turns {
         if !path.is_half_duplex() {
             return;
         }
+        if std::mem::take(&mut self.reply_deadline) > now {
+            self.needs_turnaround = true;
+            return;
+        }
         let turn_s = path.get_turnaround_s() + path.get_preamble_s() + path.get_peer_airtime_s(datagram_bytes);
         self.needs_turnaround = self.busy_until.add_seconds(turn_s + path.get_latency_s()) <= now;
         if !self.needs_turnaround {
             // The peer's lost frames took airtime too, and the margin lets a queue drain.
-            let wait_s = (turn_s + path.get_turnaround_s()) * (YIELD_MARGIN + path.loss);
+            let wait_s = (turn_s + path.get_turnaround_s()) * (YIELD_MARGIN + path.get_loss());
             self.busy_until = self.busy_until.add_seconds(wait_s).min(self.yield_deadline);
         }
     }

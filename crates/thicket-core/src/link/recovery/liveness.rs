@@ -1,4 +1,7 @@
-//! Decides when a session requests acknowledgements, and when its peer counts as failed.
+//! Decides when a session requests acknowledgements, and what the absence of an answer means.
+//!
+//! A peer that leaves two requests unanswered is *silent*, and after a series that random loss cannot explain it is
+//! *unresponsive*. Both may be a fade, so the session goes on probing, and ends only after [`SESSION_TIMEOUT_S`].
 
 use crate::link::congestion::PathEstimate;
 use crate::link::tuning::*;
@@ -12,6 +15,8 @@ struct Series {
     /// The peer is unresponsive once this many requests have timed out.
     length: u32,
     retry_at: Instant,
+    /// When the answer to the second request is overdue.
+    overdue_at: Instant,
     /// The ends of the first and of the last request.
     started_at: Instant,
     requested_at: Instant,
@@ -22,43 +27,43 @@ pub struct Liveness {
     started_at: Instant,
     has_control_batch: bool,
     series: Option<Series>,
-    /// The limit on the length of the series, from [`Self::suspect_peer`] until the next frame arrives.
-    max_length: Option<u32>,
 }
 
 impl Liveness {
     pub fn new(now: Instant) -> Self {
-        Self { last_received_at: now, started_at: now, has_control_batch: false, series: None, max_length: None }
+        Self { last_received_at: now, started_at: now, has_control_batch: false, series: None }
     }
 
     pub fn is_responsive(&self) -> bool {
-        self.series.as_ref().is_none_or(|series| series.request_count <= self.get_length(series))
-    }
-
-    /// Starts or shortens the series, because another node has found the peer unresponsive.
-    pub fn suspect_peer(&mut self, now: Instant) {
-        if self.max_length.is_none() && now.get_seconds_since(self.last_received_at) >= SUSPECT_SILENCE_S {
-            let request_count = self.series.as_ref().map_or(0, |series| series.request_count);
-            self.max_length = Some(SUSPECT_SERIES_LENGTH.max(request_count));
-            self.series.iter_mut().filter(|_| request_count == 1).for_each(|series| series.retry_at = now);
-        }
+        self.series.as_ref().is_none_or(|series| series.request_count <= series.length)
     }
 
     pub fn is_waiting(&self) -> bool {
         self.series.is_some()
     }
 
-    /// Returns whether the next request makes the peer unresponsive.
-    pub fn is_verdict_pending(&self) -> bool {
-        self.series.as_ref().is_some_and(|series| series.request_count == self.get_length(series))
+    /// Returns whether a request has timed out.
+    pub fn is_repeating(&self) -> bool {
+        self.series.as_ref().is_some_and(|series| series.request_count > 1)
     }
 
-    fn get_length(&self, series: &Series) -> u32 {
-        series.length.min(self.max_length.unwrap_or(u32::MAX))
+    /// Returns whether the next request makes the peer unresponsive.
+    pub fn is_verdict_pending(&self) -> bool {
+        self.series.as_ref().is_some_and(|series| series.request_count == series.length)
     }
 
     pub fn has_failed(&self) -> bool {
-        self.series.as_ref().is_some_and(|series| series.request_count > series.length + FINAL_REQUEST_COUNT)
+        self.series.as_ref().is_some_and(|series| {
+            !self.is_responsive() && series.requested_at.get_seconds_since(series.started_at) > SESSION_TIMEOUT_S
+        })
+    }
+
+    /// Returns for how long a silent peer has not been heard while frames were expected, or 0 if it is not silent.
+    pub fn get_silence_s(&self, path: &PathEstimate, now: Instant) -> f64 {
+        let Some(series) = self.series.as_ref().filter(|series| now >= series.overdue_at) else { return 0.0 };
+        let unheard_s = now.get_seconds_since(self.last_received_at);
+        let expected_s = now.get_seconds_since(series.started_at) + path.get_acknowledgement_delay_s();
+        if unheard_s < path.get_response_timeout_s() { 0.0 } else { unheard_s.min(expected_s) }
     }
 
     /// Returns when a frame must request an acknowledgement.
@@ -73,9 +78,6 @@ impl Liveness {
     ) -> Instant {
         if let Some(series) = &self.series {
             return if self.is_verdict_pending() { self.get_verdict_time(path, series) } else { series.retry_at };
-        }
-        if self.max_length.is_some() {
-            return self.last_received_at;
         }
         let idle_s = traffic_at.map_or(f64::INFINITY, |time| self.last_received_at.get_seconds_since(time));
         self.last_received_at.add_seconds(path.get_keep_alive_interval_s(idle_s)).min(content_request_at)
@@ -99,36 +101,36 @@ impl Liveness {
         series.retry_at.max(round_end).max(queue_end).max(self.started_at.add_seconds(start_s))
     }
 
-    pub fn record_request(&mut self, path: &PathEstimate, number: u64, ends_at: Instant) {
+    /// `random` is between 0 and 1. It keeps the probes of two half-duplex stations from colliding every time.
+    pub fn record_request(&mut self, path: &PathEstimate, number: u64, ends_at: Instant, random: f64) {
         let series = self.series.get_or_insert_with(|| {
-            let failure_probability = 1.0 - (1.0 - path.loss.clamp(MIN_ASSUMED_LOSS, MAX_ASSUMED_LOSS)).powi(2);
+            let failure_probability = 1.0 - (1.0 - path.get_loss().clamp(MIN_ASSUMED_LOSS, MAX_ASSUMED_LOSS)).powi(2);
             let length = FALSE_ALARM_PROBABILITY.log(failure_probability).min(MAX_SERIES_LENGTH).ceil() as u32;
             Series {
                 requested_frame: number,
                 request_count: 0,
                 length,
                 retry_at: ends_at,
+                overdue_at: Instant::NEVER,
                 started_at: ends_at,
                 requested_at: ends_at,
             }
         });
         series.request_count += 1;
         let timeout_s = path.get_acknowledgement_timeout_s();
-        let interval_s = if let Some(length) = self.max_length.filter(|&length| series.request_count <= length) {
-            if series.request_count < length {
-                path.get_probe_interval_s()
-            } else {
-                SUSPECT_VERDICT_TIMEOUTS * timeout_s
-            }
-        } else if series.request_count == 1 {
+        if series.request_count == 2 {
+            series.overdue_at = ends_at.add_seconds(VERDICT_TIMEOUTS * timeout_s);
+        }
+        let spread = if path.is_half_duplex() { 0.5 + random } else { 1.0 };
+        let interval_s = if series.request_count == 1 {
             timeout_s
         } else if series.request_count < series.length {
             let fade_s = if path.is_half_duplex() { FADE_TIMEOUT_S } else { 0.0 };
-            path.get_probe_interval_s().max(fade_s / f64::from(series.length - 2))
+            spread * path.get_probe_interval_s().max(fade_s / f64::from(series.length - 2))
         } else if series.request_count == series.length {
             VERDICT_TIMEOUTS * timeout_s
         } else {
-            (FINAL_INTERVAL_FACTOR * path.get_probe_interval_s()).max(MIN_FINAL_INTERVAL_S)
+            spread * path.get_outage_probe_interval_s(ends_at.get_seconds_since(series.started_at))
         };
         (series.requested_at, series.retry_at) = (ends_at, ends_at.add_seconds(interval_s));
     }
@@ -137,14 +139,23 @@ impl Liveness {
         self.has_control_batch = true;
     }
 
-    pub fn record_received_frame(&mut self, now: Instant) {
-        (self.last_received_at, self.max_length) = (now, None);
+    /// Records a frame whose number skips `skipped_count` frames. A long run of them ends an outage.
+    pub fn record_received_frame(&mut self, path: &mut PathEstimate, now: Instant, skipped_count: u64) {
+        let (unheard_s, skipped_count) = (now.get_seconds_since(self.last_received_at), skipped_count as f64);
+        if unheard_s > MIN_OUTAGE_S + path.get_reordering_s()
+            && path.get_loss().max(MIN_ASSUMED_LOSS).powf(skipped_count) < FALSE_OUTAGE_PROBABILITY
+        {
+            // The link may have been idle at first.
+            let probing_s = path.get_acknowledgement_delay_s() + skipped_count * path.get_outage_probe_interval_s(0.0);
+            path.outages.record_outage(now, unheard_s.min(probing_s).max(self.get_silence_s(path, now)));
+        }
+        self.last_received_at = now;
     }
 
     /// Records that the peer's acknowledgement has advanced to `acknowledgement`. Returns whether it answers a request.
     pub fn record_acknowledgement(&mut self, path: &PathEstimate, now: Instant, acknowledgement: u64) -> bool {
         if let Some(series) = &mut self.series {
-            series.started_at = now;
+            (series.started_at, series.overdue_at) = (now, Instant::NEVER);
             (series.request_count, series.retry_at) = (1, now.add_seconds(path.get_response_timeout_s()));
         }
         self.series.take_if(|series| series.requested_frame < acknowledgement).is_some()

@@ -4,9 +4,10 @@
 
 use std::collections::VecDeque;
 
+use smallvec::SmallVec;
+
 use crate::link::tuning::*;
-use crate::wire::bits::get_golomb_length;
-use crate::wire::frame::FrameHeader;
+use crate::wire::frame::LossRun;
 
 /// Only this many frame numbers are accepted, from the first unresolved one.
 pub const RECEIVE_WINDOW_FRAMES: u64 = u128::BITS as u64;
@@ -62,7 +63,10 @@ impl ReceiveWindow {
             self.received >>= 1;
             self.first_unresolved += 1;
         }
-        self.losses.len() > loss_count
+        let has_new_loss = self.losses.len() > loss_count;
+        // The peer cannot have sent so many further frames without knowing of a loss.
+        self.forget_losses(self.get_minimum_number());
+        has_new_loss
     }
 
     /// Returns `false` if this or a later frame was marked before, so that a replay is never reported as late.
@@ -72,26 +76,22 @@ impl ReceiveWindow {
         is_new
     }
 
-    pub fn get_loss_count(&self) -> usize {
-        self.losses.len()
+    /// Returns the unconfirmed losses, newest first.
+    pub fn list_loss_runs(&self) -> SmallVec<[LossRun; 4]> {
+        let (mut runs, mut next) = (SmallVec::<[LossRun; 4]>::new(), self.first_unresolved);
+        for &number in self.losses.iter().rev() {
+            match runs.last_mut() {
+                Some(run) if number + 1 == next => run.length += 1,
+                _ => runs.push(LossRun { distance: (next - number - 1) as u32, length: 1 }),
+            }
+            next = number;
+        }
+        runs
     }
 
-    /// Fills in the acknowledgement and the losses of `header`, and returns the full acknowledgement number.
-    pub fn write_acknowledgement(&self, header: &mut FrameHeader) -> u64 {
-        let (mut listed_count, mut bit_count) = (self.losses.len().min(1), 0);
-        while listed_count < self.losses.len() && bit_count < MAX_LOSS_LIST_BITS - 16 {
-            bit_count +=
-                1 + get_golomb_length((self.losses[listed_count] - self.losses[listed_count - 1] - 1) as u32, 0);
-            listed_count += 1;
-        }
-        let acknowledgement = self.losses.get(listed_count).copied().unwrap_or(self.first_unresolved);
-        let mut previous = acknowledgement;
-        header.acknowledgement = acknowledgement as u32;
-        for &number in self.losses.range(..listed_count).rev() {
-            header.loss_distances.push((previous - number - 1) as u32);
-            previous = number;
-        }
-        acknowledgement
+    /// Returns whether the list of losses leaves too little of a short frame for content.
+    pub fn has_long_loss_list(&self) -> bool {
+        self.losses.len() > MAX_LOSS_LIST_BITS / 32 && LossRun::count_bits(&self.list_loss_runs()) > MAX_LOSS_LIST_BITS
     }
 
     /// Stops listing the losses below `acknowledgement`, which the peer has received.
@@ -126,12 +126,24 @@ mod tests {
     }
 
     #[test]
-    fn acknowledges_only_up_to_first_omitted_loss() {
-        let (mut window, mut header) = (ReceiveWindow::default(), FrameHeader::default());
+    fn lists_fade_as_one_run() {
+        let mut window = ReceiveWindow::default();
         window.record_frame(100);
         window.resolve_frames(100);
-        let acknowledgement = window.write_acknowledgement(&mut header);
-        assert!(acknowledgement < 100);
-        assert_eq!(header.loss_distances.len() as u64, acknowledgement);
+        assert_eq!(window.list_loss_runs()[..], [LossRun { distance: 1, length: 100 }]);
+        assert!(!window.has_long_loss_list());
+    }
+
+    #[test]
+    fn longest_loss_list_fits_beside_other_fields_in_smallest_mtu() {
+        for (lost_count, received_count) in (1..5).flat_map(|lost| (1..5).map(move |received| (lost, received))) {
+            let mut window = ReceiveWindow::default();
+            for number in (0..1000).filter(|number| number % (lost_count + received_count) >= lost_count) {
+                window.record_frame(number);
+                window.resolve_frames(number);
+                assert!(LossRun::count_bits(&window.list_loss_runs()) <= 240);
+            }
+            assert!(window.has_long_loss_list());
+        }
     }
 }

@@ -85,6 +85,15 @@ impl SendWindow {
         Some(self.frames.get(self.frames.len().checked_sub(count)?)?.end.time)
     }
 
+    /// Returns when another frame number may be used.
+    pub fn get_ready_time(&self) -> Instant {
+        let pause_s = WINDOW_PAUSE_STEP_S * self.frames.len().saturating_sub(UNPACED_WINDOW_FRAMES) as f64;
+        self.frames
+            .back()
+            .filter(|_| pause_s > 0.0)
+            .map_or(Instant::default(), |frame| frame.end.time.add_seconds(pause_s))
+    }
+
     pub fn get_request_time(&self) -> Instant {
         self.frames.iter().map(|frame| frame.request_at).min().unwrap_or(Instant::NEVER)
     }

@@ -13,7 +13,7 @@ pub struct TailProbe {
 
 impl TailProbe {
     pub fn new(path: &PathEstimate, frame_number: u64, ends_at: Instant) -> Self {
-        let remaining_count = if path.loss > SECOND_PROBE_LOSS { 2 } else { 1 };
+        let remaining_count = if path.get_loss() > SECOND_PROBE_LOSS { 2 } else { 1 };
         Self { frame_number, remaining_count, due_at: ends_at.add_seconds(path.get_tail_probe_delay_s()) }
     }
 

@@ -56,10 +56,24 @@ impl FrameCipher {
 
     /// Returns the number and the plaintext of an authentic frame numbered from `minimum` to `minimum + 255`.
     pub fn decrypt_frame(&self, minimum: u64, datagram: &[u8]) -> Option<(u64, Vec<u8>)> {
-        let (&low_byte, rest) = datagram.split_first()?;
-        let number = expand_number(low_byte.into(), 8, minimum);
-        Some((number, self.receiving.decrypt_frame(number, rest)?))
+        decrypt_datagram(&self.receiving, minimum, datagram)
     }
+
+    /// Returns whether [`Self::encrypt_frame`] returned `datagram` for a number from `minimum` to `minimum + 255`.
+    pub fn is_own_frame(&self, minimum: u64, datagram: &[u8]) -> bool {
+        decrypt_datagram(&self.sending, minimum, datagram).is_some()
+    }
+}
+
+fn decrypt_datagram(key: &FrameKey, minimum: u64, datagram: &[u8]) -> Option<(u64, Vec<u8>)> {
+    let (&low_byte, rest) = datagram.split_first()?;
+    let number = expand_number(low_byte.into(), 8, minimum);
+    Some((number, key.decrypt_frame(number, rest)?))
+}
+
+/// Returns a number from 0 to 1 that the tag of `datagram` determines, and that the peer therefore does not share.
+pub fn derive_random_fraction(datagram: &[u8]) -> f64 {
+    datagram.last().map_or(0.0, |&byte| f64::from(byte) / 256.0)
 }
 
 fn make_nonce(number: u64) -> [u8; 13] {

@@ -13,7 +13,7 @@ pub use sending::FrameBuilder;
 use smallvec::SmallVec;
 
 use crate::link::congestion::PathEstimate;
-use crate::link::congestion::acknowledgement_delay::DelayReporter;
+use crate::link::congestion::timing_report::TimingReporter;
 use crate::link::recovery::liveness::Liveness;
 use crate::link::recovery::parity::ParityDecoder;
 use crate::link::recovery::receive_window::ReceiveWindow;
@@ -37,7 +37,7 @@ pub struct Session {
     pub control: ControlSender,
     control_receiver: ControlReceiver,
     liveness: Liveness,
-    delay_reporter: DelayReporter,
+    timing_reporter: TimingReporter,
     /// When the peer requested an acknowledgement or a loss was declared, if no frame has been sent since.
     acknowledge_at: Instant,
     /// The peer's requests that an acknowledgement cannot cover yet, because they overtook another frame.
@@ -50,6 +50,10 @@ pub struct Session {
     /// The cached result of [`SendWindow::needs_parity`].
     needs_parity: bool,
     tail_probe: Option<TailProbe>,
+    /// The number of frames below [`PADDED_FRAME_BYTES`] that were sent, or `None` once one has arrived.
+    short_frame_count: Option<u32>,
+    /// When a frame of the peer was last declared lost.
+    declared_loss_at: Option<Instant>,
 }
 
 /// Returns whether no parity is still to come for the frames before this one, so that the receiver may time them out.
@@ -68,7 +72,7 @@ impl Session {
             control: ControlSender::default(),
             control_receiver: ControlReceiver::default(),
             liveness: Liveness::new(now),
-            delay_reporter: DelayReporter::default(),
+            timing_reporter: TimingReporter::default(),
             acknowledge_at: Instant::NEVER,
             unanswered_requests: SmallVec::new(),
             hole_timers: VecDeque::new(),
@@ -76,6 +80,8 @@ impl Session {
             repeat_report_at: Instant::NEVER,
             needs_parity: false,
             tail_probe: None,
+            short_frame_count: Some(0),
+            declared_loss_at: None,
         }
     }
 
@@ -87,14 +93,27 @@ impl Session {
         self.liveness.is_verdict_pending()
     }
 
-    pub fn suspect_peer(&mut self, now: Instant) {
-        self.liveness.suspect_peer(now);
+    pub fn get_silence_s(&self, path: &PathEstimate, now: Instant) -> f64 {
+        self.liveness.get_silence_s(path, now)
+    }
+
+    pub fn get_ready_time(&self) -> Instant {
+        self.sent.get_ready_time()
+    }
+
+    pub fn has_declared_loss(&self, now: Instant, within_s: f64) -> bool {
+        self.declared_loss_at.is_some_and(|time| now.get_seconds_since(time) < within_s)
+    }
+
+    /// Returns whether `datagram` is one of this node's own recent frames.
+    pub fn is_echo(&self, datagram: &[u8]) -> bool {
+        self.cipher.is_own_frame(self.sent.get_next_number().saturating_sub(1 << u8::BITS), datagram)
     }
 
     pub fn has_failed(&self) -> bool {
         self.liveness.has_failed()
             || self.sent.count_unresolved() >= MAX_UNRESOLVED_FRAMES
-            || self.control.get_queued_count().max(self.window.get_loss_count()) >= MAX_QUEUE_LENGTH
+            || self.control.get_queued_count() >= MAX_QUEUE_LENGTH
     }
 
     /// Returns the number below which no frame of the peer is accepted any more.
@@ -102,12 +121,17 @@ impl Session {
         self.window.get_first_unresolved()
     }
 
+    /// Returns whether content waits for an acknowledgement, which is therefore requested at once.
+    fn is_paused(&self, path: &PathEstimate) -> bool {
+        path.rate.is_paused() || self.window.has_long_loss_list()
+    }
+
     pub fn can_send_content(&self, path: &PathEstimate) -> bool {
-        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive() && !path.rate.is_paused()
+        self.sent.count_unresolved() < CONTENT_WINDOW_FRAMES && self.is_responsive() && !self.is_paused(path)
     }
 
     pub fn get_request_time(&self, path: &PathEstimate, traffic_at: Option<Instant>) -> Instant {
-        let content_request_at = if path.rate.is_paused() { Instant::default() } else { self.sent.get_request_time() };
+        let content_request_at = if self.is_paused(path) { Instant::default() } else { self.sent.get_request_time() };
         self.liveness.get_request_time(path, content_request_at, traffic_at)
     }
 

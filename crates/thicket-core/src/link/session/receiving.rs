@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use super::{Session, starts_hole_timer};
 use crate::link::congestion::PathEstimate;
 use crate::link::recovery::receive_window::Rejection;
+use crate::link::tuning::*;
 use crate::message::Payload;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, DecodeResult, check_below};
@@ -54,8 +55,9 @@ impl Session {
     ) -> DecodeResult<FrameSummary> {
         let mut reader = BitReader::new(plaintext);
         let (header, mut summary) = (FrameHeader::decode(&mut reader)?, FrameSummary::default());
-        let first_unresolved = self.window.get_first_unresolved();
-        self.liveness.record_received_frame(now);
+        let skipped_count = number.saturating_sub(self.highest_received.map_or(0, |highest| highest + 1));
+        self.liveness.record_received_frame(path, now, skipped_count);
+        self.timing_reporter.record_arrival(now, number, path.receive_wait_s);
         if Some(number) > self.highest_received {
             self.highest_received = Some(number);
             summary.outcomes = self.handle_acknowledgement(path, now, &header)?;
@@ -69,6 +71,7 @@ impl Session {
         }
         while let Some((number, body)) = self.parity_decoder.take_recovered_body() {
             if self.window.check_frame(number).is_ok() {
+                self.timing_reporter.record_arrival(now, number, path.receive_wait_s);
                 summary.bodies.push(self.accept_body(number, body)?);
             }
         }
@@ -80,9 +83,6 @@ impl Session {
             self.unanswered_requests.push(number);
         }
         self.resolve_frames(now, number.saturating_sub(header.reorder_count.into()));
-        if self.window.get_first_unresolved() > first_unresolved {
-            self.delay_reporter.record_advance(now, path.receive_wait_s);
-        }
         if starts_hole_timer(path, &header) && self.window.get_first_unresolved() < number {
             self.hole_timers.push_back((now.add_seconds(path.get_hole_timeout_s()), number));
         }
@@ -91,7 +91,9 @@ impl Session {
 
     /// Declares the peer's missing frames below `first_unexposed` lost, and schedules the acknowledgement that is due.
     fn resolve_frames(&mut self, now: Instant, first_unexposed: u64) {
-        self.has_unreported_loss |= self.window.resolve_frames(first_unexposed);
+        if self.window.resolve_frames(first_unexposed) {
+            (self.has_unreported_loss, self.declared_loss_at) = (true, Some(now));
+        }
         let first_unresolved = self.window.get_first_unresolved();
         let request_count = self.unanswered_requests.len();
         self.unanswered_requests.retain(|number| *number >= first_unresolved);
@@ -100,6 +102,7 @@ impl Session {
         }
         self.hole_timers.retain(|&(_, number)| number > first_unresolved);
         self.parity_decoder.discard_obsolete(first_unresolved);
+        self.timing_reporter.discard_obsolete(first_unresolved);
     }
 
     pub fn get_hole_deadline(&self) -> Instant {
@@ -135,28 +138,25 @@ impl Session {
         check_below("acknowledgement", acknowledgement - first_unresolved, self.sent.count_unresolved() + 1)?;
         let mut outcomes: Vec<_> = (first_unresolved..acknowledgement).map(|number| (number, false)).collect();
         let mut newest_first = outcomes.iter_mut().rev();
-        for &distance in &header.loss_distances {
-            if let Some((_, is_lost)) = newest_first.nth(distance as usize) {
-                *is_lost = true;
-            }
+        for run in &header.loss_runs {
+            let lost_frames = newest_first.by_ref().skip(run.distance as usize).take(run.length as usize);
+            lost_frames.for_each(|(_, is_lost)| *is_lost = true);
         }
         let mut newest_received = None;
         for (frame, &(_, is_lost)) in self.sent.resolve_frames(outcomes.len()).zip(&outcomes) {
-            path.record_outcome(frame.departure.wire_bytes, is_lost, frame.parity_end.is_some());
+            path.record_outcome(now, &frame.departure, is_lost, frame.parity_end.is_some());
             frame.segments.iter().for_each(|&index| self.control.handle_outcome(index, is_lost));
             if !is_lost {
                 self.window.forget_losses(frame.acknowledgement);
+                self.short_frame_count.take_if(|_| frame.departure.datagram_bytes < PADDED_FRAME_BYTES);
                 newest_received = Some(frame);
             }
         }
         self.tail_probe.take_if(|probe| probe.is_below(acknowledgement));
         self.needs_parity = self.sent.needs_parity();
-        if !outcomes.is_empty()
-            && self.liveness.record_acknowledgement(path, now, acknowledgement)
-            && let Some(frame) = newest_received
-        {
-            let is_drained = self.sent.get_request_time() == Instant::NEVER;
-            path.record_round_trip(now, &frame.departure, header.acknowledgement_delay, is_drained);
+        let is_answer = !outcomes.is_empty() && self.liveness.record_acknowledgement(path, now, acknowledgement);
+        if let Some(frame) = newest_received {
+            path.record_report(now, &frame.departure, header.report, is_answer);
         }
         Ok(outcomes)
     }

@@ -4,7 +4,7 @@ use super::{Session, starts_hole_timer};
 use crate::link::congestion::PathEstimate;
 use crate::link::recovery::send_window::{SegmentIndexes, SentFrame};
 use crate::link::recovery::tail_probe::TailProbe;
-use crate::link::session::cipher::ENVELOPE_BYTES;
+use crate::link::session::cipher::{ENVELOPE_BYTES, derive_random_fraction};
 use crate::link::tuning::*;
 use crate::status::{BitClass, BitCounts};
 use crate::time::Instant;
@@ -58,9 +58,11 @@ impl Session {
         // Both fields start with the values that have the longest codes, and are set when the frame is finished.
         let reorder_count = (number - self.sent.get_first_unexposed()) as u32;
         let mut header = FrameHeader { requests_acknowledgement: true, reorder_count, ..FrameHeader::default() };
-        header.acknowledgement_delay =
-            self.delay_reporter.build_report(path, now, self.acknowledge_at != Instant::NEVER);
-        let acknowledgement = self.window.write_acknowledgement(&mut header);
+        let acknowledgement = self.window.get_first_unresolved();
+        (header.acknowledgement, header.loss_runs) = (acknowledgement as u32, self.window.list_loss_runs());
+        // A repeated request may end an outage that took an answer of this node.
+        let is_answer = self.acknowledge_at != Instant::NEVER || self.liveness.is_repeating();
+        header.report = self.timing_reporter.build_report(path, now, acknowledgement, is_answer);
         let mut body = BitWriter::with_capacity(limit_bytes);
         header.encode(&mut body);
         let fixed_bits = ENVELOPE_BYTES * 8 + body.get_bit_count();
@@ -114,7 +116,7 @@ impl Session {
     fn should_request_early(&self, path: &PathEstimate, now: Instant, has_content: bool) -> bool {
         !self.liveness.is_waiting()
             && (self.sent.count_unresolved() >= CONTENT_WINDOW_FRAMES / 2
-                || has_content && path.throttle.needs_feedback(now)
+                || has_content && (path.throttle.needs_feedback(now) || path.rate.needs_feedback(now))
                 || self.sent.get_request_time() <= now.add_seconds(path.get_acknowledgement_delay_s() / 2.0))
     }
 
@@ -125,6 +127,15 @@ impl Session {
             && self.sent.find_recent_end(EXTRA_REQUEST_FRAMES).is_some_and(|ended_at| {
                 now.get_seconds_since(ended_at) < max_interval_s * (EXTRA_REQUEST_FRAMES - 1) as f64
             })
+    }
+
+    /// Counts a datagram that a modem might drop as too short, and returns whether enough have been tried.
+    fn needs_padding(&mut self, datagram_bytes: usize) -> bool {
+        let Some(count) = self.short_frame_count.as_mut().filter(|_| datagram_bytes < PADDED_FRAME_BYTES) else {
+            return false;
+        };
+        *count = count.saturating_add(1);
+        *count > SHORT_FRAME_TRIAL_COUNT
     }
 
     /// Returns the datagram and its bits by class. Its first bit is transmitted at `starts_at`.
@@ -150,7 +161,13 @@ impl Session {
         header.requests_acknowledgement = is_request || has_content && self.needs_extra_request(path, starts_at);
 
         let mut plaintext = BitWriter::with_capacity(body.get_bit_count() / 8 + 8);
-        bit_counts.add_bits(BitClass::Acknowledgement, header.encode(&mut plaintext));
+        let acknowledgement_bits = header.encode(&mut plaintext);
+        bit_counts.add_bits(BitClass::Acknowledgement, acknowledgement_bits);
+        if self.needs_padding(ENVELOPE_BYTES + (plaintext.get_bit_count() + body.get_bit_count()).div_ceil(8)) {
+            header.is_padded = true;
+            plaintext.truncate(0);
+            header.encode(&mut plaintext);
+        }
         plaintext.write_payload(body.as_payload());
         let datagram = self.cipher.encrypt_frame(number, &plaintext.as_payload().bytes);
         bit_counts.add_bits(BitClass::FrameHeader, datagram.len() * 8 - bit_counts.get_total() as usize);
@@ -169,7 +186,11 @@ impl Session {
         });
         let sent = SentFrame {
             end,
-            departure: path.build_departure(end.time, datagram.len()),
+            departure: path.build_departure(
+                starts_at,
+                datagram.len(),
+                !has_content && self.sent.get_request_time() == Instant::NEVER,
+            ),
             request_at,
             acknowledgement,
             segments,
@@ -178,7 +199,7 @@ impl Session {
         };
         self.sent.push_frame(sent, header.reorder_count);
         if is_request {
-            self.liveness.record_request(path, number, end.time);
+            self.liveness.record_request(path, number, end.time, derive_random_fraction(&datagram));
         }
         self.update_timers(path, &header, number, end.time, is_time_critical);
         (datagram, bit_counts)
@@ -203,7 +224,7 @@ impl Session {
         }
         self.needs_parity = self.sent.needs_parity();
         if self.acknowledge_at != Instant::NEVER {
-            self.delay_reporter.record_answer(ends_at, path.get_reordering_s());
+            self.timing_reporter.record_answer(ends_at, path.get_reordering_s());
         }
         (self.acknowledge_at, self.repeat_report_at) = (Instant::NEVER, Instant::NEVER);
         if std::mem::take(&mut self.has_unreported_loss) {

@@ -1,5 +1,6 @@
 //! The behaviour of two links on an imperfect channel.
 
+mod impairments;
 mod pair;
 
 use std::time::Duration;

@@ -1,6 +1,7 @@
 //! Two links joined by a small emulated channel. Each end sends messages, and resends those reported as lost.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -45,6 +46,33 @@ pub struct End {
     pub resend_count: usize,
     pub unresponsive_at: Option<Instant>,
     transmitting_until: Instant,
+    /// The end and the key in [`Pair::arrivals`] of each frame that may still be on the air.
+    transmissions: Vec<(Instant, (Instant, u64))>,
+}
+
+/// What a real modem may do beyond the channel's configuration.
+#[derive(Clone)]
+pub struct ModemBehavior {
+    pub bit_error_rate: f64,
+    /// Without it, frames of the two ends that overlap are both lost.
+    pub has_carrier_sense: bool,
+    pub has_echo: bool,
+    /// Shorter datagrams are dropped, and longer ones truncated.
+    pub lengths: RangeInclusive<usize>,
+    /// A frame that would wait longer is dropped.
+    pub max_wait_s: f64,
+}
+
+impl Default for ModemBehavior {
+    fn default() -> Self {
+        Self {
+            bit_error_rate: 0.0,
+            has_carrier_sense: true,
+            has_echo: false,
+            lengths: 0..=usize::MAX,
+            max_wait_s: f64::INFINITY,
+        }
+    }
 }
 
 pub struct Pair {
@@ -53,6 +81,8 @@ pub struct Pair {
     /// The real properties of the channel, which a test may change without telling the ends.
     pub channel: LinkConfig,
     pub loss: f64,
+    pub modem: ModemBehavior,
+    pub overflow_count: usize,
     /// The longest delay between an end's clock reading and its offer.
     pub lag_s: f64,
     /// The longest time that a frame has waited in the modem.
@@ -65,6 +95,13 @@ pub struct Pair {
 impl Pair {
     /// Returns a pair with an established session.
     pub fn connect(config: LinkConfig) -> Self {
+        let mut pair = Self::new(config);
+        pair.run_for(40.0);
+        assert!(pair.ends.iter().all(|end| end.link.counters.established_sessions == 1));
+        pair
+    }
+
+    pub fn new(config: LinkConfig) -> Self {
         let now = Instant::default();
         let ends = [(1, 2), (2, 1)].map(|(own_byte, peer_byte)| {
             let config = LinkConfig { peer_public_key: derive_public_key(&[peer_byte; 32]), ..config.clone() };
@@ -78,14 +115,24 @@ impl Pair {
                 resend_count: 0,
                 unresponsive_at: None,
                 transmitting_until: now,
+                transmissions: Vec::new(),
             }
         });
         let (arrivals, rng) = (BTreeMap::new(), ChaCha12Rng::seed_from_u64(1));
-        let mut pair =
-            Self { now, ends, channel: config, loss: 0.0, lag_s: 0.0, max_queue_s: 0.0, last_sender: 0, arrivals, rng };
-        pair.run_for(40.0);
-        assert!(pair.ends.iter().all(|end| end.link.counters.established_sessions == 1));
-        pair
+        let modem = ModemBehavior::default();
+        Self {
+            now,
+            ends,
+            channel: config,
+            loss: 0.0,
+            modem,
+            overflow_count: 0,
+            lag_s: 0.0,
+            max_queue_s: 0.0,
+            last_sender: 0,
+            arrivals,
+            rng,
+        }
     }
 
     pub fn run_for(&mut self, duration_s: f64) {
@@ -100,7 +147,7 @@ impl Pair {
             }
             for sender in 0..2 {
                 if let Some(datagram) = self.ends[sender].poll_transmit(self.now, &mut self.rng) {
-                    self.ends[sender].link.record_offer(self.now, datagram.len(), None);
+                    self.ends[sender].link.record_offer(self.now, &datagram, None);
                     self.transmit_datagram(sender, datagram);
                 }
             }
@@ -114,21 +161,37 @@ impl Pair {
         assert!(self.ends.iter().all(|end| end.unsent.is_empty() && end.in_flight.is_empty()));
     }
 
-    fn transmit_datagram(&mut self, sender: usize, datagram: Vec<u8>) {
+    fn transmit_datagram(&mut self, sender: usize, mut datagram: Vec<u8>) {
+        datagram.truncate(*self.modem.lengths.end());
         let offered_at = self.now.add_seconds(self.lag_s * self.rng.random::<f64>());
         let turnaround = self.channel.turnaround.filter(|_| self.last_sender != sender);
-        let free_at = self.ends[if turnaround.is_some() { 1 - sender } else { sender }].transmitting_until;
-        self.max_queue_s = self.max_queue_s.max(free_at.get_seconds_since(offered_at));
+        let defers_to_peer = turnaround.is_some() && self.modem.has_carrier_sense;
+        let free_at = self.ends[if defers_to_peer { 1 - sender } else { sender }].transmitting_until;
+        let wait_s = free_at.get_seconds_since(offered_at);
+        self.overflow_count += usize::from(wait_s > self.modem.max_wait_s);
+        if wait_s > self.modem.max_wait_s || !self.modem.lengths.contains(&datagram.len()) {
+            return;
+        }
+        self.max_queue_s = self.max_queue_s.max(wait_s);
         let is_keyed = turnaround.is_none() && offered_at <= free_at;
         let key_up = if is_keyed { Duration::ZERO } else { turnaround.unwrap_or_default() + self.channel.preamble };
-        let airtime_s = self.channel.get_wire_bytes(datagram.len()) as f64 * 8.0 / self.channel.bps;
-        let ends_at = (offered_at.max(free_at) + key_up).add_seconds(airtime_s);
+        let wire_bits = self.channel.get_wire_bytes(datagram.len()) as f64 * 8.0;
+        let starts_at = offered_at.max(free_at);
+        let ends_at = (starts_at + key_up).add_seconds(wire_bits / self.channel.bps);
         (self.ends[sender].transmitting_until, self.last_sender) = (ends_at, sender);
-        if !self.rng.random_bool(self.loss) {
-            let factor = 1.0 + self.channel.jitter * self.rng.random_range(-1.0..1.0);
-            let arrives_at = ends_at + self.channel.latency.mul_f64(factor);
-            self.arrivals.insert((arrives_at, self.rng.random()), (1 - sender, datagram));
+        if self.modem.has_echo {
+            self.arrivals.insert((ends_at, self.rng.random()), (sender, datagram.clone()));
         }
+        let overlapping = &mut self.ends[1 - sender].transmissions;
+        overlapping.retain(|&(other_ends_at, _)| !self.modem.has_carrier_sense && other_ends_at > starts_at);
+        overlapping.iter().for_each(|(_, key)| drop(self.arrivals.remove(key)));
+        let delivery_probability = (1.0 - self.loss) * (1.0 - self.modem.bit_error_rate).powf(wire_bits);
+        let factor = 1.0 + self.channel.jitter * self.rng.random_range(-1.0..1.0);
+        let key = (ends_at + self.channel.latency.mul_f64(factor), self.rng.random());
+        if overlapping.is_empty() && self.rng.random_bool(delivery_probability) {
+            self.arrivals.insert(key, (1 - sender, datagram));
+        }
+        self.ends[sender].transmissions.push((ends_at, key));
     }
 }
 
