@@ -132,6 +132,11 @@ impl<S: Storage + 'static> Node<S> {
         self.apply_input(|engine, store| engine.handle_datagram(now, store, link, datagram)).ok()?
     }
 
+    /// Returns a number that grows when [`Self::handle_datagram`] drops a frame of `link` that it had declared lost.
+    pub fn count_late_frames(&self, link: LinkId) -> u64 {
+        self.engine.as_ref().map_or(0, |engine| engine.links[link].counters.late_frames)
+    }
+
     pub fn handle_timeout(&mut self, _now: Instant) {
         self.has_uncommitted_input = true;
     }

@@ -82,8 +82,10 @@ pub struct LinkCounters {
     pub received_frames: u64,
     /// Datagrams that were truncated, corrupted, forged or from an earlier session.
     pub unauthenticated_datagrams: u64,
-    /// Authentic datagrams that had arrived before, had been recovered from parity, or had been reported as lost.
+    /// Authentic datagrams that had arrived before, or had been recovered from parity.
     pub replayed_datagrams: u64,
+    /// Frames that arrived after they had been declared lost, so that their content crossed the link twice.
+    pub late_frames: u64,
     /// This node's own frames, which the modem returned.
     pub echoed_datagrams: u64,
     /// Authentic frames that could not be parsed. Each ends the session.
@@ -102,6 +104,7 @@ impl LinkCounters {
         self.unauthenticated_datagrams += other.unauthenticated_datagrams;
         self.replayed_datagrams += other.replayed_datagrams;
         self.echoed_datagrams += other.echoed_datagrams;
+        self.late_frames += other.late_frames;
         self.malformed_frames += other.malformed_frames;
         self.established_sessions += other.established_sessions;
     }

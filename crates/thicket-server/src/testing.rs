@@ -63,10 +63,15 @@ pub struct TraceRecord {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum TraceEvent {
-    /// A datagram was accepted on the link with this name. Written before the commit; all other events, after it.
+    /// A datagram arrived on the link with this name. Written before the commit; all other events, after it.
     Arrive {
         link: String,
         messages: Vec<String>,
+        /// See [`get_fingerprint`].
+        fingerprint: u32,
+        is_accepted: bool,
+        /// The frame was dropped because it had been declared lost.
+        is_late: bool,
     },
     Held {
         message_id: String,
@@ -78,6 +83,11 @@ pub enum TraceEvent {
         count: u32,
     },
     HintShown,
+}
+
+/// Returns the end of the authentication tag of `datagram`, by which its arrival is matched with its offer.
+pub fn get_fingerprint(datagram: &[u8]) -> u32 {
+    datagram.last_chunk().map_or(0, |&bytes| u32::from_be_bytes(bytes))
 }
 
 impl TraceEvent {

@@ -22,7 +22,7 @@ use thicket_core::Status;
 use crate::emulator::ScenarioClock;
 use crate::interrupt::listen_for_interrupt;
 use directory::WorkDirectory;
-use record::{Event, HostEvent, Record, Totals};
+use record::{Event, HostEvent, OfferTimes, Record, Totals};
 use runner::{RecordSink, ResumeState, Runner};
 use setup::{HostShare, Setup};
 use thicket_sim::checker::CheckerOptions;
@@ -87,6 +87,7 @@ struct RunOutput<'a> {
     scenario: &'a Scenario,
     settings: RunSettings,
     recorder: Recorder<'a>,
+    offer_times: OfferTimes,
     totals: Totals,
     statuses: BTreeMap<usize, Status>,
 }
@@ -101,7 +102,14 @@ impl<'a> RunOutput<'a> {
         let mut recorder =
             Recorder::new(scenario, CheckerOptions { redundancy: settings.redundancy, has_frames: true });
         recorder.create_files(output_directory, is_tracing)?;
-        Ok(Self { scenario, settings, recorder, totals: Totals::default(), statuses: BTreeMap::new() })
+        Ok(Self {
+            scenario,
+            settings,
+            recorder,
+            offer_times: OfferTimes::default(),
+            totals: Totals::default(),
+            statuses: BTreeMap::new(),
+        })
     }
 
     fn into_report(self, end_time_us: u64) -> Result<Report<'a>> {
@@ -133,7 +141,7 @@ impl RecordSink for RunOutput<'_> {
         match record.event {
             Event::Host(HostEvent::Totals(totals)) => self.totals = *totals,
             Event::Host(HostEvent::Status { node, status }) => drop(self.statuses.insert(node, *status)),
-            _ => record.write_to(&mut self.recorder),
+            _ => record.write_to(&mut self.recorder, &mut self.offer_times),
         }
         Ok(())
     }

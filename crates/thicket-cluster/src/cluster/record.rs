@@ -1,6 +1,6 @@
 //! What a host observes during a run, and the queue that orders it by time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,8 @@ use thicket_sim::scenario::{Medium, Scenario};
 
 /// Far beyond any run, and low enough that adding an interval cannot overflow.
 pub(super) const MAX_TIME_US: u64 = 1 << 60;
+/// More than both ends of a link can have in flight.
+const MAX_UNMATCHED_OFFERS: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -34,8 +36,8 @@ pub(super) enum Event {
     HintDropped { node: usize, count: u64 },
     HintShown { node: usize },
     Fault { index: usize, node: Option<usize> },
-    Offer { link: usize, from: usize, bytes: usize },
-    Arrive { link: usize, to: usize, messages: Vec<String> },
+    Offer { link: usize, from: usize, bytes: usize, fingerprint: u32 },
+    Arrive { link: usize, to: usize, messages: Vec<String>, fingerprint: u32, is_accepted: bool, is_late: bool },
     Host(HostEvent),
 }
 
@@ -82,6 +84,24 @@ pub(super) struct Totals {
     pub link_counters: Vec<(usize, usize, LinkCounters)>,
 }
 
+/// The recent offers of each link that have not arrived, newest first: the sender, the fingerprint and the time.
+#[derive(Default)]
+pub(super) struct OfferTimes(BTreeMap<usize, VecDeque<(usize, u32, u64)>>);
+
+impl OfferTimes {
+    fn record_offer(&mut self, link: usize, from: usize, fingerprint: u32, time_us: u64) {
+        let offers = self.0.entry(link).or_default();
+        offers.truncate(MAX_UNMATCHED_OFFERS - 1);
+        offers.push_front((from, fingerprint, time_us));
+    }
+
+    fn take_offer_time(&mut self, link: usize, to: usize, fingerprint: u32) -> Option<u64> {
+        let offers = self.0.get_mut(&link)?;
+        let index = offers.iter().position(|&(from, other, _)| from != to && other == fingerprint)?;
+        offers.remove(index).map(|(.., time_us)| time_us)
+    }
+}
+
 impl Record {
     /// Checks that a record from a file refers only to what `scenario` has, and that its numbers are in range.
     pub fn validate(&self, scenario: &Scenario) -> Result<()> {
@@ -107,7 +127,7 @@ impl Record {
             Event::Fault { index, node } => {
                 check_below("index", *index, scenario.faults.len()).and(node.iter().try_for_each(check_node))
             }
-            Event::Offer { link, from, bytes } => {
+            Event::Offer { link, from, bytes, .. } => {
                 check_link_end(*link, from).and(check_below("bytes", *bytes, u32::MAX as usize))
             }
             Event::Arrive { link, to, .. } => check_link_end(*link, to),
@@ -122,7 +142,7 @@ impl Record {
     }
 
     /// Passes the record to the checker and the result files. Ignores a [`HostEvent`].
-    pub fn write_to(&self, recorder: &mut Recorder) {
+    pub fn write_to(&self, recorder: &mut Recorder, offers: &mut OfferTimes) {
         let time_us = self.time_us;
         let event = match self.event {
             Event::Ack { node, line, ref message_id } => HistoryEvent::Ack { node, line, message_id },
@@ -145,15 +165,21 @@ impl Record {
                 return recorder.record_hints(time_us, node, HintOutcome::Dropped, count);
             }
             Event::HintShown { node } => return recorder.record_hints(time_us, node, HintOutcome::Shown, 1),
-            Event::Offer { link, from, bytes } => {
+            Event::Offer { link, from, bytes, fingerprint } => {
+                offers.record_offer(link, from, fingerprint, time_us);
                 return recorder.record_frame(&FrameRecord {
                     time_us,
                     event: FrameEvent::Offer { medium: Medium::Link(link), from, bytes, unasked: &[] },
                 });
             }
-            Event::Arrive { link, to, ref messages } => {
+            Event::Arrive { link, to, ref messages, fingerprint, is_accepted, is_late } => {
+                let offered_us = offers.take_offer_time(link, to, fingerprint);
+                // The emulator's copies and corrupted frames match no offer.
+                if offered_us.is_none() && !is_accepted {
+                    return;
+                }
                 let messages: Vec<_> = messages.iter().map(String::as_str).collect();
-                let event = FrameEvent::Arrive { link, to, messages: &messages, offered_us: None };
+                let event = FrameEvent::Arrive { link, to, messages: &messages, offered_us, is_late };
                 return recorder.record_frame(&FrameRecord { time_us, event });
             }
             Event::Host(_) => return,

@@ -319,8 +319,8 @@ impl<'a> Runner<'a> {
     fn collect_records(&mut self) -> Result<u64> {
         self.nodes.values_mut().try_for_each(|node| collect_trace(node, &self.names, &self.clock, &mut self.queue))?;
         let observations = self.emulator.take_observations();
-        for Offer { time_us, link, from, bytes } in observations.offers {
-            self.queue.push_event(time_us, Event::Offer { link, from, bytes });
+        for Offer { time_us, link, from, bytes, fingerprint } in observations.offers {
+            self.queue.push_event(time_us, Event::Offer { link, from, bytes, fingerprint });
         }
         for ReachabilityChange { time_us, host, is_reachable } in observations.reachability_changes {
             self.queue

@@ -38,9 +38,9 @@ impl TraceReader {
         self.line.clear();
         let node = self.node;
         let event = match record.event {
-            TraceEvent::Arrive { link, messages } => {
+            TraceEvent::Arrive { link, messages, fingerprint, is_accepted, is_late } => {
                 let link = names.links.resolve_name("link", &link).map_err(anyhow::Error::msg)?;
-                Event::Arrive { link, to: node, messages }
+                Event::Arrive { link, to: node, messages, fingerprint, is_accepted, is_late }
             }
             TraceEvent::Held { message_id } => Event::Held { node, message_id },
             TraceEvent::Shedding { active } => Event::Shedding { node, active },

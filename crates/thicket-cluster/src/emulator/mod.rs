@@ -37,6 +37,7 @@ pub struct Offer {
     pub link: usize,
     pub from: usize,
     pub bytes: usize,
+    pub fingerprint: u32,
 }
 
 /// What the emulator observed since the previous call of [`Emulator::take_observations`].
@@ -236,7 +237,13 @@ impl State {
         }
         let (link, from) = proxies.identify_sender(token.0, datagram.source)?;
         if *is_recording {
-            self.offers.push(Offer { time_us, link, from, bytes: datagram.payload.len() });
+            self.offers.push(Offer {
+                time_us,
+                link,
+                from,
+                bytes: datagram.payload.len(),
+                fingerprint: thicket_server::testing::get_fingerprint(&datagram.payload),
+            });
         }
         let is_routed = match proxies.get_endpoint(self.links.get_links()[link].get_peer(from)) {
             Endpoint::Remote(host) => tunnel.as_ref()?.send_frame(host, link, &datagram.payload),

@@ -11,6 +11,7 @@ use crate::link::congestion::PathEstimate;
 use crate::link::medium::modem::Modem;
 use crate::link::medium::pacer::Pacer;
 use crate::link::medium::turns::Turns;
+use crate::link::recovery::receive_window::Rejection;
 use crate::link::session::cipher::{FrameCipher, derive_random_fraction};
 use crate::link::session::handshake::{HandshakeOutcome, Handshaker};
 use crate::link::tuning::*;
@@ -122,16 +123,20 @@ impl Link {
     }
 
     fn authenticate_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<Reception> {
-        let mut frame = self.session.as_mut().and_then(|session| session.decrypt_frame(&mut self.path, datagram));
+        let mut frame = self.session.as_mut().and_then(|session| session.decrypt_frame(&mut self.path, now, datagram));
         let cipher = if frame.is_none() { self.handshaker.confirm_response(datagram) } else { None };
         let mut is_new_session = cipher.is_some();
         if let Some(cipher) = cipher {
             self.start_session(now, cipher);
-            frame = self.session.as_mut().and_then(|session| session.decrypt_frame(&mut self.path, datagram));
+            frame = self.session.as_mut().and_then(|session| session.decrypt_frame(&mut self.path, now, datagram));
         }
         let outcome = match frame {
             Some(Ok(frame)) => return Some(Reception { is_new_session, frame: Some(frame) }),
-            Some(Err(_)) => HandshakeOutcome::Replayed,
+            Some(Err(Rejection::DeclaredLost)) => {
+                self.counters.late_frames += 1;
+                return None;
+            }
+            Some(Err(Rejection::Replayed)) => HandshakeOutcome::Replayed,
             None => self.handshaker.handle_datagram(now, datagram, rng),
         };
         match outcome {

@@ -144,16 +144,23 @@ impl Driver {
 
     fn handle_datagram(&mut self, now: Instant, link_index: usize, datagram: &[u8]) {
         let config = &self.files.config;
-        let (name, messages) = match link_index.checked_sub(config.links.len()) {
-            Some(net) => (&config.nets[net].name, self.node.handle_net_datagram(now, NetId(net), datagram)),
+        let (name, messages, is_late) = match link_index.checked_sub(config.links.len()) {
+            Some(net) => (&config.nets[net].name, self.node.handle_net_datagram(now, NetId(net), datagram), false),
             None => {
-                let Ok(link) = self.resolved.link_indexes.binary_search(&link_index) else { return };
-                (&config.links[link_index].name, self.node.handle_datagram(now, LinkId(link), datagram))
+                let Ok(link) = self.resolved.link_indexes.binary_search(&link_index).map(LinkId) else { return };
+                let late_count = self.node.count_late_frames(link);
+                let messages = self.node.handle_datagram(now, link, datagram);
+                (&config.links[link_index].name, messages, self.node.count_late_frames(link) > late_count)
             }
         };
-        if let (Some(messages), Some(trace)) = (messages, &mut self.trace) {
-            let messages = messages.iter().map(ToString::to_string).collect();
-            trace.write_event(TraceEvent::Arrive { link: name.clone(), messages });
+        if let Some(trace) = &mut self.trace {
+            trace.write_event(TraceEvent::Arrive {
+                link: name.clone(),
+                messages: messages.iter().flatten().map(ToString::to_string).collect(),
+                fingerprint: crate::testing::get_fingerprint(datagram),
+                is_accepted: messages.is_some(),
+                is_late,
+            });
         }
     }
 

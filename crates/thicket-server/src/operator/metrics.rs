@@ -91,6 +91,8 @@ impl Metrics<'_> {
                 ("received", counters.received_frames),
                 ("unauthenticated", counters.unauthenticated_datagrams),
                 ("replayed", counters.replayed_datagrams),
+                ("late", counters.late_frames),
+                ("echoed", counters.echoed_datagrams),
                 ("malformed", counters.malformed_frames),
             ]
         });

@@ -56,6 +56,7 @@ pub(super) struct FrameChecker {
     /// (time, fault index) of the disk losses that have not yet restarted the counts, latest first.
     pending_disk_losses: Vec<(u64, usize)>,
     pub(super) crossing_count: u64,
+    pub(super) late_count: u64,
     pub(super) wire_bytes: u64,
 }
 
@@ -87,6 +88,7 @@ impl FrameChecker {
             expired_displays: Vec::new(),
             pending_disk_losses,
             crossing_count: 0,
+            late_count: 0,
             wire_bytes: 0,
         }
     }
@@ -105,7 +107,7 @@ impl FrameChecker {
                 }
             }
             FrameEvent::Transmit { .. } => {}
-            FrameEvent::Arrive { link: link_index, to, messages, offered_us } => {
+            FrameEvent::Arrive { link: link_index, to, messages, offered_us, is_late } => {
                 let link = &context.scenario.links[link_index];
                 let from = link.get_peer(to);
                 match &mut self.outstanding_frames[link_index][link.get_direction(from)] {
@@ -115,7 +117,14 @@ impl FrameChecker {
                     frame_count => *frame_count -= 1,
                 }
                 let offered_us = offered_us.unwrap_or(self.last_offer_us[link_index][link.get_direction(from)]);
-                for message_id in messages {
+                self.late_count += u64::from(is_late);
+                // A frame that arrived within the link's nominal delay should not have been declared lost.
+                let max_delay_s = f64::from(link.latency_ms) / 1000.0 * (1.0 + link.jitter)
+                    + 8.0 * link.get_wire_bytes(0) as f64 / f64::from(link.bps);
+                let is_excused = is_late
+                    && (convert_us_to_seconds(time_us.saturating_sub(offered_us)) > max_delay_s
+                        || context.faults.count_faults_during(link_index, &[from, to], &(0.0..f64::INFINITY)) > 0);
+                for message_id in messages.iter().filter(|_| !is_excused) {
                     let message = context.messages.intern_id(message_id);
                     get_or_insert_entry(&mut self.traces, message).receivers.grow_and_insert(to);
                     let arrival = Observation { time_us, node: to, message };

@@ -190,6 +190,7 @@ impl<'a> Checker<'a> {
             frames.check_final_state(&mut context);
             FrameFigures {
                 crossings: frames.crossing_count,
+                late_frames: frames.late_count,
                 wire_bytes: frames.wire_bytes,
                 net_wire_bits_per_message: frames.nets.compute_bits_per_message(),
             }

@@ -100,6 +100,8 @@ pub struct LatencyFigures {
 pub struct FrameFigures {
     /// Arrivals of a message over a point-to-point link.
     pub crossings: u64,
+    /// Frames that arrived after their receiver had declared them lost. Their content crossed twice.
+    pub late_frames: u64,
     pub wire_bytes: u64,
     /// The bits offered to nets for each (net, message) pair that arrived.
     #[serde(skip_serializing_if = "Option::is_none")]

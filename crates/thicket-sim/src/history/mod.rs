@@ -73,8 +73,9 @@ pub enum FrameEvent<'a> {
     /// A frame starts its airtime on a net, with its preamble if it has one.
     Transmit { net: usize, from: usize, bytes: usize, offered_us: u64, end_us: u64 },
     /// `messages` holds the ID of every message decoded from the frame, including those that `to` already has.
-    /// `offered_us` is the time of the frame's offer, if the driver knows it.
-    Arrive { link: usize, to: usize, messages: &'a [&'a str], offered_us: Option<u64> },
+    /// `offered_us` is the time of the frame's offer, if the driver knows it. A frame `is_late` if `to` had
+    /// declared it lost. `to` then decodes nothing, and `messages` are those that the driver knows it to carry.
+    Arrive { link: usize, to: usize, messages: &'a [&'a str], offered_us: Option<u64>, is_late: bool },
 }
 
 impl From<Transmission> for FrameRecord<'_> {

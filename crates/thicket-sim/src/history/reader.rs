@@ -45,6 +45,8 @@ struct FrameJson<'a> {
     offered_ms: Option<f64>,
     end_ms: Option<f64>,
     #[serde(default)]
+    late: bool,
+    #[serde(default)]
     unasked: Vec<Text<'a>>,
     #[serde(default)]
     messages: Vec<Text<'a>>,
@@ -183,7 +185,7 @@ impl<'a> FrameReader<'a> {
                 let link = get_link()?;
                 let to = resolve_end(Medium::Link(link), &json.to, "to")?;
                 let offered_us = json.offered_ms.map(convert_time).transpose()?;
-                FrameEvent::Arrive { link, to, messages: &messages, offered_us }
+                FrameEvent::Arrive { link, to, messages: &messages, offered_us, is_late: json.late }
             }
             event => return Err(format!("event is {event:?}, expected offer, transmit or arrive")),
         };

@@ -108,13 +108,16 @@ impl<Output: Write> RecordWriter<Output> {
                 line.add_integer("offered_ms", offered_us / 1000);
                 line.add_integer("end_ms", end_us / 1000);
             }
-            FrameEvent::Arrive { link, to, messages, offered_us } => {
+            FrameEvent::Arrive { link, to, messages, offered_us, is_late } => {
                 line.start_record(record.time_us, "arrive");
                 line.add_json("link", &self.link_names[link]);
                 line.add_json("to", &self.node_names[to]);
                 line.add_value("messages", messages)?;
                 if let Some(offered_us) = offered_us {
                     line.add_integer("offered_ms", offered_us / 1000);
+                }
+                if is_late {
+                    line.add_value("late", true)?;
                 }
             }
         }

@@ -17,6 +17,8 @@ use crate::scenario::{self, ActionKind, MICROSECONDS_PER_SECOND, Medium, Presenc
 pub(super) const CLIENT_TIMEOUT_US: u64 = 30 * MICROSECONDS_PER_SECOND;
 /// The number of small datagrams that a default Linux socket buffer holds.
 const SOCKET_BUFFER_DATAGRAMS: usize = 256;
+/// How many frames of each node are remembered, in order to list the messages of one that arrives late.
+const REMEMBERED_FRAME_COUNT: usize = 512;
 /// A node with more timeouts and transmissions than this in one second of virtual time is in a busy loop.
 const MAX_EVENTS_PER_SECOND: u32 = 50_000;
 
@@ -51,25 +53,32 @@ impl Simulator<'_> {
         if self.now_us < self.healthy_paths.end_us {
             self.healthy_paths.record_arrival(arrival, &self.links.get_counters(arrival.link));
         }
-        let ids = match self.links.get_media().get_medium(arrival.link) {
-            Medium::Link(_) => core.handle_datagram(now, link_id, &arrival.datagram),
-            Medium::Net(net) => self.handle_net_datagram(net, arrival),
+        let (ids, is_late) = match self.links.get_media().get_medium(arrival.link) {
+            Medium::Link(_) => {
+                let late_count = core.count_late_frames(link_id);
+                let ids = core.handle_datagram(now, link_id, &arrival.datagram).unwrap_or_default();
+                (Some(ids), core.count_late_frames(link_id) > late_count)
+            }
+            Medium::Net(net) => (self.handle_net_datagram(net, arrival), false),
         };
         // A copy made by `duplicate` yields messages only if the node dropped the original, which it then replaces.
         if let Some(ids) = ids
             && !(arrival.is_duplicate && ids.is_empty())
         {
-            self.add_observation(Observation::Arrival(
-                Arrival { datagram: Vec::new(), ..*arrival },
-                SmallVec::from_slice(&ids),
-            ));
+            let sent_messages = &self.hosts[arrival.from].sent_messages;
+            let sent = is_late.then(|| sent_messages.iter().find(|(frame_id, _)| *frame_id == arrival.frame_id));
+            let ids = SmallVec::from_slice(sent.flatten().map_or(&ids, |(_, ids)| ids));
+            self.add_observation(Observation::Arrival(Arrival { datagram: Vec::new(), ..*arrival }, ids, is_late));
         }
         self.flush_node(arrival.to)
     }
 
-    pub(super) fn record_arrival(&mut self, arrival: &Arrival, ids: &[MessageId]) {
+    pub(super) fn record_arrival(&mut self, arrival: &Arrival, ids: &[MessageId], is_late: bool) {
         for &id in ids {
             intern_id(&mut self.id_strings, id);
+            if is_late {
+                continue;
+            }
             let can_show_log = self.now_us < self.healthy_paths.end_us
                 && self.delays.list_preceding_records(id).all(|id| self.get_disk(arrival.to).contents.has_message(id));
             self.delays.record_arrival(self.now_us, id, arrival, can_show_log, &self.healthy_paths);
@@ -80,6 +89,7 @@ impl Simulator<'_> {
             to: arrival.to,
             messages: &messages,
             offered_us: Some(arrival.offered_us),
+            is_late,
         };
         self.recorder.record_frame(&FrameRecord { time_us: self.now_us, event });
     }
@@ -235,9 +245,14 @@ impl Simulator<'_> {
         let outcome = self.links.offer_frame(self.now_us, Medium::Link(link), node, transmit.datagram);
         self.healthy_paths.record_transmission_end(self.now_us, link, node, self.links.get_busy_until_us(link, node));
         let is_lost = outcome.drop_reason.is_some() || self.links.is_cut(link, node) || self.get_node(peer).is_none();
-        for id in transmit.messages {
+        for &id in &transmit.messages {
             let serialization_us = (!is_lost).then_some(serialization_us);
             self.add_observation(Observation::MessageOffer { id, to: peer, serialization_us });
+        }
+        if !transmit.messages.is_empty() {
+            let sent_messages = &mut self.hosts[node].sent_messages;
+            sent_messages.truncate(REMEMBERED_FRAME_COUNT - 1);
+            sent_messages.push_front((outcome.frame_id, transmit.messages));
         }
     }
 

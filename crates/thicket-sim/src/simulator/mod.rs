@@ -109,6 +109,8 @@ struct Host {
     condition: NodeCondition,
     /// Datagrams that arrived during a pause.
     socket_buffer: Vec<Arrival>,
+    /// The IDs and the messages of the last frames that had any, newest first.
+    sent_messages: VecDeque<(u64, Vec<MessageId>)>,
     /// The node's latest [`Node::poll_timeout`].
     timeout_us: u64,
     /// The time of this node's valid entry in [`Simulator::timers`]; at most `timeout_us`.
@@ -210,6 +212,7 @@ impl<'a> Simulator<'a> {
             detached_disk: empty_disk.clone(),
             condition: NodeCondition::default(),
             socket_buffer: Vec::new(),
+            sent_messages: VecDeque::new(),
             timeout_us: u64::MAX,
             timer_entry_us: u64::MAX,
             activity: (0, 0),

@@ -29,7 +29,7 @@ pub(super) enum Observation {
         serialization_us: Option<u64>,
     },
     /// An arrival without its datagram, and the messages in that datagram.
-    Arrival(Arrival, SmallVec<[MessageId; 2]>),
+    Arrival(Arrival, SmallVec<[MessageId; 2]>, bool),
     Event {
         node: usize,
         event: Event,
@@ -75,7 +75,7 @@ impl Simulator<'_> {
             Observation::MessageOffer { id, to, serialization_us } => {
                 self.delays.record_offer(self.now_us, id, to, serialization_us)
             }
-            Observation::Arrival(arrival, ids) => self.record_arrival(&arrival, &ids),
+            Observation::Arrival(arrival, ids, is_late) => self.record_arrival(&arrival, &ids, is_late),
             Observation::Event { node, event } => self.record_event(node, event),
             Observation::History(event) => self.recorder.record_history(self.now_us, event),
         }

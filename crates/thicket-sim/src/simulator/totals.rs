@@ -18,6 +18,7 @@ pub struct ProtocolTotals {
     pub lost_frames: u64,
     pub unauthenticated_datagrams: u64,
     pub replayed_datagrams: u64,
+    pub late_frames: u64,
     pub malformed_frames: u64,
     pub established_sessions: u64,
     pub repairs: u64,
@@ -47,6 +48,7 @@ impl ProtocolTotals {
             self.lost_frames += counters.lost_frames;
             self.unauthenticated_datagrams += counters.unauthenticated_datagrams;
             self.replayed_datagrams += counters.replayed_datagrams;
+            self.late_frames += counters.late_frames;
             self.malformed_frames += counters.malformed_frames;
             self.established_sessions += counters.established_sessions;
         }

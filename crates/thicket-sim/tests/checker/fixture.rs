@@ -91,7 +91,8 @@ impl Run {
 
     /// Adds the offer and the arrival of a frame with `line`.
     pub fn add_crossing(self, time_s: u64, to: usize, line: usize) -> Self {
-        let arrival = FrameEvent::Arrive { link: 0, to, messages: &MESSAGE_IDS[line..=line], offered_us: None };
+        let arrival =
+            FrameEvent::Arrive { link: 0, to, messages: &MESSAGE_IDS[line..=line], offered_us: None, is_late: false };
         self.add_offer(time_s - 1, ORIGIN + MEMBER - to, 20).add_event(time_s, Event::Frame(arrival))
     }
 

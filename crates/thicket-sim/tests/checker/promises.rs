@@ -173,7 +173,8 @@ fn crossings_in_both_directions_count_against_redundancy() {
 #[test]
 fn message_in_flight_at_disk_loss_belongs_to_earlier_count() {
     let build_run = |run: Run| {
-        let arrival = FrameEvent::Arrive { link: 0, to: MEMBER, messages: &MESSAGE_IDS[1..], offered_us: None };
+        let arrival =
+            FrameEvent::Arrive { link: 0, to: MEMBER, messages: &MESSAGE_IDS[1..], offered_us: None, is_late: false };
         let run = run.add_transfer(30, 0).add_offer(39, ORIGIN, 20).add_fault(40, ORIGIN, NodeFault::Wipe);
         let run = run.add_event(41, Event::Frame(arrival)).add_delivery(41, MEMBER, 1);
         let run = run.add_crossing(60, ORIGIN, 0).add_delivery(60, ORIGIN, 0);
@@ -196,7 +197,8 @@ fn crash_excuses_only_frame_that_arrived_just_before_it() {
 fn delivery_needs_arrival_and_arrival_needs_offer() {
     let late_arrival = deliver_first_line().add_save(1).add_delivery(30, MEMBER, 1).add_crossing(32, MEMBER, 1);
     late_arrival.assert_violations(&[ShownWithoutArrival]);
-    let arrival = Event::Frame(FrameEvent::Arrive { link: 0, to: ORIGIN, messages: &[], offered_us: None });
+    let arrival =
+        Event::Frame(FrameEvent::Arrive { link: 0, to: ORIGIN, messages: &[], offered_us: None, is_late: false });
     Run::new_delivered().add_event(40, arrival).assert_violations(&[ArrivalWithoutOffer]);
 }
 

@@ -114,7 +114,10 @@ impl<'a> Placeholders<'a> {
             let Some(&link) = links_by_node[to].first() else { continue };
             self.counts.arrivals += messages.len();
             let from = self.scenario.links[link].get_peer(to);
-            let events = [Event::Offer { link, from, bytes: 0 }, Event::Arrive { link, to, messages }];
+            let events = [
+                Event::Offer { link, from, bytes: 0, fingerprint: 0 },
+                Event::Arrive { link, to, messages, fingerprint: 0, is_accepted: true, is_late: false },
+            ];
             records.extend(events.map(|event| Record { time_us, event }));
         }
         records
@@ -127,7 +130,7 @@ impl<'a> Placeholders<'a> {
                 *self.in_flight_counts.entry((link, from)).or_default() += 1;
                 return None;
             }
-            Event::Arrive { link, to, .. } => (link, self.scenario.links[link].get_peer(to)),
+            Event::Arrive { link, to, is_accepted: true, .. } => (link, self.scenario.links[link].get_peer(to)),
             _ => return None,
         };
         if let Some(count @ 1..) = self.in_flight_counts.get_mut(&(link, from)) {
@@ -138,7 +141,7 @@ impl<'a> Placeholders<'a> {
         self.iter_outages(from)
             .find(|outage| (outage.start..outage.end.saturating_add(MAX_TRANSIT_US)).contains(&time_us))?;
         self.counts.offers += 1;
-        Some(Record { time_us, event: Event::Offer { link, from, bytes: 0 } })
+        Some(Record { time_us, event: Event::Offer { link, from, bytes: 0, fingerprint: 0 } })
     }
 
     fn iter_outages(&self, node: usize) -> impl Iterator<Item = &'a Range<u64>> + use<'a> {

@@ -26,8 +26,8 @@ pub struct ReceiveWindow {
     received: u128,
     /// The declared losses that the peer may not know of yet, in ascending order.
     losses: VecDeque<u64>,
-    /// The highest frame that arrived after it was declared lost.
-    highest_late: Option<u64>,
+    /// Bit `i` is set if frame `first_unresolved - 1 - i` was declared lost and has not arrived since.
+    missing: u128,
 }
 
 impl ReceiveWindow {
@@ -43,7 +43,7 @@ impl ReceiveWindow {
     pub fn check_frame(&self, number: u64) -> Result<(), Rejection> {
         match number.checked_sub(self.first_unresolved) {
             Some(offset) if offset < RECEIVE_WINDOW_FRAMES && self.received >> offset & 1 == 0 => Ok(()),
-            _ if self.losses.contains(&number) => Err(Rejection::DeclaredLost),
+            None if self.missing & self.get_missing_bit(number) != 0 => Err(Rejection::DeclaredLost),
             _ => Err(Rejection::Replayed),
         }
     }
@@ -60,6 +60,7 @@ impl ReceiveWindow {
             if self.received & 1 == 0 {
                 self.losses.push_back(self.first_unresolved);
             }
+            self.missing = self.missing << 1 | !self.received & 1;
             self.received >>= 1;
             self.first_unresolved += 1;
         }
@@ -69,11 +70,14 @@ impl ReceiveWindow {
         has_new_loss
     }
 
-    /// Returns `false` if this or a later frame was marked before, so that a replay is never reported as late.
-    pub fn mark_late(&mut self, number: u64) -> bool {
-        let is_new = Some(number) > self.highest_late;
-        self.highest_late = self.highest_late.max(Some(number));
-        is_new
+    /// `number` is below `first_unresolved`.
+    fn get_missing_bit(&self, number: u64) -> u128 {
+        1u128.checked_shl((self.first_unresolved - 1 - number) as u32).unwrap_or(0)
+    }
+
+    /// Records the arrival of a frame that was declared lost, so that a copy of it counts as a replay.
+    pub fn mark_late(&mut self, number: u64) {
+        self.missing &= !self.get_missing_bit(number);
     }
 
     /// Returns the unconfirmed losses, newest first.
@@ -123,6 +127,8 @@ mod tests {
         assert!(window.resolve_frames(1));
         assert_eq!(window.check_frame(0), Err(Rejection::DeclaredLost));
         assert_eq!(window.check_frame(1), Ok(()));
+        window.mark_late(0);
+        assert_eq!(window.check_frame(0), Err(Rejection::Replayed));
     }
 
     #[test]

@@ -54,6 +54,8 @@ pub struct Session {
     short_frame_count: Option<u32>,
     /// When a frame of the peer was last declared lost.
     declared_loss_at: Option<Instant>,
+    /// When a late frame may widen the reordering window again.
+    next_widening_at: Instant,
 }
 
 /// Returns whether no parity is still to come for the frames before this one, so that the receiver may time them out.
@@ -82,6 +84,7 @@ impl Session {
             tail_probe: None,
             short_frame_count: Some(0),
             declared_loss_at: None,
+            next_widening_at: now,
         }
     }
 

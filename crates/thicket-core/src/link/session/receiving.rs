@@ -34,13 +34,19 @@ impl Session {
     pub fn decrypt_frame(
         &mut self,
         path: &mut PathEstimate,
+        now: Instant,
         datagram: &[u8],
     ) -> Option<Result<(u64, Payload), Rejection>> {
         let (number, plaintext) = self.cipher.decrypt_frame(self.window.get_minimum_number(), datagram)?;
         let verdict = self.window.check_frame(number);
-        if verdict == Err(Rejection::DeclaredLost) && self.window.mark_late(number) {
-            path.record_late_frame();
-            self.control.enqueue_record(Record::LateFrame);
+        if verdict == Err(Rejection::DeclaredLost) {
+            self.window.mark_late(number);
+            // The frames that one event has delayed widen the window once.
+            if now >= self.next_widening_at {
+                self.next_widening_at = now.add_seconds(path.get_hole_timeout_s());
+                path.record_late_frame();
+                self.control.enqueue_record(Record::LateFrame);
+            }
         }
         Some(verdict.map(|()| (number, plaintext.into())))
     }
