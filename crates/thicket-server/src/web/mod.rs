@@ -4,30 +4,71 @@ use axum::Router;
 use axum::http::header;
 use axum::routing::get;
 
-/// The page loads only its own files, and no script can turn a string into markup.
+/// The page loads only its own files, and only the literal templates of lit-html become markup.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-                                       require-trusted-types-for 'script'";
-const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+                                       require-trusted-types-for 'script'; trusted-types lit-html";
 
-/// The path, media type and content of each file.
-const ASSETS: &[(&str, &str, &str)] = &[
-    ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
-    ("/style.css", "text/css; charset=utf-8", include_str!("assets/style.css")),
-    ("/icon.svg", "image/svg+xml", include_str!("assets/icon.svg")),
-    ("/api.js", JAVASCRIPT, include_str!("assets/api.js")),
-    ("/banners.js", JAVASCRIPT, include_str!("assets/banners.js")),
-    ("/composer.js", JAVASCRIPT, include_str!("assets/composer.js")),
-    ("/dialogs.js", JAVASCRIPT, include_str!("assets/dialogs.js")),
-    ("/dom.js", JAVASCRIPT, include_str!("assets/dom.js")),
-    ("/main.js", JAVASCRIPT, include_str!("assets/main.js")),
-    ("/rooms.js", JAVASCRIPT, include_str!("assets/rooms.js")),
-    ("/state.js", JAVASCRIPT, include_str!("assets/state.js")),
-    ("/timeline.js", JAVASCRIPT, include_str!("assets/timeline.js")),
+/// Pairs the path of each file below `assets/` with its content.
+macro_rules! include_assets {
+    ($($path:literal,)*) => { [$(($path, include_str!(concat!("assets/", $path)))),*] };
+}
+
+const ASSETS: &[(&str, &str)] = &include_assets![
+    "index.html",
+    "api.js",
+    "icon.svg",
+    "libraries.js",
+    "main.js",
+    "model/drafts.js",
+    "model/rooms.js",
+    "model/store.js",
+    "model/timeline.js",
+    "scheduling.js",
+    "session.js",
+    "sound.js",
+    "stream.js",
+    "strings.js",
+    "strings/ar.json",
+    "strings/en.json",
+    "strings/es.json",
+    "strings/fr.json",
+    "style.css",
+    "vendor/eventsource-parser/index.js",
+    "vendor/lit-html/directive-helpers.js",
+    "vendor/lit-html/directive.js",
+    "vendor/lit-html/directives/keyed.js",
+    "vendor/lit-html/directives/live.js",
+    "vendor/lit-html/directives/repeat.js",
+    "vendor/lit-html/lit-html.js",
+    "views/application.js",
+    "views/banners.js",
+    "views/common.js",
+    "views/composer.js",
+    "views/delivery.js",
+    "views/dialog.js",
+    "views/login.js",
+    "views/message.js",
+    "views/room.js",
+    "views/room_dialogs.js",
+    "views/room_list.js",
+    "views/scrolling.js",
+    "views/timeline.js",
 ];
 
+fn get_media_type(path: &str) -> &'static str {
+    match path.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        Some("json") => "application/json",
+        _ => "text/javascript; charset=utf-8",
+    }
+}
+
 pub(crate) fn build_router() -> Router {
-    ASSETS.iter().fold(Router::new(), |router, &(path, media_type, content)| {
-        let headers = [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)];
-        router.route(path, get((headers, content)))
+    ASSETS.iter().fold(Router::new(), |router, &(path, content)| {
+        let headers =
+            [(header::CONTENT_TYPE, get_media_type(path)), (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)];
+        router.route(&format!("/{}", path.trim_end_matches("index.html")), get((headers, content)))
     })
 }

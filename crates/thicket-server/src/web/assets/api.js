@@ -1,28 +1,25 @@
 // The client of the HTTP API.
 
-const TOKEN_KEY = "thicket.token";
+import { createParser } from "./libraries.js";
+import { checkSession, endSession, token } from "./session.js";
+import { getText, hasString } from "./strings.js";
+
 /** Longer than the interval of the event stream's keep-alive comments. */
 const TIMEOUT_MS = 40_000;
 
+/** Its message is in the user's language. The server's own message is for programmers, and is kept as the cause. */
 export class ApiError extends Error {
-  /** @param {{error: string, message: string, retry_after_s?: number}} body */
+  /** @param {{error: string, reason?: string, message?: string, retry_after_s?: number}} body */
   constructor(body) {
-    super(body.message);
+    const key = [`error.${body.reason}`, `error.${body.error}`].find(hasString) ?? "error.unavailable";
+    super(getText(key, { seconds: body.retry_after_s ?? 0 }), { cause: body.message });
     this.code = body.error;
-    this.retryAfterS = body.retry_after_s;
   }
 }
 
-export function hasToken() {
-  return localStorage.getItem(TOKEN_KEY) !== null;
-}
-
-/**
- * @param {string} user
- * @param {string} password
- */
-export async function logIn(user, password) {
-  localStorage.setItem(TOKEN_KEY, (await callApi("POST", "login", { user, password })).token);
+/** @returns {never} */
+function throwNoAnswer() {
+  throw new ApiError({ error: "no_answer" });
 }
 
 /**
@@ -30,15 +27,11 @@ export async function logIn(user, password) {
  * @param {RequestInit} options
  */
 async function sendRequest(path, options) {
-  const headers = { ...options.headers, Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(`v1/${path}`, { ...options, headers }).catch((cause) => {
-    throw new Error("The camp's server did not answer. Try again.", { cause });
-  });
-  if (response.status === 401) {
-    localStorage.removeItem(TOKEN_KEY);
-    location.reload();
-  }
-  if (!response.ok) throw new ApiError(await response.json());
+  checkSession();
+  const headers = { ...options.headers, Authorization: `Bearer ${token}` };
+  const response = await fetch(`v1/${path}`, { ...options, headers }).catch(throwNoAnswer);
+  if (response.status === 401) endSession();
+  if (!response.ok) throw new ApiError(await response.json().catch(throwNoAnswer));
   return response;
 }
 
@@ -49,19 +42,9 @@ async function sendRequest(path, options) {
  * @param {Record<string, string>} [headers]
  */
 export async function callApi(method, path, body, headers) {
-  const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(), TIMEOUT_MS);
-  try {
-    const response = await sendRequest(path, {
-      method,
-      headers,
-      body: JSON.stringify(body),
-      signal: controller.signal,
-    });
-    return response.status === 204 ? null : await response.json();
-  } finally {
-    clearTimeout(timer);
-  }
+  const signal = AbortSignal.timeout(TIMEOUT_MS);
+  const response = await sendRequest(path, { method, headers, body: JSON.stringify(body), signal });
+  return response.status === 204 ? null : await response.json().catch(throwNoAnswer);
 }
 
 /** @param {string} roomId */
@@ -70,28 +53,25 @@ export function getRoomPath(roomId) {
 }
 
 /**
- * Passes each server-sent event to its handler until the stream ends. `EventSource` cannot send a token.
- * @param {() => void} handleOpen
- * @param {Record<string, (data: any) => void>} handlers By event type.
+ * Passes each server-sent event to `handleEvent` until the stream ends, stalls, or `controller` aborts it.
+ * `EventSource` cannot send a token.
+ * @param {AbortController} controller
+ * @param {(type: string, data: unknown) => void} handleEvent
  */
-export async function readEvents(handleOpen, handlers) {
-  const controller = new AbortController();
+export async function readEvents(controller, handleEvent) {
   const startTimer = () => setTimeout(() => controller.abort(), TIMEOUT_MS);
+  const parser = createParser({ onEvent: ({ event, data }) => handleEvent(event ?? "message", JSON.parse(data)) });
   let timer = startTimer();
-  const reader = (await sendRequest("events?notices=true", { signal: controller.signal })).body?.getReader();
-  const decoder = new TextDecoder();
-  let buffer = "";
-  handleOpen();
-  for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
-    clearTimeout(timer);
-    timer = startTimer();
-    const events = (buffer + decoder.decode(chunk.value, { stream: true })).split("\n\n");
-    buffer = events.pop() ?? "";
-    for (const lines of events.map((event) => event.split("\n"))) {
-      const [type, data] = ["event: ", "data: "].map((prefix) =>
-        lines.find((line) => line.startsWith(prefix))?.slice(prefix.length),
-      );
-      if (type && data) handlers[type]?.(JSON.parse(data));
+  try {
+    const response = await sendRequest("events?notices=true", { signal: controller.signal });
+    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+    for (let chunk = await reader?.read(); chunk && !chunk.done; chunk = await reader?.read()) {
+      clearTimeout(timer);
+      timer = startTimer();
+      parser.feed(chunk.value);
     }
+  } finally {
+    clearTimeout(timer);
+    controller.abort();
   }
 }

@@ -1,93 +1,102 @@
-// Signs the user in, and passes the server's events to the views.
+// Starts the page, and applies the server's events to the store.
 
-import { callApi, hasToken, logIn, readEvents } from "./api.js";
-import { refreshHeldMessages, refreshStatus } from "./banners.js";
-import { renderTypingUsers } from "./composer.js";
-import "./dialogs.js";
-import { coalesceCalls, getElement, handleSubmit, sleep } from "./dom.js";
-import { refreshRooms } from "./rooms.js";
-import { getSelectedRoom, state, updatePresence } from "./state.js";
-import { loadNewMessages, markForwarded } from "./timeline.js";
+import { callApi } from "./api.js";
+import { render } from "./libraries.js";
+import * as rooms from "./model/rooms.js";
+import { getSender, isOwnAddress, requestRender, setRenderer, store } from "./model/store.js";
+import * as timeline from "./model/timeline.js";
+import { sleep } from "./scheduling.js";
+import { isSessionCurrent, revokeTokens, token } from "./session.js";
+import { playUrgentAlert } from "./sound.js";
+import { followEvents } from "./stream.js";
+import { renderApplication } from "./views/application.js";
+import { renderLogin } from "./views/login.js";
 
-const RECONNECT_INTERVAL_MS = 2000;
-const STATUS_INTERVAL_MS = 10_000;
+const RETRY_INTERVAL_MS = 2000;
+const STATUS_INTERVAL_MS = 5000;
 const PRESENCE_INTERVAL_MS = 300_000;
 
-const reportPresence = coalesceCalls(0, () =>
-  callApi("PUT", "presence", { status: document.hidden ? "unavailable" : "online" }),
-);
-
-const loadPresence = coalesceCalls(0, async () => {
-  state.presence.clear();
-  updatePresence((await callApi("GET", "presence")).users);
-});
-
-/** Events may have been missed while the stream was closed. */
-function refreshViews() {
-  state.typingUsers.clear();
-  renderTypingUsers();
-  for (const refresh of [
-    refreshRooms,
-    loadNewMessages,
-    refreshHeldMessages,
-    refreshStatus,
-    loadPresence,
-    reportPresence,
-  ])
-    refresh();
+/** @param {Message} message */
+function handleMessage(message) {
+  if (message.priority === "urgent" && !message.previewed && !isOwnAddress(getSender(message))) playUrgentAlert();
+  rooms.refreshRooms();
+  if (message.shown_at_ms === null || store.heldMessages.size > 0) rooms.refreshHeldMessages();
+  if (message.room === store.timeline?.roomId) timeline.loadNewMessages();
 }
 
 /** @type {Record<string, (data: any) => void>} */
 const EVENT_HANDLERS = {
-  message({ room }) {
-    refreshRooms();
-    if (room === getSelectedRoom()?.room) loadNewMessages();
+  // Events may have been missed while the stream was closed.
+  ready() {
+    store.typingUsers.clear();
+    rooms.refreshRooms();
+    rooms.refreshHeldMessages();
+    rooms.refreshStatus();
+    rooms.refreshPresence();
+    timeline.loadNewMessages();
+    timeline.refreshForwardedFlags();
+    timeline.flushReadMarks();
+    if (!document.hidden) rooms.reportPresence();
   },
-  held: refreshHeldMessages,
+  close: rooms.refreshStatus,
+  message: handleMessage,
+  preview: handleMessage,
+  held: rooms.refreshHeldMessages,
   typing({ room, users }) {
-    state.typingUsers.set(room, users);
-    renderTypingUsers();
+    store.typingUsers.set(room, users);
+    requestRender();
   },
-  presence: (user) => updatePresence([user]),
-  forwarded: (message) => markForwarded(message.message_id),
-  gap: loadNewMessages,
-  read: refreshRooms,
-  rooms: refreshRooms,
-  status: refreshStatus,
+  presence: (user) => rooms.updatePresence([user]),
+  forwarded: (message) => timeline.markForwarded(message.message_id),
+  gap: timeline.loadNewMessages,
+  read: rooms.refreshRooms,
+  rooms: rooms.refreshRooms,
+  status: rooms.refreshStatus,
 };
+
+/** @param {(container: HTMLElement) => void} renderPage */
+function showPage(renderPage) {
+  const container = document.body.appendChild(document.createElement("div"));
+  setRenderer(() => renderPage(container));
+}
+
+function showLogin() {
+  showPage((container) => render(renderLogin(), container));
+}
+
+/**
+ * @param {number} intervalMs
+ * @param {() => void} refresh
+ */
+function repeatDuringSession(intervalMs, refresh) {
+  const timer = setInterval(refresh, intervalMs);
+  addEventListener("session-ended", () => clearInterval(timer));
+}
 
 async function runApplication() {
-  getElement("login").remove();
-  getElement("application").hidden = false;
-  setInterval(refreshStatus, STATUS_INTERVAL_MS);
-  setInterval(reportPresence, PRESENCE_INTERVAL_MS);
-  for (;;) {
+  showPage(renderApplication);
+  while (!store.identity.user && isSessionCurrent()) {
     try {
-      state.identity = await callApi("GET", "me");
-      getElement("own-user").textContent = state.identity.user;
-      getElement("own-server").textContent = state.identity.server;
-      await readEvents(refreshViews, EVENT_HANDLERS);
-    } catch (error) {
-      console.warn(error);
+      store.identity = await callApi("GET", "me");
+    } catch {
+      rooms.refreshStatus();
+      await sleep(RETRY_INTERVAL_MS);
     }
-    refreshStatus();
-    await sleep(RECONNECT_INTERVAL_MS);
   }
-}
-
-getElement("logout").onclick = async () => {
-  await callApi("PUT", "presence", { status: "offline" }).catch(console.warn);
-  await callApi("POST", "logout").catch(console.warn);
-  localStorage.clear();
-  location.replace(location.pathname);
-};
-
-if (hasToken()) {
-  runApplication();
-} else {
-  getElement("login").hidden = false;
-  handleSubmit(getElement("login"), async ({ user, password }) => {
-    await logIn(user.trim().toLowerCase(), password);
-    runApplication();
+  if (!isSessionCurrent()) return;
+  addEventListener("hashchange", rooms.updateSelection);
+  repeatDuringSession(PRESENCE_INTERVAL_MS, rooms.reportPresence);
+  repeatDuringSession(STATUS_INTERVAL_MS, () => {
+    if (document.hidden) return;
+    rooms.refreshStatus();
+    // No event reports the end of a fetch that finds nothing, and the first page may have failed to load.
+    if (store.timeline?.isFetchingEarlier || !store.timeline?.next) timeline.loadNewMessages();
   });
+  rooms.refreshRooms();
+  followEvents((type, data) => EVENT_HANDLERS[type]?.(data));
 }
+
+revokeTokens();
+addEventListener("session-ended", showLogin);
+if (token === null) showLogin();
+else runApplication();

@@ -1,4 +1,6 @@
-// The objects of the HTTP API, for type checking. This file is not served.
+// The objects of the HTTP API and of the store, for type checking. This file is not served.
+
+type StringKey = keyof typeof import("./strings/en.json");
 
 interface UserAddress {
   user: string;
@@ -12,8 +14,14 @@ interface Room {
   urgent: boolean;
   membership: "invited" | "joined" | "left";
   server_count: number;
+  reachable_server_count: number;
   unread_count: number;
   unread_urgent_count: number;
+}
+
+interface RoomDetails extends Room {
+  servers: string[];
+  members: (UserAddress & { membership: Room["membership"] })[];
 }
 
 interface Message {
@@ -25,10 +33,13 @@ interface Message {
   priority: "normal" | "urgent";
   sent_at_ms: number;
   shown_at_ms: number | null;
+  order: string;
   recovered: boolean;
   history: boolean;
   undecodable: boolean;
+  previewed: boolean;
   forwarded?: boolean;
+  unread?: boolean;
 }
 
 interface Gap {
@@ -36,6 +47,7 @@ interface Gap {
   first_message_id: string;
   message_count: number;
   shown_at_ms: number;
+  order: string;
 }
 
 interface MessagePage {
@@ -43,5 +55,54 @@ interface MessagePage {
   gaps: Gap[];
   next: string;
   previous: string;
+  later?: string;
   has_more: boolean;
+  has_earlier: boolean;
+  fetching_earlier: boolean;
+}
+
+interface ServerStatus {
+  connected: boolean;
+  catching_up: boolean;
+  missing_count: number;
+  catch_up_remaining_s: number | null;
+  behind_s: number | null;
+  server_count: number;
+  unreachable_servers: string[];
+  shedding: boolean;
+  storage_error: string | null;
+}
+
+interface Delivery {
+  confirmed: string[];
+  missing: string[];
+  unanswered: string[];
+  in_progress: boolean;
+  updated_at_ms: number | null;
+}
+
+/** A contiguous part of a room's history. */
+interface Timeline {
+  roomId: string;
+  /** By ID. It also has new arrivals that sort outside `firstOrder..lastOrder`. */
+  entries: Map<string, Message | Gap>;
+  /** The order of the first loaded entry, and the cursor before it. Unset at the start of the history. */
+  start?: { order: string; cursor: string };
+  /** Likewise for the last loaded entry. Unset at the end of the history. */
+  end?: { order: string; cursor: string };
+  /** The cursor of the last arrival. Unset until the first page is loaded. */
+  next?: string;
+  /** The message at which the timeline opens. Unset for its end. */
+  anchorId?: string;
+  /** The message above which the divider "New" is drawn. */
+  firstUnreadId?: string;
+  hasEarlier: boolean;
+  isFetchingEarlier: boolean;
+}
+
+interface Draft {
+  body: string;
+  isUrgent: boolean;
+  /** The last send of this draft, whose outcome is unknown. */
+  attempt?: { body: string; priority: Message["priority"]; idempotencyKey: string };
 }

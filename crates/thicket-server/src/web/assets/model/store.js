@@ -1,0 +1,86 @@
+// The state that the views render. Code that changes it calls `requestRender`.
+
+export const store = {
+  /** @type {UserAddress} */
+  identity: { user: "", server: "" },
+  /** @type {ServerStatus | "unreachable" | undefined} */
+  status: undefined,
+  /** @type {Map<string, Room>} By room ID, in the order of their names. */
+  rooms: new Map(),
+  /** @type {Timeline | undefined} That of the selected room, if it is joined. */
+  timeline: undefined,
+  /** @type {Map<string, Message>} By message ID. */
+  heldMessages: new Map(),
+  /** @type {Map<string, UserAddress[]>} By room ID. */
+  typingUsers: new Map(),
+  /** @type {Map<string, "online" | "unavailable" | "offline">} By formatted address. */
+  presence: new Map(),
+  /** @type {Map<string, {isRunning: boolean, error?: string}>} The state of the user's actions, by their names. */
+  actions: new Map(),
+};
+
+let renderPage = () => {};
+let isRenderRequested = false;
+
+/** @param {() => void} renderer */
+export function setRenderer(renderer) {
+  renderPage = renderer;
+  requestRender();
+}
+
+/** Renders the page once the running code has finished its changes. */
+export function requestRender() {
+  if (isRenderRequested) return;
+  isRenderRequested = true;
+  queueMicrotask(() => {
+    isRenderRequested = false;
+    renderPage();
+  });
+}
+
+/**
+ * Runs `action` unless the action `name` is running, and records its progress and its failure in `store.actions`.
+ * @param {string} name
+ * @param {() => Promise<unknown>} action
+ */
+export async function runAction(name, action) {
+  if (isActionRunning(name)) return;
+  store.actions.set(name, { isRunning: true });
+  requestRender();
+  try {
+    await action();
+    store.actions.delete(name);
+  } catch (error) {
+    store.actions.set(name, { isRunning: false, error: error instanceof Error ? error.message : String(error) });
+  }
+  requestRender();
+}
+
+/** @param {string} name */
+export function isActionRunning(name) {
+  return store.actions.get(name)?.isRunning ?? false;
+}
+
+export function getSelectedRoom() {
+  return store.rooms.get(new URLSearchParams(location.hash.slice(1)).get("room") ?? "");
+}
+
+/** @param {Room} room */
+export function getRoomLink(room) {
+  return `#${new URLSearchParams({ room: room.room })}`;
+}
+
+/** @param {UserAddress} address */
+export function formatAddress({ user, server }) {
+  return `${user}@${server}`;
+}
+
+/** @param {UserAddress} address */
+export function isOwnAddress({ user, server }) {
+  return user === store.identity.user && server === store.identity.server;
+}
+
+/** @param {Message} message */
+export function getSender(message) {
+  return { user: message.user, server: message.origin };
+}

@@ -1,0 +1,50 @@
+// The banners for the server's state and for urgent messages in other rooms.
+
+import { html, nothing } from "../libraries.js";
+import { getRoomLink, getSelectedRoom, store } from "../model/store.js";
+import { getText } from "../strings.js";
+import { formatUnreadCount } from "./common.js";
+
+/** @param {number} seconds */
+function countMinutes(seconds) {
+  return Math.max(1, Math.round(seconds / 60));
+}
+
+/** @param {ServerStatus} status */
+function describeCatchUp({ missing_count: count, catch_up_remaining_s: remainingS }) {
+  const text = count > 0 ? getText("status.catching_up_count", { count }) : getText("status.catching_up");
+  return remainingS ? `${text} ${getText("status.remaining", { minutes: countMinutes(remainingS) })}` : text;
+}
+
+function listWarnings() {
+  const { status } = store;
+  if (status === undefined) return [];
+  if (status === "unreachable") return [getText("status.no_server")];
+  if (status.storage_error) return [getText("status.storage_error")];
+  const reachableCount = status.server_count - status.unreachable_servers.length;
+  const isCutOff = !status.connected && status.server_count > 1;
+  return [
+    isCutOff && getText("status.no_link"),
+    !isCutOff &&
+      reachableCount * 2 <= status.server_count &&
+      getText("status.partition", { reachable: reachableCount, count: status.server_count }),
+    status.behind_s && getText("status.behind", { minutes: countMinutes(status.behind_s) }),
+    status.catching_up && describeCatchUp(status),
+    status.shedding && getText("status.overload"),
+  ].filter(Boolean);
+}
+
+function renderUrgentAlert() {
+  const rooms = [...store.rooms.values()].filter((room) => room.unread_urgent_count > 0 && room !== getSelectedRoom());
+  if (rooms.length === 0) return nothing;
+  const count = formatUnreadCount(rooms.reduce((sum, room) => sum + room.unread_urgent_count, 0));
+  const text = getText("unread.urgent_in", { number: count, rooms: rooms.map((room) => room.name).join(", ") });
+  return html`<a id="urgent-alert" role="alert" href=${getRoomLink(rooms[0])}>${text}</a>`;
+}
+
+export function renderBanners() {
+  return html`<div id="banners">
+    ${renderUrgentAlert()}
+    <div id="status" role="status">${listWarnings().map((text) => html`<p>${text}</p>`)}</div>
+  </div>`;
+}

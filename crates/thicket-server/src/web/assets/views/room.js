@@ -1,0 +1,55 @@
+// The selected room.
+
+import { html, nothing } from "../libraries.js";
+import { changeMembership } from "../model/rooms.js";
+import { runAction, store } from "../model/store.js";
+import { getText } from "../strings.js";
+import { renderError } from "./common.js";
+import { renderComposer } from "./composer.js";
+import { openDetailsDialog } from "./room_dialogs.js";
+import { renderTimeline } from "./timeline.js";
+
+/** @param {Room} room */
+function renderJoinPanel(room) {
+  const [actionName, isInvited] = [`membership ${room.room}`, room.membership === "invited"];
+  const handleClick = (/** @type {"join" | "leave"} */ action) => () =>
+    runAction(actionName, () => changeMembership(room, action));
+  return html`<div id="join-panel">
+    <p>${getText(isInvited ? "room.invited" : "room.not_joined")}</p>
+    <p>
+      <button id="join" class="primary" @click=${handleClick("join")}>${getText("room.join")}</button>
+      ${isInvited ? html`<button id="decline" @click=${handleClick("leave")}>${getText("room.decline")}</button>` : nothing}
+    </p>
+    ${renderError(actionName)}
+  </div>`;
+}
+
+/** @param {Room} room */
+function renderReachability({ reachable_server_count: reachable, server_count: count }) {
+  if (reachable >= count) return nothing;
+  return html`<p id="reachability" role="status">${getText("room.reachable", { reachable, count })}</p>`;
+}
+
+/** @param {Room} room */
+export function renderRoom(room) {
+  const timeline = store.timeline?.roomId === room.room ? store.timeline : undefined;
+  const summary = [
+    getText(`access.${room.access}`),
+    getText("room.camp_count", { count: room.server_count }),
+    room.urgent && getText("room.all_urgent"),
+  ];
+  const detailsButton = html`<button id="show-details" @click=${() => openDetailsDialog(room)}>
+    ${getText("room.details")}
+  </button>`;
+  return html`<section id="room">
+    <header>
+      <a id="back" href="#" aria-label=${getText("room.back")}>‹</a>
+      <div class="title">
+        <h1 id="room-name">${room.name}</h1>
+        <small id="room-summary">${summary.filter(Boolean).join(" · ")}</small>
+      </div>
+      ${timeline ? detailsButton : nothing}
+    </header>
+    ${timeline ? [renderReachability(room), renderTimeline(room, timeline), renderComposer(room)] : renderJoinPanel(room)}
+  </section>`;
+}

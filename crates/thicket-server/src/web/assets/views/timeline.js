@@ -1,0 +1,116 @@
+// The selected room's messages, its previews of held messages, and the buttons that move through them.
+
+import { html, nothing, repeat } from "../libraries.js";
+import { getSender, isActionRunning, isOwnAddress, runAction, store } from "../model/store.js";
+import * as model from "../model/timeline.js";
+import { getText } from "../strings.js";
+import { formatUnreadCount, renderError } from "./common.js";
+import { renderGap, renderMessage } from "./message.js";
+import { handleScroll, isScrolledToEnd, scrollToMessage } from "./scrolling.js";
+
+const ACTION_NAME = "timeline";
+
+/**
+ * @param {string} id
+ * @param {string} text
+ * @param {() => Promise<unknown>} action
+ */
+function renderButton(id, text, action) {
+  const handleClick = () => runAction(ACTION_NAME, action);
+  return html`<button id=${id} ?disabled=${isActionRunning(ACTION_NAME)} @click=${handleClick}>${text}</button>`;
+}
+
+/**
+ * Says what precedes the first loaded message.
+ * @param {Timeline} timeline
+ * @param {boolean} isEmpty
+ */
+function renderStart(timeline, isEmpty) {
+  const renderNote = (/** @type {StringKey} */ key) => html`<p id="timeline-start" class="muted">${getText(key)}</p>`;
+  const loadMessages = () => model.loadOlderMessages(timeline);
+  if (!timeline.next) return renderNote("timeline.loading");
+  if (timeline.start) return renderButton("load-older", getText("timeline.earlier"), loadMessages);
+  if (timeline.isFetchingEarlier) return renderNote("timeline.fetching");
+  if (timeline.hasEarlier)
+    return [renderNote("timeline.incomplete"), renderButton("fetch-earlier", getText("timeline.fetch"), loadMessages)];
+  const isCatchingUp = typeof store.status === "object" && store.status.catching_up;
+  return isEmpty ? renderNote(isCatchingUp ? "timeline.fetching" : "timeline.empty") : nothing;
+}
+
+/**
+ * @param {Timeline} timeline
+ * @param {"first_message_id" | "first_urgent_message_id"} field
+ */
+async function showUnreadMessage(timeline, field) {
+  const messageId = (await model.findUnreadMessages(timeline.roomId))[field];
+  if (messageId) scrollToMessage(messageId);
+}
+
+/**
+ * @param {Room} room
+ * @param {Timeline} timeline
+ */
+function renderNavigation(room, timeline) {
+  const { unread_count: count, unread_urgent_count: urgentCount } = room;
+  const markAllRead = async () =>
+    (urgentCount === 0 || confirm(getText("unread.confirm_urgent"))) && model.markAllRead(timeline);
+  const buttons = [
+    urgentCount > 0 &&
+      renderButton("next-urgent", getText("unread.next_urgent", { number: formatUnreadCount(urgentCount) }), () =>
+        showUnreadMessage(timeline, "first_urgent_message_id"),
+      ),
+    count > urgentCount &&
+      renderButton("next-unread", getText("unread.next", { number: formatUnreadCount(count) }), () =>
+        showUnreadMessage(timeline, "first_message_id"),
+      ),
+    count > 1 && renderButton("mark-read", getText("unread.mark_all"), markAllRead),
+    (timeline.end || !isScrolledToEnd()) &&
+      renderButton("scroll-down", getText("timeline.latest"), async () => scrollToMessage("end")),
+  ];
+  return html`<div id="navigation">${timeline.next ? buttons.map((button) => button || nothing) : nothing}</div>`;
+}
+
+/**
+ * The urgent messages and the user's own are always in view. The others open on request.
+ * @param {Timeline} timeline
+ */
+function renderHeldMessages({ roomId, entries }) {
+  const held = [...store.heldMessages.values()].filter(
+    ({ room, message_id: id }) => room === roomId && !entries.has(id),
+  );
+  if (held.length === 0) return nothing;
+  const previews = held.filter((message) => message.priority === "urgent" || isOwnAddress(getSender(message)));
+  const others = held.filter((message) => !previews.includes(message));
+  const renderList = (/** @type {Message[]} */ messages) =>
+    html`<ol>
+      ${repeat(messages, model.getEntryId, renderMessage)}
+    </ol>`;
+  const otherMessages = html`<details>
+    <summary>${getText("held.others", { count: others.length })}</summary>
+    ${renderList(others)}
+  </details>`;
+  return html`<section id="held">
+    ${previews.length > 0 ? [html`<p class="muted">${getText("held.title")}</p>`, renderList(previews)] : nothing}
+    ${others.length > 0 ? otherMessages : nothing}
+  </section>`;
+}
+
+/**
+ * @param {Room} room
+ * @param {Timeline} timeline
+ */
+export function renderTimeline(room, timeline) {
+  const entries = timeline.next ? model.listEntries(timeline) : [];
+  const divider = html`<li class="divider">${getText("unread.divider")}</li>`;
+  const renderEntry = (/** @type {Message | Gap} */ entry) =>
+    html`${model.getEntryId(entry) === timeline.firstUnreadId ? divider : nothing}${model.isMessage(entry) ? renderMessage(entry) : renderGap(entry)}`;
+  const loadLaterMessages = () => model.loadLaterMessages(timeline);
+  return html`<div id="scroller" tabindex="0" @scroll=${handleScroll}>
+      ${renderStart(timeline, entries.length === 0)}
+      <ol id="timeline" role="log" aria-label=${getText("timeline.label")}>
+        ${repeat(entries, model.getEntryId, renderEntry)}
+      </ol>
+      ${timeline.end ? renderButton("load-later", getText("timeline.later"), loadLaterMessages) : nothing}
+    </div>
+    ${renderNavigation(room, timeline)} ${renderError(ACTION_NAME)} ${renderHeldMessages(timeline)}`;
+}
