@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use serde_json::json;
+use sse_core::{SseDecoder, SseEvent};
 use thicket_core::Status;
 use thicket_server::config::ServerConfig;
 use thicket_server::operator::{StatusReport, find_operator_address};
@@ -206,10 +207,9 @@ impl Connection {
                     let status = response.status();
                     bail!("GET /v1/events after {cursor:?} returned {status}: {}", response.text().await?);
                 }
-                let mut buffer = Vec::new();
+                let mut decoder = SseDecoder::new();
                 while let Ok(Some(chunk)) = response.chunk().await {
-                    buffer.extend_from_slice(&chunk);
-                    for message in take_messages(&mut buffer)? {
+                    for message in decode_messages(&mut decoder, &chunk)? {
                         cursor = Some(message.cursor.clone());
                         self.emit_event(ClientEvent::Stream { stream_id, message: Ok(message) });
                     }
@@ -220,18 +220,16 @@ impl Connection {
     }
 }
 
-/// Removes the complete server-sent events from `buffer`, and returns those of type `message`.
-fn take_messages(buffer: &mut Vec<u8>) -> Result<Vec<StreamMessage>> {
-    let complete_length = buffer.windows(2).rposition(|bytes| bytes == b"\n\n").map_or(0, |index| index + 2);
-    let text = String::from_utf8(buffer.drain(..complete_length).collect())?;
+/// Returns the server-sent events of type `message` that `chunk` completes.
+fn decode_messages(decoder: &mut SseDecoder, mut chunk: &[u8]) -> Result<Vec<StreamMessage>> {
     let mut messages = Vec::new();
-    for event in text.split("\n\n") {
-        let find_field = |prefix: &str| event.lines().find_map(|line| line.strip_prefix(prefix)).map(str::trim_start);
-        if find_field("event:") == Some("message") {
-            let (cursor, data) =
-                find_field("id:").zip(find_field("data:")).context("a message event lacks id or data")?;
-            let message = serde_json::from_str(data).context("a message event is invalid")?;
-            messages.push(StreamMessage { cursor: cursor.to_owned(), message });
+    while let Some(event) = decoder.next(&mut chunk) {
+        if let SseEvent::Message(event) = event?
+            && event.event == "message"
+        {
+            let cursor = event.last_event_id.context("a message event lacks an id")?.to_string();
+            let message = serde_json::from_str(&event.data).context("a message event is invalid")?;
+            messages.push(StreamMessage { cursor, message });
         }
     }
     Ok(messages)

@@ -1,17 +1,13 @@
 //! Prometheus metrics, derived from one status report.
 
-use std::sync::atomic::AtomicU64;
-
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::Registry;
+use prometheus::core::{MetricVec, MetricVecBuilder};
+use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
 use thicket_core::{LinkState, LinkStatus};
 
 use super::report::{StatusReport, compute_allowed_bps};
 use crate::config::LinkConfig;
 
-pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -21,13 +17,11 @@ struct Metrics<'a> {
 }
 
 pub(super) fn encode_metrics(report: &StatusReport) -> String {
-    let mut metrics = Metrics { registry: Registry::with_prefix("thicket"), report };
+    let mut metrics = Metrics { registry: Registry::new(), report };
     metrics.add_node_metrics();
     metrics.add_link_metrics();
     metrics.add_adapter_metrics();
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &metrics.registry).expect("writing to a string succeeds");
-    text
+    TextEncoder::new().encode_to_string(&metrics.registry.gather()).expect("gather omits empty families")
 }
 
 fn build_labels<const N: usize>(labels: [(&'static str, &str); N]) -> Labels {
@@ -138,18 +132,28 @@ impl Metrics<'_> {
     }
 
     fn add_gauges(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (Labels, f64)>) {
-        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
-        for (labels, value) in samples {
-            family.get_or_create(&labels).set(value);
-        }
-        self.registry.register(name, help, family);
+        let options = Opts::new(format!("thicket_{name}"), help);
+        self.add_family(|names| GaugeVec::new(options, names), samples, |gauge, value| gauge.set(value));
     }
 
     fn add_counters(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (Labels, u64)>) {
-        let family = Family::<Labels, Counter>::default();
+        let options = Opts::new(format!("thicket_{name}_total"), help);
+        self.add_family(|names| IntCounterVec::new(options, names), samples, |counter, value| counter.inc_by(value));
+    }
+
+    /// All `samples` must have the same label names.
+    fn add_family<Builder: MetricVecBuilder + 'static, Value>(
+        &mut self,
+        create_family: impl FnOnce(&[&str]) -> prometheus::Result<MetricVec<Builder>>,
+        samples: impl IntoIterator<Item = (Labels, Value)>,
+        set_value: impl Fn(Builder::M, Value),
+    ) {
+        let mut samples = samples.into_iter().peekable();
+        let Some((labels, _)) = samples.peek() else { return };
+        let family = create_family(&Vec::from_iter(labels.iter().map(|label| label.0))).expect("the names are valid");
         for (labels, value) in samples {
-            family.get_or_create(&labels).inc_by(value);
+            set_value(family.with_label_values(&Vec::from_iter(labels.iter().map(|label| &label.1))), value);
         }
-        self.registry.register(name, help, family);
+        self.registry.register(Box::new(family)).expect("each family has its own name");
     }
 }

@@ -1,7 +1,10 @@
 //! An HTTP client for the tests of the client APIs.
 
+use std::collections::VecDeque;
+
 use reqwest::{RequestBuilder, Response};
 use serde_json::{Value, json};
+use sse_core::{MessageEvent, SseDecoder, SseEvent};
 use thicket_server::Server;
 use thicket_server::accounts::Accounts;
 
@@ -91,27 +94,33 @@ impl Client {
 
     pub async fn open_stream(&self, query: &str, last_event_id: &str) -> EventStream {
         let request = self.build_request(&format!("GET /v1/events?{query}")).header("Last-Event-ID", last_event_id);
-        EventStream { response: request.send().await.unwrap().error_for_status().unwrap(), buffer: String::new() }
+        EventStream {
+            response: request.send().await.unwrap().error_for_status().unwrap(),
+            decoder: SseDecoder::new(),
+            events: VecDeque::new(),
+        }
     }
 }
 
 pub struct EventStream {
     response: Response,
-    buffer: String,
+    decoder: SseDecoder,
+    events: VecDeque<MessageEvent>,
 }
 
 impl EventStream {
     /// Returns the ID and the data of the next event of `event_type`, or `None` if the stream ends first.
     pub async fn read_event(&mut self, event_type: &str) -> Option<(String, Value)> {
         loop {
-            while let Some(index) = self.buffer.find("\n\n") {
-                let event: String = self.buffer.drain(..index + 2).collect();
-                let find_field = |prefix: &str| event.lines().find_map(|line| line.strip_prefix(prefix)).unwrap_or("");
-                if find_field("event: ") == event_type {
-                    return Some((find_field("id: ").to_owned(), find_field("data: ").parse().unwrap()));
+            while let Some(event) = self.events.pop_front() {
+                if event.event == event_type {
+                    return Some((event.last_event_id.unwrap_or_default().to_string(), event.data.parse().unwrap()));
                 }
             }
-            self.buffer += str::from_utf8(&self.response.chunk().await.unwrap()?).unwrap();
+            let mut chunk = self.response.chunk().await.unwrap()?;
+            while let Some(Ok(SseEvent::Message(event))) = self.decoder.next(&mut chunk) {
+                self.events.push_back(event);
+            }
         }
     }
 }

@@ -60,7 +60,7 @@ async fn full_disk_reports_unsent_messages_and_incomplete_history() {
     assert_contains(get_report(&server).await, &["1 messages wait", "nothing is received"]);
     assert_contains(
         request_operator(&server, "localhost", "GET /metrics", "").await.1,
-        &["thicket_unsent_messages 1.0", "thicket_catching_up 1.0", "thicket_missing_messages NaN"],
+        &["thicket_unsent_messages 1\n", "thicket_catching_up 1\n", "thicket_missing_messages NaN"],
     );
     assert_eq!(amina.fetch_status_code("GET /v1/held").await, 503);
 }

@@ -15,6 +15,7 @@ use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use sse_core::{SseDecoder, SseEvent};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -155,13 +156,16 @@ impl Load {
         sleep(WARM_UP_TIME / 2 * user as u32 / self.fixture.tokens.len() as u32).await;
         match self.api {
             Api::Native => {
-                let (mut stream, mut buffer) =
-                    (self.build_request(user, Method::GET, "events").send().await?, String::new());
+                let mut stream = self.build_request(user, Method::GET, "events").send().await?;
+                let mut decoder = SseDecoder::new();
                 while samples.len() < expected_count {
-                    buffer += str::from_utf8(&stream.chunk().await?.context("the stream ended")?)?;
-                    let lines = buffer.drain(..buffer.rfind('\n').unwrap_or(0));
-                    for data in lines.as_str().lines().filter_map(|line| line.strip_prefix("data: ")) {
-                        samples.push(measure_arrival(&data.parse()?)?);
+                    let mut chunk = stream.chunk().await?.context("the stream ended")?;
+                    while let Some(event) = decoder.next(&mut chunk) {
+                        if let SseEvent::Message(event) = event?
+                            && event.event == "message"
+                        {
+                            samples.push(measure_arrival(&event.data.parse()?)?);
+                        }
                     }
                 }
             }

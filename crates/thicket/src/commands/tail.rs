@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::Value;
+use sse_core::{SseDecoder, SseEvent};
 use ureq::Agent;
 
 use super::api_client::{ApiArguments, format_field};
@@ -81,17 +82,18 @@ impl Tail {
                 std::thread::sleep(RECONNECT_INTERVAL);
                 continue;
             }
-            let (mut id, mut data) = (None, None);
-            for line in BufReader::new(api.check_response(response)?.into_reader()).lines().map_while(Result::ok) {
-                match line.split_once(": ") {
-                    Some(("id", value)) => id = Some(value.to_owned()),
-                    Some(("data", value)) => data = Some(value.to_owned()),
-                    None if line.is_empty() => {
-                        data.take().map(|data| self.print_entry(&data.parse()?)).transpose()?;
-                        self.cursor = id.take().or(self.cursor.take());
+            let (mut reader, mut decoder) =
+                (BufReader::new(api.check_response(response)?.into_reader()), SseDecoder::new());
+            while let Ok(mut chunk @ [_, ..]) = reader.fill_buf() {
+                let byte_count = chunk.len();
+                while let Some(event) = decoder.next(&mut chunk) {
+                    let SseEvent::Message(event) = event? else { continue };
+                    if ["message", "preview", "gap"].contains(&&*event.event) {
+                        self.print_entry(&event.data.parse()?)?;
                     }
-                    _ => {}
+                    self.cursor = event.last_event_id.map(|id| id.to_string());
                 }
+                reader.consume(byte_count);
             }
         }
     }
