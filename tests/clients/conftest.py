@@ -7,8 +7,9 @@ import time
 from contextlib import AsyncExitStack
 
 import pytest
+from federation import Federation
 from playwright.async_api import async_playwright, expect
-from support import THICKET, TIMEOUT_S, Camp, MatrixClient, check_response, click_button
+from support import THICKET, TIMEOUT_S, Camp, MatrixClient, check_response, sign_in
 
 CHROMIUM_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]
 
@@ -23,12 +24,7 @@ def run_demo(directory):
             while not manifest_path.exists():
                 assert demo.poll() is None and time.monotonic() < deadline, "the demo did not start"
                 time.sleep(0.2)
-            camps = [Camp(**node) for node in json.loads(manifest_path.read_text())["nodes"]]
-            # A server that has just started holds even its own messages until its neighbours have answered.
-            while any(camp.call_api("status")["catching_up"] for camp in camps):
-                assert time.monotonic() < deadline, "a camp is still catching up"
-                time.sleep(0.5)
-            yield camps
+            yield [Camp(**node) for node in json.loads(manifest_path.read_text())["nodes"]]
         finally:
             demo.terminate()
 
@@ -42,6 +38,22 @@ def camps(tmp_path_factory):
 def isolated_camps(tmp_path):
     """A federation for a test that kills servers."""
     yield from run_demo(tmp_path)
+
+
+@pytest.fixture
+def start_federation(tmp_path):
+    federations = []
+
+    def start_servers(names, bps=2000):
+        federations.append(federation := Federation(tmp_path, names, bps))
+        for name in names:
+            federation.start_server(name)
+        return federation
+
+    yield start_servers
+    for federation in federations:
+        for name in list(federation.processes):
+            federation.stop_server(name)
 
 
 @pytest.fixture
@@ -67,13 +79,12 @@ async def open_page():
         browser = await playwright.chromium.launch(executable_path=executable_path, args=CHROMIUM_ARGUMENTS)
 
         async def open_signed_in_page(camp, **page_options):
-            page = await browser.new_page(**page_options)
-            page.set_default_timeout(TIMEOUT_S * 1000)
-            page.on("pageerror", lambda error: script_errors.append(error))
+            context = await browser.new_context(**page_options)
+            context.set_default_timeout(TIMEOUT_S * 1000)
+            context.on("weberror", lambda error: script_errors.append(error.error))
+            page = await context.new_page()
             await page.goto(camp.url)
-            await page.locator("#login").get_by_label("User name").fill(camp.user)
-            await page.get_by_label("Password").fill(camp.password)
-            await click_button(page, "Sign in")
+            await sign_in(page, camp)
             return page
 
         yield open_signed_in_page

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.request import Request, urlopen
@@ -13,7 +14,15 @@ from playwright.async_api import expect
 THICKET = os.environ.get("THICKET", "thicket")
 REPOSITORY = Path(__file__).parents[2]
 # The links run in real time, and a repair after a relay's death takes minutes.
-TIMEOUT_S = 600
+TIMEOUT_S = int(os.environ.get("THICKET_TEST_TIMEOUT_S", "600"))
+PHONE = {"viewport": {"width": 360, "height": 740}, "is_mobile": True, "has_touch": True}
+
+
+def wait_until(predicate):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not predicate():
+        assert time.monotonic() < deadline, f"timed out after {TIMEOUT_S} s"
+        time.sleep(0.2)
 
 
 @dataclass
@@ -38,6 +47,17 @@ class Camp:
         request = Request(f"{self.url}/v1/{path}", data, {"Authorization": f"Bearer {self.token}"})
         with urlopen(request, timeout=TIMEOUT_S) as response:
             return json.loads(response.read() or "null")
+
+    def send_message(self, room, body, priority="normal"):
+        return self.call_api(f"rooms/{room}/messages", {"body": body, "priority": priority})["message_id"]
+
+    def list_bodies(self, room):
+        return [message["body"] for message in self.call_api(f"rooms/{room}/messages?limit=1000")["messages"]]
+
+    def count_unread(self, room):
+        """Return the counts of unread messages and of unread urgent messages."""
+        [summary] = [summary for summary in self.call_api("rooms")["rooms"] if summary["name"] == room]
+        return summary["unread_count"], summary["unread_urgent_count"]
 
 
 class MatrixClient(nio.AsyncClient):
@@ -72,6 +92,18 @@ def check_response(response):
 
 async def click_button(page, name):
     await page.get_by_role("button", name=name, exact=True).click()
+
+
+async def sign_in(page, camp):
+    await page.locator("#login [name=user]").fill(camp.user)
+    await page.locator("#login [name=password]").fill(camp.password)
+    await page.locator("#login button").click()
+    await expect(page.locator("#own-user")).to_have_text(camp.user)
+
+
+async def open_room(page, name):
+    await page.locator(".room-link", has_text=name).click()
+    await expect(page.locator("#draft")).to_be_visible()
 
 
 async def send_from_page(page, body):

@@ -1,4 +1,4 @@
-"""What other programs build on: the OpenAPI document and the service-token example."""
+"""What other programs build on: the OpenAPI document, the event stream, `thicket tail` and the metrics."""
 
 import json
 import os
@@ -6,18 +6,10 @@ import secrets
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 from openapi_spec_validator import validate
-from support import REPOSITORY, THICKET, TIMEOUT_S
-
-
-def wait_until(predicate):
-    deadline = time.monotonic() + TIMEOUT_S
-    while not predicate():
-        assert time.monotonic() < deadline, f"timed out after {TIMEOUT_S} s"
-        time.sleep(0.2)
+from support import REPOSITORY, THICKET, wait_until
 
 
 def is_serving(camp):
@@ -55,3 +47,37 @@ def test_bridge_example_sends_and_receives_for_its_own_users(camps, tmp_path, re
     wait_until(
         lambda: "Dr. Osei" in [message["user"] for message in peer.call_api("rooms/operations/messages")["messages"]]
     )
+
+
+def test_npm_eventsource_misses_no_message_across_a_restart(start_federation, request):
+    federation = start_federation(["hq"])
+    amina = federation.add_user("hq", "amina")
+    command = ["node", REPOSITORY / "tests/clients/eventsource_client.js", amina.url, amina.token]
+    client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    request.addfinalizer(client.kill)
+    assert client.stdout.readline() == "ready\n"
+    client.send_signal(signal.SIGSTOP)
+    federation.stop_server("hq")
+    federation.start_server("hq")
+    amina.send_message("operations", "while away")
+    client.send_signal(signal.SIGCONT)
+    assert client.stdout.readline() == "ready\n"
+    amina.send_message("operations", "afterwards")
+    assert client.stdout.readline() == "while away\n"
+
+
+def test_tail_prints_a_held_urgent_message_at_once_and_marks_its_repetition(start_federation, request):
+    federation = start_federation(["hq", "field"])
+    amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
+    amina.send_message("operations", "first")
+    wait_until(lambda: jean.list_bodies("operations"))
+    environment = {"THICKET_URL": jean.url, "THICKET_TOKEN": jean.token}
+    tail = subprocess.Popen([THICKET, "tail", "operations"], env=environment, stdout=subprocess.PIPE, text=True)
+    request.addfinalizer(tail.kill)
+    assert tail.stdout.readline().endswith(": first\n")
+    long_body = secrets.token_hex(3000)
+    amina.send_message("operations", long_body)
+    amina.send_message("operations", "evacuate", "urgent")
+    assert tail.stdout.readline().endswith("URGENT (preview, held for earlier messages): evacuate\n")
+    assert tail.stdout.readline().endswith(f": {long_body}\n")
+    assert tail.stdout.readline().endswith("URGENT (previewed above): evacuate\n")

@@ -41,7 +41,7 @@ async def test_browser_and_matrix_client_talk_across_a_relay_death(isolated_camp
     for name in ["Create", "Details", "Invite"]:
         await click_button(page, name)
     await page.get_by_label("User name").fill(matrix_camp.user)
-    await page.get_by_role("combobox").select_option(matrix_camp.name)
+    await page.locator("#user-dialog select").select_option(matrix_camp.name)
     await click_button(page, "Continue")
     await expect(page.locator("#user-dialog")).to_be_hidden()
     await send_from_page(page, "before")

@@ -1,9 +1,9 @@
 """The web page in Chromium."""
 
-from playwright.async_api import expect
-from support import click_button, send_from_page
+import asyncio
 
-PHONE = {"viewport": {"width": 360, "height": 740}, "is_mobile": True, "has_touch": True}
+from playwright.async_api import expect
+from support import PHONE, click_button, open_room, send_from_page, wait_until
 
 
 async def test_phone_shows_unread_history_and_text_as_text(camps, open_page):
@@ -48,6 +48,7 @@ async def test_draft_survives_busy_and_a_lost_reply_without_a_duplicate(camps, o
     await expect(page.locator("#composer .error")).to_contain_text("did not answer")
     await page.reload()
     await expect(page.locator("#draft")).to_have_value("40 blankets")
+    await page.locator("#draft").fill("40  blankets ")
     await click_button(page, "Send")
     await expect(page.locator("#draft")).to_have_value("")
     await send_from_page(page, "end")
@@ -55,21 +56,42 @@ async def test_draft_survives_busy_and_a_lost_reply_without_a_duplicate(camps, o
     await expect(page.locator("#timeline .message").last).to_contain_text("left this camp")
 
 
-async def test_held_messages_gaps_and_catch_up_are_visible(camps, open_page):
+async def test_gaps_and_catch_up_are_visible(start_federation, open_page):
     """The replies are mocked, because these states are brief on a healthy federation."""
-    held = {"room": "operations", "origin": "hq", "user": "jean", "body": "Evacuate", "priority": "urgent"}
-    gap = {"origin": "hq", "message_count": 2, "shown_at_ms": 0}
-    page = await open_page(camps[4])
-    await page.get_by_role("link", name="operations").click()
+    amina = start_federation(["hq"]).add_user("hq", "amina")
+    gap = {"origin": "hq", "first_message_id": "0-1-1", "message_count": 2, "shown_at_ms": 0, "order": "0"}
+    status = {"catching_up": True, "missing_count": 900, "catch_up_remaining_s": 600}
+    page = await open_page(amina)
     for pattern, reply in {
-        "**/v1/held": {"held": [{**held, "sent_at_ms": 0, "shown_at_ms": None}]},
-        "**/v1/status": {"connected": True, "catching_up": True, "missing_count": 900, "catch_up_remaining_s": 600},
-        "**/messages?*": {"messages": [], "gaps": [gap], "has_more": False},
+        "**/v1/status": amina.call_api("status") | status,
+        "**/messages?*": amina.call_api("rooms/operations/messages") | {"gaps": [gap]},
     }.items():
         await page.route(pattern, lambda route, _request, reply=reply: route.fulfill(json=reply))
-    await page.reload()
+    await open_room(page, "operations")
     await expect(page.locator("#status")).to_contain_text("900 messages may still be missing. About 10 min left")
-    await expect(page.locator(".gap").first).to_contain_text("hq lost 2 messages")
-    await expect(page.get_by_text("Evacuate")).to_be_hidden()
-    await page.get_by_text("1 URGENT").click()
-    await expect(page.get_by_text("Evacuate")).to_be_visible()
+    await expect(page.locator(".gap")).to_contain_text("hq lost 2 messages")
+
+
+async def test_slow_send_is_shown_as_sending_and_its_tick_updates_after_the_browser_was_offline(
+    start_federation, open_page
+):
+    federation = start_federation(["hq", "field"])
+    amina = federation.add_user("hq", "amina")
+    federation.stop_server("field")
+    page = await open_page(amina)
+    await open_room(page, "operations")
+    requests = asyncio.Queue()
+    await page.route("**/messages", requests.put, times=1)
+    await page.locator("#draft").fill("need fuel")
+    await click_button(page, "Send")
+    await expect(page.locator("#send")).to_have_text("Sending…")
+    await (await requests.get()).continue_()
+    await expect(page.locator("#timeline .state")).to_have_text("✓ saved")
+
+    await page.route("**/v1/**", lambda route: route.abort())
+    federation.stop_server("hq")
+    for name in ["hq", "field"]:
+        federation.start_server(name)
+    wait_until(lambda: amina.call_api("rooms/operations/messages")["messages"][0]["forwarded"])
+    await page.unroute("**/v1/**")
+    await expect(page.locator("#timeline .state")).to_have_text("✓✓ left this camp")

@@ -7,6 +7,7 @@ mod backup;
 pub mod client;
 mod directory;
 mod error;
+pub mod history;
 mod identity;
 mod integrity;
 mod reader;

@@ -10,11 +10,12 @@ use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage,
 
 use crate::directory::{lock_directory, lock_opening, open_database};
 use crate::error::convert_error;
+use crate::history::get_last_rank;
 use crate::identity::claim_database;
 use crate::rows::{
     MESSAGE_COLUMNS, compute_checksum, decode_wire_message, encode_addressing, encode_delivery, encode_kind, encode_log,
 };
-use crate::timeline::GAP_ROOM;
+use crate::timeline::{GAP_ROOM, PREVIEW_DELIVERY, find_preview_position};
 use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity};
 
 /// The node's store: SQLite in WAL mode with an fsync at every commit.
@@ -95,6 +96,29 @@ impl SqliteStorage {
                 .get_or_insert_with(|| StorageError::Other("a failed read ended the transaction".to_owned()));
         }
         result
+    }
+
+    /// Appends a preview of `message` to the timeline and returns its position, unless the message has one or is shown.
+    pub fn show_preview(&mut self, message: &Message) -> Result<Option<u64>, StorageError> {
+        let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
+        self.write(|connection| {
+            let mut statement = connection.prepare_cached(
+                "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, rank)
+                 SELECT ?, ?, id, ?, is_urgent, ? FROM messages WHERE log = ? AND sequence = ? AND timeline_position ISNULL",
+            )?;
+            let (room, rank) = (message.room.0 as i64, get_last_rank(connection, message.room)?);
+            let parameters =
+                params![room, unix_time_ms, PREVIEW_DELIVERY, rank, encode_log(message.id.log), message.id.sequence];
+            if find_preview_position(connection, message.id)?.is_some() || statement.execute(parameters)? == 0 {
+                return Ok(None);
+            }
+            let position = connection.last_insert_rowid();
+            if message.addressing.is_encrypted() {
+                let sql = "SELECT message FROM timeline WHERE position = ?";
+                store_plaintext(connection, connection.query_row(sql, [position], |row| row.get(0))?, message)?;
+            }
+            record_epoch(connection, position, epoch_tag).map(|()| Some(position as u64))
+        })
     }
 
     /// Sets the wall clock reading that is recorded with the following writes.
@@ -205,9 +229,17 @@ impl Storage for SqliteStorage {
             if message.addressing.is_encrypted() {
                 store_plaintext(connection, row_id, message)?;
             }
+            let preview_position = find_preview_position(connection, message.id)?.map(|position| position as i64);
+            if let Some(position) = preview_position {
+                connection.prepare_cached("DELETE FROM timeline WHERE position = ?")?.execute([position])?;
+            }
+            let (room, is_urgent) = (message.room.0 as i64, message.priority == Priority::Urgent);
             let position = connection
-                .prepare_cached("INSERT INTO timeline (room, shown_at_ms, message, delivery) VALUES (?, ?, ?, ?)")?
-                .insert(params![message.room.0 as i64, unix_time_ms, row_id, encode_delivery(delivery)])?;
+                .prepare_cached(
+                    "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, preview_position)
+                     VALUES (?, ?, ?, ?, ?, ?)",
+                )?
+                .insert(params![room, unix_time_ms, row_id, encode_delivery(delivery), is_urgent, preview_position])?;
             connection
                 .prepare_cached("UPDATE messages SET timeline_position = ? WHERE id = ?")?
                 .execute([position, row_id])?;

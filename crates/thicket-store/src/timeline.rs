@@ -1,8 +1,9 @@
-//! The timeline: shown messages and gaps, numbered from 1 in the order in which this server showed them.
+//! The timeline: shown messages, previews and gaps, numbered from 1 in the order in which this server showed them.
 
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
+use std::sync::LazyLock;
 
 use rusqlite::{Connection, OptionalExtension, Row, params};
 use thicket_core::{Delivery, Gap, Message, MessageId, RoomId};
@@ -11,6 +12,9 @@ use crate::rows::{MESSAGE_COLUMN_COUNT, MESSAGE_COLUMNS, decode_delivery, decode
 
 /// The room under which gaps are listed, since their real rooms are unknown.
 pub const GAP_ROOM: RoomId = RoomId(u64::MAX);
+
+/// The value of the column `delivery` in a preview.
+pub(crate) const PREVIEW_DELIVERY: u8 = 3;
 
 /// A position that a client may keep. Its text form is `POSITION_TAG`; the default is the start of the timeline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,6 +49,8 @@ impl FromStr for Cursor {
 #[derive(Clone, Debug, PartialEq)]
 pub enum TimelineItem {
     Message(Message, Delivery),
+    /// A held message. The row is deleted when the message is shown.
+    Preview(Message),
     Gap(Gap),
 }
 
@@ -53,6 +59,10 @@ pub struct TimelineRow {
     pub position: u64,
     /// This server's wall clock, in milliseconds since the Unix epoch. It decreases after a clock step.
     pub shown_at_ms: u64,
+    /// See [`OrderKey`](crate::history::OrderKey).
+    pub rank: u64,
+    /// The position that the message's preview had.
+    pub preview_position: Option<u64>,
     pub item: TimelineItem,
 }
 
@@ -94,13 +104,43 @@ pub fn find_position(connection: &Connection, id: MessageId) -> rusqlite::Result
     Ok(position.flatten().map(|position| position as u64))
 }
 
+/// Returns the position of the preview of the held message `id`, if it has one.
+pub fn find_preview_position(connection: &Connection, id: MessageId) -> rusqlite::Result<Option<u64>> {
+    let mut statement = connection.prepare_cached(
+        "SELECT position FROM timeline
+         WHERE delivery = 3 AND message = (SELECT id FROM messages WHERE log = ? AND sequence = ?)",
+    )?;
+    statement.query_row(params![encode_log(id.log), id.sequence], |row| Ok(row.get::<_, i64>(0)? as u64)).optional()
+}
+
+/// Returns the position of the last gap that starts with the message `id`.
+pub fn find_gap_position(connection: &Connection, id: MessageId) -> rusqlite::Result<Option<u64>> {
+    let sql = "SELECT max(position) FROM timeline WHERE room = ? AND gap_log = ? AND gap_start = ?";
+    let parameters = params![GAP_ROOM.0 as i64, encode_log(id.log), id.sequence];
+    let position: Option<i64> = connection.prepare_cached(sql)?.query_row(parameters, |row| row.get(0))?;
+    Ok(position.map(|position| position as u64))
+}
+
+/// Returns the positions of the previews of all rooms, ascending.
+pub fn list_preview_positions(connection: &Connection) -> rusqlite::Result<Vec<u64>> {
+    let sql = "SELECT position FROM timeline INDEXED BY timeline_previews WHERE delivery = 3 ORDER BY position";
+    connection.prepare_cached(sql)?.query_map([], |row| Ok(row.get::<_, i64>(0)? as u64))?.collect()
+}
+
 /// Returns the first `query.limit` rows that match `query`.
 pub fn read_rows(connection: &Connection, query: &TimelineQuery<'_>) -> rusqlite::Result<Vec<TimelineRow>> {
-    let mut statement = connection.prepare_cached(&format!(
-        "SELECT {MESSAGE_COLUMNS}, position, shown_at_ms, delivery, gap_log, gap_start, gap_end
-         FROM timeline LEFT JOIN messages ON messages.id = timeline.message WHERE position = ?"
-    ))?;
-    list_positions(connection, query)?.into_iter().map(|position| statement.query_row([position], decode_row)).collect()
+    list_positions(connection, query)?.into_iter().map(|position| read_row(connection, position as u64)).collect()
+}
+
+/// Fails if there is no row at `position`.
+pub fn read_row(connection: &Connection, position: u64) -> rusqlite::Result<TimelineRow> {
+    static SQL: LazyLock<String> = LazyLock::new(|| {
+        format!(
+            "SELECT {MESSAGE_COLUMNS}, position, shown_at_ms, rank, preview_position, delivery, gap_log, gap_start, gap_end
+             FROM timeline LEFT JOIN messages ON messages.id = timeline.message WHERE position = ?"
+        )
+    });
+    connection.prepare_cached(&SQL)?.query_row([clamp_integer(position)], decode_row)
 }
 
 /// Reads only the index, so that a query over many rooms loads no more than `query.limit` messages.
@@ -126,19 +166,26 @@ fn list_positions(connection: &Connection, query: &TimelineQuery<'_>) -> rusqlit
 }
 
 fn decode_row(row: &Row<'_>) -> rusqlite::Result<TimelineRow> {
-    let [position, shown_at_ms, delivery, gap_log, gap_start, gap_end] =
+    let [position, shown_at_ms, rank, preview_position, delivery, gap_log, gap_start, gap_end] =
         std::array::from_fn(|index| MESSAGE_COLUMN_COUNT + index);
     let item = match row.get(gap_log)? {
         Some(log) => {
             TimelineItem::Gap(Gap { log: decode_log(log), start: row.get(gap_start)?, end: row.get(gap_end)? })
         }
+        None if row.get::<_, u8>(delivery)? == PREVIEW_DELIVERY => TimelineItem::Preview(decode_message(row)?),
         None => TimelineItem::Message(decode_message(row)?, decode_delivery(row, delivery)?),
     };
     let get_unsigned = |column| row.get::<_, i64>(column).map(|value| value as u64);
-    Ok(TimelineRow { position: get_unsigned(position)?, shown_at_ms: get_unsigned(shown_at_ms)?, item })
+    Ok(TimelineRow {
+        position: get_unsigned(position)?,
+        shown_at_ms: get_unsigned(shown_at_ms)?,
+        rank: get_unsigned(rank)?,
+        preview_position: row.get::<_, Option<i64>>(preview_position)?.map(|value| value as u64),
+        item,
+    })
 }
 
 /// SQLite's integers are signed.
-fn clamp_integer(value: u64) -> i64 {
+pub(crate) fn clamp_integer(value: u64) -> i64 {
     i64::try_from(value).unwrap_or(i64::MAX)
 }

@@ -2,8 +2,9 @@
 
 use axum::extract::State;
 use axum::http::HeaderMap;
+use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use utoipa::IntoParams;
@@ -29,7 +30,7 @@ struct StreamParameters {
     notices: bool,
 }
 
-/// Stream the `message` and `gap` events of all joined rooms
+/// Stream the `message`, `preview` and `gap` events of all joined rooms
 #[utoipa::path(get, path = "/v1/events",
     params(StreamParameters, ("Last-Event-ID" = Option<String>, Header, description = "Overrides `after`")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]
@@ -38,14 +39,14 @@ async fn stream_events(
     session: Session,
     headers: HeaderMap,
     Query(StreamParameters { after, notices: has_notices }): Query<StreamParameters>,
-) -> Result<Sse<impl Stream<Item = EventResult>>> {
+) -> Result<impl IntoResponse> {
     let cursor = match headers.get("last-event-id").filter(|value| !value.is_empty()) {
         Some(value) => Some(parse_cursor("Last-Event-ID", &String::from_utf8_lossy(value.as_bytes()))?),
         None => after.map(|after| parse_cursor("after", &after)).transpose()?,
     };
     let position = service.feed.open_feed(cursor).await?;
-    // An ID without data dispatches no event, but lets a client resume a stream that broke before its first message.
-    let start = stream::iter([Ok(Event::default().id(position.cursor.to_string()))]);
+    // Lets a client resume a stream that broke before its first message. Some ignore the ID of an event without data.
+    let start = stream::iter([Ok(Event::default().id(position.cursor.to_string()).event("ready").data("{}"))]);
     let batches =
         stream::unfold((service, session, position), move |(service, mut session, mut position)| async move {
             // After an error the stream ends, and the client learns the reason when it reconnects.
@@ -57,13 +58,15 @@ async fn stream_events(
             }
             Some((stream::iter(events), (service, session, position)))
         });
-    Ok(Sse::new(start.chain(batches.flatten())).keep_alive(KeepAlive::default()))
+    // Without this header, nginx buffers the stream.
+    Ok(([("x-accel-buffering", "no")], Sse::new(start.chain(batches.flatten())).keep_alive(KeepAlive::default())))
 }
 
 fn format_entry(entry: &Entry) -> EventResult {
     let event = Event::default().id(entry.cursor.to_string());
     match &entry.item {
         Item::Message(message) => event.event("message").json_data(message),
+        Item::Preview(message) => event.event("preview").json_data(message),
         Item::Gap(gap) => event.event("gap").json_data(gap),
     }
 }
@@ -81,7 +84,7 @@ fn format_notice(service: &Service, notice: &Notice) -> Option<EventResult> {
         Notice::Forwarded { id, .. } => ("forwarded", json!({"message_id": id.to_string()})),
         Notice::Read { room, user } => ("read", json!({"room": service.rooms.format_room(*room), "user": user})),
         Notice::AccountData { .. } => return None,
-        Notice::CatchingUp(is_catching_up) => ("status", json!({"catching_up": is_catching_up})),
+        Notice::Status { is_catching_up } => ("status", json!({"catching_up": is_catching_up})),
     };
     Some(Event::default().event(name).json_data(data))
 }

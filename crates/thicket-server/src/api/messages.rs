@@ -1,4 +1,4 @@
-//! Sending and reading messages.
+//! Sending messages, and their delivery status.
 
 use axum::Json;
 use axum::extract::State;
@@ -8,20 +8,15 @@ use thicket_core::Priority;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
-use super::{ErrorBody, RoomPath, Routes, ServiceState, parse_cursor};
-use crate::http::extract::{JsonBody, Path, Query};
-use crate::service::{DeliveryView, Error, GapView, Item, MessageView, PageQuery, Result, SendRequest, Session};
-
-const DEFAULT_PAGE_LIMIT: usize = 100;
-const MAX_PAGE_LIMIT: usize = 1000;
+use super::{ErrorBody, RoomPath, Routes, ServiceState};
+use crate::http::extract::{JsonBody, Path};
+use crate::service::{DeliveryView, Error, MessageView, Result, SendRequest, Session};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
-        .routes(routes!(list_messages, send_message))
+        .routes(routes!(send_message))
         .routes(routes!(get_message))
         .routes(routes!(get_delivery, request_delivery))
-        .routes(routes!(mark_read))
-        .routes(routes!(list_held_messages))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -34,8 +29,7 @@ struct NewMessage {
     priority: Priority,
 }
 
-#[derive(Deserialize, Serialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[derive(Serialize, ToSchema)]
 struct MessageReference {
     message_id: String,
 }
@@ -55,81 +49,22 @@ async fn send_message(
     headers: HeaderMap,
     JsonBody(NewMessage { body, priority }): JsonBody<NewMessage>,
 ) -> Result<(StatusCode, Json<MessageReference>)> {
-    let room = service.rooms.resolve_room(&session, &path.room)?;
     let idempotency_key = headers.get("idempotency-key").map(|value| {
         let key = str::from_utf8(value.as_bytes()).map(str::to_owned);
         key.map_err(|_| Error::Invalid(format!("Idempotency-Key is {value:?}, but must be UTF-8")))
     });
-    let request =
-        SendRequest { room, body, priority, key_scope: String::new(), idempotency_key: idempotency_key.transpose()? };
+    let idempotency_key = idempotency_key.transpose()?;
+    let room = match service.rooms.resolve_room(&session, &path.room) {
+        Ok(room) => room,
+        // A private room is unknown to a user who has left it since the first attempt.
+        Err(error) => {
+            let sent = service.sender.find_sent_message(&session, "", idempotency_key.as_deref()).await?;
+            sent.and_then(|(_, room)| room).ok_or(error)?
+        }
+    };
+    let request = SendRequest { room, body, priority, key_scope: String::new(), idempotency_key, must_match_key: true };
     let id = service.sender.send_message(&session, request).await?;
     Ok((StatusCode::CREATED, Json(MessageReference { message_id: id.to_string() })))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct PageParameters {
-    /// Returns the first messages after this cursor. The default is the start of the timeline.
-    after: Option<String>,
-    /// Returns the last messages before this cursor, or before `end`.
-    before: Option<String>,
-    /// The default is 100. A page has at most 1,000 messages.
-    #[param(minimum = 1)]
-    limit: Option<usize>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct MessagePage {
-    /// Oldest first.
-    messages: Vec<MessageView>,
-    gaps: Vec<GapView>,
-    /// Pass as `after` for newer messages.
-    next: String,
-    /// Pass as `before` for older messages.
-    previous: String,
-    /// False if the page reached the end of the timeline in the direction of reading.
-    has_more: bool,
-    /// While this is true, the server is still fetching messages that it lacks.
-    catching_up: bool,
-}
-
-/// Read a page of a room's timeline
-#[utoipa::path(get, path = "/v1/rooms/{room}/messages", params(RoomPath, PageParameters), responses(
-    (status = OK, body = MessagePage),
-    (status = GONE, description = "The cursor is from before a lost disk", body = ErrorBody),
-))]
-async fn list_messages(
-    State(service): ServiceState,
-    session: Session,
-    Path(path): Path<RoomPath>,
-    Query(parameters): Query<PageParameters>,
-) -> Result<Json<MessagePage>> {
-    let from = match (parameters.after.as_deref(), parameters.before.as_deref()) {
-        (Some(_), Some(_)) => return Err(Error::Invalid("after and before cannot be combined".to_owned())),
-        (None, None | Some("end")) => None,
-        (Some(after), None) => Some(parse_cursor("after", after)?),
-        (None, Some(before)) => Some(parse_cursor("before", before)?),
-    };
-    let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT).min(MAX_PAGE_LIMIT);
-    if limit == 0 {
-        return Err(Error::Invalid("limit is 0, but must be at least 1".to_owned()));
-    }
-    let (room, is_backward) = (service.rooms.resolve_room(&session, &path.room)?, parameters.before.is_some());
-    let catching_up = service.feed.is_catching_up();
-    let mut page = service.history.read_room_page(&session, room, PageQuery::new(from, is_backward, limit)).await?;
-    if is_backward {
-        page.entries.reverse();
-        (page.start, page.end) = (page.end, page.start);
-    }
-    let (mut messages, mut gaps) = (Vec::new(), Vec::new());
-    for entry in &page.entries {
-        match &entry.item {
-            Item::Message(message) => messages.push(MessageView::clone(message)),
-            Item::Gap(gap) => gaps.push(gap.clone()),
-        }
-    }
-    let (next, previous) = (page.end.to_string(), page.start.to_string());
-    Ok(Json(MessagePage { messages, gaps, next, previous, has_more: page.has_more, catching_up }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -148,7 +83,8 @@ async fn get_message(
     Path(path): Path<MessagePath>,
 ) -> Result<Json<MessageView>> {
     let room = service.rooms.resolve_room(&session, &path.room)?;
-    Ok(Json(service.history.find_message(&session, room, &path.message_id).await?.0))
+    let message = service.history.find_message(&session, room, &path.message_id).await?;
+    Ok(Json(service.unread.add_unread_flag(&session, message)))
 }
 
 /// Get what is known of the delivery of one's own message
@@ -179,29 +115,4 @@ async fn request_delivery(
         .request_receipts(&session, service.rooms.resolve_room(&session, &path.0.room)?, &path.0.message_id)
         .await?;
     get_delivery(service, session, path).await
-}
-
-/// Mark a room as read up to a message
-#[utoipa::path(put, path = "/v1/rooms/{room}/read", params(RoomPath), request_body = MessageReference,
-    responses((status = NO_CONTENT)))]
-async fn mark_read(
-    State(service): ServiceState,
-    session: Session,
-    Path(path): Path<RoomPath>,
-    JsonBody(request): JsonBody<MessageReference>,
-) -> Result<StatusCode> {
-    let room = service.rooms.resolve_room(&session, &path.room)?;
-    service.unread.mark_read(&session, room, &request.message_id).await.map(|()| StatusCode::NO_CONTENT)
-}
-
-#[derive(Serialize, ToSchema)]
-struct HeldList {
-    /// At most 100, urgent ones first.
-    held: Vec<MessageView>,
-}
-
-/// Preview the messages that wait for earlier messages of their origin
-#[utoipa::path(get, path = "/v1/held", responses((status = OK, body = HeldList)))]
-async fn list_held_messages(State(service): ServiceState, session: Session) -> Result<Json<HeldList>> {
-    Ok(Json(HeldList { held: service.history.list_held_messages(&session).await? }))
 }

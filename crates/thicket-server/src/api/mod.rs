@@ -1,19 +1,21 @@
 //! The native HTTP API. `docs/api.md` describes it, and `/v1/openapi.json` specifies it.
 
 mod events;
+mod history;
 mod messages;
 mod rooms;
 mod users;
 
 use std::sync::Arc;
 
-use axum::extract::FromRequestParts;
-use axum::http::Uri;
+use axum::extract::{FromRequestParts, MatchedPath, Request, State};
 use axum::http::request::Parts;
+use axum::http::{Method, Uri};
 use axum::routing::{any, get};
 use axum::{Json, Router, middleware};
 use serde::{Deserialize, Serialize};
-use thicket_core::BusyReason;
+use serde_json::{Value, json};
+use thicket_store::history::HistoryCursor;
 use thicket_store::timeline::Cursor;
 use utoipa::openapi::path::ParameterIn;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -24,7 +26,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::http::extract::{Query, add_error_body, find_bearer_token};
 use crate::service::{Error, Result, Service, Session};
 
-type ServiceState = axum::extract::State<Arc<Service>>;
+type ServiceState = State<Arc<Service>>;
 type Routes = OpenApiRouter<Arc<Service>>;
 
 #[derive(OpenApi)]
@@ -36,12 +38,19 @@ type Routes = OpenApiRouter<Arc<Service>>;
 struct Document;
 
 pub(crate) fn build_router(service: Arc<Service>) -> Router {
-    let routes = [users::list_routes(), rooms::list_routes(), messages::list_routes(), events::list_routes()];
+    let routes = [
+        users::list_routes(),
+        rooms::list_routes(),
+        messages::list_routes(),
+        history::list_routes(),
+        events::list_routes(),
+    ];
     let (router, mut document) =
         routes.into_iter().fold(Routes::with_openapi(Document::openapi()), Routes::merge).split_for_parts();
     add_shared_definitions(&mut document);
     let document = Arc::new(document);
     router
+        .route_layer(middleware::map_request_with_state(document.clone(), check_query_parameters))
         .route("/v1/openapi.json", get(async move || Json(document)))
         .route("/v1/{*path}", any(async |uri: Uri| Error::NotFound(format!("path {:?} is not in the API", uri.path()))))
         .layer(middleware::map_response(async |response| add_error_body(response, format_error)))
@@ -55,7 +64,7 @@ fn add_shared_definitions(document: &mut utoipa::openapi::OpenApi) {
     let content = Content::new(Some(Ref::from_schema_name("Error")));
     let error = ResponseBuilder::new().description("An error").content("application/json", content).build();
     for item in document.paths.paths.values_mut() {
-        for operation in [&mut item.get, &mut item.post, &mut item.put].into_iter().flatten() {
+        for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
             for response in operation.responses.responses.values_mut() {
                 if let RefOr::T(response) = response
                     && response.description.is_empty()
@@ -70,16 +79,40 @@ fn add_shared_definitions(document: &mut utoipa::openapi::OpenApi) {
     }
 }
 
+/// Refuses a query parameter that the operation does not have, since a misspelt filter would otherwise select everything.
+async fn check_query_parameters(
+    State(document): State<Arc<utoipa::openapi::OpenApi>>,
+    path: MatchedPath,
+    Query(parameters): Query<Vec<(String, String)>>,
+    request: Request,
+) -> Result<Request> {
+    let operation = document.paths.paths.get(path.as_str()).and_then(|item| match *request.method() {
+        Method::POST => item.post.as_ref(),
+        Method::PUT => item.put.as_ref(),
+        Method::DELETE => item.delete.as_ref(),
+        _ => item.get.as_ref(),
+    });
+    let known = operation.into_iter().flat_map(|operation| operation.parameters.iter().flatten());
+    let names = Vec::from_iter(known.filter_map(|parameter| match parameter {
+        RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(&parameter.name),
+        _ => None,
+    }));
+    match parameters.iter().find(|(name, _)| operation.is_some() && !names.contains(&name)) {
+        Some((name, _)) => Err(Error::Invalid(format!("the query parameter {name:?} is not one of {names:?}"))),
+        None => Ok(request),
+    }
+}
+
 #[derive(Serialize, ToSchema)]
 #[schema(as = Error)]
 struct ErrorBody {
     /// A stable code, such as `busy`.
     error: &'static str,
     message: String,
-    /// Why the server is busy.
+    /// A stable code for a special case of `error`, such as `congestion` or `name_taken`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
-    reason: Option<BusyReason>,
+    reason: Option<Value>,
     /// The same as the `Retry-After` header.
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_s: Option<u64>,
@@ -97,8 +130,13 @@ fn format_error(error: &Error) -> ErrorBody {
         Error::StaleCursor(_) => "stale_cursor",
         Error::Busy { .. } => "busy",
         Error::Unavailable(_) => "unavailable",
+        Error::Specific { error, reason } => return ErrorBody { reason: Some(json!(reason)), ..format_error(error) },
     };
-    let reason = if let Error::Busy { reason, .. } = error { Some(*reason) } else { None };
+    let reason = match error {
+        Error::Busy { reason, .. } => Some(json!(reason)),
+        Error::IncorrectPassword => Some(json!("incorrect_password")),
+        _ => None,
+    };
     ErrorBody { error: code, message: error.to_string(), reason, retry_after_s: error.get_retry_after_s() }
 }
 
@@ -128,10 +166,18 @@ struct RoomPath {
 }
 
 /// Parses the value of the parameter `field`. `0` is the start of the timeline.
-fn parse_cursor(field: &str, text: &str) -> Result<Cursor> {
+fn parse_history_cursor(field: &str, text: &str) -> Result<HistoryCursor> {
     if text == "0" {
-        Ok(Cursor::default())
+        Ok(HistoryCursor { arrival: Cursor::default(), key: None })
     } else {
         text.parse().map_err(|error| Error::Invalid(format!("{field}: {error}")))
+    }
+}
+
+/// Like [`parse_history_cursor`], for a cursor in the order of arrival.
+fn parse_cursor(field: &str, text: &str) -> Result<Cursor> {
+    match parse_history_cursor(field, text)? {
+        HistoryCursor { arrival, key: None } => Ok(arrival),
+        _ => Err(Error::Invalid(format!("{field} is {text:?}, but must be an event's ID or a page's next"))),
     }
 }

@@ -39,7 +39,9 @@ struct RoomList {
 struct RoomSummary {
     #[serde(flatten)]
     room: RoomView,
-    /// At most 100.
+    /// How many of the room's servers can be reached now, this one included.
+    reachable_server_count: usize,
+    /// Each of the two counts stops at 100.
     unread_count: u32,
     unread_urgent_count: u32,
 }
@@ -49,8 +51,12 @@ struct RoomSummary {
 async fn list_rooms(State(service): ServiceState, session: Session) -> Result<Json<RoomList>> {
     let rooms = service.rooms.list_rooms(&session);
     let counts = service.unread.count_unread(&session, rooms.iter().map(|room| room.id).collect()).await?;
-    let summarize_room =
-        |(room, UnreadCount { total, urgent })| RoomSummary { room, unread_count: total, unread_urgent_count: urgent };
+    let summarize_room = |(room, UnreadCount { total, urgent }): (RoomView, _)| RoomSummary {
+        reachable_server_count: room.server_count.saturating_sub(service.status.count_unreachable_servers(room.id)),
+        room,
+        unread_count: total,
+        unread_urgent_count: urgent,
+    };
     Ok(Json(RoomList { rooms: rooms.into_iter().zip(counts).map(summarize_room).collect() }))
 }
 

@@ -63,7 +63,7 @@ async fn get_identity(State(service): ServiceState, session: Session) -> Result<
 /// Get the server's connectivity, catch-up progress and load
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = StatusView)))]
 async fn get_status(State(service): ServiceState, _: Session) -> Result<Json<StatusView>> {
-    service.fetch_status().await.map(Json)
+    service.status.fetch_status().await.map(Json)
 }
 
 #[derive(Serialize, ToSchema)]

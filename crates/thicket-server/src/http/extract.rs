@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::rejection::PathRejection;
+use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
@@ -13,6 +13,10 @@ use serde::de::DeserializeOwned;
 
 use super::MAX_REQUEST_BYTES;
 use crate::service::Error;
+
+pub const NOT_JSON_REASON: &str = "not_json";
+/// The body is JSON, but a field is missing, unknown or of the wrong type.
+pub const WRONG_JSON_REASON: &str = "wrong_json";
 
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Path), rejection(Error))]
@@ -44,7 +48,10 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
             _ => Error::Invalid(rejection.body_text()),
         })?;
         let result = Json::from_bytes(if bytes.is_empty() { b"{}" } else { &bytes });
-        result.map(|Json(value)| Self(value)).map_err(|rejection| Error::Invalid(rejection.body_text()))
+        result.map(|Json(value)| Self(value)).map_err(|rejection| {
+            let is_json = matches!(rejection, JsonRejection::JsonDataError(_));
+            Error::Invalid(rejection.body_text()).with_reason(if is_json { WRONG_JSON_REASON } else { NOT_JSON_REASON })
+        })
     }
 }
 

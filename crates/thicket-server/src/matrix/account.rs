@@ -10,7 +10,7 @@ use serde_json::{Map, Value, json};
 use thicket_core::Presence;
 
 use super::events::{ROOM_VERSION, format_display_name, format_presence};
-use super::ids::{check_own_user_id, format_address, format_user_id, parse_address};
+use super::ids::{check_own_user_id, format_address, format_user_id, parse_address, resolve_user_id};
 use super::responses::KEY_COUNTS;
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply};
 use crate::http::extract::{JsonBody, Path};
@@ -28,7 +28,20 @@ pub(super) fn list_routes() -> Routes {
         "rule_id": ".m.rule.message", "default": true, "enabled": true, "actions": ["notify"],
         "conditions": [{"kind": "event_match", "key": "type", "pattern": "m.room.message"}],
     });
-    let push_rules = json!({"override": [], "content": [], "room": [], "sender": [], "underride": [message_rule]});
+    let build_override = |rule_id: &str, key: &str, actions: Value| {
+        let conditions = [json!({"kind": "event_property_is", "key": key, "value": true})];
+        json!({"rule_id": rule_id, "default": true, "enabled": true, "actions": actions, "conditions": conditions})
+    };
+    let override_rules = [
+        build_override(".thicket.rule.previewed", r"content.thicket\.previewed", json!([])),
+        build_override(
+            ".m.rule.is_room_mention",
+            r"content.m\.mentions.room",
+            json!(["notify", {"set_tweak": "highlight"}, {"set_tweak": "sound", "value": "default"}]),
+        ),
+    ];
+    let push_rules =
+        json!({"override": override_rules, "content": [], "room": [], "sender": [], "underride": [message_rule]});
     Routes::new()
         .route("/login", get(Json(json!({"flows": [{"type": PASSWORD_LOGIN}]}))).post(log_in))
         .route("/logout", post(log_out))
@@ -37,6 +50,8 @@ pub(super) fn list_routes() -> Routes {
         .route("/pushrules/", get(Json(json!({"global": push_rules}))))
         // Some clients cannot log in unless this succeeds. The keys are never needed, as no room can be encrypted.
         .route("/keys/upload", post(async |_: Client| Json(json!({"one_time_key_counts": KEY_COUNTS}))))
+        .route("/keys/query", post(query_keys))
+        .route("/keys/claim", post(async |_: Client| Json(json!({"one_time_keys": {}, "failures": {}}))))
         .route("/profile/{user}", get(get_profile))
         .route("/profile/{user}/displayname", get(get_profile))
         .route("/presence/{user}/status", get(get_presence).put(set_presence))
@@ -85,7 +100,21 @@ async fn get_identity(State(service): ServiceState, Client(session): Client) -> 
     Ok(Json(json!({"user_id": format_address(&service.rooms.get_own_address(&session)?), "device_id": session.device})))
 }
 
-async fn get_profile(_: Client, Path(user_id): Path<String>) -> Reply {
+#[derive(Deserialize)]
+struct KeyQuery {
+    device_keys: Map<String, Value>,
+}
+
+/// No user has a device key. A client asks again at each sync for a user that the reply omits.
+async fn query_keys(_: Client, JsonBody(query): JsonBody<KeyQuery>) -> Json<Value> {
+    let device_keys = Map::from_iter(query.device_keys.into_iter().map(|(user_id, _)| (user_id, json!({}))));
+    Json(json!({"device_keys": device_keys, "failures": {}}))
+}
+
+async fn get_profile(State(service): ServiceState, Client(session): Client, Path(user_id): Path<String>) -> Reply {
+    if !service.history.is_known_user(&session, resolve_user_id(&service, &user_id)?).await? {
+        return Err(Error::NotFound(format!("user {user_id:?} is unknown on this server")));
+    }
     Ok(Json(json!({"displayname": format_display_name(&parse_address(&user_id)?)})))
 }
 

@@ -16,6 +16,9 @@ use crate::service::{Entry, Item, MemberView, MessageView, RoomView, Session, Us
 const SYSTEM_USER_ID: &str = "@thicket:thicket";
 pub const ROOM_VERSION: &str = "9";
 pub const PRIORITY_KEY: &str = "thicket.priority";
+/// In a preview, the ID that the message's own event will have.
+const PREVIEW_KEY: &str = "thicket.preview_of";
+const PREVIEW_ID_PREFIX: &str = "$preview-";
 
 pub fn compute_hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
@@ -26,9 +29,15 @@ pub fn get_key_scope(session: &Session, room: RoomId) -> String {
     format!("{:x}/{}", room.0, session.device.as_deref().unwrap_or_default())
 }
 
-pub fn format_entry(session: &Session, room: RoomId, entry: &Entry) -> Event {
+/// The client has received the timeline up to `known_position`, and so the previews in that part.
+pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_position: u64) -> Event {
     match &entry.item {
-        Item::Message(message) => format_message(session, message),
+        Item::Message(message) => format_message(
+            session,
+            message,
+            message.preview_position.is_some_and(|position| position <= known_position),
+        ),
+        Item::Preview(message) => format_preview(message),
         Item::Gap(gap) => {
             let body =
                 format!("Server {} lost messages that may have been in this room: {}", gap.origin, gap.message_count);
@@ -46,7 +55,33 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry) -> Event {
     }
 }
 
-pub fn format_message(session: &Session, message: &MessageView) -> Event {
+/// Returns an event of its own, since a client would leave the message where the preview is if they shared an ID.
+fn format_preview(message: &MessageView) -> Event {
+    let is_urgent = message.priority == Priority::Urgent;
+    let mut fields = Map::from_iter([(PREVIEW_KEY.to_owned(), json!(format!("${}", message.message_id)))]);
+    fields.extend(is_urgent.then(|| (PRIORITY_KEY.to_owned(), json!(message.priority))));
+    fields.extend(is_urgent.then(|| ("m.mentions".to_owned(), json!({"room": true}))));
+    let mark = if is_urgent { "[URGENT] " } else { "" };
+    let body = format!("{mark}[Preview: held until earlier messages from {} arrive] {}", message.origin, message.body);
+    Event {
+        event_type: "m.room.message",
+        event_id: format!("{PREVIEW_ID_PREFIX}{}", message.message_id),
+        room_id: format_room_id(message.room_id),
+        sender: format_user_id(&message.user, &message.origin),
+        timestamp_ms: message.sent_at_ms,
+        content: Content::Message { msgtype: "m.notice", body, optional_fields: fields },
+        state_key: None,
+        unsigned: None,
+    }
+}
+
+/// Returns the ID of the message that the event `event_id` shows or previews.
+pub fn get_message_id(event_id: &str) -> &str {
+    event_id.strip_prefix(PREVIEW_ID_PREFIX).unwrap_or(event_id.trim_start_matches('$'))
+}
+
+/// A message `is_previewed` if the client has had its preview, and then does not notify the user again.
+pub fn format_message(session: &Session, message: &MessageView, is_previewed: bool) -> Event {
     let own_send = message.sent_message.as_ref().filter(|sent| {
         session.get_user().is_ok_and(|user| **user == sent.user)
             && sent.key_scope == get_key_scope(session, message.room_id)
@@ -61,21 +96,27 @@ pub fn format_message(session: &Session, message: &MessageView) -> Event {
         content: Content::Message {
             msgtype: if message.undecodable { "m.notice" } else { "m.text" },
             body: message.body.clone(),
-            optional_fields: format_marks(message),
+            optional_fields: format_marks(message, is_previewed),
         },
         state_key: None,
         unsigned: own_send.map(|sent| json!({"transaction_id": sent.idempotency_key})),
     }
 }
 
-/// Returns the fields of a message's content that mark it as urgent, recovered or history.
-fn format_marks(message: &MessageView) -> Map<String, Value> {
+/// Returns the fields of a message's content that mark it as urgent, previewed, recovered or history.
+fn format_marks(message: &MessageView, is_previewed: bool) -> Map<String, Value> {
     let (mut fields, is_urgent) = (Map::new(), message.priority == Priority::Urgent);
     if is_urgent {
         fields.insert(PRIORITY_KEY.to_owned(), json!(message.priority));
-        fields.insert("m.mentions".to_owned(), json!({"room": true}));
+        fields.insert("m.mentions".to_owned(), if is_previewed { json!({}) } else { json!({"room": true}) });
     }
-    let marks = [(is_urgent, "URGENT"), (message.recovered, "Recovered"), (message.history, "Earlier")];
+    fields.extend(is_previewed.then(|| ("thicket.previewed".to_owned(), json!(true))));
+    let marks = [
+        (is_urgent, "URGENT"),
+        (is_previewed, "Previewed above"),
+        (message.recovered, "Recovered"),
+        (message.history, "Earlier"),
+    ];
     if marks.iter().any(|(is_set, _)| *is_set) {
         let markup = maud::html! {
             @for (is_set, label) in marks { @if is_set { strong { "[" (label) "]" } " " } }
@@ -124,7 +165,9 @@ pub fn format_member(room: RoomId, address: &UserAddress, membership: Membership
 /// Returns the senders of `entries`. An open room's remote members are known only through what they send.
 pub fn list_senders(entries: &[Arc<Entry>]) -> BTreeSet<UserAddress> {
     let get_sender = |entry: &Arc<Entry>| match &entry.item {
-        Item::Message(message) => Some(UserAddress { user: message.user.clone(), server: message.origin.clone() }),
+        Item::Message(message) | Item::Preview(message) => {
+            Some(UserAddress { user: message.user.clone(), server: message.origin.clone() })
+        }
         Item::Gap(_) => None,
     };
     entries.iter().filter_map(get_sender).collect()

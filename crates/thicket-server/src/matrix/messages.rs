@@ -7,12 +7,15 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use thicket_core::Priority;
 
-use super::events::{PRIORITY_KEY, format_entry, format_inferred_members, format_message, get_key_scope, list_senders};
+use super::events::{
+    PRIORITY_KEY, format_entry, format_inferred_members, format_message, get_key_scope, get_message_id, list_senders,
+};
 use super::ids::{check_own_user_id, parse_room_id};
 use super::sync::parse_token_cursor;
+use super::timeline::read_messages;
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature};
-use crate::http::extract::{JsonBody, Path, Query};
-use crate::service::{Error, PageQuery, Result, SendRequest};
+use crate::http::extract::{JsonBody, Path, Query, WRONG_JSON_REASON};
+use crate::service::{Error, HistoryRequest, ReadMark, Result, SendRequest};
 
 pub(super) const DEFAULT_PAGE_LIMIT: usize = 10;
 pub(super) const MAX_PAGE_LIMIT: usize = 200;
@@ -30,9 +33,10 @@ pub(super) fn list_routes() -> Routes {
 /// Returns the text and the priority of an `m.room.message`.
 fn parse_content(content: &Value) -> Result<(String, Priority)> {
     let get_string = |field: &str| {
-        content[field]
-            .as_str()
-            .ok_or_else(|| Error::Invalid(format!("{field} is {}, but must be a string", content[field])))
+        content[field].as_str().ok_or_else(|| {
+            Error::Invalid(format!("{field} is {}, but must be a string", content[field]))
+                .with_reason(WRONG_JSON_REASON)
+        })
     };
     if content["m.relates_to"].as_object().is_some_and(|relation| !relation.is_empty()) {
         return Err(refuse_feature("m.relates_to (an edit, a reply or a thread)"));
@@ -64,6 +68,7 @@ async fn send_message(
         priority,
         key_scope: get_key_scope(&session, room),
         idempotency_key: Some(transaction_id),
+        must_match_key: false,
     };
     Ok(Json(json!({"event_id": format!("${}", service.sender.send_message(&session, request).await?)})))
 }
@@ -97,14 +102,12 @@ async fn list_messages(
     let (from, to) = (parse_token(parameters.from)?, parse_token(parameters.to)?);
     let is_backward = parameters.direction == Direction::Backward;
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT).clamp(1, MAX_PAGE_LIMIT);
-    let mut page = service.history.read_room_page(&session, room.id, PageQuery::new(from, is_backward, limit)).await?;
-    page.entries.retain(|entry| to.is_none_or(|to| (entry.cursor.position > to.position) == is_backward));
+    let page = read_messages(&service, &session, room.id, HistoryRequest { from, to, is_backward, limit }).await?;
     let mut reply = json!({"start": page.start.to_string()});
-    reply["chunk"] = page.entries.iter().map(|entry| json!(format_entry(&session, room.id, entry))).collect();
+    reply["chunk"] = page.entries.iter().map(|entry| json!(format_entry(&session, room.id, entry, 0))).collect();
     reply["state"] = json!(format_inferred_members(&room, list_senders(&page.entries)));
     if !page.entries.is_empty() {
-        let end = to.filter(|to| (page.end.position < to.position) == is_backward).unwrap_or(page.end);
-        reply["end"] = end.to_string().into();
+        reply["end"] = page.end.to_string().into();
     }
     Ok(Json(reply))
 }
@@ -115,8 +118,8 @@ async fn get_event(
     Path((room_id, event_id)): Path<(String, String)>,
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
-    let (message, _) = service.history.find_message(&session, room, event_id.trim_start_matches('$')).await?;
-    Ok(Json(json!(format_message(&session, &message))))
+    let message = service.history.find_message(&session, room, event_id.trim_start_matches('$')).await?;
+    Ok(Json(json!(format_message(&session, &message, false))))
 }
 
 #[derive(Deserialize)]
@@ -142,7 +145,14 @@ async fn post_receipt(
     Path((room_id, _, event_id)): Path<(String, String, String)>,
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
-    service.unread.mark_read(&session, room, event_id.trim_start_matches('$')).await.map(build_empty_reply)
+    let mark = match event_id.strip_prefix("$gap-") {
+        // A client sends its receipt for the last event, whatever that is.
+        Some(gap_id) => {
+            ReadMark::UpToGap(gap_id.rsplit_once('-').map_or(gap_id, |(message_id, _)| message_id).to_owned())
+        }
+        None => ReadMark::UpToMessage(get_message_id(&event_id).to_owned()),
+    };
+    service.unread.mark_read(&session, room, mark).await.map(build_empty_reply)
 }
 
 async fn post_read_markers(

@@ -7,19 +7,20 @@ mod messages;
 mod responses;
 mod rooms;
 mod sync;
+mod timeline;
 
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, OriginalUri};
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderName, Method, StatusCode, header};
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tower_http::cors::{Any, CorsLayer};
 
-use crate::http::extract::{Query, add_error_body, find_bearer_token};
+use crate::http::extract::{NOT_JSON_REASON, Query, WRONG_JSON_REASON, add_error_body, find_bearer_token};
 use crate::service::{Error, Result, Service, Session};
 
 type ServiceState = axum::extract::State<Arc<Service>>;
@@ -33,8 +34,8 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
     // Any origin is safe, because a request is authorized by its token and never by a cookie.
     let cors = CorsLayer::new()
         .allow_origin(Any)
-        .allow_methods(Any)
-        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE]);
+        .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE, Method::OPTIONS])
+        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, HeaderName::from_static("x-requested-with")]);
     let router = Router::new()
         .route("/client/versions", get(Json(versions)))
         .nest("/client/r0", routes.clone())
@@ -62,6 +63,9 @@ fn format_error(error: &Error) -> Value {
         Error::RateLimited { .. } | Error::Busy { .. } => "M_LIMIT_EXCEEDED",
         Error::NotFound(_) => "M_NOT_FOUND",
         Error::Conflict(_) | Error::Unavailable(_) => "M_UNKNOWN",
+        Error::Specific { reason: NOT_JSON_REASON, .. } => "M_NOT_JSON",
+        Error::Specific { reason: WRONG_JSON_REASON, .. } => "M_BAD_JSON",
+        Error::Specific { error, .. } => return format_error(error),
     };
     let mut body = json!({"errcode": code, "error": error.to_string()});
     if let Some(seconds) = error.get_retry_after_s() {

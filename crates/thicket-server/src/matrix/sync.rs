@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use thicket_core::directory::{Access, Membership};
 use thicket_core::{Presence, RoomId};
-use thicket_store::timeline::Cursor;
+use thicket_store::history::HistoryCursor;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
@@ -23,11 +23,11 @@ use super::messages::{DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT};
 use super::responses::{
     EphemeralEvent, Event, EventList, JoinedRoom, KEY_COUNTS, Rooms, SyncResponse, Timeline, UnreadCounts,
 };
+use super::timeline::{SyncTimeline, read_incremental_timeline, read_initial_timeline};
 use super::{Client, Routes, ServiceState};
 use crate::http::extract::{JsonBody, Path, Query};
 use crate::service::{
-    Error, FeedPosition, MemberView, Notice, PageQuery, PresenceView, Result, RoomView, Service, Session, Updates,
-    lock_mutex,
+    Error, FeedPosition, MemberView, Notice, PresenceView, Result, RoomView, Service, Session, Updates, lock_mutex,
 };
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
@@ -67,18 +67,18 @@ pub(super) fn list_routes() -> Routes {
         .route("/user/{user}/filter/{filter}", get(get_filter))
 }
 
-/// Only a filter's timeline limit is applied, so the limit serves as the filter's ID.
-fn get_timeline_limit(filter: &Value) -> usize {
-    let limit = filter.as_u64().or(filter["room"]["timeline"]["limit"].as_u64());
-    limit.map_or(DEFAULT_PAGE_LIMIT, |limit| limit.clamp(1, MAX_PAGE_LIMIT as u64) as usize)
+/// Only a filter's timeline limit is applied, so the limit serves as the filter's ID. The ID 0 has no limit.
+fn get_timeline_limit(filter: &Value) -> Option<usize> {
+    let limit = filter.as_u64().filter(|&id| id > 0).or(filter["room"]["timeline"]["limit"].as_u64());
+    limit.map(|limit| limit.clamp(1, MAX_PAGE_LIMIT as u64) as usize)
 }
 
 async fn create_filter(_: Client, JsonBody(filter): JsonBody<Value>) -> Json<Value> {
-    Json(json!({"filter_id": get_timeline_limit(&filter).to_string()}))
+    Json(json!({"filter_id": get_timeline_limit(&filter).unwrap_or(0).to_string()}))
 }
 
 async fn get_filter(_: Client, Path((_, limit)): Path<(String, u64)>) -> Json<Value> {
-    Json(json!({"room": {"timeline": {"limit": limit}}}))
+    Json(if limit == 0 { json!({}) } else { json!({"room": {"timeline": {"limit": limit}}}) })
 }
 
 /// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots. `rooms` is written as
@@ -108,7 +108,7 @@ impl SyncToken {
             }
             _ => return Err(describe_error()),
         };
-        let position = FeedPosition { cursor: parse_token_cursor(text)?, notice_count };
+        let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count };
         Ok(Self { position, process_tag, version_hash, snapshot_hash, rooms })
     }
 }
@@ -125,9 +125,9 @@ impl std::fmt::Display for SyncToken {
 }
 
 /// Returns the cursor of a sync token or a pagination token.
-pub(super) fn parse_token_cursor(token: &str) -> Result<Cursor> {
+pub(super) fn parse_token_cursor(token: &str) -> Result<HistoryCursor> {
     let cursor = token.split_once('.').map_or(token, |(cursor, _)| cursor);
-    cursor.parse::<Cursor>().map_err(|error| Error::Invalid(error.to_string()))
+    cursor.parse::<HistoryCursor>().map_err(|error| Error::Invalid(error.to_string()))
 }
 
 #[derive(Default, Deserialize)]
@@ -167,11 +167,13 @@ async fn synchronize_client(
             increment = Some((Some(since), position, updates?));
         }
     }
-    let (since, position, updates) = match increment {
+    let (since, mut position, updates) = match increment {
         Some(increment) => increment,
         None => (None, service.feed.open_feed(None).await?, Updates::default()),
     };
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
+    // A client that sets a limit gets the latest events, and one that sets none gets all of them, over several syncs.
+    position.cursor = timeline_limit.and(updates.unreached_end).unwrap_or(position.cursor);
     let builder = ResponseBuilder { service, session, since, known_rooms, position, updates, timeline_limit };
     // Boxed, so that a waiting request does not hold the memory of this future.
     Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
@@ -213,7 +215,7 @@ struct ResponseBuilder {
     known_rooms: Option<KnownRooms>,
     position: FeedPosition,
     updates: Updates,
-    timeline_limit: usize,
+    timeline_limit: Option<usize>,
 }
 
 /// How the client's rooms differ from its snapshot.
@@ -280,6 +282,7 @@ impl ResponseBuilder {
         let concerns_room =
             |notice: &Notice| matches!(notice, Notice::Typing(room) | Notice::Read { room, .. } if *room == id);
         self.updates.notices.iter().any(concerns_room)
+            || self.timeline_limit.and(self.updates.unreached_end).is_some()
             || self.updates.entries.iter().any(|entry| self.service.history.is_entry_in_room(entry, id))
     }
 
@@ -325,17 +328,13 @@ impl ResponseBuilder {
         is_new: bool,
     ) -> Result<JoinedRoom> {
         let Self { service, session, .. } = self;
-        let (entries, previous_cursor): (Vec<_>, _) = match self.since.as_ref().filter(|_| !is_new) {
+        let (since, end, limit) = (self.since.as_ref().filter(|_| !is_new), self.position.cursor, self.timeline_limit);
+        let since = since.map(|since| since.position.cursor);
+        let SyncTimeline { entries, is_limited, previous } = match since {
             Some(since) => {
-                let entries =
-                    self.updates.entries.iter().filter(|entry| service.history.is_entry_in_room(entry, room.id));
-                (entries.cloned().collect(), since.position.cursor)
+                read_incremental_timeline(service, session, room.id, &self.updates, (since, end), limit).await?
             }
-            None => {
-                let query = PageQuery::new(Some(self.position.cursor), true, self.timeline_limit);
-                let page = service.history.read_room_page(session, room.id, query).await?;
-                (page.entries.into_iter().rev().collect(), page.end)
-            }
+            None => read_initial_timeline(service, session, room.id, end, limit.unwrap_or(DEFAULT_PAGE_LIMIT)).await?,
         };
         let unread = service.unread.count_unread(session, vec![room.id]).await?[0];
         let typing_users = service.hints.list_typing_users(room.id);
@@ -348,10 +347,12 @@ impl ResponseBuilder {
         });
         state_events.extend(events::format_inferred_members(room, active_users));
 
-        let timeline_events = entries.iter().map(|entry| events::format_entry(session, room.id, entry)).collect();
+        let known_position = since.map_or(0, |since| since.position);
+        let timeline_events =
+            entries.iter().map(|entry| events::format_entry(session, room.id, entry, known_position)).collect();
         Ok(JoinedRoom {
             state: EventList { events: state_events },
-            timeline: Timeline { events: timeline_events, limited: is_new, prev_batch: previous_cursor.to_string() },
+            timeline: Timeline { events: timeline_events, limited: is_limited, prev_batch: previous.to_string() },
             ephemeral: EventList { events: vec![typing] },
             unread_notifications: UnreadCounts { notification_count: unread.total, highlight_count: unread.urgent },
         })

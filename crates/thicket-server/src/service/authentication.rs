@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 
 use thicket_core::directory::{ChangeError, is_valid_name};
-use thicket_store::client::{accounts, rooms};
+use thicket_store::client::{accounts, rooms, unread};
 
 use super::session::AccessVersion;
 use super::{Database, Error, Result, Rooms, Session, lock_mutex};
@@ -72,8 +72,8 @@ impl Authenticator {
             } else {
                 return Ok(None);
             };
-            let read_positions = user.as_ref().map(|user| rooms::list_read_positions(connection, user)).transpose()?;
-            Ok(Some(Session { token_hash, user, device, rooms, access_version, read_positions }))
+            let read_ranges = user.as_ref().map(|user| unread::list_read_ranges(connection, user)).transpose()?;
+            Ok(Some(Session { token_hash, user, device, rooms, access_version, read_ranges }))
         });
         session.await?.ok_or(Error::UnknownToken)
     }

@@ -1,27 +1,50 @@
 //! The delivery status of a user's own messages.
+//!
+//! The node keeps the answers to a query in memory. This part stores them, and repeats the query for as long as a client
+//! keeps reading an answer in which a server has not confirmed.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use thicket_core::{Priority, Receipts, RoomId, ServerId};
+use thicket_core::{Instant, MessageId, Priority, Receipts, RoomId};
+use thicket_store::client::deliveries::{self, DeliveryAnswers};
 use thicket_store::client::messages::SentMessage;
 
-use super::{DeliveryView, Error, History, Result, Rooms, Session};
+use super::{Database, DeliveryView, Error, History, Result, Rooms, Session, lock_mutex};
 use crate::ServerContext;
 
 const QUERY_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// Repeats are this far apart over all messages, which leaves half of the node's allowance to new queries.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct RunningQuery {
+    /// Whether a client asked for it, rather than read an incomplete answer.
+    is_requested: bool,
+    /// The node's answers when they were last stored.
+    stored_receipts: Option<Receipts>,
+}
 
 /// Answers which servers have a message.
 pub struct Deliveries {
     context: ServerContext,
+    database: Arc<Database>,
     rooms: Arc<Rooms>,
     history: Arc<History>,
+    /// Held while the node is asked, so that an older answer never overwrites a newer one.
+    queries: tokio::sync::Mutex<BTreeMap<MessageId, RunningQuery>>,
+    repeated_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Deliveries {
-    pub(super) fn new(context: ServerContext, rooms: Arc<Rooms>, history: Arc<History>) -> Self {
-        Self { context, rooms, history }
+    pub(super) fn new(
+        context: ServerContext,
+        database: Arc<Database>,
+        rooms: Arc<Rooms>,
+        history: Arc<History>,
+    ) -> Self {
+        Self { context, database, rooms, history, queries: Default::default(), repeated_at: Arc::default() }
     }
 
     async fn find_own_message(
@@ -30,7 +53,7 @@ impl Deliveries {
         room: RoomId,
         message_id: &str,
     ) -> Result<(SentMessage, Priority)> {
-        let (user, (message, _)) = (session.get_user()?, self.history.find_message(session, room, message_id).await?);
+        let (user, message) = (session.get_user()?, self.history.find_message(session, room, message_id).await?);
         match message.sent_message {
             Some(sent) if *sent.user == **user => Ok((sent, message.priority)),
             _ => Err(Error::Forbidden(format!("this server has no record that {user:?} sent message {message_id}"))),
@@ -44,24 +67,84 @@ impl Deliveries {
                 "message {message_id} is not urgent, so its delivery cannot be queried"
             )));
         };
+        let mut queries = self.queries.lock().await;
         let is_running = self.context.node.call(move |node, now| {
             node.request_receipts(now, id, room) || node.get_receipts(id).is_some_and(|receipts| !receipts.is_final)
         });
-        let refusal = Error::RateLimited { requests: "delivery queries", retry_after: QUERY_RETRY_INTERVAL };
-        is_running.await?.then_some(()).ok_or(refusal)
+        if !is_running.await? {
+            return Err(Error::RateLimited { requests: "delivery queries", retry_after: QUERY_RETRY_INTERVAL });
+        }
+        queries.insert(id, RunningQuery { is_requested: true, stored_receipts: None });
+        Ok(())
+    }
+
+    async fn repeat_query(&self, id: MessageId, room: RoomId) -> Result<()> {
+        let (mut queries, repeated_at) = (self.queries.lock().await, self.repeated_at.clone());
+        if queries.contains_key(&id) {
+            return Ok(());
+        }
+        let is_started = self.context.node.call(move |node, now| {
+            let mut repeated_at = lock_mutex(&repeated_at);
+            let is_due = repeated_at.is_none_or(|time| now - time >= REPEAT_INTERVAL);
+            let is_started = is_due && node.request_receipts(now, id, room);
+            *repeated_at = if is_started { Some(now) } else { *repeated_at };
+            is_started
+        });
+        if is_started.await? {
+            queries.insert(id, RunningQuery::default());
+        }
+        Ok(())
+    }
+
+    /// Stores the answers that have changed, and forgets the queries that have ended.
+    pub(super) async fn store_answers(&self) -> Result<()> {
+        let mut queries = self.queries.lock().await;
+        for (id, stored_receipts) in
+            Vec::from_iter(queries.iter().map(|(&id, query)| (id, query.stored_receipts.clone())))
+        {
+            let receipts = self.context.node.call(move |node, _| {
+                let receipts = node.get_receipts(id).cloned();
+                if let Some(receipts) = receipts.as_ref().filter(|_| receipts != stored_receipts) {
+                    let storage = node.get_storage_mut();
+                    let unix_time_ms = storage.get_unix_time_ms();
+                    storage.write(|connection| {
+                        let previous = deliveries::find_answers(connection, id)?.unwrap_or_default();
+                        deliveries::put_answers(connection, id, &merge_answers(previous, receipts, unix_time_ms))
+                    })?;
+                }
+                Ok::<_, thicket_core::StorageError>(receipts)
+            });
+            match receipts.await??.filter(|receipts| !receipts.is_final) {
+                Some(receipts) => queries.entry(id).or_default().stored_receipts = Some(receipts),
+                None => drop(queries.remove(&id)),
+            }
+        }
+        Ok(())
     }
 
     pub async fn get_delivery(&self, session: &Session, room: RoomId, message_id: &str) -> Result<DeliveryView> {
         let (SentMessage { id, is_forwarded, .. }, _) = self.find_own_message(session, room, message_id).await?;
-        let receipts = self.context.node.inspect(move |node, _| node.get_receipts(id).cloned()).await?;
-        let own_receipt =
-            Receipts { stored: [self.context.server_id].into(), missing: BTreeSet::new(), is_final: true };
-        let (receipts, roster) = (receipts.unwrap_or(own_receipt), self.context.node.get_roster());
-        let list_names =
-            |servers: BTreeSet<ServerId>| Vec::from_iter(servers.into_iter().map(|id| roster.get_server_name(id)));
-        let (confirmed, missing) = (list_names(receipts.stored), list_names(receipts.missing));
+        // While storage fails, the stored answers are still valid.
+        self.store_answers().await.ok();
+        let in_progress = self.queries.lock().await.get(&id).is_some_and(|query| query.is_requested);
+        let answers = self.database.read(move |connection| deliveries::find_answers(connection, id)).await?;
+        let updated_at_ms = answers.as_ref().map(|answers| answers.updated_at_ms);
+        let (mut answers, roster) = (answers.unwrap_or_default(), self.context.node.get_roster());
+        answers.stored.insert(self.context.server_id);
+        let [confirmed, missing] = [answers.stored, answers.missing]
+            .map(|servers| Vec::from_iter(servers.into_iter().map(|id| roster.get_server_name(id))));
         let mut unanswered = self.rooms.list_room_servers(room);
         unanswered.retain(|name| !confirmed.contains(name) && !missing.contains(name));
-        Ok(DeliveryView { forwarded: is_forwarded, confirmed, missing, unanswered, in_progress: !receipts.is_final })
+        if updated_at_ms.is_some() && !(missing.is_empty() && unanswered.is_empty()) {
+            self.repeat_query(id, room).await.ok();
+        }
+        Ok(DeliveryView { forwarded: is_forwarded, confirmed, missing, unanswered, in_progress, updated_at_ms })
     }
+}
+
+/// A confirmation stays valid. A server's report that it lacks the message lasts until a query ends without it.
+fn merge_answers(previous: DeliveryAnswers, receipts: &Receipts, unix_time_ms: u64) -> DeliveryAnswers {
+    let stored = &previous.stored | &receipts.stored;
+    let missing = if receipts.is_final { receipts.missing.clone() } else { &previous.missing | &receipts.missing };
+    DeliveryAnswers { missing: &missing - &stored, stored, updated_at_ms: unix_time_ms }
 }

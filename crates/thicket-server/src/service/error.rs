@@ -37,9 +37,18 @@ pub enum Error {
     Busy { reason: BusyReason, retry_after: Duration },
     #[error("{0}")]
     Unavailable(String),
+    /// See [`Self::with_reason`].
+    #[error("{error}")]
+    Specific { error: Box<Self>, reason: &'static str },
 }
 
 impl Error {
+    /// Adds a stable code, by which a client can explain this case in its user's language. The web page has the string
+    /// `error.REASON` for it.
+    pub fn with_reason(self, reason: &'static str) -> Self {
+        Self::Specific { error: Box::new(self), reason }
+    }
+
     /// `clock` converts the retry time to real time.
     pub(super) fn from_send_error(error: SendError, clock: &Clock) -> Self {
         match error {
@@ -63,6 +72,7 @@ impl Error {
             Self::StaleCursor(_) => StatusCode::GONE,
             Self::RateLimited { .. } | Self::Busy { .. } => StatusCode::TOO_MANY_REQUESTS,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Specific { error, .. } => error.get_status_code(),
         }
     }
 
@@ -94,9 +104,8 @@ impl From<tokio::task::JoinError> for Error {
 impl From<ChangeError> for Error {
     fn from(error: ChangeError) -> Self {
         match error {
-            ChangeError::InvalidName(_) | ChangeError::OpenRoom | ChangeError::DirectRoom => {
-                Self::Invalid(error.to_string())
-            }
+            ChangeError::InvalidName(_) => Self::Invalid(error.to_string()).with_reason("invalid_name"),
+            ChangeError::OpenRoom | ChangeError::DirectRoom => Self::Invalid(error.to_string()),
             ChangeError::UnavailableId(_) => Self::Conflict(error.to_string()),
             ChangeError::UnknownRoom => Self::NotFound(error.to_string()),
             ChangeError::NotMember(_) | ChangeError::NotInvited(_) => Self::Forbidden(error.to_string()),

@@ -42,7 +42,10 @@ pub enum Notice {
     AccountData {
         user: Arc<str>,
     },
-    CatchingUp(bool),
+    /// The server started or stopped catching up, or the set of reachable servers changed.
+    Status {
+        is_catching_up: bool,
+    },
 }
 
 impl Notice {
@@ -52,7 +55,7 @@ impl Notice {
             Self::Forwarded { user, .. } | Self::Read { user, .. } | Self::AccountData { user } => {
                 session.user.as_ref().is_none_or(|name| name == user)
             }
-            Self::Presence(_) | Self::CatchingUp(_) => true,
+            Self::Presence(_) | Self::Status { .. } => true,
         }
     }
 }
@@ -113,6 +116,14 @@ fn find_sent_message<'a>(entry: &'a Entry, ids: &BTreeSet<MessageId>) -> Option<
     ids.contains(&message.sent_message.as_ref()?.id).then_some(message)
 }
 
+/// Removes each preview whose message is among `entries` too.
+fn remove_superseded_previews(entries: &mut Vec<Arc<Entry>>) {
+    let get_preview_position =
+        |entry: &Arc<Entry>| if let Item::Message(message) = &entry.item { message.preview_position } else { None };
+    let positions: BTreeSet<_> = entries.iter().filter_map(get_preview_position).collect();
+    entries.retain(|entry| !positions.contains(&entry.cursor.position));
+}
+
 /// What a client has read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FeedPosition {
@@ -126,6 +137,8 @@ pub struct Updates {
     pub notices: Vec<Notice>,
     /// Whether any room or membership on this server changed.
     pub has_room_changes: bool,
+    /// The end of the timeline, if a limit ended `entries` before it.
+    pub unreached_end: Option<Cursor>,
 }
 
 impl Updates {
@@ -182,7 +195,7 @@ impl Feed {
     pub(super) fn set_catching_up(&self, is_catching_up: bool) {
         if is_catching_up != self.is_catching_up() {
             self.state.send_modify(|state| state.is_catching_up = is_catching_up);
-            self.publish_notice(Notice::CatchingUp(is_catching_up));
+            self.publish_notice(Notice::Status { is_catching_up });
         }
     }
 
@@ -230,7 +243,7 @@ impl Feed {
                 let page =
                     feed.history.query_page(connection, &PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT))?;
                 for entry in page.iter().flat_map(|page| &page.entries) {
-                    if let Item::Message(message) = &entry.item {
+                    if let Item::Message(message) | Item::Preview(message) = &entry.item {
                         feed.recent_messages.refresh_room(connection, message.room_id)?;
                     }
                 }
@@ -281,18 +294,21 @@ impl Feed {
         };
         entries.retain(|entry| {
             entry.cursor.position <= cursor.position
+                && self.history.is_entry_for_user(entry, session)
                 && rooms.iter().any(|&room| self.history.is_entry_in_room(entry, room))
         });
+        remove_superseded_previews(&mut entries);
 
         let feed = self.state.borrow();
         let unread_count = feed.notice_count.saturating_sub(position.notice_count) as usize;
         let notices = feed.notices.range(feed.notices.len().saturating_sub(unread_count)..);
         let notices: Vec<_> = notices.filter(|notice| notice.is_visible(session)).cloned().collect();
         if notices.iter().any(|notice| matches!(notice, Notice::Read { .. })) {
-            session.read_positions = None;
+            session.read_ranges = None;
         }
         *position = FeedPosition { cursor, notice_count: feed.notice_count };
-        Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version })
+        let unreached_end = (cursor.position < feed_end.position).then_some(feed_end);
+        Ok(Updates { entries, notices, has_room_changes: session.access_version != previous_version, unreached_end })
     }
 
     /// Like [`Self::read_updates`], but waits until there are any. Fails when the server shuts down.
@@ -306,6 +322,9 @@ impl Feed {
             let updates = self.read_updates(session, position).await?;
             if !updates.is_empty() {
                 return Ok(updates);
+            }
+            if updates.unreached_end.is_some() {
+                continue;
             }
             if self.context.shutdown.run_until_cancelled(changes.changed()).await.is_none() {
                 return Err(crate::driver::CallError::Stopped.into());

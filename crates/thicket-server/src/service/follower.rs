@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use thicket_core::{Event, LogId, MessageId, MessageKind, ServerId};
+use thicket_core::{Event, LogId, Message, MessageId, MessageKind, ServerId};
 use thicket_store::client::messages;
 use thicket_store::recovery::{finish_recovery, is_recovering};
 use tokio::sync::broadcast::Receiver;
@@ -32,6 +32,8 @@ struct Follower {
     cached_position: u64,
     /// Whether the database may have changed since the feed last read it.
     is_feed_stale: bool,
+    /// The held messages that need a preview. `None` after a start and after a lag, when the node is asked for them.
+    held_messages: Option<Vec<Arc<Message>>>,
 }
 
 pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Event>) {
@@ -42,6 +44,7 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
         scan_start: Some(MIN_MESSAGE_ID),
         cached_position: 0,
         is_feed_stale: true,
+        held_messages: None,
     };
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -66,7 +69,7 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
             }
         }
         follower.is_feed_stale |= is_tick;
-        let mut result = follower.publish_changes().await;
+        let mut result = follower.show_previews().await.and(follower.publish_changes().await);
         if is_tick {
             result = result.and(follower.run_tick().await);
         }
@@ -85,6 +88,11 @@ impl Follower {
             Event::Shown(message, _) => self.service.hints.clear_typing(&message),
             Event::Held(message) if message.kind == MessageKind::Text => {
                 self.service.feed.publish_notice(Notice::Held { room: message.room, id: message.id });
+                if let Some(held) =
+                    self.held_messages.as_mut().filter(|_| self.service.previews.needs_preview(&message))
+                {
+                    held.push(message);
+                }
             }
             Event::Forwarded(id) => drop(self.forwarded_ids.insert(id)),
             Event::Hint(hint) => self.service.hints.receive_hint(&hint),
@@ -93,7 +101,20 @@ impl Follower {
     }
 
     fn handle_lag(&mut self) {
-        (self.is_feed_stale, self.scan_start) = (true, Some(MIN_MESSAGE_ID));
+        (self.is_feed_stale, self.scan_start, self.held_messages) = (true, Some(MIN_MESSAGE_ID), None);
+    }
+
+    async fn show_previews(&mut self) -> Result<()> {
+        let held = match self.held_messages.take() {
+            Some(held) => held,
+            None => self.service.previews.list_candidates().await?,
+        };
+        if !held.is_empty() {
+            self.service.previews.show_previews(held).await?;
+            self.is_feed_stale = true;
+        }
+        self.held_messages = Some(Vec::new());
+        Ok(())
     }
 
     async fn publish_changes(&mut self) -> Result<()> {
@@ -107,11 +128,12 @@ impl Follower {
 
     async fn run_tick(&mut self) -> Result<()> {
         self.service.hints.expire_hints();
-        let is_catching_up = self.service.context.node.inspect(|node, _| node.is_catching_up()).await?;
+        let is_catching_up = self.service.status.fetch_status().await?.catching_up;
         if self.service.feed.is_catching_up() && !is_catching_up && self.service.database.read(is_recovering).await? {
             self.service.database.write(finish_recovery).await?;
         }
         self.service.feed.set_catching_up(is_catching_up);
+        self.service.deliveries.store_answers().await?;
         // No event reports a change of the lineage.
         drop(self.service.room_changes.lock_room_changes().await?);
         self.scan_unforwarded_messages().await

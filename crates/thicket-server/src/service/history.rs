@@ -1,9 +1,11 @@
-//! Reads pages of the timeline and held messages.
+//! Reads the timeline in order of arrival, and builds the views of its rows.
 
 use std::sync::Arc;
 
-use thicket_core::{Delivery, Message, MessageId, MessageKind, RoomId};
-use thicket_store::client::messages;
+use thicket_core::directory::{Membership, UserId};
+use thicket_core::{Delivery, Message, MessageId, MessageKind, Priority, RoomId};
+use thicket_store::client::{accounts, messages};
+use thicket_store::history::{OrderKey, get_gap_key};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
 
@@ -11,10 +13,9 @@ use super::{Database, Entry, Error, GapView, Item, MessageView, Result, Rooms, S
 use crate::ServerContext;
 
 /// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
-const MAX_PAGE_BYTES: usize = 256 * 1024;
-/// How many held messages are examined, and how many of them are returned.
-const MAX_HELD_SCAN_COUNT: usize = 5000;
-const MAX_HELD_COUNT: usize = 100;
+pub(super) const MAX_PAGE_BYTES: usize = 256 * 1024;
+/// How many of a room's last messages are searched for a user's name.
+const AUTHOR_SCAN_COUNT: u32 = 2000;
 
 #[derive(Clone, Debug)]
 pub struct PageQuery {
@@ -24,7 +25,7 @@ pub struct PageQuery {
     /// `None` is the start of the timeline, or its end if `is_backward`.
     pub from: Option<Cursor>,
     pub is_backward: bool,
-    /// The most messages. Gaps do not count.
+    /// The most messages. Previews and gaps do not count.
     pub limit: usize,
 }
 
@@ -62,7 +63,9 @@ impl History {
 
     pub async fn read_room_page(self: &Arc<Self>, session: &Session, room: RoomId, query: PageQuery) -> Result<Page> {
         self.rooms.describe_joined_room(session, room)?;
-        self.read_page(PageQuery { rooms: Some(vec![room]), ..query }).await
+        let mut page = self.read_page(PageQuery { rooms: Some(vec![room]), ..query }).await?;
+        page.entries.retain(|entry| self.is_entry_for_user(entry, session));
+        Ok(page)
     }
 
     pub(super) async fn read_page(self: &Arc<Self>, query: PageQuery) -> Result<Page> {
@@ -101,7 +104,8 @@ impl History {
                 if let (None, TimelineItem::Message(message, _)) = (&query.rooms, &row.item) {
                     self.rooms.lock_directory().apply_message(message);
                 }
-                let Some(entry) = self.build_entry(connection, row)? else { continue };
+                let only_room = query.rooms.as_deref().and_then(|rooms| <[RoomId; 1]>::try_from(rooms).ok());
+                let Some(entry) = self.build_entry(connection, row, only_room.map(|[room]| room))? else { continue };
                 if let Item::Message(message) = &entry.item {
                     (message_count, byte_count) = (message_count + 1, byte_count + message.body.len());
                 }
@@ -126,37 +130,62 @@ impl History {
 
     pub fn is_entry_in_room(&self, entry: &Entry, room: RoomId) -> bool {
         match &entry.item {
-            Item::Message(message) => message.room_id == room,
+            Item::Message(message) | Item::Preview(message) => message.room_id == room,
             Item::Gap(gap) => self.rooms.is_server_in_room(gap.origin_id, room),
         }
     }
 
-    /// Returns `None` for a record that is not for clients.
-    fn build_entry(&self, connection: &Connection, row: TimelineRow) -> rusqlite::Result<Option<Entry>> {
+    pub fn is_own_message(&self, message: &MessageView, session: &Session) -> bool {
+        message.origin == self.context.config.name && session.user.as_ref().is_none_or(|user| **user == message.user)
+    }
+
+    /// The preview of a message that is not urgent is only for its sender.
+    pub(super) fn is_entry_for_user(&self, entry: &Entry, session: &Session) -> bool {
+        let Item::Preview(message) = &entry.item else { return true };
+        message.priority == Priority::Urgent || self.is_own_message(message, session)
+    }
+
+    /// Returns `None` for a record that is not for clients. A gap gets its order in `room`.
+    pub(super) fn build_entry(
+        &self,
+        connection: &Connection,
+        row: TimelineRow,
+        room: Option<RoomId>,
+    ) -> rusqlite::Result<Option<Entry>> {
+        let build_view = |message: &Message| {
+            self.build_message_view(connection, message, messages::find_decoded_body(connection, row.position)?)
+        };
         let item = match row.item {
             TimelineItem::Message(message, _) if message.kind != MessageKind::Text => return Ok(None),
             TimelineItem::Message(message, delivery) => Item::Message(Box::new(MessageView {
                 shown_at_ms: Some(row.shown_at_ms),
                 recovered: delivery == Delivery::Recovered,
                 history: delivery == Delivery::History,
-                ..self.build_message_view(
-                    connection,
-                    &message,
-                    messages::find_decoded_body(connection, row.position)?,
-                )?
+                order: Some(OrderKey { rank: row.rank, position: row.position }.to_string()),
+                previewed: row.preview_position.is_some(),
+                position: Some(row.position),
+                preview_position: row.preview_position,
+                ..build_view(&message)?
             })),
+            TimelineItem::Preview(message) => {
+                Item::Preview(Box::new(MessageView { position: Some(row.position), ..build_view(&message)? }))
+            }
             TimelineItem::Gap(gap) => Item::Gap(GapView {
                 origin: self.context.node.get_roster().get_server_name(gap.log.origin),
                 first_message_id: MessageId { log: gap.log, sequence: gap.start }.to_string(),
                 message_count: gap.end - gap.start,
                 shown_at_ms: row.shown_at_ms,
+                order: room
+                    .map(|room| get_gap_key(connection, room, row.position))
+                    .transpose()?
+                    .map(|key| key.to_string()),
                 origin_id: gap.log.origin,
             }),
         };
         Ok(Some(Entry { cursor: timeline::get_cursor(connection, row.position)?, item }))
     }
 
-    fn build_message_view(
+    pub(super) fn build_message_view(
         &self,
         connection: &Connection,
         message: &Message,
@@ -177,47 +206,70 @@ impl History {
             shown_at_ms: None,
             recovered: false,
             history: false,
+            order: None,
+            previewed: false,
+            unread: None,
+            position: None,
+            preview_position: None,
             forwarded: sent_message.as_ref().map(|sent| sent.is_forwarded),
             room_id: message.room,
             sent_message,
         })
     }
 
-    /// Returns the shown message `message_id` of `room`, and the cursor after it.
+    /// Returns the shown message `message_id` of `room`.
     pub async fn find_message(
         self: &Arc<Self>,
         session: &Session,
         room: RoomId,
         message_id: &str,
-    ) -> Result<(MessageView, Cursor)> {
+    ) -> Result<MessageView> {
         self.rooms.describe_joined_room(session, room)?;
-        let id = message_id.parse::<MessageId>().map_err(|error| Error::Invalid(error.to_string()))?;
+        let id = parse_message_id(message_id)?;
         let entry = self.database.read_with(self, move |history, connection| {
-            let position = timeline::find_position(connection, id)?.unwrap_or(0);
-            let query = TimelineQuery {
-                rooms: Some(&[room]),
-                positions: position..position + 1,
-                is_newest_first: false,
-                limit: 1,
-            };
-            timeline::read_rows(connection, &query)?.pop().map_or(Ok(None), |row| history.build_entry(connection, row))
+            find_row(connection, room, id)?.map_or(Ok(None), |row| history.build_entry(connection, row, None))
         });
         match entry.await? {
-            Some(Entry { cursor, item: Item::Message(message) }) => Ok((*message, cursor)),
-            _ => Err(Error::NotFound(format!("message {id} is not in the room's timeline"))),
+            Some(Entry { item: Item::Message(message), .. }) => Ok(*message),
+            _ => Err(describe_absent_message(id)),
         }
     }
 
-    /// Returns previews of the messages that wait for earlier ones of their origin, urgent ones first.
-    pub async fn list_held_messages(self: &Arc<Self>, session: &Session) -> Result<Vec<MessageView>> {
-        let mut held = self.context.node.call(|node, _| node.list_held_messages(MAX_HELD_SCAN_COUNT)).await?;
-        held.retain(|message| message.kind == MessageKind::Text && session.has_joined(message.room));
-        held.sort_by_key(|message| message.priority != thicket_core::Priority::Urgent);
-        held.truncate(MAX_HELD_COUNT);
-        self.database
-            .read_with(self, move |history, connection| {
-                held.iter().map(|message| history.build_message_view(connection, message, None)).collect()
+    /// Returns whether `user` has an account here, has written recently in one of the rooms of `session`, or has joined
+    /// one of its private rooms. The accounts of other servers are not known.
+    pub async fn is_known_user(&self, session: &Session, user: UserId) -> Result<bool> {
+        let (room_ids, address) = (session.list_joined_rooms(), self.rooms.get_address(user.server, &user.name));
+        for room in room_ids.iter().filter_map(|&room| self.rooms.describe_room(session, room).ok()) {
+            let members = self.rooms.list_members(&room).await?;
+            if members.iter().any(|member| member.address == address && member.membership == Membership::Joined) {
+                return Ok(true);
+            }
+        }
+        let is_local = user.server == self.context.server_id;
+        let query = move |connection: &Connection| {
+            let has_account = is_local && accounts::find_user(connection, &user.name)?.is_some();
+            room_ids.into_iter().try_fold(has_account, |is_known, room| {
+                Ok(is_known
+                    || messages::is_recent_author(connection, room, user.server, &user.name, AUTHOR_SCAN_COUNT)?)
             })
-            .await
+        };
+        self.database.read(query).await
     }
+}
+
+pub(super) fn parse_message_id(text: &str) -> Result<MessageId> {
+    text.parse::<MessageId>().map_err(|error| Error::Invalid(error.to_string()))
+}
+
+pub(super) fn describe_absent_message(id: MessageId) -> Error {
+    Error::NotFound(format!("message {id} is not in the room's timeline"))
+}
+
+/// Returns the row of the message `id`, or that of its preview, if it is in `room`.
+pub(super) fn find_row(connection: &Connection, room: RoomId, id: MessageId) -> rusqlite::Result<Option<TimelineRow>> {
+    let position = timeline::find_position(connection, id)?.or(timeline::find_preview_position(connection, id)?);
+    let position = position.unwrap_or(0);
+    let query =
+        TimelineQuery { rooms: Some(&[room]), positions: position..position + 1, is_newest_first: false, limit: 1 };
+    Ok(timeline::read_rows(connection, &query)?.pop())
 }

@@ -59,7 +59,8 @@ impl RoomChanges {
                 return self.change_room(session, room.id, Change::Invite(peer.clone())).await.map(|()| room.id);
             }
         } else if visible_rooms.iter().any(|room| room.name == description.name) {
-            return Err(Error::Conflict(format!("a room with the name {:?} exists", description.name)));
+            return Err(Error::Conflict(format!("a room with the name {:?} exists", description.name))
+                .with_reason("name_taken"));
         }
         let nonce = getrandom::u32().expect("the operating system has a random number generator");
         let room = RoomId::from_creator(self.context.server_id, nonce);

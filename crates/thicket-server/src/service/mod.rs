@@ -13,10 +13,13 @@ mod follower;
 mod hints;
 mod history;
 mod membership;
+mod previews;
 mod recent_messages;
+mod room_history;
 mod rooms;
 mod sending;
 mod session;
+mod status;
 mod unread;
 mod views;
 
@@ -33,13 +36,17 @@ use hints::Hints;
 use history::History;
 pub(crate) use history::PageQuery;
 use membership::RoomChanges;
+use previews::Previews;
 use recent_messages::RecentMessages;
+use room_history::RoomHistory;
+pub(crate) use room_history::{HistoryPage, HistoryRequest};
 use rooms::Rooms;
 pub(crate) use sending::SendRequest;
 use sending::Sender;
 pub(crate) use session::Session;
+use status::ServerStatus;
 use unread::Unread;
-pub(crate) use unread::UnreadCount;
+pub(crate) use unread::{ReadMark, UnreadCount};
 pub(crate) use views::*;
 
 use crate::ServerContext;
@@ -51,7 +58,10 @@ pub(crate) struct Service {
     pub rooms: Arc<Rooms>,
     pub authenticator: Arc<Authenticator>,
     pub history: Arc<History>,
+    pub room_history: Arc<RoomHistory>,
+    pub previews: Previews,
     pub feed: Arc<Feed>,
+    pub status: ServerStatus,
     pub room_changes: Arc<RoomChanges>,
     pub unread: Arc<Unread>,
     pub hints: Hints,
@@ -87,10 +97,20 @@ impl Service {
                 authenticator.clone(),
                 feed.clone(),
             )),
-            unread: Arc::new(Unread::new(database.clone(), history.clone(), feed.clone(), recent_messages)),
+            room_history: Arc::new(RoomHistory::new(database.clone(), rooms.clone(), history.clone())),
+            previews: Previews::new(context.clone(), database.clone(), history.clone()),
+            status: ServerStatus::new(context.clone(), rooms.clone(), feed.clone()),
+            unread: Arc::new(Unread::new(
+                context.server_id,
+                database.clone(),
+                rooms.clone(),
+                history.clone(),
+                feed.clone(),
+                recent_messages,
+            )),
             hints: Hints::new(context.clone(), rooms.clone(), feed.clone()),
-            sender: Sender::new(context.clone(), rooms.clone(), feed.clone()),
-            deliveries: Deliveries::new(context.clone(), rooms.clone(), history.clone()),
+            sender: Sender::new(context.clone(), database.clone(), rooms.clone(), feed.clone()),
+            deliveries: Deliveries::new(context.clone(), database.clone(), rooms.clone(), history.clone()),
             account_data: AccountData::new(database.clone(), feed.clone()),
             context,
             database,
@@ -102,20 +122,6 @@ impl Service {
         service.rooms.load_directory().await?;
         drop(service.room_changes.lock_room_changes().await?);
         Ok((service.clone(), follower::follow_node(service, events)))
-    }
-
-    pub async fn fetch_status(&self) -> Result<StatusView> {
-        let status = self.context.node.inspect(|node, now| node.get_status(now)).await?;
-        Ok(StatusView {
-            server: self.context.config.name.clone(),
-            connected: status.links.iter().any(|link| link.state == thicket_core::LinkState::Up),
-            catching_up: status.is_catching_up,
-            missing_count: status.missing_count,
-            catch_up_remaining_s: status.catch_up_remaining_s,
-            unsent_count: status.unsent_count,
-            shedding: status.is_shedding,
-            storage_error: status.storage_error,
-        })
     }
 }
 

@@ -1,31 +1,36 @@
-//! A cache of each room's latest messages, from which unread messages are counted.
+//! A cache of each room's latest messages, from which most unread counts need no query.
 
 use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex};
 
 use lru::LruCache;
 use thicket_core::{RoomId, ServerId};
-use thicket_store::client::rooms::{self, MessageSummary};
+use thicket_store::client::unread::{MessageFilter, MessageSummary};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::get_last_position;
 
 use super::lock_mutex;
 
-/// Only this many of a room's latest messages can count as unread.
-const MAX_UNREAD_COUNT: usize = 100;
+pub(super) const CACHED_MESSAGE_COUNT: usize = 128;
 const CACHED_ROOM_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
-type Summaries = Arc<[MessageSummary]>;
+/// A room's latest messages and its latest urgent messages, each newest first.
+type Summaries = Arc<[Vec<MessageSummary>; 2]>;
 
 pub(super) struct RecentMessages {
     server_id: ServerId,
-    /// Each room's latest messages as of a timeline position.
+    /// Each room's summaries as of a timeline position.
     cache: Mutex<LruCache<RoomId, (u64, Summaries)>>,
 }
 
 impl RecentMessages {
     pub fn new(server_id: ServerId) -> Self {
         Self { server_id, cache: Mutex::new(LruCache::new(CACHED_ROOM_COUNT)) }
+    }
+
+    /// Returns the filters for all messages of `room` and for its urgent ones.
+    pub fn get_filters(&self, room: RoomId) -> [MessageFilter; 2] {
+        [false, true].map(|is_urgent_only| MessageFilter { server: self.server_id, room, is_urgent_only })
     }
 
     /// Returns `None` unless the messages of `room` are cached as of `position` or later.
@@ -41,8 +46,8 @@ impl RecentMessages {
         if let Some(messages) = self.find_messages(room, last_position) {
             return Ok(messages);
         }
-        let messages: Summaries =
-            rooms::list_recent_messages(connection, self.server_id, room, MAX_UNREAD_COUNT)?.into();
+        let [all, urgent] = self.get_filters(room).map(|filter| filter.list_latest(connection, CACHED_MESSAGE_COUNT));
+        let messages = Arc::new([all?, urgent?]);
         lock_mutex(&self.cache).put(room, (last_position, messages.clone()));
         Ok(messages)
     }

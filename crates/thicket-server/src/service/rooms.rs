@@ -79,7 +79,9 @@ impl Rooms {
     /// Finds `user` of the server named `server`. Whether the user exists is known only to that server.
     pub fn resolve_user(&self, user: &str, server: &str) -> Result<UserId> {
         let id = self.context.node.get_roster().find_server(server);
-        let server = id.ok_or_else(|| Error::NotFound(format!("server {server:?} is not in the roster")))?;
+        let server = id.ok_or_else(|| {
+            Error::NotFound(format!("server {server:?} is not in the roster")).with_reason("unknown_server")
+        })?;
         Ok(UserId { server, name: user.into() })
     }
 

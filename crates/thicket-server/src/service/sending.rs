@@ -9,7 +9,7 @@ use thicket_core::{Draft, MessageId, MessageKind, Priority, RoomId, SendError};
 use thicket_store::client::messages::{self, SentMessage};
 use thicket_store::timeline;
 
-use super::{Error, Feed, Result, Rooms, Session};
+use super::{Database, Error, Feed, Result, Rooms, Session};
 use crate::ServerContext;
 use crate::driver::SqliteNode;
 
@@ -23,6 +23,8 @@ pub struct SendRequest {
     /// Idempotency keys are unique for one user and scope.
     pub key_scope: String,
     pub idempotency_key: Option<String>,
+    /// Whether a key that was used for a different message is an error. Otherwise the result is that message.
+    pub must_match_key: bool,
 }
 
 impl SendRequest {
@@ -34,7 +36,8 @@ impl SendRequest {
                 "the idempotency key has {byte_count} bytes, but must have 1 to {MAX_KEY_BYTES}"
             ))),
             (byte_count, _) => {
-                Err(Error::TooLarge(format!("body has {byte_count} bytes, but the limit is {MAX_TEXT_BYTES}")))
+                Err(Error::TooLarge(format!("body has {byte_count} bytes, but the limit is {MAX_TEXT_BYTES}"))
+                    .with_reason("body_too_long"))
             }
         }
     }
@@ -50,20 +53,58 @@ impl SendRequest {
 /// Saves the messages of clients.
 pub struct Sender {
     context: ServerContext,
+    database: Arc<Database>,
     rooms: Arc<Rooms>,
     feed: Arc<Feed>,
 }
 
 impl Sender {
-    pub(super) fn new(context: ServerContext, rooms: Arc<Rooms>, feed: Arc<Feed>) -> Self {
-        Self { context, rooms, feed }
+    pub(super) fn new(context: ServerContext, database: Arc<Database>, rooms: Arc<Rooms>, feed: Arc<Feed>) -> Self {
+        Self { context, database, rooms, feed }
     }
 
-    /// Returns once the message and its idempotency key are durable.
+    /// Returns the message that the user sent with the idempotency key `key`, and its room if that is still known.
+    pub async fn find_sent_message(
+        &self,
+        session: &Session,
+        key_scope: &str,
+        key: Option<&str>,
+    ) -> Result<Option<(SentMessage, Option<RoomId>)>> {
+        let (Some(user), Some(key)) = (session.user.clone(), key.map(str::to_owned)) else { return Ok(None) };
+        let key_scope = key_scope.to_owned();
+        let query = self.database.read(move |connection| {
+            let sent = messages::find_by_key(connection, &user, &key_scope, &key)?;
+            sent.map(|sent| messages::find_room(connection, sent.id).map(|room| (sent, room))).transpose()
+        });
+        query.await
+    }
+
+    /// Returns once the message and its idempotency key are durable. A retry succeeds even if a first attempt would now
+    /// be refused, as after the user has left the room.
     pub async fn send_message(&self, session: &Session, request: SendRequest) -> Result<MessageId> {
         request.validate()?;
-        let request_hash = request.compute_hash();
-        let SendRequest { room, body, priority, key_scope, idempotency_key } = request;
+        let (request_hash, must_match_key) = (request.compute_hash(), request.must_match_key);
+        let (key_scope, key) = (request.key_scope.clone(), request.idempotency_key.clone());
+        let sent = match self.save_message(session, request, request_hash).await {
+            Ok(sent) => sent,
+            Err(error) => self.find_sent_message(session, &key_scope, key.as_deref()).await?.ok_or(error)?.0,
+        };
+        if must_match_key && sent.request_hash != request_hash {
+            let key = sent.idempotency_key.unwrap_or_default();
+            return Err(Error::Conflict(format!(
+                "idempotency key {key:?} was used for a different message, {}",
+                sent.id
+            )));
+        }
+        // Lets the sender's next sync see the message, unless a backlog must be decoded first.
+        let feed = self.feed.clone();
+        tokio::time::timeout(PUBLISHING_TIMEOUT, tokio::spawn(async move { feed.publish_timeline().await })).await.ok();
+        Ok(sent.id)
+    }
+
+    /// Returns the earlier message instead if the request's key has been used.
+    async fn save_message(&self, session: &Session, request: SendRequest, request_hash: i64) -> Result<SentMessage> {
+        let SendRequest { room, body, priority, key_scope, idempotency_key, .. } = request;
         let priority = if self.rooms.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
         let (user, codec) = (session.get_user()?.clone(), self.context.codec.clone());
         let (payload, body) = tokio::task::spawn_blocking(move || (codec.encode_text(&body), body)).await?;
@@ -97,22 +138,7 @@ impl Sender {
             })?;
             Ok(sent)
         };
-        let sent = self
-            .context
-            .node
-            .call(operation)
-            .await?
-            .map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))?;
-        if sent.request_hash != request_hash {
-            let key = sent.idempotency_key.unwrap_or_default();
-            return Err(Error::Conflict(format!(
-                "idempotency key {key:?} was used for a different message, {}",
-                sent.id
-            )));
-        }
-        // Lets the sender's next sync see the message, unless a backlog must be decoded first.
-        let feed = self.feed.clone();
-        tokio::time::timeout(PUBLISHING_TIMEOUT, tokio::spawn(async move { feed.publish_timeline().await })).await.ok();
-        Ok(sent.id)
+        let result = self.context.node.call(operation).await?;
+        result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use thicket_core::RoomId;
 use thicket_core::directory::Membership;
+use thicket_store::client::unread::ReadRanges;
 
 use super::{Error, Result};
 use crate::accounts::TokenHash;
@@ -28,7 +29,7 @@ pub struct Session {
     pub rooms: BTreeMap<RoomId, Membership>,
     pub access_version: AccessVersion,
     /// `None` once the feed has reported that one of them changed.
-    pub(super) read_positions: Option<BTreeMap<RoomId, u64>>,
+    pub(super) read_ranges: Option<BTreeMap<RoomId, ReadRanges>>,
 }
 
 impl Session {

@@ -17,6 +17,8 @@ pub struct Entry {
 #[derive(Debug)]
 pub enum Item {
     Message(Box<MessageView>),
+    /// A held message that is urgent or that a user of this server sent.
+    Preview(Box<MessageView>),
     Gap(GapView),
 }
 
@@ -42,11 +44,23 @@ pub struct MessageView {
     pub history: bool,
     /// The text could not be decoded, and `body` is the reason.
     pub undecodable: bool,
+    /// Sorts the entries of one room on this server into the order of its history. Null while the message is held.
+    pub order: Option<String>,
+    /// The message was held, and a preview of it came before.
+    pub previewed: bool,
+    /// In pages and previews: whether the message counts as unread for the user.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unread: Option<bool>,
     /// For a message sent through this server: whether it has left this server.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub forwarded: Option<bool>,
     #[serde(skip)]
     pub room_id: RoomId,
+    /// The timeline positions of the message and of its preview.
+    #[serde(skip)]
+    pub position: Option<u64>,
+    #[serde(skip)]
+    pub preview_position: Option<u64>,
     #[serde(skip)]
     pub sent_message: Option<SentMessage>,
 }
@@ -59,6 +73,9 @@ pub struct GapView {
     pub first_message_id: String,
     pub message_count: u32,
     pub shown_at_ms: u64,
+    /// In a room's page: sorts the gap among its messages.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order: Option<String>,
     #[serde(skip)]
     pub origin_id: ServerId,
 }
@@ -105,6 +122,14 @@ pub struct PresenceView {
     pub status: Presence,
 }
 
+/// Each ID is that of a message or of a preview, and is null if there is none.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Unread)]
+pub struct UnreadView {
+    pub first_message_id: Option<String>,
+    pub first_urgent_message_id: Option<String>,
+}
+
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Delivery)]
 pub struct DeliveryView {
@@ -115,8 +140,10 @@ pub struct DeliveryView {
     /// The room's servers that lacked it when they answered.
     pub missing: Vec<String>,
     pub unanswered: Vec<String>,
-    /// Whether more answers may come.
+    /// Whether the query that a `POST` started still waits for answers.
     pub in_progress: bool,
+    /// This server's clock when the answers last changed or were checked. Null if nobody has asked.
+    pub updated_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -125,6 +152,10 @@ pub struct StatusView {
     pub server: String,
     /// Whether any link to another server is up.
     pub connected: bool,
+    /// The servers of the federation that are not retired, this one included.
+    pub server_count: usize,
+    /// The servers to which there is no path now.
+    pub unreachable_servers: Vec<String>,
     /// While this is true, the history may be incomplete.
     pub catching_up: bool,
     /// An upper bound of the messages that are known to be missing.

@@ -74,6 +74,18 @@ impl Client {
         )
     }
 
+    /// Returns the ID of the message, which is in the room `operations`.
+    pub async fn send_urgent_text(&self, body: &str) -> String {
+        let message = json!({"body": body, "priority": "urgent"});
+        get_string(&self.call_api("POST /v1/rooms/operations/messages", message).await, "message_id")
+    }
+
+    /// Returns the counts of unread messages and of unread urgent messages in the room `operations`.
+    pub async fn count_unread(&self) -> Value {
+        let room = &self.fetch_json("/v1/rooms").await["rooms"][0];
+        json!([room["unread_count"], room["unread_urgent_count"]])
+    }
+
     /// Returns the room's first page once its bodies are `expected`.
     pub async fn wait_for_bodies(&self, room: &str, expected: &[&str]) -> Value {
         self.wait_for_reply(&format!("/v1/rooms/{room}/messages"), |page| {

@@ -18,6 +18,7 @@ async fn fetch_counters(server: &Server) -> Vec<(String, f64)> {
     let metrics = fetch_metrics(server).await;
     let samples = metrics.lines().filter(|line| line.contains("_total") || line.starts_with("thicket_uptime"));
     samples
+        .filter(|line| !line.starts_with('#'))
         .filter_map(|line| line.rsplit_once(' '))
         .map(|(name, value)| (name.into(), value.parse().unwrap()))
         .collect()

@@ -6,20 +6,20 @@ use thicket_server::Server;
 use crate::client::*;
 use crate::support::*;
 
-const OPERATIONS: &str = "!1:thicket";
+pub const OPERATIONS: &str = "!1:thicket";
 
-fn add_matrix_user(server: &Server, name: &str) -> Client {
+pub fn add_matrix_user(server: &Server, name: &str) -> Client {
     let client = Client::add_user(server, name);
     Client { base_url: format!("{}/_matrix/client/v3", client.base_url), ..client }
 }
 
-async fn send_event(client: &Client, room: &str, transaction_id: &str, body: &str) -> String {
+pub async fn send_event(client: &Client, room: &str, transaction_id: &str, body: &str) -> String {
     let request_line = format!("PUT /rooms/{room}/send/m.room.message/{transaction_id}");
     get_string(&client.call_api(&request_line, json!({"msgtype": "m.text", "body": body})).await, "event_id")
 }
 
 /// Syncs from `response` until a response has a value at the JSON pointer `pointer`, and returns that value.
-async fn sync_until(client: &Client, response: &mut Value, pointer: &str) -> Value {
+pub async fn sync_until(client: &Client, response: &mut Value, pointer: &str) -> Value {
     wait_until(pointer, async || {
         *response =
             client.fetch_json(&format!("/sync?timeout=30000&since={}", get_string(response, "next_batch"))).await;

@@ -92,12 +92,14 @@ pub fn read_texts(server: &Server) -> Vec<String> {
     let context = server.get_context();
     let query = TimelineQuery { rooms: Some(&[ROOM]), positions: 0..u64::MAX, is_newest_first: false, limit: 10_000 };
     let rows = context.readers.read(|connection| read_rows(connection, &query)).unwrap();
-    let texts = rows.into_iter().map(|row| match row.item {
-        TimelineItem::Message(message, _) => {
-            context.codec.decode_text(&message).unwrap_or_else(|error| error.to_string())
-        }
-        TimelineItem::Gap(gap) => panic!("{gap:?} is listed in a room"),
-    });
+    let texts =
+        rows.into_iter().filter(|row| !matches!(row.item, TimelineItem::Preview(_))).map(|row| match row.item {
+            TimelineItem::Message(message, _) => {
+                context.codec.decode_text(&message).unwrap_or_else(|error| error.to_string())
+            }
+            TimelineItem::Preview(_) => unreachable!("previews are filtered out"),
+            TimelineItem::Gap(gap) => panic!("{gap:?} is listed in a room"),
+        });
     texts.collect()
 }
 

@@ -1,7 +1,7 @@
 //! Idempotency keys, delivery status and the cache of decoded bodies.
 
 use rusqlite::{Connection, OptionalExtension, Result, Row, params};
-use thicket_core::MessageId;
+use thicket_core::{MessageId, RoomId, ServerId};
 
 use crate::rows::{decode_log, encode_log};
 
@@ -65,4 +65,27 @@ pub fn insert_decoded_body(connection: &Connection, position: u64, body: &str) -
 pub fn find_decoded_body(connection: &Connection, position: u64) -> Result<Option<String>> {
     let mut statement = connection.prepare_cached("SELECT body FROM decoded_bodies WHERE position = ?")?;
     statement.query_row([position as i64], |row| row.get(0)).optional()
+}
+
+/// Returns the room of the stored message `id`.
+pub fn find_room(connection: &Connection, id: MessageId) -> Result<Option<RoomId>> {
+    let mut statement = connection.prepare_cached("SELECT room FROM messages WHERE log = ? AND sequence = ?")?;
+    statement
+        .query_row(params![encode_log(id.log), id.sequence], |row| Ok(RoomId(row.get::<_, i64>(0)? as u64)))
+        .optional()
+}
+
+/// Returns whether `user` of `server` wrote one of the last `limit` messages of `room`.
+pub fn is_recent_author(
+    connection: &Connection,
+    room: RoomId,
+    server: ServerId,
+    user: &str,
+    limit: u32,
+) -> Result<bool> {
+    let mut statement = connection.prepare_cached(
+        "SELECT 1 FROM (SELECT message FROM timeline WHERE room = ? ORDER BY position DESC LIMIT ?)
+         JOIN messages ON messages.id = message WHERE log >> 32 = ? AND user = ? AND kind = 0",
+    )?;
+    statement.exists(params![room.0 as i64, limit, server.0, user])
 }

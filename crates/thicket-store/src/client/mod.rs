@@ -1,8 +1,10 @@
 //! Queries on the tables of the client APIs.
 
 pub mod accounts;
+pub mod deliveries;
 pub mod messages;
 pub mod rooms;
+pub mod unread;
 
 use std::path::Path;
 

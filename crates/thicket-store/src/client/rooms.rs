@@ -1,6 +1,6 @@
 //! Local memberships, read positions and directory records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rusqlite::{Connection, Result, params};
 use thicket_core::{Message, MessageKind, RoomId, ServerId};
@@ -25,47 +25,6 @@ pub fn list_user_rooms(connection: &Connection, user: &str) -> Result<Vec<RoomId
 pub fn list_room_users(connection: &Connection, room: RoomId) -> Result<Vec<String>> {
     let mut statement = connection.prepare_cached("SELECT user FROM room_members WHERE room = ? ORDER BY user")?;
     statement.query_map([room.0 as i64], |row| row.get(0))?.collect()
-}
-
-/// A read position never decreases.
-pub fn advance_read_position(connection: &Connection, user: &str, room: RoomId, position: u64) -> Result<()> {
-    let sql =
-        "INSERT INTO read_positions VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET position = ?3 WHERE position < ?3";
-    connection.prepare_cached(sql)?.execute(params![user, room.0 as i64, position as i64]).map(drop)
-}
-
-/// Omits the rooms in which `user` has read nothing.
-pub fn list_read_positions(connection: &Connection, user: &str) -> Result<BTreeMap<RoomId, u64>> {
-    let mut statement = connection.prepare_cached("SELECT room, position FROM read_positions WHERE user = ?")?;
-    statement
-        .query_map([user], |row| Ok((RoomId(row.get::<_, i64>(0)? as u64), row.get::<_, i64>(1)? as u64)))?
-        .collect()
-}
-
-/// What an unread count needs to know of a message.
-pub struct MessageSummary {
-    pub position: u64,
-    pub is_urgent: bool,
-    /// `None` if the sender is a user of another server.
-    pub local_sender: Option<String>,
-}
-
-/// Returns the last `limit` text messages that `server` shows in `room`, newest first.
-pub fn list_recent_messages(
-    connection: &Connection,
-    server: ServerId,
-    room: RoomId,
-    limit: usize,
-) -> Result<Vec<MessageSummary>> {
-    let mut statement = connection.prepare_cached(
-        "SELECT position, is_urgent, iif(log >> 32 = ?, user, NULL)
-         FROM timeline JOIN messages ON messages.id = timeline.message
-         WHERE timeline.room = ? AND kind = 0 ORDER BY position DESC",
-    )?;
-    let summaries = statement.query_map(params![server.0, room.0 as i64], |row| {
-        Ok(MessageSummary { position: row.get::<_, i64>(0)? as u64, is_urgent: row.get(1)?, local_sender: row.get(2)? })
-    });
-    summaries?.take(limit).collect()
 }
 
 /// Passes each directory record to `visit`, except those that `server` only relays.

@@ -164,6 +164,7 @@ proptest! {
             prop_assert_eq!(apply_operation(&mut sqlite, operation), apply_operation(&mut memory, operation));
         }
         let timeline = read_committed_timeline(&sqlite).into_iter().map(|row| match row.item {
+            TimelineItem::Preview(message) => panic!("message {} has a preview", message.id),
             TimelineItem::Message(message, delivery) => TimelineEntry::Message(message.id, delivery),
             TimelineItem::Gap(gap) => TimelineEntry::Gap(gap),
         });

@@ -1,10 +1,11 @@
 //! `thicket tail`: prints messages as they are shown.
 
+use std::collections::HashSet;
 use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
 use anyhow::Result;
-use serde_json::Value;
+use serde_json::{Value, json};
 use sse_core::{SseDecoder, SseEvent};
 use ureq::Agent;
 
@@ -26,15 +27,21 @@ pub struct Command {
     /// Exit after the earlier messages
     #[arg(long, requires = "room")]
     no_follow: bool,
-    /// Print each message or gap as a line of JSON
+    /// Print each message or gap as a line of JSON, and each preview as {"preview": MESSAGE}
     #[arg(long)]
     json: bool,
 }
 
 impl Command {
     pub fn run(self) -> Result<()> {
-        let mut tail =
-            Tail { agent: self.api.create_agent()?, command: self, room_id: None, rooms: Vec::new(), cursor: None };
+        let mut tail = Tail {
+            agent: self.api.create_agent()?,
+            command: self,
+            room_id: None,
+            rooms: Vec::new(),
+            cursor: None,
+            previewed_ids: HashSet::new(),
+        };
         tail.print_messages()
     }
 }
@@ -46,6 +53,8 @@ struct Tail {
     /// The last result of `GET /v1/rooms`, for the rooms' names.
     rooms: Vec<Value>,
     cursor: Option<String>,
+    /// The messages of which a preview was printed, and which have not been shown since.
+    previewed_ids: HashSet<String>,
 }
 
 impl Tail {
@@ -64,12 +73,25 @@ impl Tail {
             }
             self.cursor = Some(format_field(&page, "next"));
         }
-        if self.command.no_follow { Ok(()) } else { self.follow_stream() }
+        if self.command.no_follow { self.print_previews() } else { self.follow_stream() }
+    }
+
+    /// Prints the previews from before the cursor, which the stream does not repeat.
+    fn print_previews(&mut self) -> Result<()> {
+        // The list is unavailable while the server's storage fails, and the history is still readable then.
+        let (Ok(list), identity) = (self.fetch_json(&["held"], &[]), self.fetch_json(&["me"], &[]).unwrap_or_default())
+        else {
+            return Ok(());
+        };
+        let is_own = |message: &Value| message["user"] == identity["user"] && message["origin"] == identity["server"];
+        let held = list["held"].as_array().into_iter().flatten();
+        held.filter(|message| message["priority"] == "urgent" || is_own(message))
+            .try_for_each(|message| self.print_entry(message))
     }
 
     /// Reconnects after each request timeout too, which also detects a connection that died silently.
     fn follow_stream(&mut self) -> Result<()> {
-        let mut is_connected = true;
+        let (mut is_connected, mut is_first_connection) = (true, true);
         loop {
             let api = &self.command.api;
             let request = api.authorize_request(self.agent.get(api.build_url(&["events"])));
@@ -88,8 +110,10 @@ impl Tail {
                 let byte_count = chunk.len();
                 while let Some(event) = decoder.next(&mut chunk) {
                     let SseEvent::Message(event) = event? else { continue };
-                    if ["message", "preview", "gap"].contains(&&*event.event) {
-                        self.print_entry(&event.data.parse()?)?;
+                    match &*event.event {
+                        "ready" if std::mem::take(&mut is_first_connection) => self.print_previews()?,
+                        "message" | "preview" | "gap" => self.print_entry(&event.data.parse()?)?,
+                        _ => {}
                     }
                     self.cursor = event.last_event_id.map(|id| id.to_string());
                 }
@@ -98,16 +122,25 @@ impl Tail {
         }
     }
 
-    /// `entry` is a message or a gap.
+    /// `entry` is a message, a preview or a gap.
     fn print_entry(&mut self, entry: &Value) -> Result<()> {
-        let origin = format_field(entry, "origin");
+        let (origin, message_id) = (format_field(entry, "origin"), format_field(entry, "message_id"));
+        let is_preview = entry["shown_at_ms"].is_null();
+        if is_preview && !self.previewed_ids.insert(message_id.clone()) {
+            return Ok(());
+        }
+        let was_previewed = !is_preview && self.previewed_ids.remove(&message_id);
         let line = match entry.get("room") {
             Some(room_id) if self.room_id.as_ref().is_some_and(|selected| selected != room_id) => return Ok(()),
+            // A script that reads `body` from each line would otherwise act on the message twice.
+            _ if self.command.json && is_preview => json!({"preview": entry}).to_string(),
             _ if self.command.json => entry.to_string(),
             None => format!("-- messages lost by {origin}: {}", entry["message_count"]),
             Some(room_id) => {
                 let marks = [
                     (entry["priority"] == "urgent", " URGENT"),
+                    (is_preview, " (preview, held for earlier messages)"),
+                    (was_previewed, " (previewed above)"),
                     (entry["recovered"] == true, " (recovered)"),
                     (entry["history"] == true, " (history)"),
                     (entry["undecodable"] == true, " (undecodable)"),

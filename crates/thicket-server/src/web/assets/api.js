@@ -1,7 +1,7 @@
 // The client of the HTTP API.
 
 import { createParser } from "./libraries.js";
-import { checkSession, endSession, token } from "./session.js";
+import { checkSession, endSession, isSessionCurrent, token } from "./session.js";
 import { getText, hasString } from "./strings.js";
 
 /** Longer than the interval of the event stream's keep-alive comments. */
@@ -28,6 +28,8 @@ function throwNoAnswer() {
  */
 async function sendRequest(path, options) {
   checkSession();
+  // A request that a view started before the session ended must not carry its token.
+  if (token !== null && !isSessionCurrent() && path !== "login") throw new ApiError({ error: "unauthorized" });
   const headers = { ...options.headers, Authorization: `Bearer ${token}` };
   const response = await fetch(`v1/${path}`, { ...options, headers }).catch(throwNoAnswer);
   if (response.status === 401) endSession();

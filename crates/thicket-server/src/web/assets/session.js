@@ -24,12 +24,14 @@ let isEnded = false;
 
 /** Removes the page's content at once if the user has changed, since the reload may hang with the network. */
 export function checkSession() {
-  if (isSessionCurrent() || isEnded) return;
-  isEnded = true;
-  document.body.replaceChildren();
-  document.title = "Thicket";
-  if (token !== null) history.replaceState(null, "", location.pathname);
-  dispatchEvent(new Event("session-ended"));
+  if (isSessionCurrent()) return;
+  if (!isEnded) {
+    isEnded = true;
+    document.body.replaceChildren();
+    document.title = "Thicket";
+    if (token !== null) history.replaceState(null, "", location.pathname);
+    dispatchEvent(new Event("session-ended"));
+  }
   if (localStorage.getItem(TOKEN_KEY) !== null) location.reload();
 }
 

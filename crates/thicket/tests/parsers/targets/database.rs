@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tempfile::TempDir;
 use thicket_core::{LogId, MessageId, RoomId, ServerId, Storage};
-use thicket_store::client::{accounts, messages, rooms};
+use thicket_store::client::{accounts, messages, rooms, unread};
 use thicket_store::rusqlite::types::Value;
 use thicket_store::rusqlite::{Connection, Result};
 use thicket_store::timeline::{self, TimelineItem, TimelineQuery};
@@ -21,7 +21,7 @@ const ADDITIONAL_ROWS: &str = "
     REPLACE INTO users VALUES ('amina', 'hash', 0);
     REPLACE INTO tokens VALUES (x'01', 'amina', 'phone');
     REPLACE INTO room_members VALUES ('amina', 1);
-    REPLACE INTO read_positions VALUES ('amina', 1, 1);
+    REPLACE INTO read_ranges VALUES ('amina', 1, 0, 2);
     REPLACE INTO account_data VALUES ('amina', 'type', '{}');
     REPLACE INTO sent_messages SELECT log, sequence, 'amina', '', id, 0, 0 FROM messages WHERE kind = 0;
     REPLACE INTO decoded_bodies SELECT position, 'body' FROM timeline;
@@ -96,8 +96,12 @@ fn read_tables(mut storage: SqliteStorage, directory: &Path) -> bool {
         |connection| accounts::list_account_data(connection, "amina").map(drop),
         |connection| messages::list_unforwarded_ids(connection, FIRST_ID, 100).map(drop),
         |connection| rooms::list_user_rooms(connection, "amina").map(drop),
-        |connection| rooms::list_read_positions(connection, "amina").map(drop),
-        |connection| rooms::list_recent_messages(connection, ServerId(0), RoomId(1), 100).map(drop),
+        |connection| unread::list_read_ranges(connection, "amina").map(drop),
+        |connection| {
+            unread::MessageFilter { server: ServerId(0), room: RoomId(1), is_urgent_only: false }
+                .list_latest(connection, 100)
+                .map(drop)
+        },
         |connection| rooms::list_fetched_origins(connection, RoomId(1)).map(drop),
         |connection| rooms::scan_directory_records(connection, ServerId(0), drop),
         |connection| retention::find_last_old_row(connection, 1).map(drop),

@@ -1,0 +1,190 @@
+//! Reading a room, and what the user has read.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use thicket_core::RoomId;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::{ErrorBody, RoomPath, Routes, ServiceState, parse_cursor, parse_history_cursor};
+use crate::http::extract::{JsonBody, Path, Query};
+use crate::service::{
+    Entry, Error, GapView, HistoryRequest, Item, MessageView, PageQuery, ReadMark, Result, Service, Session, UnreadView,
+};
+
+const DEFAULT_PAGE_LIMIT: usize = 100;
+const MAX_PAGE_LIMIT: usize = 1000;
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_messages))
+        .routes(routes!(find_unread))
+        .routes(routes!(mark_read))
+        .routes(routes!(list_held_messages))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct PageParameters {
+    /// Returns the first messages that arrived after this cursor. The default is the start of the timeline.
+    after: Option<String>,
+    /// Returns the last messages of the history before this cursor, or before `end`.
+    before: Option<String>,
+    /// Returns the history around the message with this ID.
+    around: Option<String>,
+    /// Returns the first messages of the history after this cursor.
+    later: Option<String>,
+    /// The default is 100. A page has at most 1,000 messages.
+    #[param(minimum = 1)]
+    limit: Option<usize>,
+}
+
+#[derive(Default, Serialize, ToSchema)]
+struct MessagePage {
+    /// Oldest first: in order of arrival for `after`, and otherwise in the room's causal order.
+    messages: Vec<MessageView>,
+    /// Held messages that are urgent or the user's own. Each appears among `messages` later.
+    previews: Vec<MessageView>,
+    gaps: Vec<GapView>,
+    /// Pass as `after` for the messages that arrive later.
+    next: String,
+    /// Pass as `before` for older messages.
+    previous: String,
+    /// With `around` and `later`: pass as `later` for the rest of the history. Absent at its end.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    later: Option<String>,
+    /// False if the page reached the end of the timeline in the direction of reading, which for `around` is backward.
+    has_more: bool,
+    /// While this is true, the server is still fetching messages that it lacks.
+    catching_up: bool,
+}
+
+/// Read a page of a room's timeline
+#[utoipa::path(get, path = "/v1/rooms/{room}/messages", params(RoomPath, PageParameters), responses(
+    (status = OK, body = MessagePage),
+    (status = GONE, description = "The cursor is from before a lost disk", body = ErrorBody),
+))]
+async fn list_messages(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<RoomPath>,
+    Query(parameters): Query<PageParameters>,
+) -> Result<Json<MessagePage>> {
+    let room = service.rooms.resolve_room(&session, &path.room)?;
+    let catching_up = service.feed.is_catching_up();
+    let (entries, mut page) = read_entries(&service, &session, room, parameters).await?;
+    let build_view = |message: &MessageView| service.unread.add_unread_flag(&session, message.clone());
+    for entry in &entries {
+        match &entry.item {
+            Item::Message(message) => page.messages.push(build_view(message)),
+            Item::Preview(message) => page.previews.push(build_view(message)),
+            Item::Gap(gap) => page.gaps.push(gap.clone()),
+        }
+    }
+    Ok(Json(MessagePage { catching_up, ..page }))
+}
+
+/// Returns the entries, oldest first, and a page that has only their cursors.
+async fn read_entries(
+    service: &Service,
+    session: &Session,
+    room: RoomId,
+    PageParameters { after, before, around, later, limit }: PageParameters,
+) -> Result<(Vec<Arc<Entry>>, MessagePage)> {
+    let limit = limit.unwrap_or(DEFAULT_PAGE_LIMIT).min(MAX_PAGE_LIMIT);
+    if limit == 0 {
+        return Err(Error::Invalid("limit is 0, but must be at least 1".to_owned()));
+    }
+    let history = &service.room_history;
+    let (from, backward_limit, forward_limit) = match (after, before.as_deref(), around, later) {
+        (None, Some("end"), None, None) => (None, Some(limit), None),
+        (None, Some(before), None, None) => (Some(parse_history_cursor("before", before)?), Some(limit), None),
+        (None, None, None, Some(later)) => (Some(parse_history_cursor("later", &later)?), None, Some(limit)),
+        (None, None, Some(message_id), None) => {
+            (Some(history.find_cursor(session, room, &message_id).await?), Some(limit / 2), Some(limit.div_ceil(2)))
+        }
+        (after, None, None, None) => {
+            let after = parse_history_cursor("after", after.as_deref().unwrap_or("0"))?;
+            let query = PageQuery::new(Some(history.convert_to_arrival(room, after).await?), false, limit);
+            let page = service.history.read_room_page(session, room, query).await?;
+            let (next, previous) = (page.end.to_string(), page.start.to_string());
+            return Ok((page.entries, MessagePage { next, previous, has_more: page.has_more, ..Default::default() }));
+        }
+        _ => return Err(Error::Invalid("after, before, around and later cannot be combined".to_owned())),
+    };
+    let (mut entries, mut result) = (Vec::new(), MessagePage::default());
+    if let Some(limit) = forward_limit {
+        let page = history.read_page(session, room, HistoryRequest::new(from, false, limit)).await?;
+        (result.next, result.previous) = (page.start.arrival.to_string(), page.start.to_string());
+        (entries, result.has_more, result.later) =
+            (page.entries, page.has_more, page.has_more.then(|| page.end.to_string()));
+    }
+    if let Some(limit) = backward_limit {
+        let page = history.read_page(session, room, HistoryRequest::new(from, true, limit)).await?;
+        (result.next, result.previous) = (page.start.arrival.to_string(), page.end.to_string());
+        (entries, result.has_more) = (page.entries.into_iter().rev().chain(entries).collect(), page.has_more);
+    }
+    Ok((entries, result))
+}
+
+/// Find the first unread message, and the first unread urgent one, in a room's history
+#[utoipa::path(get, path = "/v1/rooms/{room}/unread", params(RoomPath), responses((status = OK, body = UnreadView)))]
+async fn find_unread(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<RoomPath>,
+) -> Result<Json<UnreadView>> {
+    service.unread.find_first_unread(&session, service.rooms.resolve_room(&session, &path.room)?).await.map(Json)
+}
+
+/// Has exactly one field.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ReadRequest {
+    /// Marks this message, and all that arrived before it.
+    message_id: Option<String>,
+    /// Marks only these messages.
+    message_ids: Option<Vec<String>>,
+    /// Marks all that arrived up to this cursor.
+    cursor: Option<String>,
+}
+
+/// Mark messages as read
+#[utoipa::path(put, path = "/v1/rooms/{room}/read", params(RoomPath), request_body = ReadRequest,
+    responses((status = NO_CONTENT)))]
+async fn mark_read(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<RoomPath>,
+    JsonBody(request): JsonBody<ReadRequest>,
+) -> Result<StatusCode> {
+    let mark = match (request.message_id, request.message_ids, request.cursor) {
+        (Some(message_id), None, None) => ReadMark::UpToMessage(message_id),
+        (None, Some(message_ids), None) => ReadMark::Messages(message_ids),
+        (None, None, Some(cursor)) => ReadMark::UpToCursor(parse_cursor("cursor", &cursor)?),
+        _ => {
+            return Err(Error::Invalid(
+                "the body must have exactly one of message_id, message_ids and cursor".to_owned(),
+            ));
+        }
+    };
+    let room = service.rooms.resolve_room(&session, &path.room)?;
+    service.unread.mark_read(&session, room, mark).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+#[derive(Serialize, ToSchema)]
+struct HeldList {
+    /// Urgent ones first. Up to 1,000 that are urgent or from this server, and up to 100 others.
+    held: Vec<MessageView>,
+}
+
+/// Preview the messages that wait for earlier messages of their origin
+#[utoipa::path(get, path = "/v1/held", responses((status = OK, body = HeldList)))]
+async fn list_held_messages(State(service): ServiceState, session: Session) -> Result<Json<HeldList>> {
+    let held = service.previews.list_held_messages(&session).await?;
+    Ok(Json(HeldList { held: held.into_iter().map(|view| service.unread.add_unread_flag(&session, view)).collect() }))
+}

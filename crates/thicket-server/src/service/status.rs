@@ -1,0 +1,62 @@
+//! The server's state, as its users need to know it.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use thicket_core::{LinkState, RoomId, Status};
+
+use super::{Feed, Notice, Result, Rooms, StatusView, lock_mutex};
+use crate::ServerContext;
+
+pub struct ServerStatus {
+    context: ServerContext,
+    rooms: Arc<Rooms>,
+    feed: Arc<Feed>,
+    /// Their names, as of the last [`Self::fetch_status`].
+    unreachable_servers: Mutex<BTreeSet<String>>,
+}
+
+impl ServerStatus {
+    pub(super) fn new(context: ServerContext, rooms: Arc<Rooms>, feed: Arc<Feed>) -> Self {
+        Self { context, rooms, feed, unreachable_servers: Mutex::default() }
+    }
+
+    /// Also publishes a notice if the set of reachable servers has changed.
+    pub async fn fetch_status(&self) -> Result<StatusView> {
+        let status = self.context.node.inspect(|node, now| node.get_status(now)).await?;
+        let (roster, own_name) = (self.context.node.get_roster(), &self.context.config.name);
+        let servers = Vec::from_iter(roster.servers.iter().filter(|server| !server.retired).map(|server| &server.name));
+        let connected = is_connected(&status);
+        let unreachable_servers: BTreeSet<_> =
+            servers.iter().filter(|&&name| !connected && name != own_name).map(|&name| name.clone()).collect();
+        if std::mem::replace(&mut *lock_mutex(&self.unreachable_servers), unreachable_servers.clone())
+            != unreachable_servers
+        {
+            self.feed.publish_notice(Notice::Status { is_catching_up: status.is_catching_up });
+        }
+        Ok(StatusView {
+            server: own_name.clone(),
+            connected,
+            server_count: servers.len(),
+            unreachable_servers: unreachable_servers.into_iter().collect(),
+            catching_up: status.is_catching_up,
+            missing_count: status.missing_count,
+            catch_up_remaining_s: status.catch_up_remaining_s,
+            unsent_count: status.unsent_count,
+            shedding: status.is_shedding,
+            storage_error: status.storage_error,
+        })
+    }
+
+    pub fn count_unreachable_servers(&self, room: RoomId) -> usize {
+        if lock_mutex(&self.unreachable_servers).is_empty() {
+            return 0;
+        }
+        let (servers, unreachable) = (self.rooms.list_room_servers(room), lock_mutex(&self.unreachable_servers));
+        servers.iter().filter(|&name| unreachable.contains(name)).count()
+    }
+}
+
+fn is_connected(status: &Status) -> bool {
+    status.links.iter().any(|link| link.state == LinkState::Up)
+}
