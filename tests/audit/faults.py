@@ -71,7 +71,8 @@ class FaultInjector:
             resource.prlimit(server.process.pid, resource.RLIMIT_FSIZE, (byte_count, resource.RLIM_INFINITY))
 
         interval = {"server": server.name, "start": time.time()}
-        limit_file_size(int((server.directory / "data/thicket.db-wal").stat().st_size * self.random.uniform(0.5, 1.1)))
+        log_length = len((server.directory / "data/thicket.db-log").read_bytes().rstrip(b"\0"))
+        limit_file_size(int(log_length * self.random.uniform(0.5, 1.1)))
         self.stop.wait(self.random.uniform(1, 5))
         limit_file_size(0)
         interval["unwritable_start"] = time.time()

@@ -9,7 +9,6 @@ import itertools
 import random
 import resource
 import shutil
-import sqlite3
 import subprocess
 import sys
 import tempfile
@@ -133,9 +132,8 @@ def test_flipped_bit_in_stored_body_is_not_shown(servers, _links):
     server, path = servers["f"], servers["f"].directory / "data/thicket.db"
     wait_for_catch_up(server)  # A server then stores each decoded body in the transaction of its send.
     post_bodies(server)
-    server.kill_process()
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    server.process.terminate()  # This checkpoints the write-ahead log.
+    server.process.wait()
     path.write_bytes(path.read_bytes().replace(b"100 litres to camp 7.", b"900 litres to camp 7."))
     assert_damage_is_reported_or_harmless(server)
 
@@ -145,7 +143,7 @@ def test_flipped_bit_in_write_ahead_log_after_shutdown_loses_no_message(servers,
     post_bodies(server)
     server.process.terminate()
     server.process.wait()
-    if (path := server.directory / "data/thicket.db-wal").exists() and (content := bytearray(path.read_bytes())):
+    if (path := server.directory / "data/thicket.db-log").exists() and (content := bytearray(path.read_bytes())):
         content[len(content) // 2] ^= 1
         path.write_bytes(content)
     assert_damage_is_reported_or_harmless(server)
@@ -257,7 +255,7 @@ def test_restore_succeeds_after_kill_during_first_start(servers, _links):
         server.run_command("restore", "--discard-unsent", old_path)
         server.start_process()
         # SQLite uses a rollback journal for about one fsync, while it enables the write-ahead log.
-        while server.process.poll() is None and not (data_directory / "thicket.db-wal").exists():
+        while server.process.poll() is None and not (data_directory / "thicket.db-log").exists():
             if has_hot_journal(data_directory):
                 break
         server.kill_process()

@@ -12,6 +12,8 @@ use crate::config::RetentionConfig;
 use crate::driver::{NodeHandle, SqliteNode};
 
 const CHECKPOINT_INTERVAL_S: u32 = 600;
+/// Deleted text stays in the write-ahead log for at most this many intervals.
+const PASSES_PER_TRUNCATION: usize = 6;
 /// Messages for each transaction, so that deletion delays a send by only a few milliseconds.
 const BATCH_MESSAGE_COUNT: u32 = 250;
 const SECONDS_PER_DAY: f64 = 86_400.0;
@@ -19,10 +21,13 @@ const SECONDS_PER_DAY: f64 = 86_400.0;
 pub(crate) async fn enforce_retention(node: NodeHandle, config: RetentionConfig) -> Result<()> {
     let interval = node.get_clock().convert_to_real(Duration::from_secs(CHECKPOINT_INTERVAL_S.into()));
     loop {
-        tokio::time::sleep(interval).await;
-        if let Err(error) = delete_old_text(&node, config).await {
-            tracing::warn!(%error, "cannot delete old messages");
+        for _ in 0..PASSES_PER_TRUNCATION {
+            tokio::time::sleep(interval).await;
+            if let Err(error) = delete_old_text(&node, config).await {
+                tracing::warn!(%error, "cannot delete old messages");
+            }
         }
+        node.call(|node, _| node.get_storage_mut().request_log_truncation()).await.ok();
     }
 }
 

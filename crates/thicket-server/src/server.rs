@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use thicket_core::ServerId;
-use thicket_store::{ReaderPool, SqliteStorage};
+use thicket_store::{LogFormat, ReaderPool, SqliteStorage, set_log_format};
 use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_util::sync::CancellationToken;
@@ -50,6 +50,10 @@ impl Server {
     pub async fn start(config: ServerConfig) -> Result<Self> {
         let files = LoadedFiles::load(config)?;
         let (config, codec) = (files.config.clone(), files.codec.clone());
+        let log_format = if config.standard_log { LogFormat::Standard } else { LogFormat::Compact };
+        if !set_log_format(&config.data_directory, log_format)? {
+            tracing::warn!("another process has the database open, so standard_log takes effect at the next start");
+        }
         let mut storage = SqliteStorage::open(&config.data_directory)?;
         storage.claim_database(&files.get_identity()?)?;
         let roster = files.read_effective_roster()?;

@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::time::Duration;
 
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
 use rusqlite::{Connection, OpenFlags};
@@ -11,13 +12,15 @@ use tempfile::NamedTempFile;
 
 use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
 use crate::replacement::{complete_replacement, find_replacement};
-use crate::{OpenError, recovery, schema};
+use crate::{OpenError, compact_log, recovery, schema};
 
 pub const DATABASE_FILE_NAME: &str = "thicket.db";
 
-/// `secure_delete` overwrites expired text. The timeout outlasts any transaction of a command, even on a stalled disk.
-const WRITER_SETTINGS: &str = "PRAGMA busy_timeout = 120000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+/// `secure_delete` overwrites expired text.
+const WRITER_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
     PRAGMA journal_size_limit = 8388608; PRAGMA secure_delete = ON";
+/// Outlasts any transaction of a command, even on a stalled disk.
+pub(crate) const WRITE_LOCK_TIMEOUT: Duration = Duration::from_secs(120);
 const OPENING_LOCK_FILE_NAME: &str = "opening.lock";
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
@@ -53,15 +56,26 @@ pub(crate) fn lock_directory(data_directory: &Path) -> Result<File, OpenError> {
     }
 }
 
-/// Returns the names of those that exist of the database, its write-ahead log, the log's index and a rollback journal.
+/// Returns the names of those that exist of the database, its write-ahead logs, the log's index and a rollback journal.
 pub(crate) fn list_database_files(data_directory: &Path) -> io::Result<Vec<String>> {
     let mut file_names = Vec::new();
-    for name in ["", "-wal", "-shm", "-journal"].map(|suffix| format!("{DATABASE_FILE_NAME}{suffix}")) {
+    for name in
+        ["", compact_log::FILE_SUFFIX, "-wal", "-shm", "-journal"].map(|suffix| format!("{DATABASE_FILE_NAME}{suffix}"))
+    {
         if data_directory.join(&name).try_exists()? {
             file_names.push(name);
         }
     }
     Ok(file_names)
+}
+
+/// Returns whether any part of a database exists. An empty compact log only selects the log's format.
+pub(crate) fn has_database(data_directory: &Path) -> io::Result<bool> {
+    let is_empty_log = |name: &String| {
+        name.ends_with(compact_log::FILE_SUFFIX)
+            && fs::metadata(data_directory.join(name)).is_ok_and(|file| file.len() == 0)
+    };
+    Ok(!list_database_files(data_directory)?.iter().all(is_empty_log))
 }
 
 /// Opens the database for writing. Creates it only if `data_directory` holds no part of an earlier one.
@@ -74,7 +88,7 @@ pub(crate) fn open_database(data_directory: &Path, directory_lock: Option<&File>
     if find_replacement(data_directory).map_err(convert_io_error)?.is_some() {
         ensure_lock().and_then(|_lock| complete_replacement(data_directory))?;
     }
-    if list_database_files(data_directory).map_err(convert_io_error)?.is_empty() {
+    if !has_database(data_directory).map_err(convert_io_error)? {
         ensure_lock().and_then(|_lock| create_database(&path))?;
     }
     let (connection, version) = open_existing_database(data_directory)?;
@@ -82,10 +96,16 @@ pub(crate) fn open_database(data_directory: &Path, directory_lock: Option<&File>
     // A running server of an earlier release could not use the upgraded tables.
     let _lock = if version < schema::SCHEMA_VERSION { ensure_lock()? } else { None };
     connection
-        .execute_batch(WRITER_SETTINGS)
+        .busy_timeout(WRITE_LOCK_TIMEOUT)
+        .and_then(|()| connection.execute_batch(WRITER_SETTINGS))
         .and_then(|()| schema::upgrade_schema(&connection, version))
         .and_then(|()| connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false))
         .map_err(convert_error)?;
+    if compact_log::get_log_path(&path).exists() {
+        connection
+            .pragma_update(None, "wal_autocheckpoint", compact_log::CHECKPOINT_FRAME_COUNT)
+            .map_err(convert_error)?;
+    }
     connection.set_prepared_statement_cache_capacity(64);
     Ok(connection)
 }

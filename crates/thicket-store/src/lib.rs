@@ -5,6 +5,7 @@
 
 mod backup;
 pub mod client;
+mod compact_log;
 mod directory;
 mod error;
 pub mod history;
@@ -22,6 +23,7 @@ mod table_copy;
 pub mod timeline;
 
 pub use backup::create_backup;
+pub use compact_log::{LogFormat, set_log_format};
 pub use directory::{DATABASE_FILE_NAME, get_parent_directory};
 pub use error::OpenError;
 pub use identity::ServerIdentity;

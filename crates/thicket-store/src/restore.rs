@@ -8,8 +8,7 @@ use thicket_core::{LogId, MessageKind, ServerId};
 
 use crate::backup::copy_database;
 use crate::directory::{
-    DATABASE_FILE_NAME, create_temporary_file, list_database_files, lock_directory, lock_opening,
-    open_existing_database,
+    DATABASE_FILE_NAME, create_temporary_file, has_database, lock_directory, lock_opening, open_existing_database,
 };
 use crate::identity::claim_database;
 use crate::integrity::open_connection;
@@ -54,8 +53,7 @@ pub fn restore_backup(
     schema::upgrade_schema(&restored, schema::check_version(&restored, backup_path)?).map_err(convert_error)?;
     claim_database(&restored, backup_path, identity)?;
 
-    let has_previous =
-        !list_database_files(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?.is_empty();
+    let has_previous = has_database(data_directory).map_err(|cause| OpenError::from_io(&path, cause))?;
     let replaced = has_previous.then(|| open_replaced_database(data_directory)).transpose();
     let newer_count = |replaced: &Option<Connection>| {
         let count = replaced.as_ref().map_or(Ok(0), |replaced| count_newer_messages(replaced, &restored, identity.id));

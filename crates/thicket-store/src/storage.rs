@@ -4,11 +4,12 @@ use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rusqlite::{Connection, params};
 use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage, StorageError};
 
-use crate::directory::{lock_directory, lock_opening, open_database};
+use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database};
 use crate::error::convert_error;
 use crate::history::get_last_rank;
 use crate::identity::claim_database;
@@ -18,6 +19,9 @@ use crate::rows::{
 use crate::timeline::{GAP_ROOM, PREVIEW_DELIVERY, find_preview_position};
 use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity};
 
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
+const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(50);
+
 /// The node's store: SQLite in WAL mode with an fsync at every commit.
 pub struct SqliteStorage {
     connection: Connection,
@@ -25,6 +29,7 @@ pub struct SqliteStorage {
     /// The first failed write of the open transaction, which can then only be rolled back.
     write_error: Option<StorageError>,
     rollback_count: u64,
+    is_truncation_requested: bool,
     unix_time_ms: u64,
     epoch_tag: i64,
     /// Declared last, so that the lock is released after the connection closes.
@@ -43,6 +48,7 @@ impl SqliteStorage {
             data_directory: data_directory.to_owned(),
             write_error: None,
             rollback_count: 0,
+            is_truncation_requested: false,
             unix_time_ms: 0,
             epoch_tag,
             _directory_lock: directory_lock,
@@ -58,8 +64,21 @@ impl SqliteStorage {
     /// latter only if no other connection is open. After an error the committed transactions remain in the log.
     pub fn close(mut self) -> Result<(), StorageError> {
         self.roll_back();
-        let is_blocked =
-            self.read(|connection| connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0)))?;
+        self.truncate_log(CLOSING_TIMEOUT)
+    }
+
+    /// Has the write-ahead log truncated after the next commit, so that it no longer holds deleted text.
+    pub fn request_log_truncation(&mut self) {
+        self.is_truncation_requested = true;
+    }
+
+    /// Waits for at most `timeout` for the other connections.
+    fn truncate_log(&mut self, timeout: Duration) -> Result<(), StorageError> {
+        let is_blocked = self.read(|connection| {
+            connection.busy_timeout(timeout)?;
+            let result = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0));
+            connection.busy_timeout(WRITE_LOCK_TIMEOUT).and(result)
+        })?;
         if is_blocked {
             Err(StorageError::Other("another connection blocks the checkpoint".to_owned()))
         } else {
@@ -280,6 +299,10 @@ impl Storage for SqliteStorage {
     fn commit(&mut self) -> Result<(), StorageError> {
         if self.write_error.is_none() && !self.connection.is_autocommit() {
             self.write_error = self.execute_cached("COMMIT").err().map(convert_error);
+        }
+        if self.write_error.is_none() && std::mem::take(&mut self.is_truncation_requested) {
+            // A reader may block it. The next request or the next full log then truncates.
+            self.truncate_log(TRUNCATION_TIMEOUT).ok();
         }
         self.write_error.clone().map_or(Ok(()), Err)
     }

@@ -37,6 +37,10 @@ pub struct ServerConfig {
     pub roster_file: PathBuf,
     #[serde(default = "get_default_data_directory")]
     pub data_directory: PathBuf,
+    /// Uses SQLite's own write-ahead log, so that other SQLite programs can read the database while the server runs. It
+    /// is off because that log writes several times as much to the disk. See `journal/disk-writes.md`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub standard_log: bool,
     /// The address of the client APIs and the web page. Port 0 selects a free port.
     #[serde(default = "get_default_listen")]
     pub listen: SocketAddr,
@@ -109,6 +113,7 @@ impl ServerConfig {
             previous_key_file: None,
             roster_file: get_default_roster_file(),
             data_directory: get_default_data_directory(),
+            standard_log: false,
             listen: get_default_listen(),
             client: ClientConfig::default(),
             operator: OperatorConfig::default(),

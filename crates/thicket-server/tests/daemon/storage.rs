@@ -87,7 +87,7 @@ async fn stop_empties_write_ahead_log_while_reader_connection_is_open() {
     wait_for_texts(&server, &["saved"]).await;
     let _readers = server.get_context().readers.clone();
     server.stop().await.unwrap();
-    let log_path = deployment.load_config("hq").data_directory.join("thicket.db-wal");
+    let log_path = deployment.load_config("hq").data_directory.join("thicket.db-log");
     assert_eq!(std::fs::metadata(log_path).unwrap().len(), 0);
     wait_for_texts(&deployment.start_server("hq").await, &["saved"]).await;
 }

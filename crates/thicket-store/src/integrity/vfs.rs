@@ -3,7 +3,8 @@
 //!
 //! Every `unsafe` function here requires the arguments that SQLite passes to the VFS method that it implements.
 
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::{ptr, slice};
@@ -13,6 +14,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use super::page::{PAGE_BYTES, Page, TRAILER_BYTES, has_valid_checksum, write_checksum};
 use super::wal::{FRAME_BYTES, FRAME_HEADER_BYTES};
+use crate::compact_log;
 
 const VFS_NAME: &CStr = c"thicket-checksum";
 const DATABASE_HEADER_BYTES: usize = 100;
@@ -43,7 +45,7 @@ fn check_code(code: c_int) -> rusqlite::Result<()> {
 
 #[repr(C)]
 struct ChecksumVfs {
-    /// A copy of `inner`, with another `xOpen`.
+    /// A copy of `inner`, with another `xOpen` and `xDelete`.
     base: sqlite3_vfs,
     inner: *mut sqlite3_vfs,
 }
@@ -75,6 +77,7 @@ fn register_vfs() -> c_int {
             pNext: ptr::null_mut(),
             zName: VFS_NAME.as_ptr(),
             xOpen: Some(open_file),
+            xDelete: Some(delete_file),
             ..*inner
         };
         ffi::sqlite3_vfs_register(Box::into_raw(Box::new(ChecksumVfs { base, inner })).cast(), 0)
@@ -142,7 +145,10 @@ unsafe extern "C" fn open_file(
         let open_inner = (*inner_vfs).xOpen.expect("every VFS has xOpen");
         // SQLite does not close a file without methods.
         (*file).pMethods = ptr::null();
-        let code = open_inner(inner_vfs, name, get_inner_file(file), flags, output_flags);
+        let database_path = (flags & ffi::SQLITE_OPEN_WAL != 0).then(|| find_database_path(name)).flatten();
+        let code = database_path
+            .and_then(|path| compact_log::open_log_file(path, get_inner_file(file)))
+            .unwrap_or_else(|| open_inner(inner_vfs, name, get_inner_file(file), flags, output_flags));
         if code != ffi::SQLITE_OK {
             return code;
         }
@@ -153,6 +159,22 @@ unsafe extern "C" fn open_file(
         };
         file.cast::<ChecksumFile>().write(ChecksumFile { base: sqlite3_file { pMethods: &FILE_METHODS }, kind });
         ffi::SQLITE_OK
+    }
+}
+
+/// Returns the path of the database whose write-ahead log is `name`.
+unsafe fn find_database_path<'a>(name: *const c_char) -> Option<&'a Path> {
+    unsafe { CStr::from_ptr(name) }.to_bytes().strip_suffix(b"-wal").map(|path| Path::new(OsStr::from_bytes(path)))
+}
+
+/// SQLite deletes the log when its last connection closes. A compact log stays, empty.
+unsafe extern "C" fn delete_file(vfs: *mut sqlite3_vfs, name: *const c_char, syncs_directory: c_int) -> c_int {
+    unsafe {
+        if find_database_path(name).is_some_and(|path| compact_log::clear_log(path).is_err()) {
+            return ffi::SQLITE_IOERR_DELETE;
+        }
+        let inner_vfs = (*vfs.cast::<ChecksumVfs>()).inner;
+        (*inner_vfs).xDelete.expect("every VFS has xDelete")(inner_vfs, name, syncs_directory)
     }
 }
 

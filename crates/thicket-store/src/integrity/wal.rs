@@ -8,10 +8,10 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use super::page::{PAGE_BYTES, has_valid_checksum};
-use crate::OpenError;
+use crate::{OpenError, compact_log};
 
 const MAGIC_PREFIX: [u8; 3] = [0x37, 0x7f, 0x06];
-const HEADER_BYTES: usize = 32;
+pub const HEADER_BYTES: usize = 32;
 pub const FRAME_HEADER_BYTES: usize = 24;
 pub const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 /// The unit that a disk writes atomically.
@@ -26,11 +26,10 @@ struct Damage {
 
 /// Fails if SQLite's recovery would discard a committed transaction from the log of the database at `database_path`.
 pub fn check_write_ahead_log(database_path: &Path) -> Result<(), OpenError> {
-    let mut path = database_path.as_os_str().to_owned();
-    path.push("-wal");
-    let path = Path::new(&path);
+    compact_log::check_log(database_path)?;
+    let path = &compact_log::get_standard_log_path(database_path);
     let scan_log = || match find_damage(path) {
-        // The log is absent or has ended. SQLite reports a directory itself.
+        // The log is absent or has ended. A directory stands in for it while the compact log has frames.
         Err(cause)
             if matches!(
                 cause.kind(),

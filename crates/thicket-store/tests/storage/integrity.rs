@@ -27,7 +27,7 @@ fn write_files(database: &[u8], log: &[u8]) -> TempDir {
     directory
 }
 
-fn count_verified_messages(directory: &TempDir) -> Result<u64, OpenError> {
+pub fn count_verified_messages(directory: &TempDir) -> Result<u64, OpenError> {
     let _storage = SqliteStorage::open(directory.path())?;
     create_backup(directory.path(), &directory.path().join("backup.db"))
 }
@@ -133,7 +133,7 @@ fn commit_that_lost_only_its_last_page_trailer_is_discarded() {
 }
 
 /// Returns `new` after a power loss in which the sectors that `is_lost` selects, cyclically, keep their `old` content.
-fn tear_write(old: &[u8], new: &[u8], is_lost: &[bool]) -> Vec<u8> {
+pub fn tear_write(old: &[u8], new: &[u8], is_lost: &[bool]) -> Vec<u8> {
     let select_byte = |index: usize| if is_lost[index / 512 % is_lost.len()] { old.get(index) } else { new.get(index) };
     (0..new.len()).map(|index| select_byte(index).copied().unwrap_or(0)).collect()
 }
@@ -178,7 +178,10 @@ proptest! {
 
 #[test]
 fn concurrent_commits_and_checkpoints_are_not_reported_as_damage() {
-    let (directory, mut storage) = create_storage();
+    [create_storage(), super::compact_log::create_compact_storage()].into_iter().for_each(back_up_during_commits);
+}
+
+fn back_up_during_commits((directory, mut storage): (TempDir, SqliteStorage)) {
     storage.read(|connection| connection.pragma_update(None, "wal_autocheckpoint", 50)).unwrap();
     let writer = std::thread::spawn(move || {
         (0..1500).for_each(|sequence| commit_messages(&mut storage, sequence..sequence + 1));

@@ -1,6 +1,7 @@
 //! Tests of the SQLite store.
 
 mod backup;
+mod compact_log;
 mod conformance;
 mod failures;
 mod identity;

@@ -1,0 +1,196 @@
+//! One connection's handle to the log. SQLite's write lock lets only one handle write at a time, in any process.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
+
+use super::index::{LogIndex, get_segment_bytes, locate_segment};
+use super::record::{Record, Tail};
+use super::{get_log_path, get_standard_log_path};
+use crate::integrity::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
+
+/// A larger transaction is appended as several records.
+const MAX_PENDING_SEGMENTS: usize = 512;
+/// The file grows by zeros in steps of this size, so that most commits change none of the file system's metadata.
+const GROWTH_BYTES: u64 = 1 << 18;
+const BLOCK_BYTES: usize = 4096;
+
+type SharedIndex = Mutex<LogIndex>;
+/// A device and an inode.
+type FileId = (u64, u64);
+
+static INDEXES: LazyLock<Mutex<HashMap<FileId, Weak<SharedIndex>>>> = LazyLock::new(Mutex::default);
+
+pub struct LogFile {
+    file: File,
+    /// The path of SQLite's own log. It is a directory while this log has frames, so that other SQLite programs, which
+    /// cannot see them, fail to open the database.
+    guard_path: PathBuf,
+    index: Arc<SharedIndex>,
+    /// The segments that have been written and not appended yet.
+    pending: BTreeMap<u32, Vec<u8>>,
+    /// The tail that `pending` follows.
+    pending_tail: Tail,
+    /// Set after a failed fsync, which may have dropped the writes before it.
+    needs_rewrite: bool,
+}
+
+impl LogFile {
+    pub fn open(database_path: &Path) -> io::Result<Self> {
+        let path = get_log_path(database_path);
+        // A backup may be made from a read-only medium.
+        let file = File::options().read(true).write(true).open(&path).or_else(|_| File::open(&path))?;
+        let guard_path = get_standard_log_path(database_path);
+        let metadata = file.metadata()?;
+        let mut indexes = INDEXES.lock().unwrap_or_else(PoisonError::into_inner);
+        indexes.retain(|_, index| index.strong_count() > 0);
+        let entry = indexes.entry((metadata.dev(), metadata.ino())).or_default();
+        let index = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&index);
+        Ok(Self {
+            file,
+            guard_path,
+            index,
+            pending: BTreeMap::new(),
+            pending_tail: Tail::default(),
+            needs_rewrite: false,
+        })
+    }
+
+    /// Runs `operation` with the current index.
+    fn use_index<T>(&mut self, operation: impl FnOnce(&mut Self, &mut LogIndex) -> io::Result<T>) -> io::Result<T> {
+        let shared = self.index.clone();
+        let mut index = lock_index(&shared);
+        index.refresh(&self.file)?;
+        // Another handle has written, so the pending segments are of a transaction that was rolled back.
+        if index.tail != self.pending_tail {
+            (self.pending, self.pending_tail) = (BTreeMap::new(), index.tail);
+        }
+        operation(self, &mut index)
+    }
+
+    /// Returns `false`, with the rest of `buffer` zeroed, if the log ends first.
+    pub fn read(&mut self, buffer: &mut [u8], mut offset: u64) -> io::Result<bool> {
+        self.use_index(|log, index| {
+            let mut buffer = buffer;
+            while !buffer.is_empty() {
+                let (segment, start) = locate_segment(offset);
+                let pending = log.pending.get(&segment).cloned();
+                let Some(bytes) =
+                    pending.map_or_else(|| index.read_segment(&log.file, segment), |bytes| Ok(Some(bytes)))?
+                else {
+                    buffer.fill(0);
+                    return Ok(false);
+                };
+                let length = buffer.len().min(bytes.len() - start);
+                buffer[..length].copy_from_slice(&bytes[start..start + length]);
+                (buffer, offset) = (&mut buffer[length..], offset + length as u64);
+            }
+            Ok(true)
+        })
+    }
+
+    /// `bytes` is one whole segment.
+    pub fn write(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let (segment, start) = locate_segment(offset);
+        if start != 0 || bytes.len() != get_segment_bytes(segment) {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        // SQLite writes the log's header only when no reader and no recovery needs any frame.
+        if segment == 0 {
+            self.truncate()?;
+            // Neither fails unless the directory exists or the disk is full.
+            fs::remove_file(&self.guard_path).ok();
+            fs::create_dir(&self.guard_path).ok();
+        }
+        self.use_index(|log, index| {
+            log.pending.insert(segment, bytes.to_vec());
+            if log.pending.len() < MAX_PENDING_SEGMENTS { Ok(()) } else { log.append_pending(index) }
+        })
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        let (synced_length, length) = self.use_index(|log, index| {
+            log.append_pending(index)?;
+            Ok((index.synced_length, index.tail.offset))
+        })?;
+        if std::mem::replace(&mut self.needs_rewrite, true) {
+            self.rewrite_range(synced_length, length)?;
+        }
+        // Readers do not wait for this.
+        self.file.sync_data()?;
+        self.needs_rewrite = false;
+        let mut index = lock_index(&self.index);
+        if index.tail == self.pending_tail {
+            index.synced_length = length;
+        }
+        Ok(())
+    }
+
+    /// Empties the log, and lets other SQLite programs open the database.
+    pub fn clear(&mut self) -> io::Result<()> {
+        self.truncate().inspect(|()| drop(fs::remove_dir(&self.guard_path)))
+    }
+
+    /// Must be durable, since a prefix of the old records would undo part of their checkpoint.
+    fn truncate(&mut self) -> io::Result<()> {
+        self.pending.clear();
+        self.file.set_len(0)?;
+        *lock_index(&self.index) = LogIndex::default();
+        self.file.sync_all()
+    }
+
+    /// Returns the length of SQLite's log, up to its last whole frame.
+    pub fn get_length(&mut self) -> io::Result<u64> {
+        self.use_index(|_, index| {
+            let frame_segment_count = index.count_segments().checked_sub(1);
+            Ok(frame_segment_count
+                .map_or(0, |count| LOG_HEADER_BYTES as u64 + u64::from(count / 2) * FRAME_BYTES as u64))
+        })
+    }
+
+    fn append_pending(&mut self, index: &mut LogIndex) -> io::Result<()> {
+        if self.pending.is_empty() {
+            return Ok(());
+        }
+        let (mut body, mut pages) = (Vec::new(), Vec::new());
+        for (&segment, bytes) in &self.pending {
+            // A frame's header starts with its page number. A page that overwrites an appended one has none here.
+            let header = (bytes.len() == PAGE_BYTES).then(|| self.pending.get(&(segment - 1))).flatten();
+            let page_number = header.and_then(|header| header.first_chunk().copied()).map(u32::from_be_bytes);
+            index.encode_version(&self.file, &mut body, segment, page_number, bytes);
+            pages.extend(page_number.map(|page_number| (page_number, segment, bytes.clone())));
+        }
+        let record = Record::new(index.tail, index.synced_length, &body);
+        self.extend_file(record.get_tail().offset);
+        self.file.write_all_at(record.get_bytes(), index.tail.offset)?;
+        index.add_record(&record).ok_or(io::ErrorKind::InvalidInput)?;
+        pages.into_iter().for_each(|(page_number, segment, page)| index.set_page_base(page_number, segment, page));
+        (self.pending, self.pending_tail) = (BTreeMap::new(), index.tail);
+        Ok(())
+    }
+
+    /// Stops at an error, since the record may fit in a disk on which the zeros do not.
+    fn extend_file(&self, min_length: u64) {
+        let Some(length) = self.file.metadata().ok().map(|metadata| metadata.len()) else { return };
+        if length < min_length {
+            // One large write would create a large page in the kernel's cache, which each commit then dirties whole.
+            let mut offsets = (length..min_length.next_multiple_of(GROWTH_BYTES)).step_by(BLOCK_BYTES);
+            offsets.try_for_each(|offset| self.file.write_all_at(&[0; BLOCK_BYTES], offset)).ok();
+        }
+    }
+
+    fn rewrite_range(&self, start: u64, end: u64) -> io::Result<()> {
+        (start..end).step_by(BLOCK_BYTES).try_for_each(|offset| {
+            let mut block = vec![0; BLOCK_BYTES.min((end - offset) as usize)];
+            self.file.read_exact_at(&mut block, offset).and_then(|()| self.file.write_all_at(&block, offset))
+        })
+    }
+}
+
+fn lock_index(index: &SharedIndex) -> MutexGuard<'_, LogIndex> {
+    index.lock().unwrap_or_else(PoisonError::into_inner)
+}
