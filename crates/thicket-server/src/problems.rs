@@ -1,9 +1,10 @@
 //! Collects validation errors, so that an operator sees all of them at once.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fmt::{self, Debug, Display};
 
 const MAX_NAME_BYTES: usize = 64;
+const MAX_LISTED_CONTEXTS: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct Problems(Vec<String>);
@@ -63,13 +64,37 @@ impl Problems {
     }
 }
 
+impl Problems {
+    /// Returns the messages, with one for all that differ only in the context before the first colon.
+    fn merge_messages(&self) -> Vec<String> {
+        let mut groups: Vec<(&str, Vec<&str>)> = Vec::new();
+        let mut group_indexes = HashMap::new();
+        for message in &self.0 {
+            let (context, cause) =
+                message.split_once(": ").map_or((None, &message[..]), |(context, cause)| (Some(context), cause));
+            let index = *group_indexes.entry(cause).or_insert(groups.len());
+            if index == groups.len() {
+                groups.push((cause, Vec::new()));
+            }
+            groups[index].1.extend(context);
+        }
+        let format_group = |(cause, contexts): (&str, Vec<&str>)| match contexts.split_at_checked(MAX_LISTED_CONTEXTS) {
+            _ if contexts.is_empty() => cause.to_owned(),
+            Some((listed, omitted @ [_, ..])) => format!("{} and {} more: {cause}", listed.join(", "), omitted.len()),
+            _ => format!("{}: {cause}", contexts.join(", ")),
+        };
+        groups.into_iter().map(format_group).collect()
+    }
+}
+
 impl Display for Problems {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let [message] = self.0.as_slice() {
+        let messages = self.merge_messages();
+        if let [message] = messages.as_slice() {
             return formatter.write_str(message.trim_end());
         }
-        write!(formatter, "{} problems:", self.0.len())?;
-        self.0.iter().try_for_each(|message| write!(formatter, "\n- {}", message.trim_end().replace('\n', "\n  ")))
+        write!(formatter, "{} problems:", messages.len())?;
+        messages.iter().try_for_each(|message| write!(formatter, "\n- {}", message.trim_end().replace('\n', "\n  ")))
     }
 }
 

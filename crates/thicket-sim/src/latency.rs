@@ -16,6 +16,7 @@ pub struct LatencyHistogram {
 pub struct LatencySummary {
     pub count: u64,
     pub p50: Option<f64>,
+    pub p90: Option<f64>,
     pub p95: Option<f64>,
     pub p99: Option<f64>,
     pub max: Option<f64>,
@@ -49,6 +50,11 @@ impl LatencyHistogram {
         buckets.into_iter().map(accumulate_bucket).collect()
     }
 
+    pub fn count_samples_within(&self, limit_s: f64) -> u64 {
+        let last_bucket = self.list_cumulative_counts().into_iter().rfind(|&(latency_s, _)| latency_s <= limit_s);
+        last_bucket.map_or(0, |(_, count)| count)
+    }
+
     pub fn compute_summary(&self) -> LatencySummary {
         let cumulative_counts = self.list_cumulative_counts();
         let count = cumulative_counts.last().map_or(0, |&(_, count)| count);
@@ -57,7 +63,7 @@ impl LatencyHistogram {
             let index = cumulative_counts.partition_point(|&(_, cumulative_count)| cumulative_count < rank);
             cumulative_counts.get(index).map(|&(latency_s, _)| latency_s).filter(|latency_s| latency_s.is_finite())
         };
-        let [p50, p95, p99, max] = [50, 95, 99, 100].map(find_percentile);
-        LatencySummary { count, p50, p95, p99, max }
+        let [p50, p90, p95, p99, max] = [50, 90, 95, 99, 100].map(find_percentile);
+        LatencySummary { count, p50, p90, p95, p99, max }
     }
 }

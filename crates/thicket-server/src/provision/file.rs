@@ -1,7 +1,7 @@
 //! `federation.toml`: the one file that lists a federation's camps, links, nets and rooms.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
@@ -9,6 +9,8 @@ use serde::de::DeserializeOwned;
 use toml::Table;
 
 use super::nets::{Net, convert_shared_links};
+use super::planning::{self, CampPlanning, LinkPlanning};
+use super::spreadsheet::read_rows;
 use crate::config::{KissConfig, LinkConfig, ServerConfig, UdpConfig};
 use crate::files::read_toml;
 use crate::keys::PublicKey;
@@ -19,6 +21,10 @@ use crate::problems::Problems;
 pub struct FederationFile {
     pub tree_count: Option<usize>,
     pub redundancy: Option<usize>,
+    /// CSV files with further camps and links, relative to this file.
+    camps_file: Option<PathBuf>,
+    links_file: Option<PathBuf>,
+    #[serde(default)]
     pub camps: Vec<Camp>,
     #[serde(default)]
     pub links: Vec<Link>,
@@ -41,6 +47,8 @@ pub struct Camp {
     /// Writes no files for this camp, because this file does not describe all of its settings and links.
     #[serde(default)]
     pub keep_config: bool,
+    #[serde(flatten)]
+    pub planning: CampPlanning,
     /// Fields of [`ServerConfig`], copied to the camp's configuration.
     #[serde(flatten)]
     settings: Table,
@@ -58,6 +66,8 @@ pub struct Link {
     b_udp: Option<UdpConfig>,
     a_kiss: Option<KissConfig>,
     b_kiss: Option<KissConfig>,
+    #[serde(flatten)]
+    pub planning: LinkPlanning,
     /// Fields of [`LinkConfig`], copied to both ends.
     #[serde(flatten)]
     pub settings: Table,
@@ -71,6 +81,8 @@ pub struct Room {
     pub camps: Option<Vec<String>>,
     #[serde(default)]
     pub urgent: bool,
+    /// The room's fraction of all messages. Only planning uses it.
+    pub traffic_share: Option<f64>,
 }
 
 impl Link {
@@ -89,6 +101,13 @@ impl FederationFile {
     /// Parses the file, and checks its names, its references and the types of its fields.
     pub fn load(path: &Path) -> Result<Self> {
         let mut file: Self = read_toml(path)?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        if let Some(camps_file) = &file.camps_file {
+            file.camps.extend(read_rows::<Camp>(&directory.join(camps_file), &["name"])?);
+        }
+        if let Some(links_file) = &file.links_file {
+            file.links.extend(read_rows::<Link>(&directory.join(links_file), &["a", "b"])?);
+        }
         let describe_file = || format!("{} is invalid", path.display());
         file.find_problems().into_result().with_context(describe_file)?;
         file.nets.extend(convert_shared_links(&mut file.links, &file.camps).with_context(describe_file)?);
@@ -111,7 +130,7 @@ impl FederationFile {
     }
 
     fn find_problems(&self) -> Problems {
-        let mut problems = Problems::default();
+        let mut problems = planning::find_problems(self);
         problems.check_value(!self.camps.is_empty(), "camps", &self.camps, "non-empty");
         problems.check_server_names("camps", self.camps.iter().map(|camp| &camp.name));
         problems.check_names("links", self.links.iter().map(Link::get_name).collect::<Vec<_>>().iter());

@@ -4,7 +4,9 @@
 
 mod file;
 mod nets;
+pub mod planning;
 mod rebuild;
+mod spreadsheet;
 
 use std::fs;
 use std::path::{Path, PathBuf};

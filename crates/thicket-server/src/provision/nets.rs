@@ -7,6 +7,7 @@ use serde::Deserialize;
 use toml::Table;
 
 use super::file::{Camp, Link, build_link, parse_settings};
+use super::planning::LinkPlanning;
 use crate::config::{BudgetConfig, KissConfig, LinkConfig, NetConfig, UdpConfig};
 use crate::problems::Problems;
 
@@ -26,6 +27,8 @@ pub struct Net {
     /// What differs between stations, by station name.
     #[serde(default)]
     radios: BTreeMap<String, Radio>,
+    #[serde(flatten)]
+    pub planning: LinkPlanning,
     /// Fields of [`NetConfig`], copied to every station.
     #[serde(flatten)]
     settings: Table,
@@ -154,6 +157,7 @@ fn merge_links(links: &[Link], camps: &[Camp]) -> Result<Net> {
         name: configs[0].modem.as_ref().map_or(links[0].get_name(), |modem| format!("{}-{modem}", links[0].a)),
         hidden: pairs.filter(|pair| !is_linked(pair)).collect(),
         loss: links.iter().map(|link| link.loss).fold(0.0, f64::max),
+        planning: links[0].planning.clone(),
         stations,
         radios,
         settings,

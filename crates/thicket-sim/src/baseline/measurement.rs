@@ -48,13 +48,11 @@ impl Measurement {
     ) -> Self {
         let latency = histogram.compute_summary();
         let pair_count = latency.count.max(1) as f64;
-        let last_timely_bucket =
-            histogram.list_cumulative_counts().into_iter().rfind(|&(latency_s, _)| latency_s <= TIMELY_LIMIT_S);
         let mut measured_servers = by_server.iter().filter(|summary| summary.count > 0);
         Self {
             latency,
             worst_server_p99_s: measured_servers.try_fold(0.0, |worst_s, summary| Some(summary.p99?.max(worst_s))),
-            timely_share: last_timely_bucket.map_or(0.0, |(_, count)| count as f64 / pair_count),
+            timely_share: histogram.count_samples_within(TIMELY_LIMIT_S) as f64 / pair_count,
             wire_bytes_per_pair: wire_bytes as f64 / pair_count,
             refused_count,
         }

@@ -113,7 +113,8 @@ impl<'a> FaultTimeline<'a> {
 
     /// Returns, for each node, the intervals in seconds in which faults stop it, cut it off or leave it without
     /// enough capacity. A node that lacks capacity even without faults has outages only of the first two kinds.
-    pub(super) fn compute_outages(&self, demand: &Demand) -> Vec<Vec<Range<f64>>> {
+    /// Without `demand`, capacity is ignored.
+    pub(super) fn compute_outages(&self, demand: Option<&Demand>) -> Vec<Vec<Range<f64>>> {
         let mut outages: Vec<Vec<Range<f64>>> = vec![Vec::new(); self.scenario.nodes.len()];
         if self.scenario.faults.is_empty() {
             return outages;
@@ -160,8 +161,9 @@ impl<'a> FaultTimeline<'a> {
     }
 }
 
-fn find_congested_nodes(network: &Network, demand: &Demand) -> Vec<bool> {
+fn find_congested_nodes(network: &Network, demand: Option<&Demand>) -> Vec<bool> {
     let mut is_congested = vec![false; network.scenario.nodes.len()];
+    let Some(demand) = demand else { return is_congested };
     for cut in find_thin_cuts(network, 1) {
         if demand.compute_inbound_bps(&cut.nodes) > OUTAGE_UTILIZATION * cut.capacity_bps {
             cut.nodes.iter().for_each(|&node| is_congested[node] = true);

@@ -59,7 +59,8 @@ pub struct ServerFigures {
     pub name: String,
     pub incoming: LatencySummary,
     pub outgoing: LatencySummary,
-    /// The incoming urgent messages that were sent while neither end was in an outage or catching up.
+    /// The incoming messages that were sent while both ends had a path, and had had it for five minutes.
+    pub with_path: LatencySummary,
     pub urgent_with_path: LatencySummary,
     /// The messages that this server never showed.
     pub undelivered_count: u64,

@@ -121,6 +121,7 @@ pub(super) struct WindowHistograms {
 #[derive(Clone, Default)]
 struct ServerSamples {
     outgoing: LatencyHistogram,
+    with_path: LatencyHistogram,
     urgent_with_path: LatencyHistogram,
     /// The undelivered pairs that count against this receiver, and those of them for which it had no path.
     undelivered_count: u64,
@@ -132,6 +133,8 @@ struct ServerSamples {
 #[derive(Default)]
 pub(super) struct LatencyAggregate {
     outages_by_node: Vec<Vec<Range<f64>>>,
+    /// The outages in which a node has no path at all.
+    disconnections_by_node: Vec<Vec<Range<f64>>>,
     pub(super) all: LatencyHistogram,
     pub(super) urgent: LatencyHistogram,
     urgent_or_held: LatencyHistogram,
@@ -155,7 +158,8 @@ impl LatencyAggregate {
             demand.add_traffic(content.origin, content.room, PLANNED_MESSAGE_BITS / span_s);
         }
         Self {
-            outages_by_node: context.faults.compute_outages(&demand),
+            outages_by_node: context.faults.compute_outages(Some(&demand)),
+            disconnections_by_node: context.faults.compute_outages(None),
             by_server: vec![LatencyHistogram::default(); context.scenario.nodes.len()],
             servers: vec![ServerSamples::default(); context.scenario.nodes.len()],
             ..Self::default()
@@ -172,6 +176,9 @@ impl LatencyAggregate {
         let send = context.messages.get_send(message).expect("an acknowledged message has a send");
         let (origin, sent_s) = (send.content.origin, send.sent_s);
         let origin_rejoin_s = find_rejoin_time(&self.outages_by_node[origin], sent_s);
+        let is_affected_by =
+            |outage: &Range<f64>| (outage.start - TRANSITION_S..outage.end + WINDOW_S as f64).contains(&sent_s);
+        let has_path = |node: usize| !self.disconnections_by_node[node].iter().any(is_affected_by);
         let window = self.by_window.entry(get_window_index(sent_s)).or_default();
         for (&node, pair) in context.get_members(message).iter().zip(times) {
             if node == origin {
@@ -196,14 +203,15 @@ impl LatencyAggregate {
                 self.urgent.add_sample(latency_s);
                 self.urgent_or_held.add_sample(preview_latency_s);
             }
+            if has_path(origin) && has_path(node) {
+                self.servers[node].with_path.add_sample(latency_s);
+                self.servers[node].urgent_with_path.add_samples(latency_s, send.is_urgent.into());
+            }
             let node_rejoin_s = find_rejoin_time(&self.outages_by_node[node], sent_s);
             match origin_rejoin_s.into_iter().chain(node_rejoin_s).reduce(f64::max) {
                 None => {
                     self.bystander.add_sample(latency_s);
                     window.bystander.add_sample(latency_s);
-                    if send.is_urgent {
-                        self.servers[node].urgent_with_path.add_sample(latency_s);
-                    }
                 }
                 Some(rejoin_s) if sent_s < rejoin_s && rejoin_s.is_finite() => {
                     self.longest_catch_up_s = self.longest_catch_up_s.max(pair.shown_s - rejoin_s);
@@ -228,6 +236,7 @@ impl LatencyAggregate {
             name: context.scenario.nodes[node].name.clone(),
             incoming: summarize_with_undelivered(&self.by_server[node], samples.unreachable_count),
             outgoing: summarize_with_undelivered(&samples.outgoing, samples.stranded_count),
+            with_path: samples.with_path.compute_summary(),
             urgent_with_path: samples.urgent_with_path.compute_summary(),
             undelivered_count: samples.undelivered_count,
             stranded_count: samples.stranded_count,

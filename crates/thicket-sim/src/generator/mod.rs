@@ -15,6 +15,7 @@ use crate::scenario::{
 pub use text::read_corpus;
 use topology::District;
 use traffic::{LoadProfile, TrafficModel};
+pub use traffic::{RoomTraffic, TrafficPlan};
 
 type Random = rand::rngs::Xoshiro256PlusPlus;
 
@@ -151,6 +152,24 @@ pub fn generate_traffic(scenario: Scenario, options: &GeneratorOptions) -> Resul
     populate_scenario(scenario, &districts, options, &mut Random::seed_from_u64(options.seed))
 }
 
+/// Replaces the workload of a valid `scenario` by constant traffic that follows `plan`.
+pub fn generate_planned_traffic(
+    mut scenario: Scenario,
+    plan: &TrafficPlan,
+    options: &GeneratorOptions,
+) -> Result<Scenario, ValidationError> {
+    let traffic = build_traffic_model(
+        options,
+        plan.staff_counts.iter().map(|&count| count as usize).sum(),
+        scenario.nodes.len(),
+    )?;
+    scenario.duration_s = traffic.interval_s.end;
+    scenario.workload =
+        traffic.generate_planned_workload(&scenario, plan, &options.corpus, &mut Random::seed_from_u64(options.seed));
+    scenario.validate()?;
+    Ok(scenario)
+}
+
 fn populate_scenario(
     mut scenario: Scenario,
     districts: &[District],
@@ -158,7 +177,7 @@ fn populate_scenario(
     rng: &mut Random,
 ) -> Result<Scenario, ValidationError> {
     let (preset, node_count) = (options.preset, scenario.nodes.len());
-    let traffic = build_traffic_model(options, node_count)?;
+    let traffic = build_traffic_model(options, node_count * traffic::STAFF_PER_NODE, node_count)?;
     (scenario.duration_s, scenario.drain_s) = (traffic.interval_s.end, DRAIN_S);
     let room_weights = if scenario.rooms.is_empty() {
         // Membership does not depend on the actual rate, so that runs at different rates are comparable.
@@ -179,7 +198,11 @@ fn populate_scenario(
     Ok(scenario)
 }
 
-fn build_traffic_model(options: &GeneratorOptions, node_count: usize) -> Result<TrafficModel, ValidationError> {
+fn build_traffic_model(
+    options: &GeneratorOptions,
+    staff_count: usize,
+    node_count: usize,
+) -> Result<TrafficModel, ValidationError> {
     let preset = options.preset;
     let (warmup_s, duration_s) = (preset.get_warmup_s(), options.duration_s.unwrap_or(preset.get_default_duration_s()));
     if !(warmup_s + 1.0..=MAX_DURATION_S).contains(&duration_s) {
@@ -198,7 +221,7 @@ fn build_traffic_model(options: &GeneratorOptions, node_count: usize) -> Result<
         _ => LoadProfile::Constant,
     };
     let traffic = TrafficModel { interval_s: warmup_s..duration_s, messages_per_s, profile };
-    if traffic.estimate_action_count(node_count) > MAX_ACTION_COUNT {
+    if traffic.estimate_action_count(staff_count) > MAX_ACTION_COUNT {
         return Err(ValidationError(format!(
             "rate {messages_per_s}, duration_s {duration_s} and {node_count} nodes give over {MAX_ACTION_COUNT} actions"
         )));

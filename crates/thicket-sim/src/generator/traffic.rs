@@ -11,9 +11,10 @@ use rand_distr::{Exp1, StandardNormal};
 use super::Random;
 use super::text::BodySource;
 use crate::analysis::Network;
-use crate::scenario::{Action, ActionKind, PresenceStatus, Priority, Scenario};
+use crate::scenario::{Action, ActionKind, PresenceStatus, Priority, Room, Scenario};
 
-const USER_NAMES: [&str; 40] = [
+pub(super) const STAFF_PER_NODE: usize = 40;
+const USER_NAMES: [&str; STAFF_PER_NODE] = [
     "amina", "jean", "olena", "tomas", "priya", "kofi", "lucia", "hassan", "mei", "daniel", "fatou", "ivan", "grace",
     "mateo", "noor", "samuel", "yuki", "farid", "elena", "baraka", "chloe", "omar", "ines", "pavel", "zainab", "liam",
     "rosa", "tariq", "hana", "emeka", "sofia", "arjun", "leila", "marc", "neema", "diego", "asha", "nils", "mariam",
@@ -40,6 +41,23 @@ pub(super) enum LoadProfile {
     DailyCycle,
 }
 
+/// Who sends how much in a federation that a user describes.
+#[derive(Clone, Debug, Default)]
+pub struct TrafficPlan {
+    /// Indexed by node. A room's members send in proportion to these.
+    pub staff_counts: Vec<u32>,
+    /// Indexed by room.
+    pub rooms: Vec<RoomTraffic>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RoomTraffic {
+    /// The rooms divide the messages in proportion to this.
+    pub weight: f64,
+    /// Every message is urgent.
+    pub is_urgent: bool,
+}
+
 pub(super) struct TrafficModel {
     pub(super) interval_s: Range<f64>,
     pub(super) messages_per_s: f64,
@@ -48,8 +66,8 @@ pub(super) struct TrafficModel {
 
 impl TrafficModel {
     /// Returns an upper estimate of the number of messages and hints.
-    pub(super) fn estimate_action_count(&self, node_count: usize) -> f64 {
-        (2.0 * self.messages_per_s * self.get_maximum_factor() + compute_presence_rate(node_count))
+    pub(super) fn estimate_action_count(&self, staff_count: usize) -> f64 {
+        (2.0 * self.messages_per_s * self.get_maximum_factor() + staff_count as f64 / PRESENCE_INTERVAL_S)
             * self.interval_s.end
     }
 
@@ -60,36 +78,71 @@ impl TrafficModel {
         corpus: &[String],
         rng: &mut Random,
     ) -> Vec<Action> {
-        let mut actions = self.generate_messages(scenario, room_weights, corpus, rng);
-        for time_s in draw_poisson_times(compute_presence_rate(scenario.nodes.len()), &self.interval_s, rng) {
+        let rooms: Vec<_> = room_weights.iter().map(|&weight| RoomTraffic { weight, is_urgent: false }).collect();
+        let messages = self.generate_messages(scenario, &rooms, &draw_activities(scenario, rng), corpus, rng);
+        let node_count = scenario.nodes.len();
+        self.add_presence(messages, node_count * STAFF_PER_NODE, |rng| rng.random_range(0..node_count), rng)
+    }
+
+    pub(super) fn generate_planned_workload(
+        &self,
+        scenario: &Scenario,
+        plan: &TrafficPlan,
+        corpus: &[String],
+        rng: &mut Random,
+    ) -> Vec<Action> {
+        let activities: Vec<f64> = plan.staff_counts.iter().copied().map(f64::from).collect();
+        let Ok(node_distribution) = WeightedIndex::new(&activities) else { return Vec::new() };
+        let messages = self.generate_messages(scenario, &plan.rooms, &activities, corpus, rng);
+        self.add_presence(messages, activities.iter().sum::<f64>() as usize, |rng| rng.sample(&node_distribution), rng)
+    }
+
+    /// Adds the presence changes of `staff_count` users to `actions`, and sorts them.
+    fn add_presence(
+        &self,
+        mut actions: Vec<Action>,
+        staff_count: usize,
+        draw_node: impl Fn(&mut Random) -> usize,
+        rng: &mut Random,
+    ) -> Vec<Action> {
+        for time_s in draw_poisson_times(staff_count as f64 / PRESENCE_INTERVAL_S, &self.interval_s, rng) {
             let kind = ActionKind::Presence { status: *PRESENCE_STATUSES.choose(rng).expect("the array is not empty") };
-            let node = rng.random_range(0..scenario.nodes.len());
-            actions.push(Action { at_us: truncate_time(time_s), node, user: draw_user(rng), kind });
+            actions.push(Action { at_us: truncate_time(time_s), node: draw_node(rng), user: draw_user(rng), kind });
         }
         actions.sort_by_key(|action| action.at_us);
         actions
     }
 
-    /// Returns the messages, each with a typing hint before it.
+    /// Returns the messages, each with a typing hint before it. `activities` weights the nodes as senders.
     fn generate_messages(
         &self,
         scenario: &Scenario,
-        room_weights: &[f64],
+        rooms: &[RoomTraffic],
+        activities: &[f64],
         corpus: &[String],
         rng: &mut Random,
     ) -> Vec<Action> {
-        let Ok(room_distribution) = WeightedIndex::new(room_weights) else { return Vec::new() };
-        let sender_distributions = build_sender_distributions(scenario, rng);
+        let build_distribution = |room: &Room| WeightedIndex::new(room.nodes.iter().map(|&node| activities[node])).ok();
+        let sender_distributions: Vec<_> = scenario.rooms.iter().map(build_distribution).collect();
+        let weights = rooms
+            .iter()
+            .zip(&sender_distributions)
+            .map(|(room, senders)| senders.as_ref().map_or(0.0, |_| room.weight));
+        let Ok(room_distribution) = WeightedIndex::new(weights) else { return Vec::new() };
         let mut bodies = BodySource::new(corpus, rng);
         let mut actions = Vec::new();
         for start_s in self.draw_conversation_times(rng) {
             let room = rng.sample(&room_distribution);
             let members = &scenario.rooms[room].nodes;
-            let urgent_probability = if members.len() >= LARGE_ROOM_SIZE { 0.2 } else { 0.06 };
+            let senders = sender_distributions[room].as_ref().expect("a room without senders has no weight");
+            let urgent_probability = match members.len() {
+                _ if rooms[room].is_urgent => 1.0,
+                LARGE_ROOM_SIZE.. => 0.2,
+                _ => 0.06,
+            };
             for time_s in draw_message_times(start_s, rng).into_iter().filter(|time_s| self.interval_s.contains(time_s))
             {
-                let (node, user, body) =
-                    (members[rng.sample(&sender_distributions[room])], draw_user(rng), bodies.draw_body(rng));
+                let (node, user, body) = (members[rng.sample(senders)], draw_user(rng), bodies.draw_body(rng));
                 let typing_s = (1.0 + body.len() as f64 / TYPING_BYTES_PER_S).min(MAX_TYPING_S);
                 let at_us = truncate_time(time_s - typing_s);
                 actions.push(Action { at_us, node, user: user.clone(), kind: ActionKind::Typing { room } });
@@ -124,15 +177,11 @@ impl TrafficModel {
     }
 }
 
-/// Returns, for each room, a distribution over its members. Better-connected camps have more active staff.
-fn build_sender_distributions(scenario: &Scenario, rng: &mut Random) -> Vec<WeightedIndex<f64>> {
+/// Returns the weight of each node as a sender. Better-connected camps have more active staff.
+fn draw_activities(scenario: &Scenario, rng: &mut Random) -> Vec<f64> {
     let draw_activity =
         |bps: f64| bps.clamp(1.0, 4000.0).powf(2.0 / 3.0) * (0.8 * rng.sample::<f64, _>(StandardNormal)).exp();
-    let activities: Vec<f64> =
-        Network::new(scenario).compute_node_capacities().into_iter().map(draw_activity).collect();
-    let distributions =
-        scenario.rooms.iter().map(|room| WeightedIndex::new(room.nodes.iter().map(|&node| activities[node])));
-    distributions.collect::<Result<_, _>>().expect("each room has a member, and each activity is positive")
+    Network::new(scenario).compute_node_capacities().into_iter().map(draw_activity).collect()
 }
 
 fn draw_poisson_times(rate: f64, interval_s: &Range<f64>, rng: &mut Random) -> Vec<f64> {
@@ -152,10 +201,6 @@ fn draw_message_times(start_s: f64, rng: &mut Random) -> Vec<f64> {
 fn draw_user(rng: &mut Random) -> String {
     let rank = (USER_NAMES.len() as f64 + 1.0).powf(rng.random()) as usize;
     USER_NAMES[rank.min(USER_NAMES.len()) - 1].to_owned()
-}
-
-fn compute_presence_rate(node_count: usize) -> f64 {
-    (node_count * USER_NAMES.len()) as f64 / PRESENCE_INTERVAL_S
 }
 
 /// Converts to microseconds, rounding down to a whole millisecond.

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::format::format_count;
+use super::format::{format_count, format_load};
 use crate::link_model::{LinkCounters, MediaCounters};
 use crate::scenario::{Fault, Link, Media, Medium, Scenario};
 use crate::simulator::AirtimeSample;
@@ -51,6 +51,21 @@ impl ResourceActivity {
     /// Returns the larger of the shares of airtime and of budget.
     pub fn get_load(&self) -> f64 {
         self.utilization.max(self.budget_share)
+    }
+
+    /// Returns the name, with the ends of a link unless it consists of them.
+    pub fn get_title(&self) -> String {
+        match self.resource {
+            Resource::Medium(Medium::Link(_)) if self.name == self.users.replace(" – ", "-") => {
+                format!("link {}", self.name)
+            }
+            Resource::Medium(Medium::Link(_)) => format!("link {} ({})", self.name, self.users),
+            _ => self.name.clone(),
+        }
+    }
+
+    pub fn describe_load(&self) -> String {
+        format!("{}, {}, {}", self.get_title(), self.format_rate(), format_load(self.utilization, self.budget_share))
     }
 
     pub(super) fn format_rate(&self) -> String {
@@ -145,6 +160,8 @@ pub(super) fn rank_resources(
             resources.push(ResourceActivity { budget_share, ..activity });
         }
     }
+    // A link is as full as its modem if it is that modem's only user, and then the modem is what to replace.
+    resources.reverse();
     resources.sort_by(|x, y| y.get_load().total_cmp(&x.get_load()));
     resources
 }

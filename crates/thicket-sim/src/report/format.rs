@@ -8,11 +8,11 @@ use crate::scenario::MICROSECONDS_PER_SECOND;
 const MAX_LISTED_NAMES: usize = 6;
 
 /// Groups the digits of `count` by thousands.
-pub(super) fn format_count(count: u64) -> String {
+pub(crate) fn format_count(count: u64) -> String {
     if count < 1000 { count.to_string() } else { format!("{},{:03}", format_count(count / 1000), count % 1000) }
 }
 
-pub(super) fn format_percent(fraction: f64) -> String {
+pub(crate) fn format_percent(fraction: f64) -> String {
     format!("{:.0}%", 100.0 * fraction)
 }
 
@@ -35,7 +35,7 @@ pub(super) fn describe_undelivered(report: &Report) -> Option<String> {
 }
 
 /// Formats one percentile of a distribution with `sample_count` samples.
-pub(super) fn format_latency(latency_s: Option<f64>, sample_count: u64) -> String {
+pub(crate) fn format_latency(latency_s: Option<f64>, sample_count: u64) -> String {
     match latency_s {
         Some(seconds) => format!("{seconds:.1} s"),
         None if sample_count == 0 => "none".to_owned(),
@@ -44,11 +44,11 @@ pub(super) fn format_latency(latency_s: Option<f64>, sample_count: u64) -> Strin
 }
 
 /// Returns p50, p95, p99 and the maximum.
-pub(super) fn format_percentiles(summary: &LatencySummary) -> [String; 4] {
+pub(crate) fn format_percentiles(summary: &LatencySummary) -> [String; 4] {
     [summary.p50, summary.p95, summary.p99, summary.max].map(|latency_s| format_latency(latency_s, summary.count))
 }
 
-pub(super) fn format_names(names: &[String]) -> String {
+pub(crate) fn format_names(names: &[String]) -> String {
     match names.split_at_checked(MAX_LISTED_NAMES) {
         Some((listed, omitted @ [_, ..])) => format!("{} and {} more", listed.join(", "), omitted.len()),
         _ => names.join(", "),

@@ -121,7 +121,7 @@ fn render_link(report: &Report, map_link: &MapLink, positions: &[[f64; 2]]) -> M
     let class_index =
         UTILIZATION_CLASSES.partition_point(|(limit, ..)| *limit <= map_link.utilization.max(map_link.budget_share));
     let css_classes = format!("{}{}", UTILIZATION_CLASSES[class_index].1, map_link.tree_classes);
-    let width = round_coordinate((f64::from(link.bps) / 200.0).sqrt().clamp(0.8, 4.0));
+    let width = round_coordinate((f64::from(link.bps) / 200.0).sqrt().clamp(1.2, 4.0));
     html! {
         line class=(css_classes) x1=(x1) y1=(y1) x2=(x2) y2=(y2) stroke-width=(width) stroke-dasharray=[link.net.as_ref().map(|_| "2 6")] {
             @let load = format_load(map_link.utilization, map_link.budget_share);

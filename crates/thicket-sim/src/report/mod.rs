@@ -5,7 +5,7 @@
 mod activity;
 mod chart;
 mod cluster_figures;
-mod format;
+pub(crate) mod format;
 mod layout;
 mod map;
 mod page;
@@ -17,19 +17,21 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
+use maud::Markup;
 use serde::Serialize;
 
 use crate::analysis::{Bounds, MessageSize, Resilience};
 use crate::checker::{CheckResult, Promise};
 use crate::input::FileError;
 use crate::link_model::{LinkCounters, MediaCounters};
-use crate::scenario::Scenario;
+use crate::scenario::{Medium, Scenario};
 use crate::simulator::SimulatorFigures;
 pub use activity::{LinkActivity, Resource, ResourceActivity};
 pub(crate) use activity::{get_actual_link, get_budget_share};
 use activity::{rank_links, rank_resources, sum_counters};
 pub use cluster_figures::{ClusterFigures, NodeUsage};
 pub(crate) use format::format_load;
+pub(crate) use map::render_marked_map;
 
 pub const JSON_FILE_NAME: &str = "report.json";
 pub const HTML_FILE_NAME: &str = "report.html";
@@ -130,6 +132,8 @@ pub struct Report<'a> {
     pub resources: Vec<ResourceActivity>,
     /// The sum over all links and nets.
     pub totals: LinkCounters,
+    #[serde(skip)]
+    pub counters: MediaCounters,
 }
 
 impl<'a> Report<'a> {
@@ -153,6 +157,7 @@ impl<'a> Report<'a> {
             protocol,
             resources: rank_resources(scenario, counters, &links),
             links,
+            counters: counters.clone(),
             totals: sum_counters(
                 counters.links.iter().flatten().chain(counters.nets.iter().flat_map(|net| &net.stations)),
             ),
@@ -161,8 +166,15 @@ impl<'a> Report<'a> {
 
     /// Writes `report.json` and `report.html` into an existing directory.
     pub fn write_files(&self, output_directory: &Path) -> Result<(), FileError> {
+        self.write_files_with_lead(output_directory, None)
+    }
+
+    /// The page starts with `lead`, which then has the map.
+    pub(crate) fn write_files_with_lead(&self, output_directory: &Path, lead: Option<Markup>) -> Result<(), FileError> {
         let json = serde_json::to_string_pretty(self).expect("every map key in a report is a string") + "\n";
-        for (file_name, content) in [(JSON_FILE_NAME, json), (HTML_FILE_NAME, self.render_html())] {
+        for (file_name, content) in
+            [(JSON_FILE_NAME, json), (HTML_FILE_NAME, page::render_page(self, lead).into_string())]
+        {
             let path = output_directory.join(file_name);
             fs::write(&path, content).map_err(|cause| FileError::from_io(&path, cause))?;
         }
@@ -171,7 +183,20 @@ impl<'a> Report<'a> {
 
     /// Returns a page that has no scripts and loads no other resource.
     pub fn render_html(&self) -> String {
-        page::render_page(self).into_string()
+        page::render_page(self, None).into_string()
+    }
+
+    /// Returns the index in `resources` of the fullest of the medium and the shared modems that carry `link`.
+    pub fn find_limiting_resource(&self, link: usize) -> Option<usize> {
+        let settings = &self.scenario.links[link];
+        let medium = self.scenario.find_net(settings).map_or(Medium::Link(link), Medium::Net);
+        let is_limiting = |activity: &ResourceActivity| match activity.resource {
+            Resource::Medium(other) => other == medium,
+            Resource::Modem { node, index } => {
+                settings.get_ends().contains(&node) && self.scenario.nodes[node].find_modem(settings) == Some(index)
+            }
+        };
+        self.resources.iter().position(is_limiting)
     }
 }
 

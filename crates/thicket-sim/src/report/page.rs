@@ -17,7 +17,7 @@ use crate::analysis::FailurePoint;
 /// `report.json` has the complete lists.
 pub(super) const MAX_TABLE_ROWS: usize = 10;
 
-pub(super) fn render_page(report: &Report) -> Markup {
+pub(super) fn render_page(report: &Report, lead: Option<Markup>) -> Markup {
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -28,6 +28,7 @@ pub(super) fn render_page(report: &Report) -> Markup {
                 style { (PreEscaped(include_str!("style.css"))) }
             }
             body {
+                @if let Some(lead) = &lead { (lead) hr; }
                 (render_header(report))
                 (render_promises(report))
                 @if report.check.latency.all.count > 0 { (render_latency(report)) }
@@ -39,7 +40,7 @@ pub(super) fn render_page(report: &Report) -> Markup {
                         @if !report.scenario.faults.is_empty() { (render_faults(report)) }
                     }
                 }
-                (render_federation(report))
+                (render_federation(report, lead.is_none()))
                 (render_traffic(report))
                 @if let Some(figures) = &report.protocol.cluster { (render_processes(figures)) }
                 (render_planning(report))
@@ -144,11 +145,11 @@ fn render_latency(report: &Report) -> Markup {
     }
 }
 
-fn render_federation(report: &Report) -> Markup {
+fn render_federation(report: &Report, has_map: bool) -> Markup {
     html! {
         section {
             h2 { "Federation" }
-            (render_map(report))
+            @if has_map { (render_map(report)) }
             h3 { "Busiest links, nets and modems, from the first message to the last" }
             table {
                 tr {

@@ -110,6 +110,9 @@ pub(super) struct DelayTracer {
     slow_deliveries: BinaryHeap<Reverse<SlowDelivery>>,
     /// 1% of the deliveries that occur if no send is refused.
     slow_capacity: usize,
+    pub(super) late_threshold_us: u64,
+    /// By receiver and link, the time that the deliveries slower than `late_threshold_us` spent there.
+    pub(super) late_delays_us: BTreeMap<(usize, usize), u64>,
 }
 
 impl DelayTracer {
@@ -127,6 +130,8 @@ impl DelayTracer {
             all_deliveries: DelaySum::default(),
             slow_deliveries: BinaryHeap::new(),
             slow_capacity: pair_counts.sum::<usize>().div_ceil(100),
+            late_threshold_us: u64::MAX,
+            late_delays_us: BTreeMap::new(),
         }
     }
 
@@ -246,6 +251,9 @@ impl DelayTracer {
         delay.add_delay(&Delay([0, 0, 0, 0, total_us.saturating_sub(delay.get_total_us())]));
         self.all_deliveries.add_sample(&delay);
 
+        for hop in iter_path().take_while(|_| total_us > self.late_threshold_us) {
+            *self.late_delays_us.entry((node, hop.link)).or_default() += hop.delay.get_total_us();
+        }
         let is_full = self.slow_deliveries.len() >= self.slow_capacity;
         if !is_full || self.slow_deliveries.peek().is_some_and(|Reverse(fastest)| fastest.total_us < total_us) {
             let path = iter_path().collect();

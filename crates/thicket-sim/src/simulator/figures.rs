@@ -1,6 +1,7 @@
 //! The figures that only the simulator can measure, for `report.json` and the terminal.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
@@ -34,6 +35,9 @@ pub struct SimulatorFigures {
     pub tail_delay_s: Vec<NamedAmount>,
     /// The link directions on which the slowest 1% of deliveries spent the most time.
     pub tail_links: Vec<TailLink>,
+    /// By receiver and link, the time spent there by the deliveries above [`Simulator::set_late_threshold`].
+    #[serde(skip)]
+    pub late_delays_us: BTreeMap<(usize, usize), u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -55,6 +59,11 @@ pub struct TailLink {
 }
 
 impl Simulator<'_> {
+    /// Attributes the time of each later delivery that takes more than `threshold_us` to the links of its path.
+    pub fn set_late_threshold(&mut self, threshold_us: u64) {
+        self.delays.late_threshold_us = threshold_us;
+    }
+
     /// Returns the part of a report that the nodes and the delay tracer supply, with utilization over `interval`.
     pub(super) fn compute_details(&self, interval: &AirtimeSample) -> ProtocolDetails {
         let totals = self.compute_totals();
@@ -95,6 +104,7 @@ impl Simulator<'_> {
                 mean_delay_s: list_mean_delays(&self.delays.all_deliveries),
                 tail_delay_s: list_mean_delays(&tail),
                 tail_links,
+                late_delays_us: self.delays.late_delays_us.clone(),
             }),
         }
     }

@@ -1,0 +1,162 @@
+//! Reads a list of a federation file from a CSV file, as a spreadsheet saves it.
+//!
+//! A column is a field, and a dotted name such as `budget.bytes` is a nested one. An empty cell is an omitted field.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::{ReaderBuilder, StringRecord, Trim};
+use serde::de::DeserializeOwned;
+use toml::{Table, Value};
+
+use crate::files::read_text;
+
+const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
+/// The header must be among the first rows.
+const MAX_TITLE_ROWS: usize = 20;
+const IGNORED_COLUMNS: [&str; 4] = ["note", "notes", "comment", "comments"];
+/// These are never numbers, even if a cell looks like one.
+const TEXT_FIELDS: [&str; 9] =
+    ["name", "a", "b", "modem", "hours", "public_key", "callsign", "peer_callsign", "serial"];
+const INTEGER_SUFFIXES: [&str; 4] = ["bps", "_ms", "bytes", "staff"];
+const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '_'];
+
+/// The header is the first row that has all of `key_columns`.
+pub(super) fn read_rows<Row: DeserializeOwned>(path: &Path, key_columns: &[&str]) -> Result<Vec<Row>> {
+    let text = read_text(path)?;
+    parse_rows(&text, key_columns).with_context(|| format!("{} is invalid", path.display()))
+}
+
+fn parse_rows<Row: DeserializeOwned>(text: &str, key_columns: &[&str]) -> Result<Vec<Row>> {
+    for delimiter in DELIMITERS {
+        let mut builder = ReaderBuilder::new();
+        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+        let mut records = builder.from_reader(text.as_bytes()).into_records();
+        let mut headers = records
+            .by_ref()
+            .take(MAX_TITLE_ROWS)
+            .flatten()
+            .map(|record| Vec::from_iter(record.iter().map(normalize_column)));
+        let Some(columns) =
+            headers.find(|columns| key_columns.iter().all(|key| columns.iter().any(|column| column == key)))
+        else {
+            continue;
+        };
+        let mut rows = Vec::new();
+        for record in records {
+            let record = record?;
+            let describe_line = || format!("line {}", record.position().map_or(0, csv::Position::line));
+            let table = build_table(&columns, &record, delimiter).with_context(describe_line)?;
+            if !table.is_empty() {
+                rows.push(table.try_into().with_context(describe_line)?);
+            }
+        }
+        return Ok(rows);
+    }
+    bail!("none of the first {MAX_TITLE_ROWS} rows is a header with the columns {key_columns:?}")
+}
+
+/// Converts a heading such as `Latency (ms)` to `latency_ms`.
+fn normalize_column(heading: &str) -> String {
+    let words = heading.split(|character: char| !character.is_alphanumeric() && character != '.');
+    Vec::from_iter(words.filter(|word| !word.is_empty())).join("_").to_lowercase()
+}
+
+fn build_table(columns: &[String], record: &StringRecord, delimiter: u8) -> Result<Table> {
+    let mut row = Table::new();
+    for (index, cell) in record.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
+        let column = columns.get(index).filter(|column| !column.is_empty());
+        let column = column.with_context(|| format!("{cell:?} is in column {}, which has no heading", index + 1))?;
+        if IGNORED_COLUMNS.contains(&column.as_str()) {
+            continue;
+        }
+        let mut fields = column.split('.');
+        let field = fields.next_back().expect("a split has a part");
+        let mut table = &mut row;
+        for parent in fields {
+            let entry = table.entry(parent).or_insert(Table::new().into());
+            table = entry.as_table_mut().with_context(|| format!("column {column} conflicts with column {parent}"))?;
+        }
+        let value = parse_cell(field, cell, delimiter).with_context(|| format!("{column} is {cell:?}"))?;
+        ensure!(table.insert(field.to_owned(), value).is_none(), "there are two columns {column}");
+    }
+    Ok(row)
+}
+
+fn parse_cell(field: &str, cell: &str, delimiter: u8) -> Result<Value> {
+    if TEXT_FIELDS.contains(&field) {
+        return Ok(cell.into());
+    }
+    let is_integer = INTEGER_SUFFIXES.iter().any(|suffix| field.ends_with(suffix));
+    Ok(match cell.to_lowercase().as_str() {
+        "true" | "yes" => true.into(),
+        "false" | "no" => false.into(),
+        _ => match parse_number(cell, is_integer, delimiter)? {
+            Some(number) if number.fract() == 0.0 && number.abs() < 1e15 => (number as i64).into(),
+            Some(number) => number.into(),
+            None => cell.into(),
+        },
+    })
+}
+
+/// Accepts a decimal point or comma, groups of thousands and a percent sign. Returns `None` for other text.
+fn parse_number(cell: &str, is_integer: bool, delimiter: u8) -> Result<Option<f64>> {
+    let (text, divisor) = cell.strip_suffix('%').map_or((cell, 1.0), |text| (text, 100.0));
+    let mut text = text.replace(GROUP_SEPARATORS, "").replace('\u{2212}', "-");
+    let marks: Vec<char> = text.chars().filter(|character| matches!(character, '.' | ',')).collect();
+    let integer_part = match marks[..] {
+        [first, .., last] if first != last => text.rsplit_once(last).map_or("", |(part, _)| part),
+        _ => &text,
+    };
+    let mut groups = integer_part.split(['.', ',']);
+    let is_grouped =
+        groups.next().is_some_and(|group| (1..=3).contains(&group.len()) && !group.starts_with(['0', '-']))
+            && groups.all(|group| group.len() == 3 && group.bytes().all(|byte| byte.is_ascii_digit()));
+    if let Some(&mark) = marks.first().filter(|_| is_grouped) {
+        // A spreadsheet separates cells by semicolons where the comma is the decimal mark.
+        let group_mark = if delimiter == b';' { '.' } else { ',' };
+        let is_fraction = !text.ends_with("000");
+        if marks.len() > 1 || is_integer && (mark == group_mark || is_fraction) || mark == ',' && delimiter == b',' {
+            text = text.replace(mark, "");
+        } else {
+            ensure!(!is_integer, "{mark:?} may be a decimal mark or separate thousands; write the number without it");
+        }
+    }
+    Ok(text.replace(',', ".").parse::<f64>().ok().filter(|number| number.is_finite()).map(|number| number / divisor))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_links(text: &str) -> Result<Vec<Table>> {
+        parse_rows(text, &["a", "b"])
+    }
+
+    #[test]
+    fn spreadsheet_dialects_give_the_same_rows() {
+        let expected: Table =
+            "a = '1'\nb = 'Jérémie, port'\nbps = 1200\nloss = 0.025\nbudget.bytes = 2000000".parse().unwrap();
+        for text in [
+            "a,b,bps,loss,budget.bytes\n1,\"Jérémie, port\",1200,0.025,2000000",
+            "Links,,\r\n\r\n A ,B,BPS,Loss,Budget.Bytes,Notes,\r\n1,\"Jérémie, port\",\"1,200\",2.5%,2E+06,new,\r\n,,,,,\r\n",
+            "sep=;\na;b;bps;loss;budget.bytes;modem\n1;Jérémie, port;1.200;0,025;2.000.000,00;",
+            "a\tb\tbps\tloss\tbudget.bytes\n1\tJérémie, port\t1\u{202f}200\t2,5 %\t2,000,000",
+        ] {
+            assert_eq!(parse_links(text).unwrap(), std::slice::from_ref(&expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn errors_name_the_line_and_the_cell() {
+        for (text, expected) in [
+            ("from,to\nx,y", "header with the columns"),
+            ("a,b,bps\nx,y,300\nx,z,600.000", "line 3: bps is \"600.000\": '.' may be a decimal mark"),
+            ("a,b\nx,y,300", "line 2: \"300\" is in column 3, which has no heading"),
+            ("a,b,bps,bps\nx,y,1,2", "two columns bps"),
+        ] {
+            let error = format!("{:#}", parse_links(text).unwrap_err());
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Converts a federation file to scenarios.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use thicket_server::provision::planning::{Hours, LinkPlanning, SECONDS_PER_DAY};
+use thicket_server::provision::{self, FederationFile};
+
+use super::PlanOptions;
+use crate::generator::{GeneratorOptions, RoomTraffic, TrafficPlan, WARMUP_S, generate_planned_traffic};
+use crate::input::parse_json;
+use crate::scenario::{
+    Budget, Fade, Fault, FaultKind, Link, NameIndex, Net, Node, NodeFault, NodeSelector, Position, Room, Scenario,
+    ScenarioNames, convert_us_to_seconds,
+};
+
+const DEFAULT_STAFF_COUNT: u32 = 40;
+/// Five messages a second among 12,000 staff.
+const DEFAULT_MESSAGES_PER_STAFF_S: f64 = 1.0 / 2400.0;
+const HOUR_S: f64 = 3600.0;
+const DAY_S: f64 = SECONDS_PER_DAY as f64;
+/// Software modems queue about a hundred frames.
+const NET_BUFFER_FRAMES: u32 = 100;
+/// A modem without carrier sense never hears a carrier in time.
+const NO_CARRIER_DETECT_MS: u32 = u32::MAX;
+
+pub(super) struct FederationModel {
+    /// Has no faults and no workload.
+    topology: Scenario,
+    traffic: TrafficPlan,
+    /// What runs only at certain hours, as the fault that stops it.
+    schedules: Vec<(FaultKind, Hours)>,
+}
+
+impl FederationModel {
+    pub(super) fn new(file: &FederationFile) -> Result<Self> {
+        let FederationFile { tree_count, redundancy, .. } = *file;
+        let topology = Scenario { name: "plan".to_owned(), tree_count, redundancy, ..Scenario::default() };
+        let mut model = Self { topology, traffic: TrafficPlan::default(), schedules: Vec::new() };
+        file.list_active_camps().try_for_each(|camp| model.add_camp(camp))?;
+        let names = ScenarioNames::new(&model.topology).nodes;
+        for (link, _) in file.list_active_links() {
+            model.add_link(link, &names).with_context(|| format!("link {}", link.get_name()))?;
+        }
+        for net in &file.nets {
+            model.add_net(net, &names).with_context(|| format!("net {}", net.name))?;
+        }
+        model.add_rooms(&file.rooms, &names);
+        model.topology.validate()?;
+        Ok(model)
+    }
+
+    /// The traffic starts at midnight.
+    pub(super) fn generate_scenario(&self, options: &PlanOptions, seed: u64) -> Result<Scenario> {
+        let staff_count: f64 = self.traffic.staff_counts.iter().copied().map(f64::from).sum();
+        let options = GeneratorOptions {
+            seed,
+            messages_per_s: Some(options.messages_per_s.unwrap_or(staff_count * DEFAULT_MESSAGES_PER_STAFF_S)),
+            duration_s: Some(WARMUP_S + options.duration_s.unwrap_or(self.get_period_s())),
+            corpus: options.corpus.clone(),
+            ..GeneratorOptions::default()
+        };
+        let mut scenario = generate_planned_traffic(self.topology.clone(), &self.traffic, &options)?;
+        // A message may have to wait for the hours of several links in turn.
+        scenario.drain_s = if self.schedules.is_empty() { HOUR_S } else { 2.0 * DAY_S };
+        self.apply_schedules(&mut scenario);
+        Ok(scenario)
+    }
+
+    /// Returns a scenario without traffic whose second half is one period.
+    pub(super) fn build_idle_scenario(&self) -> Scenario {
+        let mut scenario = Scenario { duration_s: 2.0 * self.get_period_s(), ..self.topology.clone() };
+        self.apply_schedules(&mut scenario);
+        scenario
+    }
+
+    /// Returns the time in which everything that the federation does occurs once.
+    fn get_period_s(&self) -> f64 {
+        if self.schedules.is_empty() { HOUR_S } else { DAY_S }
+    }
+
+    /// Adds a fault for each off period, and removes the actions of the camps that are off.
+    fn apply_schedules(&self, scenario: &mut Scenario) {
+        for (kind, hours) in &self.schedules {
+            let periods_s = list_off_periods_s(hours, scenario.duration_s + scenario.drain_s);
+            let build_fault = |period_s: &Range<f64>| Fault {
+                at_s: period_s.start,
+                duration_s: Some(period_s.end - period_s.start),
+                kind: kind.clone(),
+            };
+            scenario.faults.extend(periods_s.iter().map(build_fault));
+            if let FaultKind::Node { node: NodeSelector::Index(node), .. } = *kind {
+                let is_off =
+                    |time_s: f64| periods_s.iter().any(|period_s| (period_s.start..=period_s.end).contains(&time_s));
+                scenario.workload.retain(|action| action.node != node || !is_off(convert_us_to_seconds(action.at_us)));
+            }
+        }
+        scenario.faults.sort_by(|x, y| x.at_s.total_cmp(&y.at_s));
+    }
+
+    fn add_camp(&mut self, camp: &provision::Camp) -> Result<()> {
+        let planning = &camp.planning;
+        let position =
+            planning.latitude.zip(planning.longitude).map(|(latitude, longitude)| Position { latitude, longitude });
+        let fault = FaultKind::Node { node: NodeSelector::Index(self.topology.nodes.len()), fault: NodeFault::Kill };
+        self.schedules.extend(planning.hours.clone().map(|hours| (fault, hours)));
+        self.traffic.staff_counts.push(planning.staff.unwrap_or(DEFAULT_STAFF_COUNT));
+        self.topology.nodes.push(Node { modems: camp.build_config()?.modems, position, ..Node::new(&camp.name) });
+        Ok(())
+    }
+
+    /// Converts through JSON, since a link has the same fields in both formats.
+    fn add_link(&mut self, link: &provision::Link, names: &NameIndex) -> Result<()> {
+        let [a, b] = [&link.a, &link.b].map(|name| names.resolve_name("an end", name).expect("both ends are active"));
+        let mut fields = json!({ "name": link.get_name(), "a": a, "b": b, "loss": link.loss });
+        link.settings.iter().for_each(|(name, value)| fields[name] = json!(value));
+        self.push_link(parse_json(&fields.to_string()).map_err(anyhow::Error::msg)?, &link.planning);
+        Ok(())
+    }
+
+    fn push_link(&mut self, link: Link, planning: &LinkPlanning) {
+        let fault = FaultKind::CutLink { link: self.topology.links.len(), from: None };
+        self.schedules.extend(planning.hours.clone().map(|hours| (fault, hours)));
+        let fade = planning
+            .fade
+            .map(|fade| Fade { mean_interval_s: fade.mean_interval_s, mean_duration_s: fade.mean_duration_s });
+        self.topology.links.push(Link { bit_error_rate: planning.bit_error_rate, fade, ..link });
+    }
+
+    /// A scenario's net has one budget, so every station gets the smallest.
+    fn add_net(&mut self, net: &provision::Net, names: &NameIndex) -> Result<()> {
+        let stations = net.stations.iter().filter_map(|name| Some((name, names.resolve_name("a station", name).ok()?)));
+        let stations: Vec<_> = stations.collect();
+        let configs = stations.iter().map(|(name, _)| net.build_config(name)).collect::<Result<Vec<_>>>()?;
+        let Some(properties) = configs.first().map(|config| config.resolve_properties()).transpose()? else {
+            return Ok(());
+        };
+        let get_rate = |budget: &Budget| budget.bytes as f64 / budget.window_s;
+        let budget =
+            configs.iter().filter_map(|config| config.budget).min_by(|x, y| get_rate(x).total_cmp(&get_rate(y)));
+        let link_count = self.topology.links.len();
+        for (index, &(a_name, a)) in stations.iter().enumerate() {
+            for &(b_name, b) in &stations[index + 1..] {
+                if net.hidden.iter().any(|pair| pair.contains(a_name) && pair.contains(b_name)) {
+                    continue;
+                }
+                let link = Link {
+                    net: Some(net.name.clone()),
+                    jitter: properties.jitter,
+                    loss: net.loss,
+                    frame_overhead_bytes: properties.frame_overhead_bytes,
+                    mtu_bytes: properties.mtu_bytes,
+                    block_bytes: properties.block_bytes,
+                    preamble_ms: properties.preamble_ms,
+                    buffer_bytes: NET_BUFFER_FRAMES.saturating_mul(properties.mtu_bytes),
+                    budget,
+                    ..Link::new(format!("{}: {a_name}-{b_name}", net.name), a, b, properties.bps, properties.latency_ms)
+                };
+                self.push_link(link, &net.planning);
+            }
+        }
+        if self.topology.links.len() > link_count {
+            let net = Net::new(&net.name);
+            let carrier_detect_ms = if properties.carrier_sense { net.carrier_detect_ms } else { NO_CARRIER_DETECT_MS };
+            self.topology.nets.push(Net { carrier_detect_ms, ..net });
+        }
+        Ok(())
+    }
+
+    /// The rooms without a `traffic_share` divide the rest of the traffic by their staff. A file without rooms gets one
+    /// with every camp.
+    fn add_rooms(&mut self, rooms: &[provision::Room], names: &NameIndex) {
+        let all_nodes = || Vec::from_iter(0..self.traffic.staff_counts.len());
+        let list_members = |room: &provision::Room| match &room.camps {
+            Some(camps) => all_nodes()
+                .into_iter()
+                .filter(|&node| camps.iter().any(|name| names.resolve_name("camps", name) == Ok(node)))
+                .collect(),
+            None => all_nodes(),
+        };
+        let mut entries: Vec<_> =
+            rooms.iter().map(|room| (room.name.clone(), list_members(room), room.traffic_share, room.urgent)).collect();
+        entries.retain(|(_, nodes, ..)| !nodes.is_empty());
+        if entries.is_empty() {
+            entries.push(("all-camps".to_owned(), all_nodes(), None, false));
+        }
+        let count_staff =
+            |nodes: &[usize]| nodes.iter().map(|&node| f64::from(self.traffic.staff_counts[node])).sum::<f64>();
+        let remaining_share = (1.0 - entries.iter().filter_map(|entry| entry.2).sum::<f64>()).max(0.0);
+        let remaining_staff: f64 =
+            entries.iter().filter(|entry| entry.2.is_none()).map(|entry| count_staff(&entry.1)).sum();
+        for (name, nodes, share, is_urgent) in entries {
+            let weight = share.unwrap_or(remaining_share * count_staff(&nodes) / remaining_staff.max(1.0));
+            self.traffic.rooms.push(RoomTraffic { weight, is_urgent });
+            self.topology.rooms.push(Room { name, nodes });
+        }
+    }
+}
+
+/// Returns the periods before `end_s` that are outside `hours`. Midnight is at the end of the warm-up.
+fn list_off_periods_s(hours: &Hours, end_s: f64) -> Vec<Range<f64>> {
+    let (mut periods_s, mut on_until_s) = (Vec::new(), 0.0);
+    for midnight_s in
+        (-1..).map(|day| WARMUP_S + f64::from(day) * DAY_S).take_while(|&midnight_s| midnight_s < end_s + DAY_S)
+    {
+        for interval_s in hours.get_intervals_s() {
+            let start_s = midnight_s + f64::from(interval_s.start);
+            if on_until_s < start_s.min(end_s) {
+                periods_s.push(on_until_s..start_s);
+            }
+            on_until_s = f64::max(on_until_s, midnight_s + f64::from(interval_s.end));
+        }
+    }
+    periods_s
+}

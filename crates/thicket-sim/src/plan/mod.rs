@@ -1,0 +1,141 @@
+//! `thicket plan`: whether a federation file works, what to upgrade, and what its links will carry.
+//! `docs/planning.md` is its manual.
+
+mod federation;
+mod files;
+mod page;
+mod summary;
+mod upgrades;
+mod usage;
+mod verdict;
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use serde::Serialize;
+use thicket_server::provision::FederationFile;
+
+use crate::baseline::{FullMesh, Measurement, Network, TextEncoding, Workload};
+use crate::progress::create_progress_bar;
+use crate::report::Report;
+use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
+use crate::simulator::{Simulator, SimulatorOptions};
+use federation::FederationModel;
+pub use upgrades::{Recommendations, Upgrade};
+pub use usage::SenderUsage;
+pub use verdict::{CampVerdict, Verdict};
+
+/// The full mesh counts a message as undelivered this long after the last send.
+const FULL_MESH_DRAIN_S: f64 = 3600.0;
+
+#[derive(Clone, Debug)]
+pub struct PlanOptions {
+    /// `None` is one message for each member of staff every 40 minutes.
+    pub messages_per_s: Option<f64>,
+    /// The length of the traffic. `None` is an hour, or a day if anything runs only at certain hours.
+    pub duration_s: Option<f64>,
+    /// Each seed draws the traffic and the links' delay and loss of one run.
+    pub seeds: Vec<u64>,
+    pub urgent_limit_s: f64,
+    /// Message bodies. If empty, they come from built-in, model-written templates.
+    pub corpus: Vec<String>,
+}
+
+/// The scenarios of a plan.
+pub struct Planner {
+    model: FederationModel,
+    options: PlanOptions,
+    /// One for each seed.
+    scenarios: Vec<Scenario>,
+}
+
+/// What a plan has established so far. It starts with the verdict, since the other parts can take longer.
+#[derive(Serialize)]
+pub struct Plan<'a> {
+    #[serde(skip)]
+    planner: &'a Planner,
+    /// One for each seed.
+    #[serde(skip)]
+    reports: Vec<Report<'a>>,
+    pub verdict: Verdict,
+    pub usage: Vec<SenderUsage>,
+    pub recommendations: Option<Recommendations>,
+    pub comparison: Option<Comparison>,
+}
+
+/// The first seed's traffic under both designs.
+#[derive(Clone, Debug, Serialize)]
+pub struct Comparison {
+    pub thicket: Measurement,
+    pub full_mesh: Measurement,
+}
+
+impl Planner {
+    pub fn new(file: &FederationFile, options: PlanOptions) -> Result<Self> {
+        let limit_s = options.urgent_limit_s;
+        ensure!(limit_s.is_finite() && limit_s > 0.0, "urgent_limit_s is {limit_s}, expected a number above 0");
+        ensure!(!options.seeds.is_empty(), "seeds is empty, expected at least one");
+        let model = FederationModel::new(file)?;
+        let scenarios =
+            options.seeds.iter().map(|&seed| model.generate_scenario(&options, seed)).collect::<Result<_>>()?;
+        Ok(Self { model, options, scenarios })
+    }
+
+    /// Simulates every seed, and writes the first seed's scenario and history to `output_directory`.
+    pub fn compute_verdict(&self, output_directory: &Path) -> Result<Plan<'_>> {
+        self.scenarios[0].save(output_directory)?;
+        let progress = create_simulation_progress(&self.scenarios);
+        let runs = self.scenarios.par_iter().zip(&self.options.seeds).enumerate().map(|(index, (scenario, &seed))| {
+            self.run_simulation(scenario, seed, (index == 0).then_some(output_directory), &progress)
+        });
+        let reports: Vec<_> = runs.collect::<Result<_>>()?;
+        let verdict = Verdict::new(&reports, self.options.urgent_limit_s);
+        Ok(Plan { planner: self, reports, verdict, usage: Vec::new(), recommendations: None, comparison: None })
+    }
+
+    fn run_simulation<'a>(
+        &self,
+        scenario: &'a Scenario,
+        seed: u64,
+        output_directory: Option<&Path>,
+        progress: &ProgressBar,
+    ) -> Result<Report<'a>> {
+        let defaults = SimulatorOptions::default();
+        let options = SimulatorOptions {
+            seed,
+            tree_count: scenario.tree_count.unwrap_or(defaults.tree_count),
+            redundancy: scenario.redundancy.unwrap_or(defaults.redundancy),
+            ..defaults
+        };
+        let mut simulator = Simulator::new(scenario, options)?;
+        simulator.set_late_threshold(convert_seconds_to_us(self.options.urgent_limit_s));
+        if let Some(directory) = output_directory {
+            simulator.create_files(directory, false)?;
+        }
+        let mut counted_s = 0;
+        Ok(simulator.run_to_report(1.0, |simulator| {
+            let time_s = simulator.get_time_us().min(scenario.get_duration_us()) / MICROSECONDS_PER_SECOND;
+            progress.inc(time_s - std::mem::replace(&mut counted_s, time_s));
+        })?)
+    }
+}
+
+impl Plan<'_> {
+    /// Runs the full mesh on the first seed's links and messages, with Thicket's text coding and without off hours.
+    /// Does nothing if there are too few messages to compare.
+    pub fn compare_full_mesh(&mut self) {
+        let Ok(workload) = Workload::new(self.planner.scenarios[0].clone()) else { return };
+        let scenario = workload.build_topology(FULL_MESH_DRAIN_S);
+        let messages = workload.list_messages(workload.messages_per_s, TextEncoding::Coded);
+        let network = Network::new(&scenario, &messages, self.planner.options.seeds[0]);
+        let full_mesh = network.run_workload(FullMesh::new(&scenario));
+        self.comparison = Some(Comparison { thicket: Measurement::from_check(&self.reports[0].check), full_mesh });
+    }
+}
+
+fn create_simulation_progress<'a>(scenarios: impl IntoIterator<Item = &'a Scenario>) -> ProgressBar {
+    let durations_s = scenarios.into_iter().map(|scenario| scenario.get_duration_us() / MICROSECONDS_PER_SECOND);
+    create_progress_bar(durations_s.sum(), "simulated seconds")
+}

@@ -1,0 +1,249 @@
+//! Proposes upgrades of single links, nets and modems, and ranks them by simulating each with the same traffic.
+
+use std::cmp::Ordering;
+
+use anyhow::Result;
+use itertools::Itertools;
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::verdict::{Verdict, rank_late_resources};
+use super::{Plan, create_simulation_progress};
+use crate::report::format::{format_count, format_percent};
+use crate::report::{Report, Resource, ResourceActivity};
+use crate::scenario::{Link, Media, Medium, Scenario};
+
+/// Common modem rates. Higher ones double the last.
+const RATES_BPS: [u32; 4] = [300, 600, 1200, 2400];
+const MIN_RATE_FACTOR: f64 = 4.0;
+/// An upgraded link is sized so that the messages behind it fill at most this share.
+const TARGET_UTILIZATION: f64 = 0.3;
+/// A link may be the limit once this much of its airtime, or of its budget in one window, is in use.
+const LIMITING_LOAD: f64 = 0.5;
+/// A link that loses a larger share of its frames needs a better path, not only a faster modem.
+const LIMITING_LOSS: f64 = 0.1;
+const UPGRADED_LOSS: f64 = 0.01;
+const NEW_LINK_BPS: u32 = 2400;
+const NEW_LINK_LATENCY_MS: u32 = 1000;
+/// An upgrade helps only if it changes a figure by more than the noise of a run.
+const MIN_RELATIVE_GAIN: f64 = 0.2;
+const MIN_LATE_SHARE_GAIN: f64 = 0.005;
+
+/// The figures of one seed's traffic with some upgrades.
+#[derive(Clone, Debug, Serialize)]
+pub struct Upgrade {
+    pub description: String,
+    pub failing_camp_count: usize,
+    pub late_share: f64,
+    pub p99_s: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Recommendations {
+    /// The seed with the worst result, which every upgrade is simulated with.
+    pub seed: u64,
+    pub candidate_count: usize,
+    pub current: Upgrade,
+    /// Those that help, each by itself, the best first.
+    pub upgrades: Vec<Upgrade>,
+    /// All of `upgrades` together, if the first alone leaves a camp failing.
+    pub combined: Option<Upgrade>,
+}
+
+#[derive(Clone, PartialEq)]
+enum Change {
+    Upgrade { resource: Resource, bps: Option<u32>, lifts_budget: bool, removes_loss: bool },
+    AddLink { a: usize, b: usize },
+}
+
+struct Candidate {
+    description: String,
+    change: Change,
+}
+
+impl Upgrade {
+    fn new(description: String, report: &Report, urgent_limit_s: f64) -> Self {
+        let verdict = Verdict::new(std::slice::from_ref(report), urgent_limit_s);
+        let Verdict { late_share, p99_s, .. } = verdict;
+        Self { description, failing_camp_count: verdict.list_failing_camps().len(), late_share, p99_s }
+    }
+
+    /// Orders the better one first.
+    fn compare_results(&self, other: &Self) -> Ordering {
+        let get_key = |upgrade: &Self| (upgrade.failing_camp_count, (upgrade.late_share / MIN_LATE_SHARE_GAIN) as u64);
+        get_key(self).cmp(&get_key(other)).then(self.p99_s.total_cmp(&other.p99_s))
+    }
+
+    fn is_better_than(&self, current: &Self) -> bool {
+        let late_share_gain = current.late_share - self.late_share;
+        self.compare_results(current).is_lt()
+            && (self.failing_camp_count < current.failing_camp_count
+                || late_share_gain > MIN_LATE_SHARE_GAIN.max(MIN_RELATIVE_GAIN * current.late_share)
+                || self.p99_s < (1.0 - MIN_RELATIVE_GAIN) * current.p99_s)
+    }
+}
+
+impl Plan<'_> {
+    /// Simulates up to twice `count` candidates, and keeps the `count` that help most.
+    pub fn rank_upgrades(&mut self, count: usize) -> Result<()> {
+        let (planner, limit_s) = (self.planner, self.verdict.urgent_limit_s);
+        let results = self.reports.iter().map(|report| Upgrade::new("nothing".to_owned(), report, limit_s));
+        let (index, current) = results.enumerate().max_by(|x, y| x.1.compare_results(&y.1)).expect("a plan has a seed");
+        let (scenario, report) = (&planner.scenarios[index], &self.reports[index]);
+        let candidates = list_candidates(scenario, report, 2 * count);
+        let progress = create_simulation_progress(candidates.iter().map(|_| scenario));
+        progress.set_message("trying upgrades");
+        let simulate_changes = |description: &str, changes: &[&Change]| -> Result<Upgrade> {
+            let mut upgraded = scenario.clone();
+            changes.iter().for_each(|change| change.apply_to(&mut upgraded));
+            let report = planner.run_simulation(&upgraded, report.run.seed, None, &progress)?;
+            Ok(Upgrade::new(description.to_owned(), &report, limit_s))
+        };
+        let results = candidates
+            .par_iter()
+            .with_max_len(1)
+            .map(|Candidate { description, change }| Ok((simulate_changes(description, &[change])?, change)));
+        let mut results: Vec<_> = results.collect::<Result<_>>()?;
+        results.retain(|(upgrade, _)| upgrade.is_better_than(&current));
+        results.sort_by(|x, y| x.0.compare_results(&y.0));
+        let (upgrades, changes): (Vec<_>, Vec<_>) = results.into_iter().take(count).unzip();
+        let combined = (upgrades.len() > 1 && upgrades[0].failing_camp_count > 0).then(|| {
+            progress.inc_length(scenario.duration_s as u64);
+            simulate_changes("all of these together", &changes)
+        });
+        let (seed, candidate_count, combined) = (report.run.seed, candidates.len(), combined.transpose()?);
+        self.recommendations = Some(Recommendations { seed, candidate_count, current, upgrades, combined });
+        Ok(())
+    }
+}
+
+/// Returns links for the disconnected camps, and then upgrades where messages waited longest and of what is fullest.
+fn list_candidates(scenario: &Scenario, report: &Report, count: usize) -> Vec<Candidate> {
+    let is_disconnected = |node: &usize| report.resilience.disconnected_nodes.contains(&scenario.nodes[*node].name);
+    let (disconnected, connected): (Vec<_>, Vec<_>) = (0..scenario.nodes.len()).partition(is_disconnected);
+    let peers = if connected.is_empty() { &disconnected } else { &connected };
+    let mut candidates = Vec::from_iter(disconnected.iter().filter_map(|&node| propose_link(scenario, node, peers)));
+
+    let mut slow_resources = rank_late_resources(report, None);
+    if slow_resources.is_empty() {
+        let tail_links = report.protocol.simulator.iter().flat_map(|figures| &figures.tail_links);
+        slow_resources
+            .extend(tail_links.filter_map(|link| Some(&report.resources[report.find_limiting_resource(link.index)?])));
+    }
+    let full_resources = report.resources.iter().take_while(|activity| activity.get_load() >= LIMITING_LOAD);
+    for activity in slow_resources.into_iter().interleave(full_resources) {
+        let candidate = propose_upgrade(scenario, report, activity);
+        if candidates.len() >= count {
+            break;
+        } else if candidates.iter().all(|other| other.change != candidate.change) {
+            candidates.push(candidate);
+        }
+    }
+    candidates.truncate(count);
+    candidates
+}
+
+/// Links `node` to the nearest of `peers`, or without positions to the one with the fastest links.
+fn propose_link(scenario: &Scenario, node: usize, peers: &[usize]) -> Option<Candidate> {
+    let get_cost = |peer: usize| match scenario.nodes[node].position.zip(scenario.nodes[peer].position) {
+        Some((from, to)) => {
+            (from.latitude - to.latitude).hypot((from.longitude - to.longitude) * from.latitude.to_radians().cos())
+        }
+        None => -scenario
+            .links
+            .iter()
+            .filter(|link| link.get_ends().contains(&peer))
+            .map(|link| f64::from(link.bps))
+            .sum::<f64>(),
+    };
+    let peer =
+        peers.iter().copied().filter(|&peer| peer != node).min_by(|&x, &y| get_cost(x).total_cmp(&get_cost(y)))?;
+    let (a, b, bps) = (&scenario.nodes[node].name, &scenario.nodes[peer].name, format_count(NEW_LINK_BPS.into()));
+    Some(Candidate {
+        description: format!("add a link of {bps} bps between {a} and {b}"),
+        change: Change::AddLink { a: node, b: peer },
+    })
+}
+
+fn propose_upgrade(scenario: &Scenario, report: &Report, activity: &ResourceActivity) -> Candidate {
+    let link_indexes = list_links(scenario, activity.resource);
+    let links = || link_indexes.iter().map(|&index| &scenario.links[index]);
+    let counters = report.links.iter().filter(|link| link_indexes.contains(&link.index)).flat_map(|link| link.counters);
+    let (lost_count, delivered_count) =
+        counters.fold((0, 0), |sum, counters| (sum.0 + counters.lost_frames, sum.1 + counters.delivered_frames));
+    let loss = lost_count as f64 / (lost_count + delivered_count).max(1) as f64;
+    let (lifts_budget, removes_loss) = (activity.budget_share >= LIMITING_LOAD, loss > LIMITING_LOSS);
+
+    let is_inside = |node: usize, names: &[String]| names.contains(&scenario.nodes[node].name);
+    let cuts = report.bounds.congested_cuts.iter();
+    let crossed_cuts =
+        cuts.filter(|cut| links().any(|link| is_inside(link.a, &cut.nodes) != is_inside(link.b, &cut.nodes)));
+    let required_bps = crossed_cuts.map(|cut| cut.demand_bps / TARGET_UTILIZATION).fold(0.0, f64::max);
+    let is_rate_sufficient = (lifts_budget || removes_loss)
+        && activity.utilization < TARGET_UTILIZATION
+        && required_bps <= activity.bps.into();
+    let bps = (!is_rate_sufficient).then(|| round_rate_up(required_bps.max(MIN_RATE_FACTOR * f64::from(activity.bps))));
+
+    let changes = [
+        bps.map(|bps| {
+            format!("raise the rate from {} to {} bps", format_count(activity.bps.into()), format_count(bps.into()))
+        }),
+        lifts_budget.then(|| "lift the budget".to_owned()),
+        removes_loss.then(|| {
+            format!("cut the loss from {} to {}, without fades", format_percent(loss), format_percent(UPGRADED_LOSS))
+        }),
+    ];
+    Candidate {
+        description: format!(
+            "{}: {}",
+            activity.get_title(),
+            Vec::from_iter(changes.into_iter().flatten()).join(", and ")
+        ),
+        change: Change::Upgrade { resource: activity.resource, bps, lifts_budget, removes_loss },
+    }
+}
+
+fn round_rate_up(min_bps: f64) -> u32 {
+    let doubled_rates =
+        std::iter::successors(RATES_BPS.last().copied(), |bps| bps.checked_mul(2).filter(|&bps| bps < 1 << 29));
+    RATES_BPS.into_iter().chain(doubled_rates).find(|&bps| f64::from(bps) >= min_bps).unwrap_or(1 << 29)
+}
+
+fn list_links(scenario: &Scenario, resource: Resource) -> Vec<usize> {
+    match resource {
+        Resource::Medium(Medium::Link(link)) => vec![link],
+        Resource::Medium(Medium::Net(net)) => Media::new(scenario).nets.swap_remove(net).links,
+        Resource::Modem { node, index } => {
+            let is_shared =
+                |link: &Link| link.get_ends().contains(&node) && scenario.nodes[node].find_modem(link) == Some(index);
+            (0..scenario.links.len()).filter(|&link| is_shared(&scenario.links[link])).collect()
+        }
+    }
+}
+
+impl Change {
+    fn apply_to(&self, scenario: &mut Scenario) {
+        match *self {
+            Self::AddLink { a, b } => {
+                let name = format!("new link {}", scenario.links.len());
+                scenario
+                    .links
+                    .push(Link { loss: UPGRADED_LOSS, ..Link::new(name, a, b, NEW_LINK_BPS, NEW_LINK_LATENCY_MS) });
+            }
+            Self::Upgrade { resource, bps, lifts_budget, removes_loss } => {
+                if let Resource::Modem { node, index } = resource {
+                    let modem = &mut scenario.nodes[node].modems[index];
+                    (modem.bps, modem.budget) = (bps.unwrap_or(modem.bps), modem.budget.filter(|_| !lifts_budget));
+                }
+                for index in list_links(scenario, resource) {
+                    let link = &mut scenario.links[index];
+                    link.bps = link.bps.max(bps.unwrap_or(0));
+                    link.budget.take_if(|_| lifts_budget && matches!(resource, Resource::Medium(_)));
+                    if removes_loss {
+                        (link.loss, link.bit_error_rate, link.fade) = (link.loss.min(UPGRADED_LOSS), 0.0, None);
+                    }
+                }
+            }
+        }
+    }
+}
