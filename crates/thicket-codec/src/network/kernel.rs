@@ -46,6 +46,13 @@ mod x86 {
 
     use super::{BLOCK_ROWS, ColumnPair};
 
+    /// The weights do not fit the L2 cache, and the processor's own prefetching stops at each page boundary.
+    #[target_feature(enable = "sse")]
+    fn prefetch_pair(levels: &[ColumnPair], pair_index: usize) {
+        const DISTANCE_PAIRS: usize = 64;
+        _mm_prefetch::<_MM_HINT_T0>(levels.as_ptr().wrapping_add(pair_index + DISTANCE_PAIRS).cast());
+    }
+
     #[target_feature(enable = "avx512bw,avx512vnni")]
     pub(super) fn multiply_avx512<const STEPS: usize>(
         levels: &[ColumnPair],
@@ -54,6 +61,7 @@ mod x86 {
         assert!(inputs.iter().all(|inputs| inputs.len() == levels.len()));
         let mut sums = [[_mm512_setzero_si512(); 4]; STEPS];
         for (pair_index, &pair) in levels.iter().enumerate() {
+            prefetch_pair(levels, pair_index);
             let lanes = must_cast(pair);
             let nibbles = [
                 _mm512_and_si512(lanes, _mm512_set1_epi16(15)),
@@ -82,7 +90,8 @@ mod x86 {
     #[target_feature(enable = "avx2")]
     pub(super) fn multiply_avx2(levels: &[ColumnPair], inputs: &[[i16; 2]]) -> [i32; BLOCK_ROWS] {
         let mut sums = [[_mm256_setzero_si256(); 2]; 4];
-        for (&pair, &input) in levels.iter().zip(inputs) {
+        for (pair_index, (&pair, &input)) in levels.iter().zip(inputs).enumerate() {
+            prefetch_pair(levels, pair_index);
             let input = _mm256_set1_epi32(must_cast(input));
             for (half, mut lanes) in must_cast::<_, [__m256i; 2]>(pair).into_iter().enumerate() {
                 for sum in &mut sums {

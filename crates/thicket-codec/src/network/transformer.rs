@@ -190,8 +190,9 @@ fn normalize_vectors(vectors: &[i32], width: usize) -> Vec<i16> {
 #[multiversion(targets("x86_64+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
 fn square_activations(values: &[i32]) -> Vec<i16> {
     let mut outputs = vec![0; values.len()];
-    for (output, value) in outputs.iter_mut().zip(values) {
-        *output = ((value.clamp(&0, &(8 * ONE)).pow(2) + 2 * ONE) >> (FRACTION_BITS + 2)) as i16;
+    for (output, &value) in outputs.iter_mut().zip(values) {
+        let value = value.clamp(0, 8 * ONE);
+        *output = ((value * value + 2 * ONE) >> (FRACTION_BITS + 2)) as i16;
     }
     outputs
 }
@@ -200,12 +201,14 @@ fn square_activations(values: &[i32]) -> Vec<i16> {
 #[multiversion(targets("x86_64+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
 fn rotate_heads(heads: &mut [Head], rotation: &Rotation) {
     let round = |product: i32| clamp_activation((product + (1 << (ROTATION_BITS - 1))) >> ROTATION_BITS);
+    let rotation = rotation.map(|bytes| i32::from(i16::from_le_bytes(bytes)));
+    let (cosines, sines) = rotation.split_at(HEAD_WIDTH / 2);
     for head in heads {
-        for (first, second) in (0..HEAD_WIDTH / 2).map(|index| (index, index + HEAD_WIDTH / 2)) {
-            let (cosine, sine) = (i16::from_le_bytes(rotation[first]), i16::from_le_bytes(rotation[second]));
-            let (cosine, sine) = (i32::from(cosine), i32::from(sine));
-            let (x, y) = (i32::from(head[first]), i32::from(head[second]));
-            (head[first], head[second]) = (round(x * cosine - y * sine), round(y * cosine + x * sine));
+        let original = head.map(i32::from);
+        for index in 0..HEAD_WIDTH / 2 {
+            let (x, y) = (original[index], original[index + HEAD_WIDTH / 2]);
+            head[index] = round(x * cosines[index] - y * sines[index]);
+            head[index + HEAD_WIDTH / 2] = round(y * cosines[index] + x * sines[index]);
         }
     }
 }
