@@ -10,6 +10,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [tree-balance.md](tree-balance.md) | Parent choice, the number of trees, and the cost of a move |
 | [loss-recovery.md](loss-recovery.md) | Parity, failure detection and rate estimation |
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |
+| [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
 | [text-model.md](text-model.md) | Context mixing, a neural model and their mix |
 | [admission.md](admission.md) | How distant congestion becomes `busy` |
 | [hints.md](hints.md) | Presence and typing in spare airtime |

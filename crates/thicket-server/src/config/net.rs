@@ -42,18 +42,18 @@ impl ModemProfile {
         // Bit stuffing takes 1.6% of the line rate, and each frame has a checksum and two flags.
         let build_direwolf = |baud: u32, mtu_bytes| NetProperties {
             bps: baud * 61 / 62,
-            latency_ms: 100,
+            latency_ms: 150,
             jitter: 0.9,
             frame_overhead_bytes: 4,
             mtu_bytes,
             block_bytes: 1,
-            preamble_ms: 400,
+            preamble_ms: 300,
             carrier_sense: true,
         };
         // Mercury keys the radio for each frame and pads it to a fixed size, so the rate includes the preamble.
         let build_mercury = |block_bytes: u32, frame_interval_ms: u32| NetProperties {
             bps: block_bytes * 8000 / frame_interval_ms,
-            latency_ms: 400,
+            latency_ms: 200,
             jitter: 0.9,
             frame_overhead_bytes: 3,
             mtu_bytes: block_bytes - 3,
@@ -64,8 +64,8 @@ impl ModemProfile {
         match self {
             Self::DireWolf300 => build_direwolf(300, 128),
             Self::DireWolf1200 => build_direwolf(1200, 240),
-            Self::MercuryDatac1 => build_mercury(510, 5000),
-            Self::MercuryDatac3 => build_mercury(126, 4000),
+            Self::MercuryDatac1 => build_mercury(510, 4840),
+            Self::MercuryDatac3 => build_mercury(126, 3840),
         }
     }
 

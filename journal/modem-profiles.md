@@ -1,0 +1,39 @@
+# Modem profiles and the rig
+
+## Problem
+
+A net's schedule is only as good as its idea of how long a frame takes, and an operator cannot be expected to know a
+modem's framing. The federation file therefore names a profile, and the profile's figures have to be measured.
+
+## Method
+
+`scripts/test-modems measure_modem.py PROFILE --frame-bytes N` joins two modems through the rig's audio channel. It
+offers one short frame, one full frame and a burst of six, and records when the radio is keyed and when each frame
+arrives. These are real processes in real time, one run each, with Dire Wolf 1.6 and Mercury 81e98cc7.
+
+| Modem | Frame bytes | A frame alone arrives after, s | Keyed for, s | Interval within a burst, s | Profile |
+| --- | ---: | ---: | ---: | ---: | --- |
+| Dire Wolf, 1,200 baud | 240 | 1.98 | 2.06 | 1.65 | 1,180 bps, 4 bytes of overhead, 300 ms of preamble |
+| Dire Wolf, 300 baud | 128 | 3.90 | 3.96 | 3.57 | 295 bps, the same |
+| Mercury DATAC3 | 20 or 123 | 3.61 to 3.70 | 3.42 | 3.83 | 262 bps, blocks of 126 bytes, no preamble |
+| Mercury DATAC1 | 20 or 507 | 4.69 to 4.73 | 4.40 | 4.82 | 842 bps, blocks of 510 bytes, no preamble |
+
+The latencies of the profiles, 150 and 200 ms, are not measurements. The rig has no sound card, so they are an allowance
+for one, and for Dire Wolf's 100 ms of tail.
+
+## What was wrong at first
+
+- **Mercury as 316 bps with a preamble of 500 ms.** That fits one frame. But Mercury keys the radio again for every
+  frame, so a burst of ten would have overrun its turn by 6 s. The profile folds the preamble into the rate.
+- **Sending every modem the KISS commands for persistence and slot time.** Mercury gives commands 2 and 3 another
+  meaning, data to transmit, which I found in its documentation before trying. Commands now go only to a modem with
+  carrier sense. Without a profile, a modem is assumed to have it unless its frames have a fixed size.
+- **A pipe of one page for Dire Wolf's audio.** No frame was decoded. With four pages all were; I take the cause to be
+  that the writer wakes only when a whole page is free, which leaves gaps in the audio.
+
+## Links that share a port
+
+A server cannot turn its own links into a net: in a star, an outstation has one link and does not know the other
+stations, and all must agree on the list. `thicket provision` sees the whole file, so it does the conversion. It takes
+the least favourable value of each property, drops the 2-byte station header, and keeps an AX.25 header where there was
+one, since the TNC may need it.
