@@ -47,6 +47,8 @@ pub struct LinkConfig {
     /// The cost of a change of direction on a half-duplex link; `None` on a full-duplex link.
     pub turnaround: Option<Duration>,
     pub budget: Option<Budget>,
+    /// The longest silence before the peer is probed, if a NAT needs more traffic than the link itself.
+    pub keep_alive: Option<Duration>,
     /// An index in [`Config::modems`].
     pub modem: Option<usize>,
 }

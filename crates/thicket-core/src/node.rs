@@ -132,6 +132,12 @@ impl<S: Storage + 'static> Node<S> {
         self.apply_input(|engine, store| engine.handle_datagram(now, store, link, datagram)).ok()?
     }
 
+    /// Returns whether the peer on `link` has just sent `datagram`. It lets a driver follow a peer to a new address, and
+    /// does not replace [`Self::handle_datagram`].
+    pub fn is_from_peer(&mut self, link: LinkId, datagram: &[u8]) -> bool {
+        self.engine.as_mut().is_ok_and(|engine| engine.links[link].is_from_peer(datagram, &mut self.rng))
+    }
+
     /// Returns a number that grows when [`Self::handle_datagram`] drops a frame of `link` that it had declared lost.
     pub fn count_late_frames(&self, link: LinkId) -> u64 {
         self.engine.as_ref().map_or(0, |engine| engine.links[link].counters.late_frames)

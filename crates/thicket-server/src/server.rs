@@ -66,7 +66,7 @@ impl Server {
         let (adapters, senders) = Adapters::open(&config.links, &config.nets)?;
 
         let (node, run_driver) =
-            Driver::new(files, resolved, roster, storage, senders)?.into_runner(adapters.udp_sockets)?;
+            Driver::new(files, resolved, roster, storage, senders)?.into_runner(adapters.udp_sockets.clone())?;
         let shutdown = CancellationToken::new();
         let shutdown_guard = shutdown.clone().drop_guard();
         let driver = tokio::task::spawn_blocking(move || {
@@ -80,6 +80,7 @@ impl Server {
         server.background_tasks.spawn(enforce_retention(server.context.node.clone(), server.context.config.retention));
         server.background_tasks.spawn(log_status_changes(server.context.node.clone()));
         server.listener_tasks.spawn(start_client_apis(server.context.clone(), listener).await?);
+        server.background_tasks.spawn(adapters.udp_sockets.maintain_links(server.context.node.clone()));
         adapters.tncs.spawn_tasks(&server.context.node, &mut server.background_tasks);
         tracing::info!(name = server.context.config.name, listen = %client_address, "server started");
         Ok(server)

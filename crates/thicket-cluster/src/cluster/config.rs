@@ -35,7 +35,7 @@ pub fn build_server_config(
 ) -> ServerConfig {
     let links = scenario.links.iter().enumerate().filter(|(_, link)| link.get_ends().contains(&node));
     let links = links.map(|(index, link)| LinkConfig {
-        udp: Some(UdpConfig { bind: address, remote: proxies.get_peer_address(index, node) }),
+        udp: Some(UdpConfig::new(address, proxies.get_peer_address(index, node))),
         ..build_link_config(scenario, node, link)
     });
     ServerConfig {

@@ -122,6 +122,12 @@ impl Link {
         reception
     }
 
+    /// Returns whether the peer has just sent `datagram`, without counting it as an arrival.
+    pub fn is_from_peer(&mut self, datagram: &[u8], rng: &mut ChaCha12Rng) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_newest_frame(datagram))
+            || self.handshaker.is_from_peer(datagram, rng)
+    }
+
     fn authenticate_datagram(&mut self, now: Instant, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<Reception> {
         let mut frame = self.session.as_mut().and_then(|session| session.decrypt_frame(&mut self.path, now, datagram));
         let cipher = if frame.is_none() { self.handshaker.confirm_response(datagram) } else { None };

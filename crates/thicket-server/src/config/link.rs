@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thicket_core::{Budget, Key, ServerId};
 
-use super::is_default;
+use super::{UdpConfig, is_default};
 
 pub const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
 pub const DEFAULT_MTU_BYTES: u32 = 240;
@@ -47,14 +47,6 @@ impl ModemConfig {
     pub fn to_core_config(&self) -> thicket_core::ModemConfig {
         thicket_core::ModemConfig { bps: self.bps.into(), budget: self.budget.map(Budget::from) }
     }
-}
-
-/// Links with the same `bind` share a socket. A datagram belongs to the link whose `remote` is its source address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct UdpConfig {
-    pub bind: SocketAddr,
-    pub remote: SocketAddr,
 }
 
 /// A KISS TNC at `tcp` or `serial`. Links with the same value share one connection.
@@ -132,6 +124,7 @@ impl LinkConfig {
         thicket_core::LinkConfig {
             peer,
             peer_public_key,
+            keep_alive: self.udp.as_ref().and_then(|udp| Duration::try_from_secs_f64(udp.keep_alive_s?).ok()),
             bps: self.bps.into(),
             latency: Duration::from_millis(self.latency_ms.into()),
             jitter: self.jitter,

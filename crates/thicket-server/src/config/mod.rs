@@ -6,6 +6,7 @@ mod link;
 mod loaded;
 mod net;
 mod resolve;
+mod udp;
 mod validation;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -18,6 +19,7 @@ pub use loaded::LoadedFiles;
 pub use net::{ModemProfile, NetConfig, NetProperties};
 pub(crate) use resolve::ResolvedConfig;
 use serde::{Deserialize, Serialize};
+pub use udp::{RemoteAddress, UdpConfig};
 
 use crate::files::{read_toml, write_toml};
 pub use crate::testing::TestingConfig;

@@ -1,7 +1,7 @@
 //! The checks that need only the configuration file.
 
 use super::resolve::{validate_link, validate_net};
-use super::{LinkConfig, NetConfig, ServerConfig, UdpConfig};
+use super::{LinkConfig, NetConfig, ServerConfig};
 use crate::links::kiss::Route;
 use crate::problems::Problems;
 
@@ -73,10 +73,11 @@ impl ServerConfig {
 
     /// Checks that `net` has one adapter, which neither a link nor one of `earlier_nets` uses.
     fn check_net_adapter(&self, net: &NetConfig, earlier_nets: &[NetConfig], problems: &mut Problems) {
-        match (net.udp, net.resolve_kiss()) {
+        match (&net.udp, net.resolve_kiss()) {
             (Some(udp), None) => {
-                let others = self.links.iter().map(|link| link.udp).chain(earlier_nets.iter().map(|net| net.udp));
-                check_udp(udp, others, problems);
+                let others = self.links.iter().map(|link| &link.udp).chain(earlier_nets.iter().map(|net| &net.udp));
+                udp.check_values(others.flatten(), problems);
+                problems.check_value(udp.remote.is_some(), "udp.remote", &udp.remote, "set for a net");
             }
             (None, Some(kiss)) => {
                 let Some(route) = problems.record_error("kiss", Route::for_net(&kiss)) else { return };
@@ -115,19 +116,10 @@ fn check_frame_sizes(sizes: [u32; 3], problems: &mut Problems) {
     }
 }
 
-fn check_udp(udp: UdpConfig, mut others: impl Iterator<Item = Option<UdpConfig>>, problems: &mut Problems) {
-    let is_specific = udp.remote.port() != 0 && !udp.remote.ip().is_unspecified();
-    problems.check_value(is_specific, "udp.remote", udp.remote, "a specific address and port");
-    let is_same_family = udp.bind.is_ipv4() == udp.remote.is_ipv4();
-    problems.check_value(is_same_family, "udp.remote", udp.remote, "of the same IP version as udp.bind");
-    let is_unique = others.all(|other| other != Some(udp));
-    problems.check_value(is_unique, "udp.remote", udp.remote, "unique among the links with the same udp.bind");
-}
-
 /// Checks that `link` has one adapter, and that its datagrams can be told from those of `earlier_links`.
 fn check_adapter(link: &LinkConfig, earlier_links: &[LinkConfig], problems: &mut Problems) {
     match (&link.udp, &link.kiss) {
-        (Some(udp), None) => check_udp(*udp, earlier_links.iter().map(|other| other.udp), problems),
+        (Some(udp), None) => udp.check_values(earlier_links.iter().flat_map(|other| &other.udp), problems),
         (None, Some(kiss)) => {
             let Some(route) = problems.record_error("kiss", Route::new(kiss)) else { return };
             let (overhead_bytes, header_bytes) = (link.frame_overhead_bytes as usize, route.get_header_bytes());

@@ -1,5 +1,6 @@
 //! How other threads reach the node.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use thicket_core::{Event, Instant, StorageError};
@@ -7,7 +8,7 @@ use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 
 use super::inputs::InputSender;
 use super::{Clock, Driver, SqliteNode};
-use crate::links::DatagramSink;
+use crate::links::{DatagramSink, SharedSocket};
 use crate::roster::Roster;
 
 /// The most inputs that may wait for the node's thread. Further callers wait in order of arrival.
@@ -28,6 +29,7 @@ type Operation = Box<dyn FnOnce(&mut Driver, Instant) -> Completion + Send>;
 
 pub(super) enum Input {
     Datagram { link_index: usize, datagram: Vec<u8> },
+    UdpDatagram { socket: Arc<SharedSocket>, source: SocketAddr, datagram: Vec<u8> },
     Call(Operation),
     Stop,
 }

@@ -1,7 +1,7 @@
 //! Waits for the inputs of the node's thread. That thread reads the UDP sockets itself, so a datagram wakes no other.
 
 use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
@@ -57,29 +57,35 @@ impl InputReceiver {
             Err(TryRecvError::Disconnected) => return Ok(None),
             result => result.ok(),
         };
-        let is_readable = self.poll_sockets(if first_input.is_some() { Duration::ZERO } else { timeout })?;
+        let sockets: Vec<_> =
+            self.udp_sockets.iter().filter_map(|socket| Some((socket, socket.get_descriptor()?))).collect();
+        let descriptors = std::iter::once(self.wake_socket.as_fd()).chain(sockets.iter().map(|socket| socket.1));
+        let is_readable = poll_descriptors(descriptors, if first_input.is_some() { Duration::ZERO } else { timeout })?;
         // The queue is read after this, so no input remains in it unnoticed.
         if is_readable[0] {
             drop(self.wake_socket.read(&mut self.buffer));
         }
         let mut datagrams = Vec::new();
-        for (socket, _) in self.udp_sockets.iter().zip(&is_readable[1..]).filter(|(_, is_readable)| **is_readable) {
+        for ((socket, _), _) in sockets.into_iter().zip(&is_readable[1..]).filter(|(_, is_readable)| **is_readable) {
             let received = socket.receive_datagrams(&mut self.buffer, MAX_BATCH_INPUTS);
-            datagrams.extend(received.map(|(link_index, datagram)| Input::Datagram { link_index, datagram }));
+            datagrams.extend(received.map(|(source, datagram)| Input::UdpDatagram {
+                socket: socket.clone(),
+                source,
+                datagram,
+            }));
         }
         let queued = first_input.into_iter().chain(self.queue.try_iter()).take(MAX_BATCH_INPUTS);
         Ok(Some(datagrams.into_iter().chain(queued.map(|(input, _permit)| input))))
     }
+}
 
-    /// Returns whether `wake_socket`, and then each of `udp_sockets`, is readable.
-    fn poll_sockets(&self, timeout: Duration) -> io::Result<Vec<bool>> {
-        let descriptors = std::iter::once(self.wake_socket.as_fd()).chain(self.udp_sockets.iter().map(AsFd::as_fd));
-        let mut requests: Vec<_> =
-            descriptors.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN)).collect();
-        match poll(&mut requests, Some(&Timespec::try_from(timeout).map_err(io::Error::other)?)) {
-            Ok(_) | Err(Errno::INTR) => Ok(requests.iter().map(|request| !request.revents().is_empty()).collect()),
-            Err(error) => Err(error.into()),
-        }
+/// Returns whether each of `descriptors` is readable.
+fn poll_descriptors<'a>(descriptors: impl Iterator<Item = BorrowedFd<'a>>, timeout: Duration) -> io::Result<Vec<bool>> {
+    let mut requests: Vec<_> =
+        descriptors.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN)).collect();
+    match poll(&mut requests, Some(&Timespec::try_from(timeout).map_err(io::Error::other)?)) {
+        Ok(_) | Err(Errno::INTR) => Ok(requests.iter().map(|request| !request.revents().is_empty()).collect()),
+        Err(error) => Err(error.into()),
     }
 }
 

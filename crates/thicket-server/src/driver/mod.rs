@@ -7,6 +7,7 @@ mod handle;
 mod inputs;
 mod roster;
 mod status;
+mod udp;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +50,8 @@ pub(crate) struct Driver {
     last_conflict_id: Option<MessageId>,
     /// Set while `roster`, or the retirements that `node` knows, may lack a stored update.
     is_roster_stale: bool,
+    /// When the links may next be searched for the sender of a datagram from an unknown address.
+    next_search_at: std::time::Instant,
     trace: Option<TraceWriter>,
     faults: InjectedFaults,
 }
@@ -77,6 +80,7 @@ impl Driver {
             conflict_count: 0,
             last_conflict_id: None,
             is_roster_stale: true,
+            next_search_at: std::time::Instant::now(),
             trace: trace.context("cannot open testing.trace_file")?,
             faults: InjectedFaults::default(),
         })
@@ -89,6 +93,7 @@ impl Driver {
     }
 
     fn run_until_stopped(mut self, mut inputs: InputReceiver) -> Result<()> {
+        self.load_peer_addresses();
         let mut timeout = Duration::ZERO;
         loop {
             let batch = inputs.wait_for_batch(timeout).context("cannot wait for the node's inputs")?;
@@ -115,7 +120,10 @@ impl Driver {
         for input in batch {
             let now = self.clock.get_now();
             match input {
-                Input::Datagram { link_index, datagram } => self.handle_datagram(now, link_index, &datagram),
+                Input::Datagram { link_index, datagram } => _ = self.handle_datagram(now, link_index, &datagram),
+                Input::UdpDatagram { socket, source, datagram } => {
+                    self.handle_udp_datagram(now, &socket, source, &datagram)
+                }
                 Input::Call(operation) => {
                     completions.push((self.node.get_storage().get_rollback_count(), operation(self, now)));
                 }
@@ -142,12 +150,13 @@ impl Driver {
         is_stopping
     }
 
-    fn handle_datagram(&mut self, now: Instant, link_index: usize, datagram: &[u8]) {
+    /// Returns whether the node accepted `datagram`.
+    fn handle_datagram(&mut self, now: Instant, link_index: usize, datagram: &[u8]) -> bool {
         let config = &self.files.config;
         let (name, messages, is_late) = match link_index.checked_sub(config.links.len()) {
             Some(net) => (&config.nets[net].name, self.node.handle_net_datagram(now, NetId(net), datagram), false),
             None => {
-                let Ok(link) = self.resolved.link_indexes.binary_search(&link_index).map(LinkId) else { return };
+                let Ok(link) = self.resolved.link_indexes.binary_search(&link_index).map(LinkId) else { return false };
                 let late_count = self.node.count_late_frames(link);
                 let messages = self.node.handle_datagram(now, link, datagram);
                 (&config.links[link_index].name, messages, self.node.count_late_frames(link) > late_count)
@@ -162,15 +171,18 @@ impl Driver {
                 is_late,
             });
         }
+        messages.is_some()
     }
 
     /// Reads the clock for each datagram: budgets apply when it is offered, which is after the commit's fsync.
     fn transmit_datagrams(&mut self) {
         while let Some(transmit) = self.node.poll_transmit(self.clock.get_now()) {
-            self.senders[self.resolved.link_indexes[transmit.link.0]].send_datagram(&transmit.datagram);
+            self.senders[self.resolved.link_indexes[transmit.link.0]]
+                .send_datagram(self.clock.get_now(), &transmit.datagram);
         }
         while let Some(transmit) = self.node.poll_net_transmit(self.clock.get_now()) {
-            self.senders[self.files.config.links.len() + transmit.net.0].send_datagram(&transmit.datagram);
+            self.senders[self.files.config.links.len() + transmit.net.0]
+                .send_datagram(self.clock.get_now(), &transmit.datagram);
         }
     }
 

@@ -8,7 +8,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
-pub(crate) use udp::UdpSockets;
+use thicket_core::Instant;
+pub(crate) use udp::{SharedSocket, UdpLink, UdpSockets};
 
 use crate::config::{LinkConfig, NetConfig};
 
@@ -22,7 +23,7 @@ pub(crate) trait DatagramSink: Clone + Send + Sync + 'static {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AdapterStatus {
     pub name: String,
-    /// Why the TNC is disconnected, or why the socket's last send failed.
+    /// Why the TNC is disconnected, or why the socket is not bound or its last send failed.
     pub error: Option<String>,
     /// Outgoing datagrams that the socket or TNC did not take.
     pub unsent_datagrams: u64,
@@ -48,21 +49,28 @@ impl AdapterState {
 
 /// The transmitting half of one link. It never blocks: a datagram that the adapter cannot take is lost.
 pub(crate) enum LinkSender {
-    Udp(udp::UdpSender),
+    Udp(UdpLink),
     Kiss(kiss::KissSender),
 }
 
 impl LinkSender {
-    pub fn send_datagram(&self, datagram: &[u8]) {
+    pub fn send_datagram(&self, now: Instant, datagram: &[u8]) {
         match self {
-            Self::Udp(sender) => sender.send_datagram(datagram),
+            Self::Udp(link) => link.send_datagram(now, datagram),
             Self::Kiss(sender) => sender.send_datagram(datagram),
+        }
+    }
+
+    pub fn get_udp_link(&self) -> Option<&UdpLink> {
+        match self {
+            Self::Udp(link) => Some(link),
+            Self::Kiss(_) => None,
         }
     }
 
     pub fn get_adapter_status(&self) -> AdapterStatus {
         match self {
-            Self::Udp(sender) => sender.state.lock_status().clone(),
+            Self::Udp(link) => link.get_adapter_status(),
             Self::Kiss(sender) => sender.state.lock_status().clone(),
         }
     }
@@ -79,16 +87,16 @@ impl Adapters {
     /// Binds the UDP sockets; TNCs connect later. Returns a sender for each of `links`, then of `nets`.
     pub fn open(links: &[LinkConfig], nets: &[NetConfig]) -> Result<(Self, Vec<LinkSender>)> {
         let mut adapters = Self::default();
-        let open_link = |(index, link): (usize, &LinkConfig)| match (link.udp, &link.kiss) {
-            (Some(udp), None) => adapters.udp_sockets.add_link(index, udp).map(LinkSender::Udp),
+        let open_link = |(index, link): (usize, &LinkConfig)| match (&link.udp, &link.kiss) {
+            (Some(udp), None) => Ok(LinkSender::Udp(adapters.udp_sockets.add_link(udp))),
             (None, Some(kiss)) => adapters.tncs.add_link(index, kiss).map(LinkSender::Kiss),
             _ => bail!("links[{index}] must have exactly one of udp and kiss"),
         };
         let mut senders = links.iter().enumerate().map(open_link).collect::<Result<Vec<_>>>()?;
         for net in nets {
             let (index, has_carrier_sense) = (senders.len(), net.resolve_properties()?.carrier_sense);
-            senders.push(match (net.udp, net.resolve_kiss()) {
-                (Some(udp), None) => LinkSender::Udp(adapters.udp_sockets.add_link(index, udp)?),
+            senders.push(match (&net.udp, net.resolve_kiss()) {
+                (Some(udp), None) => LinkSender::Udp(adapters.udp_sockets.add_link(udp)),
                 (None, Some(kiss)) => LinkSender::Kiss(adapters.tncs.add_net(index, &kiss, has_carrier_sense)?),
                 _ => bail!("net {:?} must have exactly one of udp and kiss", net.name),
             });

@@ -1,6 +1,6 @@
 //! `federation.toml`: the one file that lists a federation's camps, links, nets and rooms.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,10 +11,13 @@ use toml::Table;
 use super::nets::{Net, convert_shared_links};
 use super::planning::{self, CampPlanning, LinkPlanning};
 use super::spreadsheet::read_rows;
-use crate::config::{KissConfig, LinkConfig, ServerConfig, UdpConfig};
+use crate::config::{KissConfig, LinkConfig, RemoteAddress, ServerConfig, UdpConfig};
 use crate::files::read_toml;
 use crate::keys::PublicKey;
 use crate::problems::Problems;
+
+/// Many NATs forget a UDP mapping after 30 s.
+const NAT_KEEP_ALIVE_S: f64 = 25.0;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,8 +43,8 @@ pub struct Camp {
     pub name: String,
     /// The public half of a key that the camp made. Without it, provisioning generates the key.
     pub public_key: Option<PublicKey>,
-    /// The UDP address at which other camps reach this one.
-    pub address: Option<SocketAddr>,
+    /// The UDP address at which other camps reach this one. A camp without one, as behind a NAT, reaches its peers.
+    pub address: Option<RemoteAddress>,
     #[serde(default)]
     pub retired: bool,
     /// Writes no files for this camp, because this file does not describe all of its settings and links.
@@ -189,12 +192,6 @@ impl Camp {
         ensure!(!self.settings.contains_key("nets"), "nets must be listed in [[nets]], outside the camp");
         parse_settings(&self.settings, &[("name", &self.name)])
     }
-
-    fn get_address(&self) -> Result<SocketAddr> {
-        self.address.with_context(|| {
-            format!("camp {:?} has no address; set it, or set a_udp or a_kiss, and b_udp or b_kiss", self.name)
-        })
-    }
 }
 
 /// Deserializes `settings` together with `extra_fields`.
@@ -214,11 +211,11 @@ pub(super) fn build_link(link: &Link, peer: &str) -> Result<LinkConfig> {
 /// Appends `link` to the configurations of both of its ends.
 fn add_link(configs: &mut [ServerConfig], link: &Link, [a, b]: [&Camp; 2]) -> Result<()> {
     let mut has_modem = false;
-    for (camp, peer, udp, kiss) in [(a, b, link.a_udp, &link.a_kiss), (b, a, link.b_udp, &link.b_kiss)] {
+    for (camp, peer, udp, kiss) in [(a, b, &link.a_udp, &link.a_kiss), (b, a, &link.b_udp, &link.b_kiss)] {
         let Some(config) = configs.iter_mut().find(|config| config.name == camp.name) else { continue };
-        let mut end = LinkConfig { udp, kiss: kiss.clone(), ..build_link(link, &peer.name)? };
+        let mut end = LinkConfig { udp: udp.clone(), kiss: kiss.clone(), ..build_link(link, &peer.name)? };
         if udp.is_none() && kiss.is_none() {
-            end.udp = Some(UdpConfig { bind: get_bind_address(camp.get_address()?), remote: peer.get_address()? });
+            end.udp = Some(build_udp_config(camp, peer)?);
         }
         end.modem = end.modem.filter(|name| config.modems.iter().any(|modem| modem.name == *name));
         has_modem |= end.modem.is_some();
@@ -232,11 +229,24 @@ fn add_link(configs: &mut [ServerConfig], link: &Link, [a, b]: [&Camp; 2]) -> Re
     }
 }
 
-/// A modem's interface may be absent when the server starts, so only a loopback `address` is bound directly.
-fn get_bind_address(address: SocketAddr) -> SocketAddr {
-    match address {
-        _ if address.ip().is_loopback() => address,
-        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
-        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, address.port()).into(),
-    }
+fn build_udp_config(camp: &Camp, peer: &Camp) -> Result<UdpConfig> {
+    let known_address = camp.address.as_ref().or(peer.address.as_ref()).with_context(|| {
+        let names = [&camp.name, &peer.name];
+        format!(
+            "camp {:?} has no address, and neither has {:?}; set one, or set a_udp or a_kiss, and b_udp or b_kiss",
+            names[0], names[1]
+        )
+    })?;
+    let ip_address = known_address.get_ip_address().or_else(|| peer.address.as_ref()?.get_ip_address());
+    // A modem's interface may come and go, so only a loopback address is bound directly.
+    let bind_ip = match ip_address.map(|address| address.ip()) {
+        Some(ip) if ip.is_loopback() => ip,
+        Some(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    Ok(UdpConfig {
+        bind: SocketAddr::new(bind_ip, camp.address.as_ref().map_or(0, RemoteAddress::get_port)),
+        remote: peer.address.clone(),
+        keep_alive_s: camp.address.is_none().then_some(NAT_KEEP_ALIVE_S),
+    })
 }

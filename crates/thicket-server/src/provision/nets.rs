@@ -51,7 +51,7 @@ impl Net {
         if let Some(radio) = self.radios.get(station) {
             config.budget = radio.budget.or(config.budget);
             if radio.udp.is_some() || radio.kiss.is_some() {
-                (config.udp, config.kiss) = (radio.udp, radio.kiss.clone());
+                (config.udp, config.kiss) = (radio.udp.clone(), radio.kiss.clone());
             }
         }
         Ok(config)

@@ -22,3 +22,4 @@ mod rooms;
 mod roster_conflicts;
 mod storage;
 mod support;
+mod udp_links;

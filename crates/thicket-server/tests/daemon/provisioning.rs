@@ -43,7 +43,10 @@ fn each_end_gets_its_own_settings() {
     let deployment = Deployment::new(FEDERATION);
     let [hq, camp] = ["hq", "007"].map(|name| deployment.load_config(name));
     assert_eq!((hq.links[0].modem.as_deref(), camp.links[0].modem.as_deref()), (None, Some("hf")));
-    assert_eq!(hq.links[0].udp.unwrap().remote, camp.links[0].udp.unwrap().bind);
+    assert_eq!(
+        hq.links[0].udp.clone().unwrap().remote.unwrap().get_ip_address(),
+        camp.links[0].udp.as_ref().map(|udp| udp.bind)
+    );
     assert_eq!((hq.retention.days, camp.retention.days), (90.0, 30.0));
 }
 
@@ -67,7 +70,8 @@ fn invalid_file_writes_nothing() {
         ("latency_ms = 4000", "latency_ms = 4000\njitter = 40", "jitter is 40"),
         ("b = \"007\"", "b = \"7\"", r#"links[0].b is "7""#),
         ("modem = \"hf\"", "modem = \"vhf\"", r#"modem is "vhf", which neither"#),
-        ("address = \"127.0.0.2:7400\"", "", r#"camp "007" has no address"#),
+        ("address = ", "# address = ", r#"camp "hq" has no address, and neither has "007""#),
+        ("127.0.0.2:", "127.0.0.256:", r#"address "127.0.0.256:7400" is not IP:PORT"#),
         ("retention.days", "retention.dayz", "camps[1] (007): unknown field `dayz`"),
         ("007", "../007", r#"camps[1].name is "../007""#),
     ] {

@@ -114,7 +114,8 @@ impl PathEstimate {
         let saturation_s = self.get_saturation_interval_s(EMPTY_FRAME_BYTES);
         let minimum_s = BUSY_KEEP_ALIVE_S + BUSY_KEEP_ALIVE_INTERVALS * saturation_s;
         let maximum_s = IDLE_KEEP_ALIVE_S + IDLE_KEEP_ALIVE_INTERVALS * saturation_s;
-        (idle_s / 2.0).clamp(minimum_s, maximum_s)
+        let limit_s = self.get_config().keep_alive.map_or(f64::INFINITY, |interval| interval.as_secs_f64());
+        (idle_s / 2.0).clamp(minimum_s, maximum_s).min(limit_s)
     }
 
     /// Returns the interval between handshake attempts. `is_urgent` lowers the limit of the backoff.

@@ -148,6 +148,14 @@ impl Handshaker {
         HandshakeOutcome::Initiated
     }
 
+    /// Returns whether `datagram` is a new initiation from the peer, or the frame that confirms an answered one.
+    pub fn is_from_peer(&mut self, datagram: &[u8], rng: &mut ChaCha12Rng) -> bool {
+        let is_new = datagram.len() == MIN_MTU_BYTES
+            && datagram.last_chunk().is_some_and(|tag| !self.seen_initiations.contains(tag));
+        self.unconfirmed_ciphers.iter().any(|cipher| cipher.decrypt_frame(0, datagram).is_some())
+            || is_new && self.read_initiation(datagram, rng).is_some()
+    }
+
     /// Tries each private key, and leaves the one that the peer knows first.
     fn read_initiation(&mut self, datagram: &[u8], rng: &mut ChaCha12Rng) -> Option<HandshakeState> {
         for _ in 0..self.private_keys.len() {

@@ -51,6 +51,12 @@ impl Session {
         Some(verdict.map(|()| (number, plaintext.into())))
     }
 
+    /// Returns whether `datagram` is an authentic frame with a higher number than any so far.
+    pub fn is_newest_frame(&self, datagram: &[u8]) -> bool {
+        let frame = self.cipher.decrypt_frame(self.window.get_minimum_number(), datagram);
+        frame.is_some_and(|(number, _)| Some(number) > self.highest_received)
+    }
+
     /// Reads frame `number`, and the frames that it lets parity recover.
     pub fn read_frame(
         &mut self,

@@ -20,6 +20,7 @@ pub fn make_config(bps: f64, latency_s: u64) -> LinkConfig {
     LinkConfig {
         peer: ServerId(0),
         peer_public_key: [0; 32],
+        keep_alive: None,
         bps,
         latency: Duration::from_secs(latency_s),
         jitter: 0.4,

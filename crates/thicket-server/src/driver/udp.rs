@@ -1,0 +1,109 @@
+//! Finds the link of a UDP datagram, and follows a peer whose address has changed.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use thicket_core::{Instant, LinkId};
+
+use super::Driver;
+use crate::files::read_toml;
+use crate::links::{SharedSocket, UdpLink};
+
+/// In the data directory. After a restart, a peer without a configured address can then be reached at once.
+const ADDRESS_FILE_NAME: &str = "peer-addresses.toml";
+/// A failed search may cost a key exchange for each link. The next one waits this many times as long as it took.
+const SEARCH_PAUSE_FACTOR: u32 = 9;
+
+impl Driver {
+    pub(super) fn handle_udp_datagram(
+        &mut self,
+        now: Instant,
+        socket: &Arc<SharedSocket>,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) {
+        let configured = self
+            .list_udp_links()
+            .find(|(_, link)| link.uses_socket(socket) && link.lock_address().configured == Some(source));
+        let Some(index) = configured.map(|(index, _)| index).or_else(|| self.find_moved_link(socket, source, datagram))
+        else {
+            return socket.count_unmatched_datagram();
+        };
+        if self.handle_datagram(now, index, datagram)
+            && self.senders[index].get_udp_link().is_some_and(|link| link.lock_address().record_arrival(now, source))
+        {
+            tracing::info!(link = self.files.config.links[index].name, %source, "the peer's address changed");
+            self.save_peer_addresses();
+        }
+    }
+
+    /// Returns the link whose peer sent `datagram` from `source`, which is no link's configured address.
+    fn find_moved_link(&mut self, socket: &Arc<SharedSocket>, source: SocketAddr, datagram: &[u8]) -> Option<usize> {
+        let mut candidates: Vec<_> = (self.resolved.link_indexes.iter().enumerate())
+            .filter_map(|(id, &index)| {
+                let address =
+                    self.senders[index].get_udp_link().filter(|link| link.uses_socket(socket))?.lock_address();
+                Some((address.learned != Some(source), address.get_heard_time(), index, LinkId(id)))
+            })
+            .collect();
+        // A handshake fits every link to its sender, and the one that has been silent longest is most likely to need it.
+        candidates.sort_unstable();
+        let learned =
+            candidates.first().filter(|(is_elsewhere, ..)| !is_elsewhere).map(|&(.., index, link)| (index, link));
+        if let Some((index, link)) = learned {
+            if self.node.is_from_peer(link, datagram) {
+                return Some(index);
+            }
+            // A NAT may have given the address to another peer.
+            let links = &self.files.config.links;
+            candidates.retain(|&(.., other, _)| links[other].peer != links[index].peer);
+        }
+        let start = std::time::Instant::now();
+        if start >= self.next_search_at {
+            if let Some(&(.., index, _)) = candidates.iter().find(|&&(.., link)| self.node.is_from_peer(link, datagram))
+            {
+                return Some(index);
+            }
+            self.next_search_at = std::time::Instant::now() + start.elapsed() * SEARCH_PAUSE_FACTOR;
+        }
+        learned.map(|(index, _)| index)
+    }
+
+    /// Lists the links and then the nets, each with its index in `senders`.
+    fn list_udp_links(&self) -> impl Iterator<Item = (usize, &UdpLink)> {
+        self.senders.iter().enumerate().filter_map(|(index, sender)| Some((index, sender.get_udp_link()?)))
+    }
+
+    /// Lists the UDP links by name.
+    fn list_named_links(&self) -> impl Iterator<Item = (&str, &UdpLink)> {
+        self.list_udp_links()
+            .filter_map(|(index, link)| Some((self.files.config.links.get(index)?.name.as_str(), link)))
+    }
+
+    pub(super) fn list_resolution_errors(&self) -> impl Iterator<Item = String> {
+        self.list_udp_links().filter_map(|(_, link)| link.lock_address().resolution_error.clone())
+    }
+
+    /// The file only saves time, so it need not be durable.
+    fn save_peer_addresses(&self) {
+        let addresses = self.list_named_links().filter_map(|(name, link)| Some((name, link.lock_address().learned?)));
+        let text = toml::to_string(&addresses.collect::<BTreeMap<_, _>>()).expect("the keys are strings");
+        if let Err(error) = std::fs::write(self.files.config.data_directory.join(ADDRESS_FILE_NAME), text) {
+            tracing::warn!(%error, "cannot write {ADDRESS_FILE_NAME}");
+        }
+    }
+
+    /// A link with a configured address starts with that one, which the operator may have changed.
+    pub(super) fn load_peer_addresses(&self) {
+        let path = self.files.config.data_directory.join(ADDRESS_FILE_NAME);
+        let addresses: BTreeMap<String, SocketAddr> = read_toml(&path).unwrap_or_default();
+        for (config, sender) in self.files.config.links.iter().zip(&self.senders) {
+            if let Some(link) =
+                sender.get_udp_link().filter(|_| config.udp.as_ref().is_some_and(|udp| udp.remote.is_none()))
+            {
+                link.lock_address().learned = addresses.get(&config.name).copied();
+            }
+        }
+    }
+}
