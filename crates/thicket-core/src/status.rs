@@ -146,6 +146,8 @@ pub struct LinkStatus {
     pub availability: f64,
     pub outage_count: f64,
     pub mean_outage_s: f64,
+    /// What may still be spent of the budget of the link or of its modem, whichever is less, if its window exceeds an hour.
+    pub remaining_budget_bytes: Option<u64>,
     /// How long the oldest live message has waited for this link.
     pub queue_delay_s: f64,
     /// Sequence numbers that the peer has requested and that exist. Some may be for rooms that it does not need.

@@ -22,7 +22,7 @@ impl Engine {
         let (Services { replicator, start_recovery, admission, catch_up, .. }, mut context) =
             self.split_services(now, store);
         match timer {
-            Timer::SelectPeers => self.maintain_links(now),
+            Timer::SelectPeers => self.maintain_links(now, store),
             Timer::Rebalance => {
                 self.rebalance_trees(now);
                 self.update_trees(now, store);
@@ -54,11 +54,12 @@ impl Engine {
         self.links.get_active().iter().any(|&link| self.links.is_responsive(link) && self.forest.has_neighbor(link))
     }
 
-    fn maintain_links(&mut self, now: Instant) {
+    fn maintain_links(&mut self, now: Instant, store: &mut Store) {
         for link in self.links.take_released_links() {
             self.end_session(now, link);
         }
         self.links.select_peers(now, self.forest.is_in_minority(), &mut self.rng);
+        self.links.update_allowances(now, store);
         let has_traffic = self.has_traffic(now);
         for link in self.links.get_active().to_vec() {
             self.links[link].set_traffic_time(self.forest.get_traffic_time().filter(|_| self.forest.is_parent(link)));

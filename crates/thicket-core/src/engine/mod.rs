@@ -77,6 +77,7 @@ impl Engine {
         let stored = StoredState::load(store)?;
         let logs = Logs::load(now, &config, &stored, store, || rng.random())?;
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
+        links.load_spending(now, &stored)?;
         links.select_peers(now, false, &mut rng);
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
         let replicator = Replicator::new(config.links.len());
@@ -230,6 +231,9 @@ impl Engine {
                 self.timers.schedule(Timer::SelectPeers, now);
             } else if let Some(transmit) = self.build_datagram(now, store, link, minute) {
                 self.links.record_offer(now, link, &transmit.datagram);
+                if self.links.save_spending(link, store) {
+                    store.run_operation(|storage| storage.commit());
+                }
                 let (byte_count, messages, state) = (transmit.datagram.len(), &transmit.messages, &self.links[link]);
                 let description = format_args!("sent bytes={byte_count} messages={} {state}", messages.len());
                 trace_link_event(now, &self.config, link, description);
@@ -256,8 +260,8 @@ impl Engine {
     }
 
     fn find_next_sender(&self, now: Instant) -> Option<(Instant, LinkId)> {
-        self.links
-            .find_next_sender(now, |link| self.replicator.get_waiting_time(link).min(self.hints.get_due_time(link)))
+        let get_data_time = |link| self.replicator.get_waiting_time(link).min(self.hints.get_due_time(link));
+        self.links.find_next_sender(now, get_data_time, |link| self.replicator.get_urgent_waiting_time(link))
     }
 
     /// The result is not before `now`.

@@ -27,6 +27,7 @@ impl Engine {
                 link,
                 Record::Hello { wire_version: WIRE_VERSION, federation_digest: self.config.federation.digest },
             );
+            self.links.return_peer_spending(now, link);
             self.links[link].announce_modem();
         }
         let mut arrivals = Vec::new();
@@ -63,6 +64,9 @@ impl Engine {
                 while reader.get_remaining_bits() > 0 && self.links[link].incompatibility.is_none() {
                     self.handle_record(now, store, link, coder.decode(&mut reader)?)?;
                 }
+                if self.forest.has_neighbor(link) {
+                    self.links.confirm_spending(now, link, store);
+                }
             }
             if self.forest.has_neighbor(link) {
                 let mut reader = BitReader::new(&body.data);
@@ -88,6 +92,7 @@ impl Engine {
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
             (Record::Congestion(changes), _) => self.admission.handle_changes(link, &changes),
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
+            (Record::Spending(record), _) => self.links.handle_spending(now, link, record, store),
             (Record::Release, _) => self.links.handle_release(link),
             (Record::Load(load), _) => self.forest.handle_load(link, load),
             (Record::Tree(tree, record), _) => {

@@ -81,6 +81,7 @@ impl Engine {
             silence_s: if self.links.get_active().contains(&id) { link.get_silence_s(now) } else { 0.0 },
             availability: 1.0 - link.path.outages.get_share(now),
             outage_count: link.path.outages.get_count(now),
+            remaining_budget_bytes: self.links.get_remaining_budget_bytes(id),
             mean_outage_s: link.path.outages.get_mean_s(),
             queue_delay_s: self.replicator.get_queue_delay_s(now, id),
             backlog: if is_neighbor { self.replicator.count_backlog(&self.logs, id) } else { 0 },

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha12Rng;
 use super::session::{FrameBuilder, FrameSummary, Session};
 use crate::config::{Key, LinkConfig, MIN_MTU_BYTES};
 use crate::link::congestion::PathEstimate;
+use crate::link::medium::allowance::SpendingExchange;
 use crate::link::medium::modem::Modem;
 use crate::link::medium::pacer::Pacer;
 use crate::link::medium::turns::Turns;
@@ -49,6 +50,7 @@ pub struct Link {
     /// The cached result of [`Session::get_request_time`].
     request_at: Instant,
     pub(super) pacer: Pacer,
+    pub(super) exchange: SpendingExchange,
     turns: Turns,
     last_fill: FrameFill,
     /// Whether the peer has reported a loss since the last frame.
@@ -70,12 +72,15 @@ impl Link {
         let config = LinkConfig { mtu_bytes: config.mtu_bytes.min(MAX_DATAGRAM_BYTES), ..config.clone() };
         let (min_frame_bytes, max_frame_bytes) =
             (config.get_wire_bytes(MIN_MTU_BYTES), config.get_wire_bytes(config.mtu_bytes));
-        let pacer = Pacer::new(now, config.bps, config.budget, min_frame_bytes, max_frame_bytes);
+        let pacer = Pacer::with_allowance(now, config.bps, config.budget, min_frame_bytes, max_frame_bytes);
         let modem_line_bps = modem.map_or(f64::INFINITY, |modem| modem.bps);
         let modem_bps = modem.map_or(f64::INFINITY, |modem| modem.pacer.get_sustained_bps());
+        let handshaker = Handshaker::new(private_keys, config.peer_public_key);
+        let mut path = PathEstimate::new(config, pacer.get_sustained_bps(), modem_line_bps, modem_bps);
+        path.mean_bps = [pacer.get_mean_bps(), modem.map_or(f64::INFINITY, |modem| modem.pacer.get_mean_bps())];
         Self {
-            handshaker: Handshaker::new(private_keys, config.peer_public_key),
-            path: PathEstimate::new(config, pacer.get_sustained_bps(), modem_line_bps, modem_bps),
+            handshaker,
+            path,
             session: None,
             counters: LinkCounters::default(),
             incompatibility: None,
@@ -83,6 +88,7 @@ impl Link {
             traffic_at: None,
             request_at: Instant::NEVER,
             pacer,
+            exchange: SpendingExchange::default(),
             turns: Turns::new(now),
             last_fill: FrameFill::default(),
             has_resend: false,
@@ -184,6 +190,11 @@ impl Link {
     pub(super) fn is_session_starting(&self) -> bool {
         !self.handshaker.has_response()
             && self.session.as_ref().is_some_and(|session| session.control.get_acknowledged_count() == 0)
+    }
+
+    /// Returns whether the link's next datagram is an initiation.
+    pub(super) fn is_dialing(&self) -> bool {
+        self.session.is_none() && !self.handshaker.has_response()
     }
 
     pub fn end_session(&mut self, now: Instant) {

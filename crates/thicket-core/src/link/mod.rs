@@ -2,6 +2,7 @@
 //!
 //! Each module imports only from those after it: `connection`, `session`, `recovery`, `medium`, `congestion`, `tuning`.
 
+mod budgets;
 mod congestion;
 mod connection;
 mod medium;
@@ -98,7 +99,13 @@ impl Links {
     /// preamble and MTU of the link.
     pub fn get_modem_bps(&self, link: LinkId) -> Option<f64> {
         let modem = self.get_modem(link)?;
-        Some(self[link].path.get_modem_equivalent_bps(modem.bps).min(modem.pacer.get_sustained_bps()))
+        Some(
+            self[link]
+                .path
+                .get_modem_equivalent_bps(modem.bps)
+                .min(modem.pacer.get_sustained_bps())
+                .min(self[link].path.paced_bps),
+        )
     }
 
     /// Returns the line rate of the shared modem of `link`. No budget or preamble reduces what it receives.
@@ -127,9 +134,17 @@ impl Links {
         &self,
         now: Instant,
         get_data_time: impl Fn(LinkId) -> Instant,
+        get_urgent_time: impl Fn(LinkId) -> Instant,
     ) -> Option<(Instant, LinkId)> {
         let candidates = self.active.iter().map(|&link| {
-            let CachedTurn { modem, turn: (send_at, rank), .. } = self.get_turn(link, get_data_time(link));
+            let allowed = self.get_allowance_times(link);
+            let mut data_at = get_data_time(link).max(allowed.normal_at);
+            if allowed.urgent_at < allowed.normal_at {
+                data_at = data_at.min(get_urgent_time(link).max(allowed.urgent_at));
+            }
+            let CachedTurn { modem, turn: (send_at, rank), .. } = self.get_turn(link, data_at);
+            let send_at =
+                send_at.max(allowed.frame_at).max(if self[link].is_dialing() { allowed.dial_at } else { now });
             let modem_ready_at = modem.map_or(now, |index| self.modems[index].pacer.get_ready_time().max(now));
             (send_at.max(modem_ready_at), rank, link)
         });
@@ -184,8 +199,14 @@ impl Links {
     }
 
     pub fn begin_frame(&mut self, now: Instant, link: LinkId, tree_count: usize) -> Option<FrameBuilder> {
+        let allowed = self.get_allowance_times(link);
         let (link, modem) = self.split_link(link);
-        link.begin_frame(now, modem.as_deref(), tree_count)
+        let mut frame = link.begin_frame(now, modem.as_deref(), tree_count)?;
+        frame.is_urgent_only = now < allowed.normal_at;
+        if now < allowed.urgent_at {
+            (frame.limit_bits, frame.target_bits) = (0, 0);
+        }
+        Some(frame)
     }
 
     pub fn record_offer(&mut self, now: Instant, link: LinkId, datagram: &[u8]) {

@@ -135,6 +135,35 @@ pub const COLLISION_TIMEOUTS: f64 = 4.0;
 /// A station that hears no reply waits for one turn of its peer, and for a random time of up to this many more.
 pub const MAX_BACKOFF_TURNS: f64 = 2.0;
 
+// Allowances. A share is one of the budget's bytes.
+
+/// A budget is an allowance if its window is longer than this, and it holds this many full frames.
+pub const MAX_STEADY_WINDOW_S: f64 = 3600.0;
+pub const MIN_ALLOWANCE_FRAMES: u64 = 40;
+/// The ledger divides the window into this many slots.
+pub const ALLOWANCE_SLOT_COUNT: f64 = 48.0;
+/// The share that one write records in advance, and that a crash can therefore waste.
+pub const PREPAID_BUDGET_SHARE: f64 = 0.002;
+/// The shares up to which hints are sent, normal messages are not paced, and normal messages, urgent ones and any
+/// frames are sent. The rest is the margin for lost disks.
+pub const SPARE_BUDGET_SHARE: f64 = 0.05;
+pub const UNPACED_BUDGET_SHARE: f64 = 0.65;
+pub const NORMAL_BUDGET_SHARE: f64 = 0.79;
+pub const URGENT_BUDGET_SHARE: f64 = 0.88;
+pub const FRAME_BUDGET_SHARE: f64 = 0.91;
+/// Paced messages get at least this multiple of the budget's mean rate.
+pub const MIN_PACED_SHARE: f64 = 0.02;
+/// The bound that the neighbours store is this share ahead of the spending, and is renewed when half of that is left.
+pub const ANNOUNCED_LEAD_SHARE: f64 = 0.02;
+/// Until the neighbours have confirmed the ledger, a node spends this share at once and as much in each window.
+pub const UNCONFIRMED_BUDGET_SHARE: f64 = 0.02;
+/// Initiations stop at this part of it, so that enough is left for a session.
+pub const UNCONFIRMED_DIAL_SHARE: f64 = 0.5;
+/// After the first neighbour on a shared modem has answered, the others are waited for this long.
+pub const CONFIRMATION_TIMEOUT_S: f64 = 120.0;
+/// Under an allowance, probes of an unresponsive peer are up to this share of its silence apart.
+pub const METERED_OUTAGE_PROBE_SHARE: f64 = 0.25;
+
 // Frame lengths and capacity
 
 /// The datagram length of a frame that has only a header.

@@ -46,6 +46,7 @@ impl Replicator {
         if !has_urgent && self.get_queue_delay_s(context.now, link) > FULL_FRAME_WAIT_S {
             frame.target_bits = frame.limit_bits;
         }
+        let is_urgent_only = frame.is_urgent_only;
         let mut writer = self.begin_data(link, frame, minute);
         let peer = self.peers.get_mut(link);
         let (has_credit, is_transfer_turn) = (peer.queues.catch_up_credit > 0, peer.transfers.take_turn());
@@ -53,6 +54,9 @@ impl Replicator {
             && peer.queues.catch_up.is_empty()
             && context.links[link].path.has_own_transmitter();
         let is_drained = self.write_messages(context, &mut writer, Priority::Urgent);
+        if is_urgent_only {
+            return self.finish_data(writer);
+        }
         if may_expedite && is_drained && writer.get_bit_count() > 0 {
             writer.expedite_content();
         }

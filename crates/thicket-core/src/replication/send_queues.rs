@@ -132,6 +132,12 @@ impl Replicator {
         self.peers.0[link.0].as_ref().and_then(|peer| peer.queues.waiting_since).unwrap_or(Instant::NEVER)
     }
 
+    /// Like [`Self::get_waiting_time`], for urgent messages and resends alone.
+    pub fn get_urgent_waiting_time(&self, link: LinkId) -> Instant {
+        let queues = self.get_queues(link).filter(|queues| queues.urgent.get_bit_count() > 0);
+        queues.and_then(|queues| queues.waiting_since).unwrap_or(Instant::NEVER)
+    }
+
     fn get_queues(&self, link: LinkId) -> Option<&SendQueues> {
         self.peers.0[link.0].as_ref().map(|peer| &peer.queues)
     }

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{StorageError, Store};
-use crate::message::LogId;
+use crate::message::{LogId, ServerId};
 
 /// A build reads the state of earlier versions, and refuses that of later ones.
 const STATE_VERSION: u32 = 4;
@@ -24,6 +24,10 @@ pub(crate) enum StateKey {
     Unused5,
     Unused6,
     LastHeaderIncarnation,
+    /// A link is identified by its peer and by its index among the links to that peer.
+    LinkLedger(ServerId, usize),
+    ModemLedger(usize),
+    PeerSpending(ServerId, usize),
 }
 
 /// The stored values at a node's start.

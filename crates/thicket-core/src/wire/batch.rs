@@ -9,6 +9,7 @@ use super::fields::{
     write_created_room, write_ranges, write_rooms, write_server, write_servers, write_text_model,
 };
 use super::receipt::{read_receipt_record, write_receipt_record};
+use super::spending::SpendingRecord;
 use super::type_code::{self, get_type_code};
 use crate::message::{LogId, ServerId};
 use crate::range_set::OPEN_END;
@@ -65,6 +66,7 @@ impl BatchCoder {
                 writer.write_bounded(*tree as u32, self.tree_count);
                 encode_tree_record(record, writer);
             }
+            Record::Spending(record) => record.encode(writer),
             Record::Load(load) => encode_load(load, writer),
             Record::Congestion(changes) => write_level_changes(changes, writer),
             Record::Receipt(id, record) => write_receipt_record(*id, record, writer),
@@ -221,6 +223,7 @@ impl BatchCoder {
             }
             type_code::LATE_FRAME => return Ok(Record::LateFrame),
             type_code::RELEASE => return Ok(Record::Release),
+            type_code::SPENDING => return SpendingRecord::decode(reader).map(Record::Spending),
             type_code::CONGESTION => return read_level_changes(reader).map(Record::Congestion),
             type_code::MODEM => {
                 let (bps, link_count) =

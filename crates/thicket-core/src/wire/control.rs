@@ -2,6 +2,7 @@
 
 use super::congestion::LevelChanges;
 use super::receipt::ReceiptRecord;
+use super::spending::SpendingRecord;
 use crate::message::{LogId, MessageId, Payload, RoomId, ServerId};
 use crate::range_set::RangeSet;
 
@@ -15,6 +16,7 @@ pub enum Record {
     /// A frame arrived after it was declared lost, so the sender underestimates the reordering.
     LateFrame,
     Modem(ModemSharing),
+    Spending(SpendingRecord),
     /// The sender prefers other peers on its shared modem, and ends the session.
     Release,
     Tree(usize, TreeRecord),

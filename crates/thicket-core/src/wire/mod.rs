@@ -11,6 +11,7 @@ pub mod item;
 pub mod lineage;
 pub mod payload_length;
 pub mod receipt;
+pub mod spending;
 mod type_code;
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record

@@ -34,6 +34,7 @@ pub const CONGESTION: u32 = 28;
 pub const EXPIRED: u32 = 29;
 pub const OFFER: u32 = 30;
 pub const OPTIONAL: u32 = 31;
+pub const SPENDING: u32 = 32;
 pub const QUERY_RESULT: u32 = 33;
 pub const UNAVAILABLE: u32 = 34;
 pub const SKIPPED: u32 = 37;
@@ -80,6 +81,7 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Release => RELEASE,
         Record::Receipt(..) => RECEIPT,
         Record::Modem(_) => MODEM,
+        Record::Spending(_) => SPENDING,
         Record::Optional { .. } => OPTIONAL,
     }
 }

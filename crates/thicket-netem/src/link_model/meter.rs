@@ -9,6 +9,9 @@ const MICROBITS_PER_BYTE: u64 = 8_000_000;
 /// Absorbs the rounding of recorded times to milliseconds.
 const ROUNDING_TOLERANCE_BYTES: u64 = 1;
 
+/// In a longer window, spending that a lost disk and the neighbours have not recorded is not charged.
+const LONG_WINDOW_S: f64 = 3600.0;
+
 /// A datagram of `bytes` that node `from` offered to `medium`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Offer {
@@ -76,6 +79,14 @@ impl Meter {
         violations.budget_permille = violations.budget_permille.max(1000 * self.window_bytes / budget.bytes);
     }
 
+    /// Forgets the offers after `recorded_us`, if `budget` has a window that promise 6 treats as long.
+    fn forget_offers(&mut self, budget: Option<Budget>, recorded_us: u64) {
+        let is_long = budget.is_some_and(|budget| budget.window_s > LONG_WINDOW_S);
+        while is_long && self.window.back().is_some_and(|&(time_us, _)| time_us > recorded_us) {
+            self.refund_last_offer();
+        }
+    }
+
     fn refund_last_offer(&mut self) {
         self.window_bytes -= self.window.pop_back().map_or(0, |(_, wire_bytes)| wire_bytes);
     }
@@ -120,6 +131,35 @@ impl OfferMeters {
                 let meter = &mut self.by_modem[node][modem_index];
                 meter.burst_bytes = meter.burst_bytes.max(burst_bytes);
             }
+        }
+    }
+
+    /// Forgets what `node` has offered under long budgets and nobody has recorded. `get_recorded_us` returns the time
+    /// up to which a record of the offers to a link exists.
+    pub fn forget_unrecorded_offers(
+        &mut self,
+        scenario: &Scenario,
+        media: &Media,
+        node: usize,
+        get_recorded_us: impl Fn(usize) -> u64,
+    ) {
+        let links = scenario.links.iter().enumerate().filter(|(_, link)| link.get_ends().contains(&node));
+        for (index, link) in links.clone() {
+            let medium = media.get_medium(index);
+            let recorded_us = links
+                .clone()
+                .filter(|&(other, _)| media.get_medium(other) == medium)
+                .map(|(other, _)| get_recorded_us(other))
+                .max();
+            if let Some(transmitter) = media.find_transmitter(&scenario.links, medium, node) {
+                self.get_meters(medium)[transmitter].forget_offers(link.budget, recorded_us.unwrap_or(0));
+            }
+        }
+        for (modem_index, modem) in scenario.nodes[node].modems.iter().enumerate() {
+            let modem_links =
+                links.clone().filter(|(_, link)| scenario.nodes[node].find_modem(link) == Some(modem_index));
+            let recorded_us = modem_links.map(|(index, _)| get_recorded_us(index)).max();
+            self.by_modem[node][modem_index].forget_offers(modem.budget, recorded_us.unwrap_or(0));
         }
     }
 

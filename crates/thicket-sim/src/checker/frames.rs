@@ -12,7 +12,10 @@ use super::nets::NetChecker;
 use super::{CLOCK_TOLERANCE_US, Context, ViolationKind};
 use crate::history::{FrameEvent, FrameRecord};
 use crate::link_model::{Offer, OfferMeters};
-use crate::scenario::{Media, Medium, NodeFault, Scenario, convert_seconds_to_us, convert_us_to_seconds};
+use crate::scenario::{FaultKind, Media, Medium, NodeFault, Scenario, convert_seconds_to_us, convert_us_to_seconds};
+
+/// The number of disk losses that the margin of a long budget covers.
+const MAX_COVERED_DISK_LOSSES: usize = 2;
 
 #[derive(Default)]
 struct MessageTrace {
@@ -39,6 +42,10 @@ pub(super) struct FrameChecker {
     outstanding_frames: Vec<[u64; 2]>,
     /// The time of the last offer, by link and direction.
     last_offer_us: Vec<[u64; 2]>,
+    /// The time of the last offer that has arrived, by link and direction.
+    arrived_offer_us: Vec<[u64; 2]>,
+    /// (time, fault index) of the disk losses that the meters do not know of yet, latest first.
+    unmetered_disk_losses: Vec<(u64, usize)>,
     /// The time of each node's last disk loss that has restarted the counts.
     last_disk_loss_us: Vec<u64>,
     /// By node, each link and message that had used all its crossings at that loss.
@@ -78,6 +85,8 @@ impl FrameChecker {
             nets: NetChecker::new(scenario, redundancy),
             outstanding_frames: vec![[0; 2]; scenario.links.len()],
             last_offer_us: vec![[0; 2]; scenario.links.len()],
+            arrived_offer_us: vec![[0; 2]; scenario.links.len()],
+            unmetered_disk_losses: pending_disk_losses.clone(),
             last_disk_loss_us: vec![0; scenario.nodes.len()],
             exhausted_at_loss: vec![BTreeSet::new(); scenario.nodes.len()],
             traces: Vec::new(),
@@ -96,6 +105,9 @@ impl FrameChecker {
     pub(super) fn record_frame(&mut self, context: &mut Context, record: &FrameRecord) {
         let FrameRecord { time_us, event } = *record;
         self.advance_time(context, time_us);
+        while let Some((_, index)) = self.unmetered_disk_losses.pop_if(|(loss_us, _)| *loss_us < time_us) {
+            self.forget_unrecorded_offers(context, index);
+        }
         match event {
             FrameEvent::Offer { medium, from, bytes, unasked } => {
                 let offer = Offer { time_us, medium, from, bytes };
@@ -117,6 +129,8 @@ impl FrameChecker {
                     frame_count => *frame_count -= 1,
                 }
                 let offered_us = offered_us.unwrap_or(self.last_offer_us[link_index][link.get_direction(from)]);
+                let arrived_offer_us = &mut self.arrived_offer_us[link_index][link.get_direction(from)];
+                *arrived_offer_us = offered_us.max(*arrived_offer_us);
                 self.late_count += u64::from(is_late);
                 // A frame that arrived within the link's nominal delay should not have been declared lost.
                 let max_delay_s = f64::from(link.latency_ms) / 1000.0 * (1.0 + link.jitter)
@@ -157,6 +171,29 @@ impl FrameChecker {
                 context.violations.add_violation(kind, describe_offer);
             }
         }
+    }
+
+    /// Only a neighbour that is reachable after the disk loss in fault `fault_index`, and has kept its own disk, can
+    /// report what the node had spent.
+    fn forget_unrecorded_offers(&mut self, context: &Context, fault_index: usize) {
+        let (scenario, faults) = (context.scenario, &context.faults);
+        let (fault, Some(node)) = (&scenario.faults[fault_index], faults.get_target(fault_index)) else { return };
+        let snapshot_us = match fault.kind {
+            FaultKind::Node { fault: NodeFault::Restore { snapshot_at_s }, .. } => convert_seconds_to_us(snapshot_at_s),
+            _ => 0,
+        };
+        let end_s = fault.get_end_s();
+        let count_disk_losses = |node| {
+            let kinds = faults.iter_faults_near(node, end_s, f64::INFINITY);
+            kinds.filter(|kind| matches!(kind, NodeFault::Wipe | NodeFault::Restore { .. })).count()
+        };
+        self.meters.forget_unrecorded_offers(scenario, &self.media, node, |index| {
+            let (link, peer) = (&scenario.links[index], scenario.links[index].get_peer(node));
+            let is_recorded = count_disk_losses(node) <= MAX_COVERED_DISK_LOSSES
+                && count_disk_losses(peer) == 0
+                && faults.count_faults_during(index, &[peer], &(end_s..end_s + FAULT_LEAD_S)) == 0;
+            snapshot_us.max(if is_recorded { self.arrived_offer_us[index][link.get_direction(node)] } else { 0 })
+        });
     }
 
     /// Records that a node showed or held a message.

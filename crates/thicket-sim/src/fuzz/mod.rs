@@ -2,6 +2,7 @@
 //! converge after the faults, and return to idle traffic.
 
 mod campaign;
+mod conditions;
 mod convergence;
 mod faults;
 mod random;
@@ -90,6 +91,9 @@ impl FuzzCase {
         let redundancy = choose_value(rng, &[1, 1, 1, 1, 2, 2, 3]).min(tree_count);
         // The codec takes more CPU time than the rest of a run. It adds payloads that end inside a byte.
         let raw_text = scenario.workload.len() > 40 || rng.random_bool(0.8);
+        if mode == FuzzMode::Faults {
+            conditions::add_link_conditions(rng, &mut scenario);
+        }
         Self {
             mode,
             scenario,

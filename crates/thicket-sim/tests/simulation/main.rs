@@ -1,5 +1,6 @@
 //! Tests of the whole protocol in the simulator.
 
+mod allowances;
 mod catch_up;
 mod defective_nodes;
 mod disk_loss;

@@ -46,7 +46,9 @@ impl PathEstimate {
         let throttled_bps = throttle.map_or(f64::INFINITY, |(share, modem)| share * f64::from(modem.line_bps));
         let delivered_share = self.loss.get_delivery_probability(self.get_wire_bits(self.get_target_frame_bytes()));
         let loss_factor = (delivered_share / ORDINARY_DELIVERY_PROBABILITY).min(1.0);
-        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(throttled_bps) * mtu_factor * loss_factor
+        (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(self.paced_bps).min(throttled_bps)
+            * mtu_factor
+            * loss_factor
     }
 
     /// Returns the rate of an ordinary modem that would carry as many messages as a shared modem of `modem_bps` that

@@ -30,6 +30,11 @@ pub struct PathEstimate {
     budget_bps: f64,
     /// The rate that the shared modem's budget allows in the long run, or infinity without a shared modem.
     modem_bps: f64,
+    /// The rates at which the allowances of the link and of its modem last for their windows, and the same at the peer.
+    pub mean_bps: [f64; 2],
+    pub peer_mean_bps: [f64; 2],
+    /// The rate to which an allowance that is running out limits normal messages.
+    pub paced_bps: f64,
     /// The line rate of the shared modem, or infinity.
     modem_line_bps: f64,
     /// The number of active links on the same modem, this one included.
@@ -73,6 +78,9 @@ impl PathEstimate {
             nominal_bps,
             budget_bps: budget_bps.min(modem_bps),
             modem_bps,
+            mean_bps: [f64::INFINITY; 2],
+            peer_mean_bps: [f64::INFINITY; 2],
+            paced_bps: f64::INFINITY,
             modem_line_bps,
             sharing_count: 1,
             peer_modem: None,

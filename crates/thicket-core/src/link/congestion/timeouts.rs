@@ -23,6 +23,15 @@ impl PathEstimate {
         self.get_modem_cycles_s(datagram_bytes).into_iter().fold(link_s, f64::max)
     }
 
+    /// Returns the saturation interval for frames that no message waits for, which also must not use up an allowance.
+    fn get_upkeep_interval_s(&self, datagram_bytes: usize) -> f64 {
+        let peer_link_count = self.peer_modem.map_or(1, |modem| modem.link_count.max(1));
+        let modem_bps =
+            (self.mean_bps[1] / self.sharing_count as f64).min(self.peer_mean_bps[1] / f64::from(peer_link_count));
+        let bps = self.mean_bps[0].min(self.peer_mean_bps[0]).min(modem_bps);
+        self.get_saturation_interval_s(datagram_bytes).max(self.get_wire_bits(datagram_bytes) / bps)
+    }
+
     /// Returns how much later than a frame another must end, so that it cannot arrive first.
     pub fn get_reordering_s(&self) -> f64 {
         2.0 * self.config.jitter * self.get_latency_s() + self.extra_reordering_s
@@ -89,7 +98,7 @@ impl PathEstimate {
 
     /// Returns for how long after a frame advisory records wait for the next one, before they get their own.
     pub fn get_advisory_delay_s(&self) -> f64 {
-        ADVISORY_INTERVALS * self.get_saturation_interval_s(EMPTY_FRAME_BYTES)
+        ADVISORY_INTERVALS * self.get_upkeep_interval_s(EMPTY_FRAME_BYTES)
     }
 
     pub fn get_probe_interval_s(&self) -> f64 {
@@ -107,11 +116,12 @@ impl PathEstimate {
         (factor * self.get_probe_interval_s())
             .max(PROBE_INTERVALS * self.get_empty_frame_bits() / slowest_bps)
             .max(OUTAGE_PROBE_SHARE * silence_s)
+            .max((factor * self.get_upkeep_interval_s(EMPTY_FRAME_BYTES)).min(METERED_OUTAGE_PROBE_SHARE * silence_s))
     }
 
     /// Returns how long the peer may be silent before it is probed. `idle_s` is the time since traffic was expected.
     pub fn get_keep_alive_interval_s(&self, idle_s: f64) -> f64 {
-        let saturation_s = self.get_saturation_interval_s(EMPTY_FRAME_BYTES);
+        let saturation_s = self.get_upkeep_interval_s(EMPTY_FRAME_BYTES);
         let minimum_s = BUSY_KEEP_ALIVE_S + BUSY_KEEP_ALIVE_INTERVALS * saturation_s;
         let maximum_s = IDLE_KEEP_ALIVE_S + IDLE_KEEP_ALIVE_INTERVALS * saturation_s;
         let limit_s = self.get_config().keep_alive.map_or(f64::INFINITY, |interval| interval.as_secs_f64());
@@ -123,7 +133,7 @@ impl PathEstimate {
         let saturation_s = self.get_saturation_interval_s(MIN_MTU_BYTES);
         let minimum_s = self.get_response_timeout_s() + 2.0 * saturation_s;
         let interval_count = if is_urgent { URGENT_DIAL_INTERVALS } else { IDLE_DIAL_INTERVALS };
-        let maximum_s = (interval_count * saturation_s).max(MIN_DIAL_BACKOFF_LIMIT_S);
+        let maximum_s = (interval_count * self.get_upkeep_interval_s(MIN_MTU_BYTES)).max(MIN_DIAL_BACKOFF_LIMIT_S);
         (minimum_s * DIAL_BACKOFF_FACTOR.powi(attempt_count.min(64) as i32)).min(maximum_s).max(minimum_s)
     }
 

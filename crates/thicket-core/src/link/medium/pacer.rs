@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::config::Budget;
+use crate::link::medium::allowance::Allowance;
 use crate::link::tuning::*;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
@@ -35,6 +36,8 @@ impl ByteLimit {
 
 pub struct Pacer {
     limits: SmallVec<[ByteLimit; 1]>,
+    /// Its owner must save its ledger, and obey its times.
+    pub allowance: Option<Box<Allowance>>,
     started_at: Instant,
     ready_at: Instant,
     /// The recent share of time spent on frames with content, as of `utilization_at`.
@@ -59,9 +62,28 @@ impl Pacer {
             let threshold = (burst.min(maximum) / 2.0).max(minimum);
             limits.push(make_limit((bytes as f64 - burst) / window.as_secs_f64(), burst, threshold));
         }
-        let mut pacer = Self { limits, started_at: now, ready_at: now, utilization: 0.0, utilization_at: now };
+        let mut pacer =
+            Self { limits, allowance: None, started_at: now, ready_at: now, utilization: 0.0, utilization_at: now };
         pacer.record_offer(now, 0, 0.0);
         pacer
+    }
+
+    /// Like [`Self::new`], but a budget with a long window becomes an [`Allowance`] instead of a steady rate.
+    pub fn with_allowance(
+        now: Instant,
+        bps: f64,
+        budget: Option<Budget>,
+        min_frame_bytes: usize,
+        max_frame_bytes: usize,
+    ) -> Self {
+        let allowance = budget.and_then(|budget| Allowance::new(now, budget, max_frame_bytes)).map(Box::new);
+        let pacer = Self::new(now, bps, budget.filter(|_| allowance.is_none()), min_frame_bytes, max_frame_bytes);
+        Self { allowance, ..pacer }
+    }
+
+    /// Returns the rate at which the allowance lasts exactly for its window, or infinity without one.
+    pub fn get_mean_bps(&self) -> f64 {
+        self.allowance.as_ref().map_or(f64::INFINITY, |allowance| allowance.get_mean_bps())
     }
 
     /// Returns when the previous frame has left and the budget allows at least a frame of the smallest MTU.
@@ -75,7 +97,8 @@ impl Pacer {
 
     /// Returns the bytes that would leave [`BUDGET_RESERVE_SHARE`] of the budget's bucket, and enough for another frame.
     pub fn get_spare_budget_bytes(&self, now: Instant) -> f64 {
-        self.limits.get(1).map_or(f64::INFINITY, |budget| {
+        let allowance_bytes = self.allowance.as_ref().map_or(f64::INFINITY, |allowance| allowance.get_spare_bytes());
+        self.limits.get(1).map_or(allowance_bytes, |budget| {
             budget.get_tokens(now) - (BUDGET_RESERVE_SHARE * budget.capacity_bytes).max(budget.threshold_bytes)
         })
     }
@@ -87,7 +110,7 @@ impl Pacer {
 
     /// Returns the recent share of time spent on frames with content. Under a budget no airtime is spare, so it is 1.
     pub fn get_utilization(&self, now: Instant) -> f64 {
-        if self.limits.len() > 1 {
+        if self.limits.len() > 1 || self.allowance.is_some() {
             return 1.0;
         }
         self.utilization / (1.0 + now.get_seconds_since(self.utilization_at) / UTILIZATION_MEMORY_S)
@@ -100,6 +123,7 @@ impl Pacer {
 
     pub fn record_offer(&mut self, now: Instant, wire_bytes: usize, airtime_s: f64) {
         self.ready_at = now.add_seconds(airtime_s);
+        self.allowance.iter_mut().for_each(|allowance| allowance.record_offer(now, wire_bytes));
         let (line, saved_share) = (&mut self.limits[0], now.get_seconds_since(self.started_at) / LINE_SAVING_S);
         line.threshold_bytes = line.threshold_bytes.max(saved_share.min(1.0) * line.max_threshold_bytes);
         for limit in &mut self.limits {

@@ -49,6 +49,8 @@ pub struct Session {
     repeat_report_at: Instant,
     /// The cached result of [`SendWindow::needs_parity`].
     needs_parity: bool,
+    /// Whether the next frame with content requests an acknowledgement.
+    needs_request: bool,
     tail_probe: Option<TailProbe>,
     /// The number of frames below [`PADDED_FRAME_BYTES`] that were sent, or `None` once one has arrived.
     short_frame_count: Option<u32>,
@@ -81,11 +83,16 @@ impl Session {
             has_unreported_loss: false,
             repeat_report_at: Instant::NEVER,
             needs_parity: false,
+            needs_request: false,
             tail_probe: None,
             short_frame_count: Some(0),
             declared_loss_at: None,
             next_widening_at: now,
         }
+    }
+
+    pub fn request_acknowledgement(&mut self) {
+        self.needs_request = true;
     }
 
     pub fn is_responsive(&self) -> bool {

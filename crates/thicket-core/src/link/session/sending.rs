@@ -19,6 +19,8 @@ pub struct FrameBuilder {
     pub limit_bits: usize,
     /// The length of `body` from which no further item should be added.
     pub target_bits: usize,
+    /// The budget leaves room only for urgent messages.
+    pub is_urgent_only: bool,
     /// The bits of `body` by class.
     pub bit_counts: BitCounts,
     header: FrameHeader,
@@ -85,6 +87,7 @@ impl Session {
             segments,
             has_spare_airtime,
             is_expedited: false,
+            is_urgent_only: false,
         }
     }
 
@@ -158,7 +161,9 @@ impl Session {
         let earliest_end = self.sent.compute_frame_end(path, earliest_start, min_datagram_bytes);
         header.reorder_count = self.sent.count_reorderable(path, earliest_end, is_protected);
         let is_request = is_request || self.should_request_early(path, starts_at, has_content);
-        header.requests_acknowledgement = is_request || has_content && self.needs_extra_request(path, starts_at);
+        header.requests_acknowledgement = is_request
+            || has_content && std::mem::take(&mut self.needs_request)
+            || has_content && self.needs_extra_request(path, starts_at);
 
         let mut plaintext = BitWriter::with_capacity(body.get_bit_count() / 8 + 8);
         let acknowledgement_bits = header.encode(&mut plaintext);

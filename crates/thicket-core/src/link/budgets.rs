@@ -1,0 +1,171 @@
+//! Applies the allowances to the links, saves their ledgers, and exchanges bounds on spending with the neighbours.
+//!
+//! The first batch of a session returns what each end has stored for the other. Each then announces its own bound,
+//! and sends messages only while the bound that the peer has acknowledged covers all that it has spent.
+
+use super::Links;
+use super::medium::allowance::{Allowance, AllowanceTimes, Announcement};
+use crate::message::LinkId;
+use crate::storage::{StateKey, StorageError, Store, StoredState};
+use crate::time::Instant;
+use crate::wire::control::Record;
+use crate::wire::spending::{Spending, SpendingKind, SpendingRecord};
+
+impl Links {
+    fn list_allowances(&self, link: LinkId) -> [Option<&Allowance>; 2] {
+        [self[link].pacer.allowance.as_deref(), self.get_modem(link).and_then(|modem| modem.pacer.allowance.as_deref())]
+    }
+
+    fn list_allowances_mut(&mut self, link: LinkId) -> [Option<&mut Allowance>; 2] {
+        let (link, modem) = self.split_link(link);
+        [link.pacer.allowance.as_deref_mut(), modem.and_then(|modem| modem.pacer.allowance.as_deref_mut())]
+    }
+
+    /// Returns the keys of the ledgers of `link`, and that of its peer's spending.
+    fn list_state_keys(&self, link: LinkId) -> ([StateKey; 2], StateKey) {
+        let config = self[link].path.get_config();
+        let index = self.links[..link.0].iter().filter(|other| other.path.get_config().peer == config.peer).count();
+        let modem_key = StateKey::ModemLedger(config.modem.unwrap_or_default());
+        ([StateKey::LinkLedger(config.peer, index), modem_key], StateKey::PeerSpending(config.peer, index))
+    }
+
+    pub fn load_spending(&mut self, now: Instant, stored: &StoredState) -> Result<(), StorageError> {
+        for link in (0..self.links.len()).map(LinkId) {
+            let (ledger_keys, peer_key) = self.list_state_keys(link);
+            self[link].exchange.peer_spending = stored.get_value(peer_key)?.unwrap_or_default();
+            self[link].exchange.stored_at = [now; 2];
+            for (allowance, key) in self.list_allowances_mut(link).into_iter().zip(ledger_keys) {
+                if let Some(allowance) = allowance {
+                    allowance.load_ledger(now, stored.get_value(key)?.unwrap_or_default());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the changed ledgers of `link`, and enqueues what the neighbours must learn from them. Returns whether
+    /// there were any, in which case the transaction must be committed before anything is offered.
+    pub fn save_spending(&mut self, link: LinkId, store: &mut Store) -> bool {
+        let ledgers = self.list_allowances_mut(link).map(|allowance| allowance?.take_unsaved_ledger().cloned());
+        if ledgers.iter().all(Option::is_none) {
+            return false;
+        }
+        for (ledger, key) in ledgers.iter().zip(self.list_state_keys(link).0) {
+            ledger.iter().for_each(|ledger| store.put_value(key, ledger));
+        }
+        self.active.clone().into_iter().for_each(|other| self.announce_spending(other));
+        true
+    }
+
+    /// Lets the allowances notice that slots have expired.
+    pub fn update_allowances(&mut self, now: Instant, store: &mut Store) {
+        for link in self.active.clone() {
+            self.list_allowances_mut(link).into_iter().flatten().for_each(|allowance| allowance.update_times(now));
+            let paced_bps = self.list_allowances(link).into_iter().flatten().map(Allowance::get_paced_bps);
+            self[link].path.paced_bps = paced_bps.fold(f64::INFINITY, f64::min);
+            self.save_spending(link, store);
+        }
+    }
+
+    /// Returns the bound on spending that the peer is known to have stored.
+    fn get_acknowledged(&self, link: LinkId, announcement: Announcement) -> Spending {
+        if self.is_processed(link, announcement.position) { announcement.sent } else { announcement.acknowledged }
+    }
+
+    fn announce_spending(&mut self, link: LinkId) {
+        let Some(mut announcements) = self[link].exchange.announcements else { return };
+        let latest = self.list_allowances(link).map(|allowance| {
+            allowance.map(|allowance| (allowance.get_announcement(), allowance.get_mean_bps() as u32))
+        });
+        for (index, announcement) in announcements.iter_mut().enumerate() {
+            let Some((spending, mean_bps)) = latest[index].filter(|(spending, _)| *spending != announcement.sent)
+            else {
+                continue;
+            };
+            let record = SpendingRecord { is_modem: index == 1, spending, kind: SpendingKind::Announced { mean_bps } };
+            let acknowledged = self.get_acknowledged(link, *announcement);
+            *announcement = Announcement {
+                acknowledged,
+                sent: spending,
+                position: self.enqueue_record(link, Record::Spending(record)),
+            };
+            self[link].session.iter_mut().for_each(|session| session.request_acknowledgement());
+        }
+        self[link].exchange.announcements = Some(announcements);
+    }
+
+    /// Enqueues what this node has stored for the peer. Call it directly after the `Hello` of a new session.
+    pub fn return_peer_spending(&mut self, now: Instant, link: LinkId) {
+        let exchange = &mut self[link].exchange;
+        exchange.announcements = None;
+        for (index, (spending, stored_at)) in exchange.peer_spending.into_iter().zip(exchange.stored_at).enumerate() {
+            let kind = SpendingKind::Recorded { age_s: now.get_seconds_since(stored_at) as u32 };
+            if let Some(spending) = spending {
+                self.enqueue_record(link, Record::Spending(SpendingRecord { is_modem: index == 1, spending, kind }));
+            }
+        }
+    }
+
+    pub fn handle_spending(&mut self, now: Instant, link: LinkId, record: SpendingRecord, store: &mut Store) {
+        let index = usize::from(record.is_modem);
+        match record.kind {
+            SpendingKind::Announced { mean_bps } => {
+                self[link].path.peer_mean_bps[index] = f64::from(mean_bps).max(1.0);
+                let exchange = &mut self[link].exchange;
+                if exchange.peer_spending[index].replace(record.spending) != Some(record.spending) {
+                    exchange.stored_at[index] = now;
+                    store.put_value(self.list_state_keys(link).1, &self[link].exchange.peer_spending);
+                }
+            }
+            // Later sessions return what this run has announced.
+            SpendingKind::Recorded { age_s } if !self[link].exchange.has_answered => {
+                if let Some(allowance) = &mut self.list_allowances_mut(link)[index] {
+                    allowance.recover_spending(now, record.spending, age_s.into());
+                }
+            }
+            SpendingKind::Recorded { .. } => {}
+        }
+    }
+
+    /// Call it after each batch of records from a compatible peer. The first has all that the peer had stored.
+    pub fn confirm_spending(&mut self, now: Instant, link: LinkId, store: &mut Store) {
+        if self[link].exchange.announcements.is_some() {
+            return;
+        }
+        (self[link].exchange.announcements, self[link].exchange.has_answered) = (Some(Default::default()), true);
+        let modem = self[link].path.get_config().modem;
+        let is_pending =
+            |&other: &LinkId| self[other].path.get_config().modem == modem && !self[other].exchange.has_answered;
+        let is_last_of_modem = !self.active.iter().any(is_pending);
+        for (allowance, is_last) in self.list_allowances_mut(link).into_iter().zip([true, is_last_of_modem]) {
+            allowance.into_iter().for_each(|allowance| allowance.confirm_ledger(now, is_last));
+        }
+        self.save_spending(link, store);
+        self.announce_spending(link);
+    }
+
+    /// Returns when the allowances of `link` permit each kind of frame.
+    pub(super) fn get_allowance_times(&self, link: LinkId) -> AllowanceTimes {
+        let mut times = AllowanceTimes::default();
+        for (index, allowance) in self.list_allowances(link).into_iter().enumerate() {
+            let Some(allowance) = allowance else { continue };
+            let own = allowance.get_times();
+            let announcements = self[link].exchange.announcements;
+            let is_covered =
+                announcements.is_some_and(|all| allowance.is_covered_by(self.get_acknowledged(link, all[index])));
+            let covered_at = if is_covered { Instant::default() } else { Instant::NEVER };
+            times = AllowanceTimes {
+                frame_at: times.frame_at.max(own.frame_at),
+                dial_at: times.dial_at.max(own.dial_at),
+                urgent_at: times.urgent_at.max(own.urgent_at).max(covered_at),
+                normal_at: times.normal_at.max(own.normal_at).max(covered_at),
+            };
+        }
+        times
+    }
+
+    /// Returns what is left of the smaller allowance of `link` and its modem, if either has one.
+    pub fn get_remaining_budget_bytes(&self, link: LinkId) -> Option<u64> {
+        self.list_allowances(link).into_iter().flatten().map(Allowance::get_remaining_bytes).min()
+    }
+}

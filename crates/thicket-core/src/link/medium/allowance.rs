@@ -1,0 +1,269 @@
+//! Spends a budget with a long window when it is needed, and keeps the durable record that makes that safe.
+//!
+//! Spending is recorded before it happens, on a clock that runs only while the node does. In case the record is lost or
+//! rolled back, neighbours keep an upper bound of it. Until they have answered, a node spends only from a small margin.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::Budget;
+use crate::link::tuning::*;
+use crate::time::Instant;
+use crate::token_bucket::TokenBucket;
+use crate::wire::spending::{SPENDING_UNIT_BYTES, Spending};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Slot {
+    /// The slot's bytes are offered before this reading of [`Ledger::clock_s`].
+    end_s: f64,
+    bytes: u64,
+}
+
+/// The durable part of an [`Allowance`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    clock_s: f64,
+    /// Oldest first.
+    slots: VecDeque<Slot>,
+    /// The bytes of all slots that there have been.
+    total_bytes: u64,
+    /// What the neighbours are told, and when that was decided.
+    announced: Spending,
+    announced_s: f64,
+}
+
+/// When each kind of frame may be offered.
+#[derive(Clone, Copy, Default)]
+pub struct AllowanceTimes {
+    pub frame_at: Instant,
+    pub dial_at: Instant,
+    pub urgent_at: Instant,
+    pub normal_at: Instant,
+}
+
+/// What one session has told the peer about one budget.
+#[derive(Clone, Copy, Default)]
+pub struct Announcement {
+    pub acknowledged: Spending,
+    pub sent: Spending,
+    /// The position of `sent` in the control stream.
+    pub position: u64,
+}
+
+/// What the two ends of a link know of each other's spending. The arrays have the link's budget, then the modem's.
+#[derive(Default)]
+pub struct SpendingExchange {
+    /// `None` until the peer's first batch of the session has arrived.
+    pub announcements: Option<[Announcement; 2]>,
+    /// Whether that has happened in any session of this run.
+    pub has_answered: bool,
+    /// The peer's last announcements, and since when this run has had each.
+    pub peer_spending: [Option<Spending>; 2],
+    pub stored_at: [Instant; 2],
+}
+
+pub struct Allowance {
+    budget_bytes: f64,
+    window_s: f64,
+    max_frame_bytes: f64,
+    ledger: Ledger,
+    /// The time of [`Ledger::clock_s`].
+    updated_at: Instant,
+    /// The part of the newest slot that is recorded and not yet offered.
+    prepaid_bytes: u64,
+    is_saved: bool,
+    /// The ledger's total and announced bound at the start, and what neighbours have added to the total since.
+    initial_total_bytes: u64,
+    initial_bound: u32,
+    recovered_bytes: u64,
+    /// Until this time, the ledger may lack spending that a neighbour knows of, and `margin` limits all frames.
+    confirmed_at: Instant,
+    margin: TokenBucket,
+    /// Paces normal messages at `paced_bps` once most of the budget is spent.
+    pacing: TokenBucket,
+    paced_bps: f64,
+    times: AllowanceTimes,
+}
+
+impl Allowance {
+    /// Returns `None` if `budget` has so short a window, or so few bytes, that it is spent at a steady rate instead.
+    pub fn new(now: Instant, budget: Budget, max_frame_bytes: usize) -> Option<Self> {
+        let is_allowance = budget.window.as_secs_f64() > MAX_STEADY_WINDOW_S
+            && budget.bytes >= MIN_ALLOWANCE_FRAMES * max_frame_bytes as u64;
+        is_allowance.then(|| Self {
+            budget_bytes: budget.bytes as f64,
+            window_s: budget.window.as_secs_f64() / RATE_MARGIN,
+            max_frame_bytes: max_frame_bytes as f64,
+            ledger: Ledger::default(),
+            updated_at: now,
+            prepaid_bytes: 0,
+            is_saved: true,
+            initial_total_bytes: 0,
+            initial_bound: 0,
+            recovered_bytes: 0,
+            confirmed_at: Instant::NEVER,
+            margin: TokenBucket::default(),
+            pacing: TokenBucket::default(),
+            paced_bps: f64::INFINITY,
+            times: AllowanceTimes::default(),
+        })
+    }
+
+    /// Continues from the ledger of an earlier run. Call it before the first offer.
+    pub fn load_ledger(&mut self, now: Instant, ledger: Ledger) {
+        (self.initial_total_bytes, self.initial_bound) = (ledger.total_bytes, ledger.announced.total_units);
+        self.ledger = ledger;
+        self.update_times(now);
+    }
+
+    /// Returns the ledger if it has changed. It must be durable before the next datagram or record leaves the node.
+    pub fn take_unsaved_ledger(&mut self) -> Option<&Ledger> {
+        (!std::mem::replace(&mut self.is_saved, true)).then_some(&self.ledger)
+    }
+
+    pub fn get_times(&self) -> AllowanceTimes {
+        self.times
+    }
+
+    /// Returns the rate at which the budget would last exactly for its window.
+    pub fn get_mean_bps(&self) -> f64 {
+        8.0 * self.budget_bytes / self.window_s
+    }
+
+    /// Returns the rate for normal messages, which is infinite until most of the budget is spent.
+    pub fn get_paced_bps(&self) -> f64 {
+        self.paced_bps
+    }
+
+    /// Returns the bytes that may be spent without a slot expiring, the reserve for urgent messages included.
+    pub fn get_remaining_bytes(&self) -> u64 {
+        (FRAME_BUDGET_SHARE * self.budget_bytes - self.get_window_bytes()) as u64
+    }
+
+    /// Returns the bytes that traffic which nobody waits for may take.
+    pub fn get_spare_bytes(&self) -> f64 {
+        SPARE_BUDGET_SHARE * self.budget_bytes - self.get_window_bytes()
+    }
+
+    pub fn get_announcement(&self) -> Spending {
+        self.ledger.announced
+    }
+
+    /// Returns whether a neighbour that has stored `spending` would still know of everything that was spent.
+    pub fn is_covered_by(&self, spending: Spending) -> bool {
+        self.ledger.total_bytes <= u64::from(spending.total_units) * SPENDING_UNIT_BYTES
+    }
+
+    fn get_window_bytes(&self) -> f64 {
+        (self.ledger.slots.iter().map(|slot| slot.bytes).sum::<u64>() - self.prepaid_bytes) as f64
+    }
+
+    fn advance_clock(&mut self, now: Instant) {
+        let ledger = &mut self.ledger;
+        ledger.clock_s += now.get_seconds_since(std::mem::replace(&mut self.updated_at, now));
+        if let Some(slot) = ledger.slots.back_mut().filter(|slot| slot.end_s <= ledger.clock_s) {
+            slot.bytes -= std::mem::take(&mut self.prepaid_bytes);
+        }
+        while ledger.slots.pop_front_if(|slot| slot.end_s + self.window_s <= ledger.clock_s).is_some() {}
+    }
+
+    fn add_bytes(&mut self, bytes: u64) {
+        let ledger = &mut self.ledger;
+        match ledger.slots.back_mut() {
+            Some(slot) if slot.end_s > ledger.clock_s => slot.bytes += bytes,
+            _ => ledger.slots.push_back(Slot { end_s: ledger.clock_s + self.window_s / ALLOWANCE_SLOT_COUNT, bytes }),
+        }
+        ledger.total_bytes += bytes;
+        self.is_saved = false;
+    }
+
+    pub fn record_offer(&mut self, now: Instant, wire_bytes: usize) {
+        self.advance_clock(now);
+        if self.prepaid_bytes < wire_bytes as u64 {
+            let bytes = ((PREPAID_BUDGET_SHARE * self.budget_bytes) as u64).max(wire_bytes as u64 - self.prepaid_bytes);
+            self.add_bytes(bytes);
+            self.prepaid_bytes += bytes;
+        }
+        self.prepaid_bytes -= wire_bytes as u64;
+        self.margin
+            .spend_seconds(now, self.window_s * wire_bytes as f64 / (UNCONFIRMED_BUDGET_SHARE * self.budget_bytes));
+        self.pacing
+            .spend_seconds(now, (8.0 * wire_bytes as f64 / self.paced_bps).min(self.window_s / ALLOWANCE_SLOT_COUNT));
+        self.update_times(now);
+    }
+
+    /// Adopts what a neighbour had stored before this run, `age_s` ago or earlier.
+    pub fn recover_spending(&mut self, now: Instant, recorded: Spending, age_s: f64) {
+        self.advance_clock(now);
+        if recorded.total_units > self.initial_bound {
+            let [total_bytes, window_bytes] =
+                [recorded.total_units, recorded.window_units].map(|units| u64::from(units) * SPENDING_UNIT_BYTES);
+            let missing_bytes = total_bytes.saturating_sub(self.initial_total_bytes).min(window_bytes);
+            self.add_bytes(missing_bytes.saturating_sub(self.recovered_bytes));
+            self.recovered_bytes = self.recovered_bytes.max(missing_bytes);
+            self.ledger.total_bytes = self.ledger.total_bytes.max(total_bytes);
+        } else if recorded == self.ledger.announced {
+            // The neighbour's clock has kept running while this node was stopped.
+            self.ledger.clock_s = self.ledger.clock_s.max(self.ledger.announced_s + RATE_MARGIN * age_s);
+        }
+        self.update_times(now);
+    }
+
+    /// Records that a neighbour has said what it knows. If it `is_last`, no other neighbour is waited for.
+    pub fn confirm_ledger(&mut self, now: Instant, is_last: bool) {
+        self.confirmed_at = self.confirmed_at.min(now.add_seconds(if is_last { 0.0 } else { CONFIRMATION_TIMEOUT_S }));
+        self.update_times(now);
+    }
+
+    /// Derives the announcement, the rate and the times from the ledger.
+    pub fn update_times(&mut self, now: Instant) {
+        self.advance_clock(now);
+        let (window_bytes, lead_bytes) = (self.get_window_bytes(), ANNOUNCED_LEAD_SHARE * self.budget_bytes);
+        let count_units = |bytes: f64| (bytes / SPENDING_UNIT_BYTES as f64).ceil() as u32;
+        let total_bytes = self.ledger.total_bytes as f64;
+        // An announcement before the first answer could hide a neighbour's record from the next run.
+        if self.confirmed_at != Instant::NEVER
+            && count_units(total_bytes + lead_bytes / 2.0) > self.ledger.announced.total_units
+        {
+            let window_units = count_units(window_bytes + self.prepaid_bytes as f64 + lead_bytes);
+            self.ledger.announced = Spending { total_units: count_units(total_bytes + lead_bytes), window_units };
+            (self.ledger.announced_s, self.is_saved) = (self.ledger.clock_s, false);
+        }
+        let is_paced = window_bytes >= UNPACED_BUDGET_SHARE * self.budget_bytes;
+        self.paced_bps = if is_paced { self.compute_lasting_bps(window_bytes) } else { f64::INFINITY };
+        let find_time =
+            |share: f64| self.find_free_time(now, window_bytes + self.max_frame_bytes - share * self.budget_bytes);
+        let get_margin_time = |share: f64| self.margin.get_refill_time(share * self.window_s).min(self.confirmed_at);
+        self.times = AllowanceTimes {
+            frame_at: find_time(FRAME_BUDGET_SHARE).max(get_margin_time(1.0)),
+            dial_at: get_margin_time(UNCONFIRMED_DIAL_SHARE),
+            urgent_at: find_time(URGENT_BUDGET_SHARE),
+            normal_at: find_time(NORMAL_BUDGET_SHARE).max(self.pacing.get_refill_time(0.0)),
+        };
+    }
+
+    fn get_remaining_s(&self, slot: &Slot) -> f64 {
+        slot.end_s + self.window_s - self.ledger.clock_s
+    }
+
+    /// Returns when slots with `excess_bytes` have expired.
+    fn find_free_time(&self, now: Instant, mut excess_bytes: f64) -> Instant {
+        let expiring = self.ledger.slots.iter().take_while(|slot| {
+            excess_bytes -= slot.bytes as f64;
+            excess_bytes + slot.bytes as f64 > 0.0
+        });
+        expiring.last().map_or(Instant::default(), |slot| now.add_seconds(self.get_remaining_s(slot)))
+    }
+
+    /// Returns the highest steady rate at which normal messages never have to wait for a slot to expire.
+    fn compute_lasting_bps(&self, window_bytes: f64) -> f64 {
+        let mut free_bytes = NORMAL_BUDGET_SHARE * self.budget_bytes - window_bytes;
+        let rates = self.ledger.slots.iter().map(|slot| {
+            let bps = 8.0 * free_bytes / self.get_remaining_s(slot);
+            free_bytes += slot.bytes as f64;
+            bps
+        });
+        rates.fold(f64::INFINITY, f64::min).max(MIN_PACED_SHARE * self.get_mean_bps())
+    }
+}

@@ -1,0 +1,47 @@
+//! Gives some fuzz scenarios harsh and lasting link conditions: fades, bit errors, wrong rates and small allowances.
+
+use rand::RngExt;
+
+use super::random::{FuzzRng, choose_value};
+use crate::scenario::{Budget, Fade, Fault, FaultKind, LinkDegradation, Scenario};
+
+/// The share of scenarios that has each condition, and the share of their links that it affects.
+const SCENARIO_SHARE: f64 = 0.08;
+const LINK_SHARE: f64 = 0.4;
+/// The lowest real rate at which delivery is promised.
+const SLOWEST_BPS: u32 = 75;
+const ALLOWANCE_WINDOW_S: f64 = 7200.0;
+
+pub(super) fn add_link_conditions(rng: &mut FuzzRng, scenario: &mut Scenario) {
+    let [has_fades, has_bit_errors, has_wrong_rates, has_allowances] =
+        [(); 4].map(|()| rng.random_bool(SCENARIO_SHARE));
+    let draw_allowance = |rng: &mut FuzzRng| Budget {
+        bytes: choose_value(rng, &[25_000, 60_000, 300_000]),
+        window_s: ALLOWANCE_WINDOW_S,
+    };
+    for (index, link) in scenario.links.iter_mut().enumerate() {
+        if has_fades && rng.random_bool(LINK_SHARE) {
+            let (mean_interval_s, mean_duration_s) =
+                choose_value(rng, &[(300.0, 30.0), (240.0, 120.0), (3000.0, 900.0)]);
+            link.fade = Some(Fade { mean_interval_s, mean_duration_s });
+        }
+        if has_bit_errors && rng.random_bool(LINK_SHARE) {
+            link.bit_error_rate = choose_value(rng, &[5e-4, 1e-3]);
+        }
+        if has_wrong_rates && rng.random_bool(LINK_SHARE) {
+            let bps = (link.bps / choose_value(rng, &[2, 4, 20])).max(SLOWEST_BPS);
+            let degradation = LinkDegradation { bps: Some(bps), ..LinkDegradation::default() };
+            let (at_s, kind) =
+                (choose_value(rng, &[0.0, 0.0, 150.0]), FaultKind::DegradeLink { link: index, degradation });
+            scenario.faults.push(Fault { at_s, duration_s: None, kind });
+        }
+        if has_allowances && rng.random_bool(LINK_SHARE) {
+            link.budget = Some(draw_allowance(rng));
+        }
+    }
+    for modem in scenario.nodes.iter_mut().flat_map(|node| &mut node.modems) {
+        if has_allowances && rng.random_bool(LINK_SHARE) {
+            modem.budget = Some(draw_allowance(rng));
+        }
+    }
+}

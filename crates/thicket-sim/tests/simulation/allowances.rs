@@ -1,0 +1,122 @@
+//! Budgets with long windows: they are spent when needed, and hold across crashes and lost disks.
+
+use thicket_sim::scenario::{Budget, Modem, NodeFault, Priority, Scenario};
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+const DAY_S: f64 = 86_400.0;
+const BUDGET: Budget = Budget { bytes: 100_000, window_s: DAY_S };
+
+/// Node 0 has `peer_count` satellite links. The budget is that of the link if there is one, or else of its modem.
+fn build_metered_star(peer_count: usize) -> Scenario {
+    let mut scenario = build_network(2000, (1..=peer_count).map(|peer| (0, peer)));
+    scenario.links.iter_mut().for_each(|link| link.frame_overhead_bytes = 28);
+    if peer_count == 1 {
+        scenario.links[0].budget = Some(BUDGET);
+    } else {
+        scenario.nodes[0].modems.push(Modem { name: "satellite".to_owned(), bps: 2000, budget: Some(BUDGET) });
+        scenario.links.iter_mut().for_each(|link| link.modem = Some("satellite".to_owned()));
+    }
+    scenario
+}
+
+/// Adds messages of node 0 with `byte_count` bytes in all, one every 10 s.
+fn add_reports(scenario: &mut Scenario, at_s: f64, byte_count: usize) {
+    for index in 0..byte_count / 200 {
+        scenario.add_message(at_s + 10.0 * index as f64, 0, &format!("{index:0200}"));
+    }
+}
+
+fn get_spent_bytes(simulator: &Simulator) -> u64 {
+    simulator.get_link_model().get_offered_wire_bytes(0)
+}
+
+fn assert_no_violation(simulator: &mut Simulator) {
+    assert_eq!(simulator.get_checker_mut().iter_violations().next(), None);
+}
+
+#[test]
+fn order_arrives_in_seconds_after_start_and_restart() {
+    for peer_count in [1, 3] {
+        let mut scenario = build_metered_star(peer_count);
+        scenario.add_room_message(60.0, 0, ALL_NODES_ROOM, Priority::Urgent, "first");
+        scenario.add_node_fault(START_S, Some(30.0), 0, NodeFault::Kill);
+        scenario.add_room_message(START_S + 90.0, 0, ALL_NODES_ROOM, Priority::Urgent, "second");
+        let (_, events) = run_scenario(&scenario);
+        assert_at_most(events.find_shown_time_s(1, "first"), 60.0 + 10.0);
+        assert_at_most(events.find_shown_time_s(1, "second"), START_S + 90.0 + 20.0);
+    }
+}
+
+#[test]
+fn idle_day_takes_little_of_budget() {
+    for peer_count in [1, 3] {
+        let scenario = build_metered_star(peer_count);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, DAY_S);
+        let initial_bytes = get_spent_bytes(&simulator);
+        run_until_second(&mut simulator, 2.0 * DAY_S);
+        assert_at_most((get_spent_bytes(&simulator) - initial_bytes) as f64, 0.05 * BUDGET.bytes as f64);
+    }
+}
+
+#[test]
+fn peak_hour_uses_bytes_of_day_and_leaves_reserve_for_orders() {
+    let mut scenario = build_metered_star(1);
+    add_reports(&mut scenario, START_S, 120_000);
+    let order_s = START_S + 10.0 * 3600.0;
+    scenario.add_room_message(order_s, 0, ALL_NODES_ROOM, Priority::Urgent, "evacuate");
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 3600.0);
+    assert!(get_spent_bytes(&simulator) > 60_000, "spent_bytes={}", get_spent_bytes(&simulator));
+    run_until_second(&mut simulator, order_s + 10.0);
+    assert!(events.find_held_time_s(1, "evacuate").is_some());
+    let remaining_bytes = get_link_status(&simulator, 0, 1).remaining_budget_bytes.unwrap();
+    assert!((10_000..30_000).contains(&remaining_bytes), "remaining_bytes={remaining_bytes}");
+    run_until_second(&mut simulator, 4.0 * DAY_S);
+    assert!(events.find_shown_time_s(1, "evacuate").is_some());
+    assert_no_violation(&mut simulator);
+}
+
+#[test]
+fn exhausted_budget_holds_across_crash_loop_clock_step_and_disk_loss() {
+    let fault_s = START_S + 7200.0;
+    let faults = [
+        (NodeFault::Kill, 60),
+        (NodeFault::ClockJump { offset_s: 2.0 * DAY_S }, 1),
+        (NodeFault::Wipe, 2),
+        (NodeFault::Restore { snapshot_at_s: START_S + 300.0 }, 2),
+    ];
+    for (peer_count, (fault, count)) in
+        [1, 3].into_iter().flat_map(|peer_count| faults.map(|fault| (peer_count, fault)))
+    {
+        let mut scenario = build_metered_star(peer_count);
+        add_reports(&mut scenario, START_S, 80_000);
+        for index in 0..count {
+            let duration_s = (!matches!(fault, NodeFault::ClockJump { .. })).then_some(5.0);
+            scenario.add_node_fault(fault_s + 100.0 * f64::from(index), duration_s, 0, fault);
+        }
+        scenario.add_node_fault(fault_s + 7000.0, Some(5.0), 0, NodeFault::Kill);
+        scenario.add_node_fault(fault_s - 500.0, Some(5.0), 1, NodeFault::Kill);
+        add_reports(&mut scenario, fault_s + 7100.0, 80_000);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, DAY_S);
+        let spent_bytes = get_spent_bytes(&simulator);
+        assert!((65_000..=BUDGET.bytes).contains(&spent_bytes), "{fault:?} {peer_count}: spent_bytes={spent_bytes}");
+        run_until_second(&mut simulator, 2.0 * DAY_S);
+        assert!(get_spent_bytes(&simulator) > spent_bytes + 40_000, "{fault:?} {peer_count}");
+        assert_no_violation(&mut simulator);
+    }
+}
+
+#[test]
+fn day_without_power_restores_allowance() {
+    let mut scenario = build_metered_star(1);
+    add_reports(&mut scenario, START_S, 55_000);
+    scenario.add_node_fault(START_S + 7200.0, Some(1.1 * DAY_S), 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 7800.0 + 1.1 * DAY_S);
+    assert!(get_link_status(&simulator, 0, 1).remaining_budget_bytes > Some(85_000));
+}
