@@ -236,7 +236,7 @@ impl Link {
         if self.path.is_half_duplex() {
             let has_reverse_loss =
                 session.has_declared_loss(now, COLLISION_TIMEOUTS * self.path.get_response_timeout_s());
-            if self.turns.record_outcomes(now, summary.outcomes.len() - lost_count, lost_count, has_reverse_loss) {
+            if self.turns.record_outcomes(now, summary.content_counts, has_reverse_loss) {
                 self.path.reset_loss();
             }
         }

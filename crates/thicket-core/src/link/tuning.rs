@@ -127,9 +127,9 @@ pub const MAX_YIELDED_TURNS: f64 = 2.5;
 pub const YIELD_MARGIN: f64 = 1.2;
 /// Stations take turns for this long once they suspect collisions.
 pub const ALTERNATION_S: f64 = 600.0;
-/// A run of losses in both directions adds 1 to that suspicion, and each delivered frame multiplies it by the decay.
+/// A run of losses in both directions adds 1 to that suspicion, and each delivery of content multiplies it by the decay.
 pub const COLLISION_THRESHOLD: f64 = 1.5;
-pub const COLLISION_DECAY: f64 = 0.9;
+pub const COLLISION_DECAY: f64 = 0.75;
 /// Losses count as simultaneous within this many response timeouts.
 pub const COLLISION_TIMEOUTS: f64 = 4.0;
 /// A station that hears no reply waits for one turn of its peer, and for a random time of up to this many more.

@@ -60,6 +60,7 @@ impl StatusReport {
     fn list_tables(&self) -> impl Iterator<Item = Table> {
         let tables = [
             self.build_link_table(),
+            self.build_condition_table(),
             self.build_budget_table(),
             self.build_frame_table(),
             self.build_adapter_table(),
@@ -85,6 +86,22 @@ impl StatusReport {
         Table::new("Links", header, rows)
     }
 
+    fn build_condition_table(&self) -> Table {
+        let header = ["link", "goodput", "availability", "mean outage", "longest frame", "takes turns", "budget left"];
+        let rows = self.list_links().map(|(config, status)| {
+            [
+                config.name.clone(),
+                format!("{:.0} bps", status.goodput_bps),
+                format_percent(status.availability),
+                format_seconds(status.mean_outage_s),
+                format!("{} of {} bytes", status.max_frame_bytes, config.mtu_bytes),
+                if status.is_alternating { "yes" } else { "no" }.to_owned(),
+                format_optional(status.remaining_budget_bytes.map(|bytes| format!("{:.1} kB", bytes as f64 / 1e3))),
+            ]
+        });
+        Table::new("Link conditions", header, rows)
+    }
+
     fn build_budget_table(&self) -> Table {
         let build_row = |name: String, allowed_bps: f64, bits: BitCounts| {
             let allowed_bits = (allowed_bps * self.uptime_s).max(1.0);
@@ -108,7 +125,18 @@ impl StatusReport {
     }
 
     fn build_frame_table(&self) -> Table {
-        let header = ["link", "sent", "lost", "received", "unauthenticated", "replayed", "malformed", "sessions"];
+        let header = [
+            "link",
+            "sent",
+            "lost",
+            "received",
+            "unauthenticated",
+            "replayed",
+            "late",
+            "echoed",
+            "malformed",
+            "sessions",
+        ];
         let rows = self.list_links().map(|(config, status)| {
             let counters = &status.counters;
             [
@@ -118,6 +146,8 @@ impl StatusReport {
                 counters.received_frames.to_string(),
                 counters.unauthenticated_datagrams.to_string(),
                 counters.replayed_datagrams.to_string(),
+                counters.late_frames.to_string(),
+                counters.echoed_datagrams.to_string(),
                 counters.malformed_frames.to_string(),
                 counters.established_sessions.to_string(),
             ]

@@ -21,11 +21,9 @@ fn build_metered_star(peer_count: usize) -> Scenario {
     scenario
 }
 
-/// Adds messages of node 0 with `byte_count` bytes in all, one every 10 s.
+/// Adds messages of node 0 with `byte_count` bytes in all, too quickly for admission to refuse any.
 fn add_reports(scenario: &mut Scenario, at_s: f64, byte_count: usize) {
-    for index in 0..byte_count / 200 {
-        scenario.add_message(at_s + 10.0 * index as f64, 0, &format!("{index:0200}"));
-    }
+    (0..byte_count / 2000).for_each(|index| scenario.add_message(at_s, 0, &format!("{index:02000}")));
 }
 
 fn get_spent_bytes(simulator: &Simulator) -> u64 {
@@ -87,7 +85,7 @@ fn exhausted_budget_holds_across_crash_loop_clock_step_and_disk_loss() {
         (NodeFault::Kill, 60),
         (NodeFault::ClockJump { offset_s: 2.0 * DAY_S }, 1),
         (NodeFault::Wipe, 2),
-        (NodeFault::Restore { snapshot_at_s: START_S + 300.0 }, 2),
+        (NodeFault::Restore { snapshot_at_s: START_S + 30.0 }, 2),
     ];
     for (peer_count, (fault, count)) in
         [1, 3].into_iter().flat_map(|peer_count| faults.map(|fault| (peer_count, fault)))
@@ -101,6 +99,7 @@ fn exhausted_budget_holds_across_crash_loop_clock_step_and_disk_loss() {
         scenario.add_node_fault(fault_s + 7000.0, Some(5.0), 0, NodeFault::Kill);
         scenario.add_node_fault(fault_s - 500.0, Some(5.0), 1, NodeFault::Kill);
         add_reports(&mut scenario, fault_s + 7100.0, 80_000);
+        add_reports(&mut scenario, 1.4 * DAY_S, 80_000);
         let mut simulator = start_simulator(&scenario);
         run_until_second(&mut simulator, DAY_S);
         let spent_bytes = get_spent_bytes(&simulator);
@@ -114,7 +113,7 @@ fn exhausted_budget_holds_across_crash_loop_clock_step_and_disk_loss() {
 #[test]
 fn day_without_power_restores_allowance() {
     let mut scenario = build_metered_star(1);
-    add_reports(&mut scenario, START_S, 55_000);
+    add_reports(&mut scenario, START_S, 44_000);
     scenario.add_node_fault(START_S + 7200.0, Some(1.1 * DAY_S), 0, NodeFault::Kill);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, START_S + 7800.0 + 1.1 * DAY_S);

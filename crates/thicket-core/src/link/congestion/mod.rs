@@ -122,6 +122,10 @@ impl PathEstimate {
         self.loss.get_loss()
     }
 
+    pub fn has_allowance(&self) -> bool {
+        self.mean_bps.iter().any(|bps| bps.is_finite())
+    }
+
     pub fn is_half_duplex(&self) -> bool {
         self.config.turnaround.is_some()
     }

@@ -42,13 +42,12 @@ impl Turns {
         now < self.alternating_until
     }
 
-    /// Records the frames that one acknowledgement resolves. `has_reverse_loss` if the peer's were lost at that time too.
+    /// Records the frames with content that one acknowledgement resolves. `has_reverse_loss` if the peer's were lost at that time too.
     /// Returns whether the stations start to alternate.
     pub fn record_outcomes(
         &mut self,
         now: Instant,
-        delivered_count: usize,
-        lost_count: usize,
+        [delivered_count, lost_count]: [usize; 2],
         has_reverse_loss: bool,
     ) -> bool {
         self.collision_suspicion *= COLLISION_DECAY.powi(delivered_count as i32);

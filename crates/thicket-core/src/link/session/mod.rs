@@ -51,6 +51,8 @@ pub struct Session {
     needs_parity: bool,
     /// Whether the next frame with content requests an acknowledgement.
     needs_request: bool,
+    /// Under an allowance, when the last frame with content started.
+    content_at: Instant,
     tail_probe: Option<TailProbe>,
     /// The number of frames below [`PADDED_FRAME_BYTES`] that were sent, or `None` once one has arrived.
     short_frame_count: Option<u32>,
@@ -84,6 +86,7 @@ impl Session {
             repeat_report_at: Instant::NEVER,
             needs_parity: false,
             needs_request: false,
+            content_at: now,
             tail_probe: None,
             short_frame_count: Some(0),
             declared_loss_at: None,

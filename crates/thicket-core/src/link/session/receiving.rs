@@ -26,6 +26,8 @@ pub struct ReceivedBody {
 pub struct FrameSummary {
     /// The numbers of the sent frames that are now resolved, in ascending order, and whether each was lost.
     pub outcomes: Vec<(u64, bool)>,
+    /// How many of them had content and arrived, and how many had content and were lost.
+    pub content_counts: [usize; 2],
     pub bodies: SmallVec<[ReceivedBody; 1]>,
 }
 
@@ -72,7 +74,7 @@ impl Session {
         self.timing_reporter.record_arrival(now, number, path.receive_wait_s);
         if Some(number) > self.highest_received {
             self.highest_received = Some(number);
-            summary.outcomes = self.handle_acknowledgement(path, now, &header)?;
+            summary = self.handle_acknowledgement(path, now, &header)?;
         }
         let body = reader.read_payload(reader.get_remaining_bits())?;
         if header.parity_mask == 0 {
@@ -144,7 +146,7 @@ impl Session {
         path: &mut PathEstimate,
         now: Instant,
         header: &FrameHeader,
-    ) -> DecodeResult<Vec<(u64, bool)>> {
+    ) -> DecodeResult<FrameSummary> {
         let first_unresolved = self.sent.get_first_unresolved();
         let acknowledgement = expand_number(header.acknowledgement.into(), ACKNOWLEDGEMENT_BITS, first_unresolved);
         check_below("acknowledgement", acknowledgement - first_unresolved, self.sent.count_unresolved() + 1)?;
@@ -154,9 +156,10 @@ impl Session {
             let lost_frames = newest_first.by_ref().skip(run.distance as usize).take(run.length as usize);
             lost_frames.for_each(|(_, is_lost)| *is_lost = true);
         }
-        let mut newest_received = None;
+        let (mut newest_received, mut content_counts) = (None, [0; 2]);
         for (frame, &(_, is_lost)) in self.sent.resolve_frames(outcomes.len()).zip(&outcomes) {
             path.record_outcome(now, &frame.departure, is_lost, frame.parity_end.is_some());
+            content_counts[usize::from(is_lost)] += usize::from(frame.request_at != Instant::NEVER);
             frame.segments.iter().for_each(|&index| self.control.handle_outcome(index, is_lost));
             if !is_lost {
                 self.window.forget_losses(frame.acknowledgement);
@@ -170,6 +173,6 @@ impl Session {
         if let Some(frame) = newest_received {
             path.record_report(now, &frame.departure, header.report, is_answer);
         }
-        Ok(outcomes)
+        Ok(FrameSummary { outcomes, content_counts, bodies: SmallVec::new() })
     }
 }

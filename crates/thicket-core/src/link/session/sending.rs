@@ -160,7 +160,14 @@ impl Session {
         let earliest_start = self.sent.get_earliest_start(path, starts_at);
         let earliest_end = self.sent.compute_frame_end(path, earliest_start, min_datagram_bytes);
         header.reorder_count = self.sent.count_reorderable(path, earliest_end, is_protected);
-        let is_request = is_request || self.should_request_early(path, starts_at, has_content);
+        // An isolated message costs the least with a request of its own, in place of a tail probe and a later request.
+        let is_metered_burst = has_content
+            && path.has_allowance()
+            && starts_at.get_seconds_since(std::mem::replace(&mut self.content_at, starts_at))
+                > path.get_acknowledgement_delay_s() / 2.0;
+        let is_request = is_request
+            || is_metered_burst && !self.liveness.is_waiting()
+            || self.should_request_early(path, starts_at, has_content);
         header.requests_acknowledgement = is_request
             || has_content && std::mem::take(&mut self.needs_request)
             || has_content && self.needs_extra_request(path, starts_at);
@@ -206,7 +213,7 @@ impl Session {
         if is_request {
             self.liveness.record_request(path, number, end.time, derive_random_fraction(&datagram));
         }
-        self.update_timers(path, &header, number, end.time, is_time_critical);
+        self.update_timers(path, &header, number, end.time, is_time_critical && !(is_metered_burst && is_request));
         (datagram, bit_counts)
     }
 
