@@ -188,8 +188,9 @@ impl Allowance {
         self.prepaid_bytes -= wire_bytes as u64;
         self.margin
             .spend_seconds(now, self.window_s * wire_bytes as f64 / (UNCONFIRMED_BUDGET_SHARE * self.budget_bytes));
-        self.pacing
-            .spend_seconds(now, (8.0 * wire_bytes as f64 / self.paced_bps).min(self.window_s / ALLOWANCE_SLOT_COUNT));
+        // Acknowledgements do not wait for this bucket, so they could otherwise run up a deficit of days.
+        let deficit_s = self.pacing.get_deficit_s(now) + 8.0 * wire_bytes as f64 / self.paced_bps;
+        self.pacing = TokenBucket::with_deficit(now, deficit_s.min(self.window_s / ALLOWANCE_SLOT_COUNT));
         self.update_times(now);
     }
 
