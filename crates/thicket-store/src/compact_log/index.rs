@@ -19,7 +19,7 @@ use crate::integrity::{FRAME_BYTES, FRAME_HEADER_BYTES, LOG_HEADER_BYTES, PAGE_B
 const VERSION_HEADER_BYTES: usize = 10;
 const NO_VERSION: u32 = u32::MAX;
 /// The most deltas that reading a page applies.
-const MAX_DEPTH: u8 = 64;
+const MAX_DEPTH: u8 = 200;
 const CACHED_PAGE_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
 /// Returns the segment that contains `offset` of SQLite's log, and the offset within that segment.
@@ -123,7 +123,7 @@ impl LogIndex {
         for Version { delta_offset, delta_length, .. } in chain.into_iter().rev() {
             let mut delta = vec![0; delta_length.into()];
             file.read_exact_at(&mut delta, delta_offset)?;
-            apply_delta(&mut bytes, &delta).ok_or(io::ErrorKind::InvalidData)?;
+            bytes = apply_delta(&bytes, &delta).ok_or(io::ErrorKind::InvalidData)?;
         }
         if length == PAGE_BYTES && base != version {
             self.cached_pages.put(version, bytes.clone());
