@@ -45,3 +45,9 @@ pub(super) fn add_link_conditions(rng: &mut FuzzRng, scenario: &mut Scenario) {
         }
     }
 }
+
+pub(super) fn has_allowance(scenario: &Scenario) -> bool {
+    let modem_budgets = scenario.nodes.iter().flat_map(|node| &node.modems).map(|modem| modem.budget);
+    let mut budgets = scenario.links.iter().map(|link| link.budget).chain(modem_budgets).flatten();
+    budgets.any(|budget| budget.window_s >= ALLOWANCE_WINDOW_S)
+}

@@ -3,6 +3,7 @@
 use thicket_core::{BitClass, TimelineEntry};
 
 use super::FuzzFailure;
+use super::conditions::has_allowance;
 use crate::checker::CheckResult;
 use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, Scenario};
 use crate::simulator::{SimulationError, Simulator};
@@ -107,14 +108,15 @@ fn run_idle_window(simulator: &mut Simulator, max_frame_count: u64) -> Result<()
     let (initial_totals, initial_counters) = (simulator.compute_totals(), simulator.get_link_model().list_counters());
     simulator.run_until_time(simulator.get_time_us() + IDLE_WINDOW_US)?;
     let totals = simulator.compute_totals();
+    let control_bits =
+        totals.sent_bits.get(BitClass::TreeControl) - initial_totals.sent_bits.get(BitClass::TreeControl);
+    // Keep-alives spend an allowance, which is then announced. The limit on frames still applies.
+    let control_bits = if has_allowance(simulator.get_scenario()) { 0 } else { control_bits };
     for (name, count) in [
         ("sent_messages", totals.sent_messages - initial_totals.sent_messages),
         ("repairs", totals.repairs - initial_totals.repairs),
         ("moves", totals.moves - initial_totals.moves),
-        (
-            "control_bits",
-            totals.sent_bits.get(BitClass::TreeControl) - initial_totals.sent_bits.get(BitClass::TreeControl),
-        ),
+        ("control_bits", control_bits),
     ] {
         if count > 0 {
             return Err(FuzzFailure::NotIdle(format!("{name}={count} in the last 30 minutes")));

@@ -218,7 +218,7 @@ impl RateEstimator {
         (self.bps, self.reduced_at, self.increase) = (bps, Some(now), MIN_RATE_INCREASE);
     }
 
-    /// Raises the rate to what the frames prove. A saturated link tries more, and any link does so slowly.
+    /// Raises the rate to what the frames prove. A saturated link tries more, and any link with traffic does so slowly.
     fn increase_rate(
         &mut self,
         now: Instant,
@@ -227,12 +227,13 @@ impl RateEstimator {
         interval_s: f64,
         lateness_s: f64,
     ) {
-        if self.bps == self.nominal_bps {
+        // An idle link would otherwise forget its rate, and keep advertising the changes.
+        if self.bps == self.nominal_bps || sample.is_drained {
             return;
         }
         let offered_bits: f64 = self.frames.iter().map(|frame| frame.wire_bits).sum();
         let is_saturated = offered_bits >= SATURATED_SHARE * self.bps * ended_at.get_seconds_since(self.idle_at);
-        let mut factor = (interval_s / RATE_DOUBLING_S).exp2();
+        let mut factor = (interval_s.min(RATE_REDUCTION_MEMORY_S) / RATE_DOUBLING_S).exp2();
         if lateness_s > sample.jitter_s + sample.max_wait_s / 2.0 {
             self.increase = MIN_RATE_INCREASE;
         } else if is_saturated && sample.started_at >= self.increased_at {
