@@ -7,6 +7,8 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
 
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+
 use super::index::{LogIndex, get_segment_bytes, locate_segment};
 use super::record::{Record, Tail};
 use super::{get_log_path, get_standard_log_path};
@@ -14,7 +16,7 @@ use crate::integrity::{FRAME_BYTES, LOG_HEADER_BYTES, PAGE_BYTES};
 
 /// A larger transaction is appended as several records.
 const MAX_PENDING_SEGMENTS: usize = 512;
-/// The file grows by zeros in steps of this size, so that most commits change none of the file system's metadata.
+/// The file grows in steps of this size, so that most commits change none of the file system's metadata.
 const GROWTH_BYTES: u64 = 1 << 18;
 const BLOCK_BYTES: usize = 4096;
 
@@ -43,6 +45,8 @@ impl LogFile {
         let path = get_log_path(database_path);
         // A backup may be made from a read-only medium.
         let file = File::options().read(true).write(true).open(&path).or_else(|_| File::open(&path))?;
+        // Reading ahead would create large pages in the kernel's cache, which each commit then dirties whole.
+        fadvise(&file, 0, None, Advice::Random).ok();
         let guard_path = get_standard_log_path(database_path);
         let metadata = file.metadata()?;
         let mut indexes = INDEXES.lock().unwrap_or_else(PoisonError::into_inner);
@@ -165,7 +169,7 @@ impl LogFile {
             pages.extend(page_number.map(|page_number| (page_number, segment, bytes.clone())));
         }
         let record = Record::new(index.tail, index.synced_length, &body);
-        self.extend_file(record.get_tail().offset);
+        self.extend_file(index.tail.offset, record.get_tail().offset);
         self.file.write_all_at(record.get_bytes(), index.tail.offset)?;
         index.add_record(&record).ok_or(io::ErrorKind::InvalidInput)?;
         pages.into_iter().for_each(|(page_number, segment, page)| index.set_page_base(page_number, segment, page));
@@ -173,13 +177,10 @@ impl LogFile {
         Ok(())
     }
 
-    /// Stops at an error, since the record may fit in a disk on which the zeros do not.
-    fn extend_file(&self, min_length: u64) {
-        let Some(length) = self.file.metadata().ok().map(|metadata| metadata.len()) else { return };
-        if length < min_length {
-            // One large write would create a large page in the kernel's cache, which each commit then dirties whole.
-            let mut offsets = (length..min_length.next_multiple_of(GROWTH_BYTES)).step_by(BLOCK_BYTES);
-            offsets.try_for_each(|offset| self.file.write_all_at(&[0; BLOCK_BYTES], offset)).ok();
+    /// Ignores an error, since the record may fit in a disk on which the whole step does not.
+    fn extend_file(&self, start: u64, end: u64) {
+        if start.div_ceil(GROWTH_BYTES) < end.div_ceil(GROWTH_BYTES) {
+            fallocate(&self.file, FallocateFlags::empty(), start, end.next_multiple_of(GROWTH_BYTES) - start).ok();
         }
     }
 
