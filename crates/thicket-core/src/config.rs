@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::config_error::{ConfigError, check_value};
 use crate::federation::Federation;
 use crate::message::ServerId;
 
@@ -105,28 +106,6 @@ pub struct Config {
     pub nets: Vec<NetConfig>,
     /// Names the model that codes this node's text: 0 for the first built-in model, otherwise a prefix of its hash.
     pub text_model: u32,
-}
-
-/// A configuration value that is out of range.
-#[derive(Debug, thiserror::Error)]
-#[error("{field} is {value}, but must be {requirement}")]
-pub struct ConfigError {
-    pub field: String,
-    pub value: String,
-    pub requirement: String,
-}
-
-/// Returns an error built from the other arguments unless `is_valid`.
-pub(crate) fn check_value(
-    is_valid: bool,
-    field: impl ToString,
-    value: impl ToString,
-    requirement: impl ToString,
-) -> Result<(), ConfigError> {
-    if is_valid {
-        return Ok(());
-    }
-    Err(ConfigError { field: field.to_string(), value: value.to_string(), requirement: requirement.to_string() })
 }
 
 impl Config {

@@ -20,6 +20,9 @@ pub enum Event {
     Gap(Gap),
     /// This server has found no copy of these messages of its own, and has declared them lost.
     GapDeclared(Gap),
+    /// Another server knows of a message of this one that the disk lacks, so the disk is old or was lost. It is reported at most once
+    /// a start. The node is catching up until its own messages are back or declared lost.
+    RolledBack,
     /// A neighbour has stored this message of ours. A restart can repeat the report.
     Forwarded(MessageId),
     /// A message arrived that differs from the stored one with this ID, and was discarded.

@@ -2,7 +2,7 @@
 
 use sha2::{Digest, Sha256};
 
-use crate::config::{ConfigError, check_value};
+use crate::config_error::{ConfigError, check_value};
 use crate::message::{RoomId, ServerId};
 use crate::room_set::RoomSet;
 
@@ -96,11 +96,6 @@ impl Federation {
 
     pub fn get_tree_count(&self) -> usize {
         self.tree_count
-    }
-
-    /// A single server is never a majority.
-    pub(crate) fn is_majority(&self, server_count: usize) -> bool {
-        server_count * 2 > self.get_founder_count().max(2)
     }
 
     pub(crate) fn get_configured_rooms(&self, server: ServerId) -> Option<&RoomSet> {

@@ -1,10 +1,8 @@
 //! The Thicket protocol as a state machine without I/O, clocks or unseeded randomness. Start at [`Node`].
 
 mod admission;
-mod bit_set;
-mod catch_up;
 mod config;
-mod context;
+mod config_error;
 pub mod directory;
 mod engine;
 mod event;
@@ -22,7 +20,6 @@ mod range_set;
 mod receipts;
 mod replication;
 mod room_set;
-mod start_recovery;
 mod status;
 mod storage;
 mod time;
@@ -31,17 +28,17 @@ mod trace;
 mod tree;
 mod wire;
 
-pub use config::{
-    Budget, Config, ConfigError, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig, Station,
-};
+pub use config::{Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig, Station};
+pub use config_error::ConfigError;
+pub use engine::Transmit;
 pub use event::{BusyReason, Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, MAX_REDUNDANCY, MAX_TREE_COUNT};
 pub use link::derive_public_key;
 pub use message::*;
-pub use node::{Node, Transmit};
+pub use node::Node;
 pub use node_nets::NetTransmit;
-pub use receipts::Receipts;
 pub use status::*;
 pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry};
 pub use time::Instant;
 pub use wire::payload_length::count_payload_length_bits;
+pub use wire::receipt::Receipts;

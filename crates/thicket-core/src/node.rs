@@ -1,37 +1,30 @@
 //! The interface between the protocol and its driver, and the rule that nothing leaves the node before it is durable.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
-use crate::config::{Config, ConfigError};
+use crate::config::Config;
+use crate::config_error::ConfigError;
 use crate::directory::Lineage;
-use crate::engine::Engine;
+use crate::engine::{Engine, Transmit};
 use crate::event::{Event, SendError};
 use crate::message::{
     Draft, Hint, HintKind, LinkId, LogId, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind,
     RoomId, ServerId,
 };
-use crate::receipts::Receipts;
 use crate::status::{PreviousCounters, Status, TreeStatus};
 use crate::storage::{Storage, StorageError, Store};
 use crate::time::Instant;
+use crate::wire::receipt::Receipts;
 
 /// The interval between attempts to restart after a storage failure.
 const RESTART_INTERVAL_S: f64 = 3.0;
 /// A catch-up can show thousands of held messages in one commit. The event buffers then shrink to this capacity.
 const RETAINED_EVENT_CAPACITY: usize = 64;
-
-/// A datagram to offer to a link now.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Transmit {
-    pub link: LinkId,
-    pub datagram: Vec<u8>,
-    /// The text messages that the datagram carries in whole or in part, for tracing.
-    pub messages: Vec<MessageId>,
-}
 
 pub(crate) struct Failure {
     error: StorageError,
@@ -192,7 +185,7 @@ impl<S: Storage + 'static> Node<S> {
     /// each log of `origin` and were skipped because the server was not in their room. They are shown as
     /// [`Delivery::History`](crate::Delivery::History).
     pub fn fetch_history(&mut self, _now: Instant, origin: ServerId, depth: u32) {
-        self.apply_input(|engine, store| engine.logs.start_backfill(store, origin, depth)).ok();
+        self.apply_input(|engine, _| engine.logs.start_backfill(origin, depth)).ok();
     }
 
     /// Declares that `server` will never return. Its messages of which no copy turns up then become gaps, which releases
@@ -201,15 +194,24 @@ impl<S: Storage + 'static> Node<S> {
         self.apply_input(|engine, store| engine.logs.retire_server(store, server)).ok();
     }
 
-    /// Deletes the text messages of `log` below sequence number `end`, except those that are held. A server that
-    /// requests them afterwards shows a gap.
+    /// Deletes the text messages of `log` below sequence number `end`, except those that are held, and this
+    /// server's own from the first unsent one. A server that requests them afterwards shows a gap.
     pub fn expire_text(&mut self, log: LogId, end: u32) {
-        self.apply_input(|engine, store| engine.logs.expire_text(store, log, end)).ok();
+        let keeps_unsent = !self.config.links.is_empty() || !self.config.nets.is_empty();
+        self.apply_input(|engine, store| engine.logs.expire_text(store, log, end, keeps_unsent)).ok();
+    }
+
+    /// Reports that messages of `log` within `sequences` were damaged and have been removed from the storage. The node shows
+    /// a gap for those that it had passed, and asks its neighbours for them. Each that returns is shown as
+    /// [`Delivery::Recovered`](crate::Delivery::Recovered).
+    pub fn report_damage(&mut self, now: Instant, log: LogId, sequences: Range<u32>) {
+        self.apply_input(|engine, store| engine.report_damage(now, store, log, sequences)).ok();
     }
 
     /// Makes all inputs so far durable. If it fails, none of them has happened.
     pub fn commit(&mut self, now: Instant) -> Result<(), StorageError> {
         (self.committed_at, self.has_uncommitted_input) = (now, false);
+        let minute = self.get_minute(now);
         let store: &mut Store = &mut self.store;
         let engine = match &mut self.engine {
             Ok(engine) => engine,
@@ -222,11 +224,12 @@ impl<S: Storage + 'static> Node<S> {
                 return Err(error);
             }
         };
+        engine.minute = minute;
         engine.apply_changes(now, store);
         store.run_operation(|storage| storage.commit());
         if store.error.is_none() {
-            self.events.extend(engine.logs.events.drain(..));
-            engine.logs.events.shrink_to(RETAINED_EVENT_CAPACITY);
+            self.events.extend(engine.events.drain(..));
+            engine.events.shrink_to(RETAINED_EVENT_CAPACITY);
         }
         self.check_store(now)
     }
@@ -254,7 +257,9 @@ impl<S: Storage + 'static> Node<S> {
             self.commit(now).ok()?;
         }
         let minute = self.get_minute(now);
-        let transmit = self.engine.as_mut().ok()?.poll_transmit(now, &mut self.store, minute);
+        let engine = self.engine.as_mut().ok()?;
+        engine.minute = minute;
+        let transmit = engine.poll_transmit(now, &mut self.store);
         self.check_store(now).ok().and(transmit)
     }
 
@@ -291,7 +296,7 @@ impl<S: Storage + 'static> Node<S> {
     /// ends at the log's first unsent message until a neighbour confirms the later ones again.
     pub fn is_forwarded(&self, id: MessageId) -> bool {
         let Ok(Engine { logs, admission, .. }) = self.engine.as_deref() else { return false };
-        logs.list_own_logs().iter().find(|&&log| logs[log].id == id.log).is_some_and(|&log| {
+        logs.find_log(id.log).filter(|&log| logs[log].is_own).is_some_and(|log| {
             id.sequence < logs[log].state.known_end && !admission.backlog.contains_message(log, id.sequence)
         })
     }
@@ -346,7 +351,13 @@ impl<S: Storage + 'static> Node<S> {
 
     /// Returns the known order of this server's logs, or `None` while the node is stopped.
     pub fn get_lineage(&self) -> Option<Lineage> {
-        Some(self.engine.as_ref().ok()?.logs.get_lineage())
+        let logs = &self.engine.as_ref().ok()?.logs;
+        let own_logs = logs.list_own_logs().iter().map(|&index| &logs[index]);
+        Some(Lineage {
+            current: Some(logs[logs.get_current()].id.incarnation),
+            predecessors: own_logs.map(|log| (log.id.incarnation, log.state.predecessors.to_vec())).collect(),
+            is_complete: logs.are_earlier_logs_complete(),
+        })
     }
 
     pub fn get_storage(&self) -> &S {

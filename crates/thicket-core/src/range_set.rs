@@ -26,6 +26,12 @@ impl FromIterator<u32> for RangeSet {
 }
 
 impl RangeSet {
+    pub fn from_ranges(ranges: &[Range<u32>]) -> Self {
+        let mut set = Self::default();
+        ranges.iter().for_each(|range| set.insert(range.clone()));
+        set
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -3,14 +3,14 @@
 //! A query travels down the origin's first tree, and each relay merges the answers on their way back. Nothing is
 //! stored or repeated: a server that cannot be reached is in neither set of the result, and the user may ask again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use crate::context::Context;
 use crate::message::{LinkId, MessageId, RoomId, ServerId};
+use crate::replication::View;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
 use crate::wire::control::Record;
-use crate::wire::receipt::ReceiptRecord;
+use crate::wire::receipt::{ReceiptRecord, Receipts};
 
 /// A relay passes on the answers so far at this interval, so that one slow branch does not hide the others.
 const REPORT_INTERVAL_S: f64 = 45.0;
@@ -19,17 +19,6 @@ const RESULT_LIFETIME_S: f64 = 3600.0;
 /// Each node passes on one query in this interval on average, which bounds the cost on every link.
 const QUERY_INTERVAL_S: f64 = 30.0;
 const QUERY_BURST_COUNT: f64 = 10.0;
-
-/// The answers to a query. A server in neither set has not answered.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Receipts {
-    /// The room's servers that have stored the message, whether it is shown or held.
-    pub stored: BTreeSet<ServerId>,
-    /// The room's servers that lacked the message when they answered.
-    pub missing: BTreeSet<ServerId>,
-    /// Whether no more answers will come.
-    pub is_final: bool,
-}
 
 struct Query {
     /// `None` on the server that asked.
@@ -45,11 +34,13 @@ struct Query {
 pub(crate) struct ReceiptQueries {
     queries: BTreeMap<MessageId, Query>,
     allowance: TokenBucket,
+    /// The records that the caller has to send.
+    pub outbox: Vec<(LinkId, Record)>,
 }
 
-fn send_report(context: &mut Context, link: LinkId, id: MessageId, receipts: Receipts) {
-    if context.forest.has_neighbor(link) {
-        context.links.enqueue_record(link, Record::Receipt(id, ReceiptRecord::Report(Box::new(receipts))));
+fn send_report(outbox: &mut Vec<(LinkId, Record)>, view: &View, link: LinkId, id: MessageId, receipts: Receipts) {
+    if view.forest.has_neighbor(link) {
+        outbox.push((link, Record::Receipt(id, ReceiptRecord::Report(Box::new(receipts)))));
     }
 }
 
@@ -61,13 +52,13 @@ impl ReceiptQueries {
     /// Returns `false` if a query for `id` is in progress, as after a loop, or if there were too many of late.
     pub fn start_query(
         &mut self,
-        context: &mut Context,
+        view: &View,
         source: Option<LinkId>,
         id: MessageId,
         room: RoomId,
         recipients: &[ServerId],
     ) -> bool {
-        let now = context.now;
+        let now = view.now;
         if self.queries.get(&id).is_some_and(|query| !query.receipts.is_final)
             || self.allowance.get_deficit_s(now) >= QUERY_INTERVAL_S * QUERY_BURST_COUNT
         {
@@ -76,32 +67,31 @@ impl ReceiptQueries {
         self.allowance.spend_seconds(now, QUERY_INTERVAL_S);
 
         let mut receipts = Receipts::default();
-        if source.is_none() || context.logs.get_own_rooms().matches_destination(room, recipients) {
-            let is_missing =
-                context.store.read_messages(id.log, id.sequence..id.sequence.saturating_add(1), 1).is_empty();
-            (if is_missing { &mut receipts.missing } else { &mut receipts.stored }).insert(context.config.server);
+        if source.is_none() || view.logs.get_own_rooms().matches_destination(room, recipients) {
+            let is_missing = view.logs.find_log(id.log).is_none_or(|log| !view.is_stored(log, id.sequence));
+            (if is_missing { &mut receipts.missing } else { &mut receipts.stored }).insert(view.config.server);
         }
-        let tree = context.config.federation.get_tree(id.log.origin, 0);
-        let mut pending_links = context.forest.list_tree_links(tree).to_vec();
+        let tree = view.config.federation.get_tree(id.log.origin, 0);
+        let mut pending_links = view.forest.list_tree_links(tree).to_vec();
         pending_links.retain(|&link| {
             Some(link) != source
-                && context
+                && view
                     .forest
                     .get_child_rooms(tree, link)
                     .is_none_or(|rooms| rooms.matches_destination(room, recipients))
         });
         for &link in &pending_links {
-            context.links.enqueue_record(link, Record::Receipt(id, ReceiptRecord::Query(room, recipients.to_vec())));
+            self.outbox.push((link, Record::Receipt(id, ReceiptRecord::Query(room, recipients.to_vec()))));
         }
         self.queries.insert(id, Query { source, pending_links, receipts, started_at: now, reported_at: now });
         true
     }
 
-    pub fn handle_record(&mut self, context: &mut Context, link: LinkId, id: MessageId, record: ReceiptRecord) {
+    pub fn handle_record(&mut self, view: &View, link: LinkId, id: MessageId, record: ReceiptRecord) {
         match record {
-            ReceiptRecord::Query(room, recipients) if self.start_query(context, Some(link), id, room, &recipients) => {}
+            ReceiptRecord::Query(room, recipients) if self.start_query(view, Some(link), id, room, &recipients) => {}
             ReceiptRecord::Query(..) => {
-                send_report(context, link, id, Receipts { is_final: true, ..Receipts::default() })
+                send_report(&mut self.outbox, view, link, id, Receipts { is_final: true, ..Receipts::default() })
             }
             ReceiptRecord::Report(report) => {
                 let Some(query) = self.queries.get_mut(&id).filter(|query| query.pending_links.contains(&link)) else {
@@ -115,17 +105,17 @@ impl ReceiptQueries {
     }
 
     /// Sends the reports that are due, and discards old results.
-    pub fn apply_changes(&mut self, context: &mut Context) {
+    pub fn apply_changes(&mut self, view: &View) {
         self.queries.retain(|&id, query| {
-            let age_s = context.now.get_seconds_since(query.started_at);
-            query.pending_links.retain(|&link| age_s < QUERY_TIMEOUT_S && context.links.is_responsive(link));
+            let age_s = view.now.get_seconds_since(query.started_at);
+            query.pending_links.retain(|&link| age_s < QUERY_TIMEOUT_S && view.links.is_responsive(link));
             let is_final = query.pending_links.is_empty();
             query.receipts.is_final = is_final;
             let Some(source) = query.source else { return age_s < RESULT_LIFETIME_S };
-            let is_due = context.now.get_seconds_since(query.reported_at) >= REPORT_INTERVAL_S;
+            let is_due = view.now.get_seconds_since(query.reported_at) >= REPORT_INTERVAL_S;
             if is_final || is_due && query.receipts != Receipts::default() {
-                query.reported_at = context.now;
-                send_report(context, source, id, std::mem::take(&mut query.receipts));
+                query.reported_at = view.now;
+                send_report(&mut self.outbox, view, source, id, std::mem::take(&mut query.receipts));
             }
             !is_final
         });

@@ -1,8 +1,10 @@
 //! Sets of rooms.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
 
-use crate::bit_set::BitSet;
+use fixedbitset::FixedBitSet;
+
 use crate::message::{Message, RoomId, ServerId};
 
 /// A set of rooms, and of servers that each stand for the messages that name them. Every set contains
@@ -10,20 +12,22 @@ use crate::message::{Message, RoomId, ServerId};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RoomSet {
     is_universal: bool,
-    configured: BitSet<24>,
+    configured: FixedBitSet,
     created: BTreeSet<RoomId>,
-    servers: BitSet<8>,
+    servers: FixedBitSet,
 }
 
 impl RoomSet {
     /// Returns the set of all rooms, including those that do not exist yet.
-    pub fn new_universal() -> Self {
-        Self { is_universal: true, ..Self::default() }
+    pub fn get_universal() -> &'static Arc<Self> {
+        static UNIVERSAL: LazyLock<Arc<RoomSet>> =
+            LazyLock::new(|| Arc::new(RoomSet { is_universal: true, ..RoomSet::default() }));
+        &UNIVERSAL
     }
 
     pub fn insert(&mut self, room: RoomId) {
         match room.get_configured_index() {
-            Some(index) => self.configured.insert(index),
+            Some(index) => self.configured.grow_and_insert(index),
             None if room == RoomId::FEDERATION => {}
             None => drop(self.created.insert(room)),
         }
@@ -38,7 +42,7 @@ impl RoomSet {
     }
 
     pub fn insert_server(&mut self, server: ServerId) {
-        self.servers.insert(server.0.into());
+        self.servers.grow_and_insert(server.0.into());
     }
 
     /// Returns whether `message` is in one of the rooms, or names one of the servers.
@@ -87,15 +91,15 @@ impl RoomSet {
     }
 
     /// Iterates over the rooms that were inserted in `self` but not in `other`.
-    pub fn iter_difference(&self, other: &Self) -> impl Iterator<Item = RoomId> {
-        let configured = self.configured.iter_difference(&other.configured).map(RoomId::from_configured_index);
+    pub fn iter_difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = RoomId> + 'a {
+        let configured = self.configured.difference(&other.configured).map(RoomId::from_configured_index);
         let created = self.created.iter().copied().filter(|room| !other.created.contains(room));
         configured.chain(created).filter(|_| !other.is_universal)
     }
 
     /// Iterates over the rooms that were inserted.
     pub fn iter(&self) -> impl Iterator<Item = RoomId> {
-        self.configured.iter().map(RoomId::from_configured_index).chain(self.created.iter().copied())
+        self.configured.ones().map(RoomId::from_configured_index).chain(self.created.iter().copied())
     }
 }
 

@@ -7,9 +7,8 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::config::Config;
-use crate::event::Event;
 use crate::log::{LogIndex, Logs};
-use crate::message::{Draft, Message, MessageId, MessageKind, Priority, RoomId};
+use crate::message::{Draft, Message, MessageKind, Priority, RoomId};
 use crate::storage::Store;
 
 /// A normal message is accepted while the backlog plus its user's part of it is below this, so one user can fill half.
@@ -19,7 +18,6 @@ const READ_BATCH: usize = 256;
 
 struct UnsentMessage {
     bit_count: u32,
-    kind: MessageKind,
     room: RoomId,
     user: Arc<str>,
 }
@@ -68,20 +66,14 @@ impl Backlog {
             let bit_count = message.payload.estimate_item_bits();
             self.bit_count += bit_count;
             *self.bits_by_user.entry(user.clone()).or_default() += bit_count;
-            let unsent = UnsentMessage { bit_count: bit_count as u32, kind, room, user: user.clone() };
+            let unsent = UnsentMessage { bit_count: bit_count as u32, room, user: user.clone() };
             self.messages.insert((log, id.sequence), unsent);
         }
     }
 
-    /// Removes the messages in `sequences` that satisfy `predicate`, and returns their sequence numbers.
-    fn remove_messages(
-        &mut self,
-        log: LogIndex,
-        sequences: Range<u32>,
-        predicate: fn(&UnsentMessage) -> bool,
-    ) -> Vec<u32> {
-        let removed =
-            self.messages.extract_if((log, sequences.start)..(log, sequences.end), |_, unsent| predicate(unsent));
+    /// Records that a neighbour has stored `sequences` of `log`. Returns those that were unsent.
+    pub fn remove_forwarded(&mut self, log: LogIndex, sequences: Range<u32>) -> Vec<u32> {
+        let removed = self.messages.extract_if((log, sequences.start)..(log, sequences.end), |_, _| true);
         let release_bits = |((_, sequence), UnsentMessage { bit_count, user, .. })| {
             self.bit_count -= bit_count as usize;
             let remaining_bits = self.bits_by_user.remove(&user).unwrap_or(0) - bit_count as usize;
@@ -91,29 +83,10 @@ impl Backlog {
         removed.map(release_bits).collect()
     }
 
-    /// Records that a neighbour has stored `sequences` of `log`.
-    pub fn remove_forwarded(&mut self, logs: &mut Logs, log: LogIndex, sequences: Range<u32>) {
-        let (id, removed) = (logs[log].id, self.remove_messages(log, sequences, |_| true));
-        logs.events.extend(removed.iter().map(|&sequence| Event::Forwarded(MessageId { log: id, sequence })));
-        if !removed.is_empty() {
-            self.save_position(logs, log);
-        }
-    }
-
-    /// Removes the text that retention has deleted, and passes over the messages that neighbours have returned after a
-    /// disk loss. [`Self::remove_forwarded`] sees neither. An unchanged position is not written.
-    pub fn update_positions(&mut self, logs: &mut Logs) {
-        for log in logs.list_own_logs().to_vec() {
-            self.remove_messages(log, 0..logs[log].state.expired_end, |unsent| unsent.kind.expires());
-            self.save_position(logs, log);
-        }
-    }
-
-    /// Records where the backlog of `log` starts, for [`Self::load`].
-    fn save_position(&self, logs: &mut Logs, log: LogIndex) {
+    /// Returns the first sequence number of `log` that may be unsent.
+    pub fn find_first_unsent(&self, log: LogIndex) -> Option<u32> {
         let first_unsent = self.messages.range((log, 0)..(log + 1, 0)).next().map(|(&(_, sequence), _)| sequence);
-        let start = first_unsent.or(self.unread.get(&log).map(|unread| unread.start));
-        logs.set_forwarded_end(log, start.unwrap_or(logs[log].state.known_end));
+        first_unsent.or(self.unread.get(&log).map(|unread| unread.start))
     }
 
     pub fn contains_message(&self, log: LogIndex, sequence: u32) -> bool {

@@ -13,15 +13,16 @@ use rate_limit::RateLimiter;
 use signal::Signal;
 
 use crate::config::Config;
-use crate::context::Context;
 use crate::event::{BusyReason, SendError};
 use crate::federation::Federation;
 use crate::log::Logs;
 use crate::message::{Draft, LinkId};
 use crate::replication::Replicator;
+use crate::replication::View;
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::congestion::LevelChanges;
+use crate::wire::control::Record;
 
 /// The minimum interval between updates of the congestion state. They need no timer, since a congested node is busy.
 const UPDATE_INTERVAL_S: f64 = 3.0;
@@ -61,28 +62,19 @@ impl Admission {
         self.has_new_levels = true;
     }
 
-    /// Called periodically.
-    pub fn maintain_backlog(&mut self, context: &mut Context, replicator: &mut Replicator) {
-        self.backlog.read_messages(context.logs, context.store);
-        self.backlog.update_positions(context.logs);
-        replicator.offer_messages(context, self.backlog.list_messages());
-    }
-
-    pub fn apply_changes(&mut self, context: &mut Context, replicator: &mut Replicator) {
-        let now = context.now;
-        for (log, sequences) in replicator.take_forwarded() {
-            self.backlog.remove_forwarded(context.logs, log, sequences);
-        }
+    /// Returns the records to send.
+    pub fn apply_changes(&mut self, view: &View, replicator: &Replicator) -> Vec<(LinkId, Record)> {
+        let (now, mut records) = (view.now, Vec::new());
         let interval_s = if self.has_new_levels { FORWARDING_INTERVAL_S } else { UPDATE_INTERVAL_S };
         if now.get_seconds_since(self.updated_at) >= interval_s {
             (self.updated_at, self.has_new_levels) = (now, false);
-            self.signal.update_levels(context, replicator);
+            records = self.signal.update_levels(view, replicator);
             let delayed_servers: Vec<_> = self.signal.list_delayed_servers().collect();
-            context.forest.delayed_share = self.signal.get_delayed_share();
-            self.prices.update_rooms(now, &context.config.federation, context.logs.get_own_rooms(), &delayed_servers);
+            self.prices.update_rooms(now, &view.config.federation, view.logs.get_own_rooms(), &delayed_servers);
             self.prices.set_general_delays(self.signal.outbound_delay_s, self.signal.get_delayed_share());
             self.limiter.set_highest_price(now, self.prices.get_highest_price_s());
         }
+        records
     }
 
     /// Returns whether any send could be refused.

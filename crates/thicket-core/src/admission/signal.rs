@@ -6,10 +6,10 @@
 
 use smallvec::SmallVec;
 
-use crate::context::Context;
 use crate::link_map::LinkMap;
 use crate::message::{LinkId, ServerId};
 use crate::replication::Replicator;
+use crate::replication::View;
 use crate::time::Instant;
 use crate::wire::congestion::{LEVEL_COUNT, LevelChanges};
 use crate::wire::control::Record;
@@ -139,70 +139,69 @@ impl Signal {
         f64::from(self.share_level) * SHARE_PER_LEVEL
     }
 
-    fn get_parent_level(&self, context: &Context, tree: usize, key: usize) -> u8 {
-        let exchange = context.forest.get_parent(tree).and_then(|parent| self.exchanges.get(&parent));
+    fn get_parent_level(&self, view: &View, tree: usize, key: usize) -> u8 {
+        let exchange = view.forest.get_parent(tree).and_then(|parent| self.exchanges.get(&parent));
         exchange.map_or(0, |exchange| exchange.received.get_level(key))
     }
 
-    fn get_outbound_delay_s(&self, context: &Context, replicator: &Replicator, tree: usize) -> f64 {
+    fn get_outbound_delay_s(&self, view: &View, replicator: &Replicator, tree: usize) -> f64 {
         let own_delay_s =
-            context.forest.get_parent(tree).map_or(0.0, |parent| replicator.estimate_drain_s(context.links, parent));
-        own_delay_s + get_delay_s(self.get_parent_level(context, tree, self.tree_count + tree))
+            view.forest.get_parent(tree).map_or(0.0, |parent| replicator.estimate_drain_s(view.links, parent));
+        own_delay_s + get_delay_s(self.get_parent_level(view, tree, self.tree_count + tree))
     }
 
-    /// Recomputes the levels from the queues and the neighbours' tables, and sends the changes that are due.
-    pub fn update_levels(&mut self, context: &mut Context, replicator: &Replicator) {
-        let own_tree = context.config.federation.get_tree(context.config.server, 0);
-        self.outbound_delay_s = self.get_outbound_delay_s(context, replicator, own_tree);
-        let reports = self.collect_reports(context);
+    /// Recomputes the levels from the queues and the neighbours' tables, and returns the records that are due.
+    pub fn update_levels(&mut self, view: &View, replicator: &Replicator) -> Vec<(LinkId, Record)> {
+        let (own_tree, mut records) = (view.get_tree(view.logs.get_current(), 0), Vec::new());
+        self.outbound_delay_s = self.get_outbound_delay_s(view, replicator, own_tree);
+        let reports = self.collect_reports(view);
         self.server_levels.0.clear();
         reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
         let share = reports.iter().filter(|&&(_, level, _)| level < BEHIND_LEVEL).count() as f64
-            / context.config.federation.get_founder_count().max(MIN_SERVER_COUNT) as f64;
-        self.share_level = match context.forest.get_parent(SIGNAL_TREE) {
-            Some(_) => self.get_parent_level(context, SIGNAL_TREE, self.get_share_key()),
+            / view.config.federation.get_founder_count().max(MIN_SERVER_COUNT) as f64;
+        self.share_level = match view.forest.get_parent(SIGNAL_TREE) {
+            Some(_) => self.get_parent_level(view, SIGNAL_TREE, self.get_share_key()),
             None => ((share / SHARE_PER_LEVEL) as u8).min(LEVEL_COUNT - 1),
         };
         self.freshness = ((self.get_delayed_share() + SHARE_PER_LEVEL) / share).min(1.0);
 
-        let (signal_links, share_key) = (context.forest.list_tree_links(SIGNAL_TREE), self.get_share_key());
-        for index in 0..context.links.get_active().len() {
-            let link = context.links.get_active()[index];
+        let (signal_links, share_key) = (view.forest.list_tree_links(SIGNAL_TREE), self.get_share_key());
+        for &link in view.links.get_active() {
             let exchange = self.exchanges.entry(link).or_default();
-            let is_due = context.now >= exchange.next_record_at && context.links.is_processed(link, exchange.position);
+            let is_due = view.now >= exchange.next_record_at && view.links.is_processed(link, exchange.position);
             // Every second that the news of a spreading overload takes adds more than a second to the queues.
             let is_pressing = self.share_level > exchange.sent.get_level(share_key) + 1
-                && context.forest.get_child_rooms(SIGNAL_TREE, link).is_some();
+                && view.forest.get_child_rooms(SIGNAL_TREE, link).is_some();
             if !is_due && !is_pressing {
                 continue;
             }
-            let mut target = self.build_path_levels(context, replicator, link);
+            let mut target = self.build_path_levels(view, replicator, link);
             for &(index, level, _) in
                 reports.iter().filter(|(.., source)| *source != Some(link) && signal_links.contains(&link))
             {
                 target.set_level(self.get_share_key() + 1 + index, level);
             }
-            self.send_changes(context, link, target);
+            records.extend(self.build_record(view, link, target).map(|record| (link, record)));
         }
+        records
     }
 
     /// Returns the index and the level of each delayed server, and the link that reported it.
     ///
     /// A level counts only if it comes from the server's direction in the tree, so it cannot circle, and it disappears
     /// when the server does.
-    fn collect_reports(&self, context: &Context) -> Vec<(usize, u8, Option<LinkId>)> {
-        let delays = (0..self.tree_count).map(|tree| get_delay_s(self.get_parent_level(context, tree, tree)));
+    fn collect_reports(&self, view: &View) -> Vec<(usize, u8, Option<LinkId>)> {
+        let delays = (0..self.tree_count).map(|tree| get_delay_s(self.get_parent_level(view, tree, tree)));
         let square_sum: f64 =
             delays.map(|delay_s| if delay_s < BEHIND_DELAY_S { delay_s * delay_s } else { f64::INFINITY }).sum();
-        let own_index = usize::from(context.config.server.0);
+        let own_index = usize::from(view.config.server.0);
         let own_level =
             update_level(self.server_levels.get_level(own_index), (square_sum / self.tree_count as f64).sqrt());
 
         let mut reports = Vec::from_iter((own_level > 0).then_some((own_index, own_level, None)));
         for (&link, exchange) in self.exchanges.iter() {
-            let is_supplier = |index: usize| {
-                context.forest.find_suppliers(SIGNAL_TREE, ServerId(index as u16)).0.last() == Some(&link)
-            };
+            let is_supplier =
+                |index: usize| view.forest.find_suppliers(SIGNAL_TREE, ServerId(index as u16)).0.last() == Some(&link);
             let levels =
                 exchange.received.list_levels(self.get_share_key() + 1).filter(|&(index, _)| is_supplier(index));
             reports.extend(levels.map(|(index, level)| (index, level, Some(link))));
@@ -210,13 +209,13 @@ impl Signal {
         reports
     }
 
-    fn build_path_levels(&self, context: &Context, replicator: &Replicator, link: LinkId) -> LevelTable {
+    fn build_path_levels(&self, view: &View, replicator: &Replicator, link: LinkId) -> LevelTable {
         let (sent, mut levels) = (&self.exchanges[&link].sent, LevelTable::default());
-        let drain_s = replicator.estimate_drain_s(context.links, link);
-        for tree in (0..self.tree_count).filter(|&tree| context.forest.get_child_rooms(tree, link).is_some()) {
-            let inbound_s = drain_s + get_delay_s(self.get_parent_level(context, tree, tree));
+        let drain_s = replicator.estimate_drain_s(view.links, link);
+        for tree in (0..self.tree_count).filter(|&tree| view.forest.get_child_rooms(tree, link).is_some()) {
+            let inbound_s = drain_s + get_delay_s(self.get_parent_level(view, tree, tree));
             for (key, delay_s) in
-                [(tree, inbound_s), (self.tree_count + tree, self.get_outbound_delay_s(context, replicator, tree))]
+                [(tree, inbound_s), (self.tree_count + tree, self.get_outbound_delay_s(view, replicator, tree))]
             {
                 levels.set_level(key, update_level(sent.get_level(key), delay_s));
             }
@@ -227,11 +226,10 @@ impl Signal {
         levels
     }
 
-    fn send_changes(&mut self, context: &mut Context, link: LinkId, target: LevelTable) {
-        let (now, share_key) = (context.now, self.get_share_key() as u32);
-        let Some(exchange) = self.exchanges.get_mut(&link).filter(|exchange| exchange.sent != target) else { return };
-        let link_bps =
-            context.links[link].path.get_sustained_bps() / context.links.list_competing_links(link).count() as f64;
+    fn build_record(&mut self, view: &View, link: LinkId, target: LevelTable) -> Option<Record> {
+        let (now, share_key) = (view.now, self.get_share_key() as u32);
+        let exchange = self.exchanges.get_mut(&link).filter(|exchange| exchange.sent != target)?;
+        let link_bps = view.links[link].path.get_sustained_bps() / view.links.list_competing_links(link).count() as f64;
         let get_next_time = |change_count: usize| {
             let bit_count = RECORD_BITS + CHANGE_BITS * change_count as f64;
             now.add_seconds((bit_count / (AIRTIME_SHARE * link_bps)).min(MAX_RECORD_INTERVAL_S))
@@ -243,11 +241,12 @@ impl Signal {
         } else if changes.len() > path_count {
             exchange.next_servers_at = get_next_time(changes.len() - path_count);
         }
-        if !changes.is_empty() {
+        (!changes.is_empty()).then(|| {
             changes.iter().for_each(|&(key, level)| exchange.sent.set_level(key as usize, level));
             exchange.next_record_at = get_next_time(path_count);
-            exchange.position = context.links.enqueue_record(link, Record::Congestion(changes));
-        }
+            exchange.position = view.links.get_last_position(link) + 1;
+            Record::Congestion(changes)
+        })
     }
 }
 

@@ -2,11 +2,11 @@
 
 use rand::RngExt;
 
+use super::Engine;
 use super::timers::Timer;
-use super::{Engine, Services};
+use crate::replication::Replicator;
 use crate::storage::Store;
 use crate::time::Instant;
-use crate::wire::control::SearchOutcome;
 
 impl Engine {
     pub(super) fn run_timers(&mut self, now: Instant, store: &mut Store) {
@@ -18,9 +18,6 @@ impl Engine {
     }
 
     fn handle_timer(&mut self, now: Instant, store: &mut Store, timer: Timer) {
-        let is_connected = self.is_connected();
-        let (Services { replicator, start_recovery, admission, catch_up, .. }, mut context) =
-            self.split_services(now, store);
         match timer {
             Timer::SelectPeers => self.maintain_links(now, store),
             Timer::Rebalance => {
@@ -28,30 +25,29 @@ impl Engine {
                 self.update_trees(now, store);
             }
             Timer::SampleCatchUp => {
-                catch_up.update_progress(&mut context);
-                start_recovery.update_progress(&context, replicator, is_connected);
+                self.start_recovery.update_progress(&build_view!(self, now, store), &self.replicator);
+                let backlogs = self.catch_up.update_progress(&build_view!(self, now, store));
+                backlogs
+                    .into_iter()
+                    .enumerate()
+                    .for_each(|(tree, owed_count)| self.forest.set_backlog(tree, owed_count));
             }
-            Timer::Search => {
-                replicator.advance_searches(&mut context);
-                self.declare_gaps(now, store, is_connected);
+            Timer::Search => self.advance_searches(now, store),
+            Timer::Offer => {
+                self.admission.backlog.read_messages(&self.logs, store);
+                // This passes over the messages that neighbours have returned after a disk loss.
+                self.logs.list_own_logs().to_vec().into_iter().for_each(|log| self.save_forwarded_end(log));
+                self.replicator.offer_messages(&build_view!(self, now, store), self.admission.backlog.list_messages());
+                self.apply_replication_actions(now, store);
             }
-            Timer::Offer => admission.maintain_backlog(&mut context, replicator),
-            Timer::Audit => {
-                context.logs.age_logs(now);
-                replicator.request_deferred_answers(&mut context);
-                replicator.review_scopes(&mut context);
-            }
+            Timer::Audit => self.call_replicator(now, store, Replicator::audit_requests),
             Timer::Compact => {
-                replicator.release_settled_logs(&mut context);
-                self.replicator.send_barriers(&mut self.links, &self.logs);
+                let unused_logs = self.call_replicator(now, store, Replicator::compact_channels);
+                unused_logs.into_iter().for_each(|log| self.logs.release_coverage(log));
                 self.logs.compact_coverage();
             }
+            Timer::AgeLogs => self.logs.age_logs(),
         }
-    }
-
-    /// Returns whether any neighbour is responsive.
-    fn is_connected(&self) -> bool {
-        self.links.get_active().iter().any(|&link| self.links.is_responsive(link) && self.forest.has_neighbor(link))
     }
 
     fn maintain_links(&mut self, now: Instant, store: &mut Store) {
@@ -66,21 +62,6 @@ impl Engine {
             if has_traffic {
                 self.links[link].expedite_dial(now);
             }
-        }
-    }
-
-    /// Call it directly after the searches have advanced, since a tree change adds searches that have no result yet.
-    fn declare_gaps(&mut self, now: Instant, store: &mut Store, is_connected: bool) {
-        // Any copy is beyond a cut that isolates this node, so the wait restarts.
-        let max_outcome = if is_connected { SearchOutcome::Exhausted } else { SearchOutcome::Located };
-        let outcome = self.replicator.get_search_outcome(self.logs.list_retired_logs()).min(max_outcome);
-        self.logs.close_retired_gaps(now, store, outcome);
-        let outcome = self.replicator.get_search_outcome(self.logs.list_own_logs().iter().copied()).min(max_outcome);
-        let find_offered = |log| self.replicator.find_offered(log);
-        if self.logs.has_header()
-            && let Some(message) = self.logs.maintain_lineage(now, store, outcome, find_offered)
-        {
-            self.publish_message(now, store, &message);
         }
     }
 }

@@ -1,30 +1,48 @@
 //! Connects the parts of the protocol for one run of a node, from a start to a crash or a storage failure.
 
+/// Lends the modules below `replication` of `$engine` as a [`View`](crate::replication::View). Unlike a method, it leaves
+/// the other fields free to change.
+macro_rules! build_view {
+    ($engine:expr, $now:expr, $store:expr) => {
+        crate::replication::View {
+            now: $now,
+            minute: $engine.minute,
+            config: &$engine.config,
+            links: &$engine.links,
+            logs: &$engine.logs,
+            forest: &$engine.forest,
+            messages: (&mut *$store).into(),
+        }
+    };
+}
+
+mod catch_up;
 mod maintenance;
 mod receiving;
+mod replicating;
+mod start;
 mod status;
+mod timeline;
 mod timers;
 mod trees;
 
 use std::sync::Arc;
 
+use catch_up::CatchUp;
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
+use start::StartRecovery;
 use timers::{Timer, TimerTable};
 
 use crate::admission::Admission;
-use crate::catch_up::CatchUp;
 use crate::config::Config;
-use crate::context::Context;
 use crate::event::{Event, SendError};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
-use crate::message::{Draft, Hint, LinkId, Message, MessageId, MessageKind, RoomId};
-use crate::node::Transmit;
+use crate::message::{Draft, Hint, LinkId, MessageId, RoomId};
 use crate::receipts::ReceiptQueries;
 use crate::replication::Replicator;
-use crate::start_recovery::StartRecovery;
 use crate::storage::{StorageError, Store, StoredState};
 use crate::time::Instant;
 use crate::trace::trace_link_event;
@@ -32,11 +50,17 @@ use crate::tree::Forest;
 
 /// For this long after a start or a message, a dead link is dialled often.
 const TRAFFIC_TIMEOUT_S: f64 = 300.0;
-/// Before it seals its log, a node waits for a silent neighbour's `Ready` for this many dial intervals.
-const HEADER_TIMEOUT_DIAL_COUNT: f64 = 2.5;
-const MIN_HEADER_TIMEOUT_S: f64 = 30.0;
-/// If no neighbour is ready, the seal timeout starts this long after the node does.
-const ISOLATED_HEADER_DELAY_S: f64 = 30.0;
+/// The records of a search are answered or passed on after this time, which batches them.
+const SEARCH_DELAY_S: f64 = 2.0;
+
+/// A datagram to offer to a link now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    pub link: LinkId,
+    pub datagram: Vec<u8>,
+    /// The text messages that the datagram carries in whole or in part, for tracing.
+    pub messages: Vec<MessageId>,
+}
 
 pub(crate) struct Engine {
     config: Arc<Config>,
@@ -50,21 +74,12 @@ pub(crate) struct Engine {
     start_recovery: StartRecovery,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
-    has_reached_majority: bool,
-    started_at: Instant,
-    /// When the first neighbour said what it knows of this node's earlier logs.
-    first_ready_at: Instant,
     timers: TimerTable,
-}
-
-/// The parts of an [`Engine`] that work on a [`Context`].
-struct Services<'a> {
-    replicator: &'a mut Replicator,
-    hints: &'a mut Hints,
-    catch_up: &'a mut CatchUp,
-    start_recovery: &'a mut StartRecovery,
-    receipts: &'a mut ReceiptQueries,
-    admission: &'a mut Admission,
+    /// The wall clock in minutes since the Unix epoch, at the last commit or transmission.
+    pub minute: u32,
+    /// The events of the open transaction.
+    pub events: Vec<Event>,
+    duplicate_count: u64,
 }
 
 impl Engine {
@@ -75,16 +90,15 @@ impl Engine {
         mut rng: ChaCha12Rng,
     ) -> Result<Self, StorageError> {
         let stored = StoredState::load(store)?;
-        let logs = Logs::load(now, &config, &stored, store, || rng.random())?;
+        let logs = Logs::load(&config, &stored, store, || rng.random())?;
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
         links.load_spending(now, &stored)?;
         links.select_peers(now, false, &mut rng);
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
-        let replicator = Replicator::new(config.links.len());
         Ok(Self {
-            replicator,
+            replicator: Replicator::default(),
             admission: Admission::load(now, &config, &logs, store),
-            start_recovery: StartRecovery::default(),
+            start_recovery: StartRecovery::new(now),
             catch_up: CatchUp::default(),
             hints: Hints::new(&config),
             receipts: ReceiptQueries::default(),
@@ -93,33 +107,18 @@ impl Engine {
             links,
             logs,
             forest,
-            has_reached_majority: false,
-            started_at: now,
-            first_ready_at: Instant::NEVER,
             timers: TimerTable::new(now),
+            minute: 0,
+            events: Vec::new(),
+            duplicate_count: 0,
         })
-    }
-
-    fn split_context<'a>(&'a mut self, now: Instant, store: &'a mut Store) -> (&'a mut Replicator, Context<'a>) {
-        let (Services { replicator, .. }, context) = self.split_services(now, store);
-        (replicator, context)
-    }
-
-    fn split_services<'a>(&'a mut self, now: Instant, store: &'a mut Store) -> (Services<'a>, Context<'a>) {
-        let Self {
-            config, links, logs, forest, replicator, hints, receipts, admission, catch_up, start_recovery, ..
-        } = self;
-        (
-            Services { replicator, hints, receipts, admission, catch_up, start_recovery },
-            Context { now, config, links, logs, forest, store },
-        )
     }
 
     fn forget_peer(&mut self, now: Instant, link: LinkId) {
         trace_link_event(now, &self.config, link, format_args!("session reset"));
         self.forest.remove_neighbor(now, link);
         self.admission.signal.end_session(link);
-        self.replicator.end_session(&mut self.logs, link);
+        self.replicator.end_session(link).into_iter().for_each(|log| self.logs.mark_changed(log));
     }
 
     fn end_session(&mut self, now: Instant, link: LinkId) {
@@ -139,97 +138,73 @@ impl Engine {
         if !is_admitted {
             self.admission.admit_draft(now, &self.config.federation, &draft)?;
         }
-        Ok(self.append_draft(now, store, draft, minute))
-    }
-
-    fn append_draft(&mut self, now: Instant, store: &mut Store, draft: Draft, minute: u32) -> MessageId {
-        let message = self.logs.append_message(store, draft, minute);
-        self.admission.backlog.add_message(self.logs.get_current(), &message);
-        self.publish_message(now, store, &message);
-        message.id
+        let id = self.logs.append_message(store, draft, minute);
+        self.publish_written(now, store);
+        Ok(id)
     }
 
     fn update_shedding(&mut self, now: Instant) {
         let is_overloaded = self.admission.is_overloaded(now);
         if std::mem::replace(&mut self.hints.is_shedding, is_overloaded) != is_overloaded {
-            self.logs.events.push(Event::Shedding(is_overloaded));
+            self.events.push(Event::Shedding(is_overloaded));
         }
-    }
-
-    fn publish_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>) {
-        self.forest.record_message(now, message);
-        let log = self.logs.get_current();
-        let (replicator, mut context) = self.split_context(now, store);
-        replicator.forward_message(&mut context, log, message, true);
     }
 
     pub fn send_hint(&mut self, now: Instant, store: &mut Store, hint: Hint) {
-        let (Services { hints, .. }, context) = self.split_services(now, store);
-        hints.send_hint(&context, hint);
+        self.hints.send_hint(&build_view!(self, now, store), hint);
     }
 
     pub fn request_receipts(&mut self, now: Instant, store: &mut Store, id: MessageId, room: RoomId) -> bool {
-        let (Services { receipts, .. }, mut context) = self.split_services(now, store);
-        receipts.start_query(&mut context, None, id, room, &[])
+        self.receipts.start_query(&build_view!(self, now, store), None, id, room, &[])
     }
 
-    /// Derives from the inputs since the last call what to request, send and save.
+    /// Derives from the inputs since the last call what to show, request, send and save.
     pub fn apply_changes(&mut self, now: Instant, store: &mut Store) {
         self.run_timers(now, store);
-        if !self.logs.has_header() && self.is_header_due(now) {
-            let message = self.logs.write_header(store, self.logs.get_current());
-            self.publish_message(now, store, &message);
+        if self.start_recovery.apply_changes(&build_view!(self, now, store), &self.replicator) {
+            self.events.push(Event::RolledBack);
         }
+        if self.start_recovery.has_reports && self.logs.needs_header() {
+            self.logs.write_header(store, self.logs.get_current());
+        }
+        self.publish_written(now, store);
+        self.write_timeline(store);
         if std::mem::take(&mut self.logs.have_rooms_changed) {
             self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
         }
         self.update_trees(now, store);
-        // After a start during a cut, the servers beyond it may know more of this one's history.
-        if !self.has_reached_majority && !self.forest.is_in_minority() {
-            (self.has_reached_majority, self.start_recovery) = (true, StartRecovery::default());
+        let (changed_logs, changed_trees) = (self.logs.take_changed(), self.forest.take_changed_trees());
+        self.call_replicator(now, store, |replicator, view| replicator.review_logs(view, changed_logs, changed_trees));
+        self.write_timeline(store);
+        if self.replicator.searches.has_input {
+            self.timers.schedule(Timer::Search, now.add_seconds(SEARCH_DELAY_S));
         }
-        let (Services { replicator, admission, receipts, .. }, mut context) = self.split_services(now, store);
-        receipts.apply_changes(&mut context);
-        replicator.apply_changes(&mut context);
-        admission.apply_changes(&mut context, replicator);
+
+        let records = self.admission.apply_changes(&build_view!(self, now, store), &self.replicator);
+        self.receipts.apply_changes(&build_view!(self, now, store));
+        for (link, record) in records.into_iter().chain(self.receipts.outbox.drain(..)) {
+            self.links.enqueue_record(link, record);
+        }
+        self.forest.delayed_share = self.admission.signal.get_delayed_share();
         self.update_shedding(now);
-        self.logs.events.extend(self.hints.take_drop_event());
+        self.events.extend(self.hints.take_drop_event());
         self.logs.save(store);
     }
 
-    /// Returns whether every neighbour has said what it knows of this node's earlier logs, or has had time to.
-    fn is_header_due(&mut self, now: Instant) -> bool {
-        let (ready, silent): (Vec<_>, Vec<_>) =
-            self.links.get_active().iter().partition(|&&link| self.replicator.is_peer_ready(link));
-        if !ready.is_empty() {
-            self.first_ready_at = self.first_ready_at.min(now);
-        }
-        let get_timeout_s = |&link: &LinkId| {
-            (HEADER_TIMEOUT_DIAL_COUNT * self.links[link].path.get_dial_interval_s(0, true)).max(MIN_HEADER_TIMEOUT_S)
-        };
-        let Some(timeout_s) = silent.iter().map(get_timeout_s).reduce(f64::max) else { return true };
-        // An isolated node seals only in order to show its own users' messages.
-        let waiting_since = if ready.is_empty() && self.admission.backlog.count_messages() > 0 {
-            self.started_at.add_seconds(ISOLATED_HEADER_DELAY_S)
-        } else {
-            self.first_ready_at
-        };
-        now.get_seconds_since(waiting_since) >= timeout_s
-    }
-
     fn has_traffic(&self, now: Instant) -> bool {
-        now.get_seconds_since(self.forest.get_traffic_time().unwrap_or(self.started_at)) < TRAFFIC_TIMEOUT_S
+        now.get_seconds_since(self.forest.get_traffic_time().unwrap_or(self.start_recovery.started_at))
+            < TRAFFIC_TIMEOUT_S
             || self.admission.backlog.count_messages() > 0
             || self.forest.is_in_minority() && self.forest.get_traffic_time().is_some()
     }
 
-    pub fn poll_transmit(&mut self, now: Instant, store: &mut Store, minute: u32) -> Option<Transmit> {
+    pub fn poll_transmit(&mut self, now: Instant, store: &mut Store) -> Option<Transmit> {
         loop {
             let (_, link) = self.find_next_sender(now).filter(|(send_at, _)| *send_at <= now)?;
             if self.links[link].session.as_ref().is_some_and(|session| session.has_failed()) {
                 self.end_session(now, link);
                 self.timers.schedule(Timer::SelectPeers, now);
-            } else if let Some(transmit) = self.build_datagram(now, store, link, minute) {
+            } else if let Some(transmit) = self.build_datagram(now, store, link) {
                 self.links.record_offer(now, link, &transmit.datagram);
                 if self.links.save_spending(link, store) {
                     store.run_operation(|storage| storage.commit());
@@ -245,18 +220,19 @@ impl Engine {
         }
     }
 
-    fn build_datagram(&mut self, now: Instant, store: &mut Store, link: LinkId, minute: u32) -> Option<Transmit> {
+    fn build_datagram(&mut self, now: Instant, store: &mut Store, link: LinkId) -> Option<Transmit> {
         let has_traffic = self.links[link].session.is_none() && self.has_traffic(now);
         if let Some(datagram) = self.links[link].build_handshake(now, has_traffic, &mut self.rng) {
             return Some(Transmit { link, datagram, messages: Vec::new() });
         }
         let mut frame = self.links.begin_frame(now, link, self.config.federation.tree_count)?;
-        let (Services { replicator, hints, .. }, mut context) = self.split_services(now, store);
-        let messages = replicator.fill_frame(&mut context, link, &mut frame, minute);
-        hints.fill_frame(&context, replicator, link, &mut frame);
-        let messages =
-            messages.iter().filter(|message| message.kind == MessageKind::Text).map(|message| message.id).collect();
-        Some(Transmit { link, datagram: self.links[link].finish_frame(now, frame)?, messages })
+        let contents =
+            self.call_replicator(now, store, |replicator, view| replicator.fill_frame(view, link, &mut frame));
+        self.hints.fill_frame(&build_view!(self, now, store), &self.replicator, link, &mut frame);
+        let counters = &mut self.links[link].counters;
+        counters.sent_messages += contents.sent_count;
+        counters.resent_messages += contents.resent_count;
+        Some(Transmit { link, datagram: self.links[link].finish_frame(now, frame)?, messages: contents.text_ids })
     }
 
     fn find_next_sender(&self, now: Instant) -> Option<(Instant, LinkId)> {

@@ -1,6 +1,7 @@
 //! Passes each part of a received datagram to the module that handles it.
 
-use super::{Engine, Services};
+use super::Engine;
+use crate::event::Event;
 use crate::message::{LinkId, MessageId, Payload};
 use crate::storage::Store;
 use crate::time::Instant;
@@ -8,7 +9,7 @@ use crate::trace::trace_link_event;
 use crate::wire::WIRE_VERSION;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, DecodeResult};
-use crate::wire::control::{Record, TreeRecord};
+use crate::wire::control::{LogRecord, Record, TreeRecord};
 
 impl Engine {
     pub fn handle_datagram(
@@ -54,8 +55,9 @@ impl Engine {
         if !summary.outcomes.is_empty() {
             self.forest.set_responsive(now, link, true);
             self.forest.record_acknowledgement(link, number, self.links.get_acknowledged_position(link));
-            let (replicator, mut context) = self.split_context(now, store);
-            replicator.handle_outcomes(&mut context, link, &summary.outcomes);
+            self.call_replicator(now, store, |replicator, view| {
+                replicator.handle_outcomes(view, link, &summary.outcomes)
+            });
         }
         for body in &summary.bodies {
             for batch in &body.batches {
@@ -68,16 +70,33 @@ impl Engine {
                     self.links.confirm_spending(now, link, store);
                 }
             }
-            if self.forest.has_neighbor(link) {
-                let mut reader = BitReader::new(&body.data);
-                let (Services { replicator, hints, .. }, mut context) = self.split_services(now, store);
-                replicator.read_data(&mut context, link, body.number, &mut reader, arrivals)?;
-                hints.read_hints(&mut context, replicator, link, &mut reader)?;
-            }
+            self.handle_data(now, store, link, body.number, &body.data, arrivals)?;
         }
-        if let Some(session) = self.links[link].session.as_ref().filter(|_| self.forest.has_neighbor(link)) {
-            self.replicator.settle_frames(link, session.get_first_unresolved_received());
+        if let Some((session, link_session)) =
+            self.replicator.get_session_mut(link).zip(self.links[link].session.as_ref())
+        {
+            session.decompressor.settle_frames(link_session.get_first_unresolved_received());
         }
+        Ok(())
+    }
+
+    /// Reads the data section and the hint section of frame `number`.
+    fn handle_data(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        link: LinkId,
+        number: u64,
+        data: &Payload,
+        arrivals: &mut Vec<MessageId>,
+    ) -> DecodeResult<()> {
+        let (Some(session), mut reader) = (self.replicator.get_session_mut(link), BitReader::new(data)) else {
+            return Ok(());
+        };
+        let answers = session.read_data(&build_view!(self, now, store), number, &mut reader, arrivals)?;
+        let hints = self.hints.read_hints(&build_view!(self, now, store), session, &mut reader)?;
+        answers.into_iter().for_each(|answer| self.accept_answer(now, store, link, answer));
+        self.events.extend(hints.into_iter().map(Event::Hint));
         Ok(())
     }
 
@@ -100,17 +119,19 @@ impl Engine {
                 let old_rooms = self.forest.get_child_rooms(tree, link).filter(|_| is_graft).cloned();
                 self.forest.handle_record(now, link, tree, record)?;
                 if let Some(old_rooms) = old_rooms {
-                    let (replicator, mut context) = self.split_context(now, store);
-                    replicator.handle_added_rooms(&mut context, link, tree, &old_rooms);
+                    self.call_replicator(now, store, |replicator, view| {
+                        replicator.handle_added_rooms(view, link, tree, &old_rooms)
+                    });
                 }
             }
             (Record::Receipt(id, record), _) => {
-                let (Services { receipts, .. }, mut context) = self.split_services(now, store);
-                receipts.handle_record(&mut context, link, id, record);
+                self.receipts.handle_record(&build_view!(self, now, store), link, id, record);
             }
             (Record::Log(record), _) => {
-                let (replicator, mut context) = self.split_context(now, store);
-                replicator.handle_record(&mut context, link, record)?;
+                if let LogRecord::Name { log, descriptor } = record {
+                    self.logs.find_or_add_log(log, descriptor);
+                }
+                self.call_replicator(now, store, |replicator, view| replicator.handle_record(view, link, record))?;
             }
         }
         Ok(())
@@ -134,8 +155,7 @@ impl Engine {
             ));
         } else {
             self.forest.add_neighbor(now, link, self.config.links[link.0].peer, self.build_link_profile(now, link));
-            let (replicator, mut context) = self.split_context(now, store);
-            replicator.start_session(&mut context, link);
+            self.call_replicator(now, store, |replicator, view| replicator.start_session(view, link));
         }
     }
 }

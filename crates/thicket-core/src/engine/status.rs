@@ -17,7 +17,7 @@ impl Status {
         store.error = Some(error.clone());
         let mut incarnations = 0..;
         let logs = StoredState::load(store)
-            .and_then(|stored| Logs::load(now, config, &stored, store, || incarnations.next().unwrap_or_default()))
+            .and_then(|stored| Logs::load(config, &stored, store, || incarnations.next().unwrap_or_default()))
             .ok();
         store.error = None;
         let unsent_count = logs.as_ref().map(|logs| Admission::load(now, config, logs, store).backlog.count_messages());
@@ -34,8 +34,7 @@ impl Status {
 
 impl Engine {
     pub fn is_catching_up(&self) -> bool {
-        let is_recovering = !self.start_recovery.is_finished();
-        !self.logs.has_header() || is_recovering && !self.config.links.is_empty() || self.catch_up.is_active()
+        !self.start_recovery.is_finished() && !self.config.links.is_empty() || self.catch_up.is_active()
     }
 
     pub fn get_status(&self, now: Instant) -> Status {
@@ -52,7 +51,7 @@ impl Engine {
             counters: NodeCounters {
                 repairs: self.forest.repair_count,
                 moves: self.forest.move_count,
-                duplicate_messages: self.replicator.duplicate_count,
+                duplicate_messages: self.duplicate_count,
                 dropped_hints: self.hints.dropped_count,
                 refused_sends: self.admission.refused_count,
             },

@@ -19,10 +19,12 @@ pub enum Timer {
     Audit,
     /// Frees the state of settled logs.
     Compact,
+    /// Makes old filtered ranges due, long before their messages expire.
+    AgeLogs,
 }
 
 impl Timer {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::SelectPeers,
         Self::Rebalance,
         Self::SampleCatchUp,
@@ -30,6 +32,7 @@ impl Timer {
         Self::Offer,
         Self::Audit,
         Self::Compact,
+        Self::AgeLogs,
     ];
 
     /// Returns the mean interval at which the timer repeats.
@@ -38,6 +41,7 @@ impl Timer {
             Self::SelectPeers | Self::Rebalance | Self::SampleCatchUp | Self::Search | Self::Offer => 10.0,
             Self::Audit => 300.0,
             Self::Compact => 3600.0,
+            Self::AgeLogs => 6.0 * 3600.0,
         }
     }
 }
@@ -46,9 +50,11 @@ impl Timer {
 pub struct TimerTable([Instant; Timer::ALL.len()]);
 
 impl TimerTable {
-    /// Sets every timer to expire at `now`.
+    /// Sets the timers to expire at `now`, except `AgeLogs`, which would add to the traffic after a start.
     pub fn new(now: Instant) -> Self {
-        Self([now; _])
+        Self(
+            Timer::ALL.map(|timer| if timer == Timer::AgeLogs { now.add_seconds(timer.get_interval_s()) } else { now }),
+        )
     }
 
     /// Makes `timer` expire at `deadline`, unless it expires sooner.
@@ -76,7 +82,7 @@ mod tests {
     fn timers_expire_once_in_declaration_order_and_keep_earlier_deadline() {
         let (start, later) = (Instant::default(), Instant::from_micros(5));
         let mut timers = TimerTable::new(start);
-        assert_eq!(Vec::from_iter(std::iter::from_fn(|| timers.take_expired(start))), Timer::ALL);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| timers.take_expired(start.add_seconds(1e6)))), Timer::ALL);
         assert_eq!(timers.get_next_deadline(), Instant::NEVER);
         timers.schedule(Timer::Search, later);
         timers.schedule(Timer::Search, Instant::from_micros(9));

@@ -46,8 +46,12 @@ impl Engine {
                 }
                 Action::Graft { link, tree, record, is_first } => {
                     if is_first {
-                        let (replicator, mut context) = self.split_context(now, store);
-                        replicator.prepare_graft(&mut context, tree, link);
+                        self.call_replicator(now, store, |replicator, view| {
+                            replicator
+                                .get_session_mut(link)
+                                .into_iter()
+                                .for_each(|session| session.send_digest(view, tree));
+                        });
                     }
                     let position = self.links.enqueue_record(link, Record::Tree(tree, record));
                     self.forest.record_graft_position(link, tree, position);

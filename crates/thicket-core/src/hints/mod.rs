@@ -10,16 +10,16 @@ use std::collections::VecDeque;
 use allowance::Allowance;
 
 use crate::config::Config;
-use crate::context::Context;
 use crate::event::Event;
 use crate::link::FrameBuilder;
 use crate::message::{Hint, HintKind, LinkId, RoomId};
-use crate::replication::{Replicator, encode_room, resolve_room};
+use crate::replication::View;
+use crate::replication::{Replicator, Session, resolve_room};
 use crate::status::BitClass;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::hint::{AGE_STEP_COUNT, HintCode, HintItem};
-use crate::wire::item::END_OF_DATA_CODE;
+use crate::wire::item::{END_OF_DATA_CODE, RoomCode};
 
 const MAX_QUEUED_HINTS: usize = 24;
 /// The origin ignores a repetition of one of its last [`MAX_QUEUED_HINTS`] hints for this long.
@@ -102,27 +102,26 @@ impl Hints {
     }
 
     /// Queues a hint of one of this server's users.
-    pub fn send_hint(&mut self, context: &Context, hint: Hint) {
+    pub fn send_hint(&mut self, view: &View, hint: Hint) {
         let recent = &mut self.recent_own_hints;
         recent.retain(|(sent_at, earlier)| {
-            context.now.get_seconds_since(*sent_at) < REPETITION_INTERVAL_S
+            view.now.get_seconds_since(*sent_at) < REPETITION_INTERVAL_S
                 && (*earlier == hint || !has_same_subject(earlier, &hint))
         });
-        if (context.logs.get_own_rooms().contains(get_room(hint.kind)) || !hint.recipients.is_empty())
+        if (view.logs.get_own_rooms().contains(get_room(hint.kind)) || !hint.recipients.is_empty())
             && recent.iter().all(|(_, earlier)| *earlier != hint)
         {
             recent.truncate(MAX_QUEUED_HINTS - 1);
-            recent.push_front((context.now, hint.clone()));
-            self.forward_hint(context, &hint, 0, None);
+            recent.push_front((view.now, hint.clone()));
+            self.forward_hint(view, &hint, 0, None);
         }
     }
 
-    fn forward_hint(&mut self, context: &Context, hint: &Hint, age_steps: u32, source: Option<LinkId>) {
-        let (tree, policy) = (context.config.federation.get_tree(hint.origin, 0), get_policy(hint.kind));
-        for link in context.forest.list_tree_links(tree) {
+    fn forward_hint(&mut self, view: &View, hint: &Hint, age_steps: u32, source: Option<LinkId>) {
+        let (tree, policy) = (view.config.federation.get_tree(hint.origin, 0), get_policy(hint.kind));
+        for link in view.forest.list_tree_links(tree) {
             let is_pruned = || {
-                context
-                    .forest
+                view.forest
                     .get_child_rooms(tree, link)
                     .is_some_and(|rooms| !rooms.matches_destination(get_room(hint.kind), &hint.recipients))
             };
@@ -134,12 +133,12 @@ impl Hints {
                 queued.hint.kind = hint.kind;
             } else if self.is_shedding
                 || queue.hints.len() == MAX_QUEUED_HINTS
-                || !self.allowances[queue.allowance].has_reserve(context.now, policy.reserve)
+                || !self.allowances[queue.allowance].has_reserve(view.now, policy.reserve)
             {
                 self.dropped_count += 1;
             } else {
-                queue.hints.push(QueuedHint { hint: hint.clone(), queued_at: context.now, age_steps });
-                queue.due_at = queue.due_at.min(context.now.add_seconds(policy.batching_s));
+                queue.hints.push(QueuedHint { hint: hint.clone(), queued_at: view.now, age_steps });
+                queue.due_at = queue.due_at.min(view.now.add_seconds(policy.batching_s));
             }
         }
     }
@@ -150,20 +149,23 @@ impl Hints {
     }
 
     /// Appends to `frame` the queued hints for which `link` has spare capacity, and drops the others.
-    pub fn fill_frame(&mut self, context: &Context, replicator: &Replicator, link: LinkId, frame: &mut FrameBuilder) {
-        let (queue, now) = (&mut self.queues[link.0], context.now);
+    pub fn fill_frame(&mut self, view: &View, replicator: &Replicator, link: LinkId, frame: &mut FrameBuilder) {
+        let (queue, now) = (&mut self.queues[link.0], view.now);
         if std::mem::replace(&mut queue.due_at, Instant::NEVER) == Instant::NEVER {
             return;
         }
+        let Some(session) = replicator.get_session(link) else {
+            self.dropped_count += queue.hints.drain(..).len() as u64;
+            return;
+        };
         let is_available = !self.is_shedding
-            && context.forest.has_neighbor(link)
-            && context.links.list_competing_links(link).all(|other| replicator.get_waiting_time(other) > now);
+            && view.links.list_competing_links(link).all(|other| replicator.get_waiting_time(other) > now);
         let limit_bits =
-            if is_available { frame.target_bits.min(context.links.get_spare_budget_bits(now, link)) } else { 0 };
-        let (allowance, path) = (&mut self.allowances[queue.allowance], &context.links[link].path);
+            if is_available { frame.target_bits.min(view.links.get_spare_budget_bits(now, link)) } else { 0 };
+        let (allowance, path) = (&mut self.allowances[queue.allowance], &view.links[link].path);
         let get_airtime_s = |body_bits: usize| (path.get_frame_overhead_bits() + body_bits as f64) / path.bps;
         let section_start = frame.body.get_bit_count();
-        let is_sent_anyway = frame.has_content() || context.links[link].get_due_time(Instant::NEVER) <= now;
+        let is_sent_anyway = frame.has_content() || view.links[link].get_due_time(Instant::NEVER) <= now;
         let mut airtime_s = if is_sent_anyway { get_airtime_s(section_start) } else { 0.0 };
         let arrives_at = (now + path.get_config().latency).add_seconds(get_airtime_s(section_start));
 
@@ -176,7 +178,7 @@ impl Hints {
                 if item_start == section_start {
                     frame.body.write_unary(END_OF_DATA_CODE);
                 }
-                build_item(context, replicator, link, &queued.hint, age_steps).encode(&mut frame.body);
+                build_item(view, session, &queued.hint, age_steps).encode(&mut frame.body);
                 if frame.body.get_bit_count() <= limit_bits {
                     let previous_s = std::mem::replace(&mut airtime_s, get_airtime_s(frame.body.get_bit_count()));
                     allowance.record_extension(now, previous_s, airtime_s);
@@ -189,29 +191,29 @@ impl Hints {
         frame.bit_counts.add_bits(BitClass::Hint, frame.body.get_bit_count() - section_start);
     }
 
-    /// Reads the hint section of a frame from `link`, and shows and forwards its hints.
+    /// Reads the hint section of a frame from `link`, forwards its hints, and returns those to show.
     pub fn read_hints(
         &mut self,
-        context: &mut Context,
-        replicator: &mut Replicator,
-        link: LinkId,
+        view: &View,
+        session: &mut Session,
         reader: &mut BitReader,
-    ) -> DecodeResult<()> {
+    ) -> DecodeResult<Vec<Hint>> {
+        let (link, mut shown) = (session.link, Vec::new());
         while let Some(HintItem { code, origin, age_steps, user, recipients }) = HintItem::decode(reader)? {
             let kind = match code {
-                HintCode::Typing(room) => HintKind::Typing(resolve_room(context, link, room)?),
+                HintCode::Typing(room) => HintKind::Typing(resolve_room(view, link, room)?),
                 HintCode::Presence(presence) => HintKind::Presence(presence),
             };
-            let hint = Hint { origin, user: replicator.decode_user(link, user)?, kind, recipients };
-            let (suppliers, _) = context.forest.find_suppliers(context.config.federation.get_tree(origin, 0), origin);
+            let hint = Hint { origin, user: session.decompressor.decode_user(user)?, kind, recipients };
+            let (suppliers, _) = view.forest.find_suppliers(view.config.federation.get_tree(origin, 0), origin);
             if suppliers.first() == Some(&link) {
-                self.forward_hint(context, &hint, age_steps, Some(link));
-                if context.logs.get_own_rooms().matches_destination(get_room(kind), &hint.recipients) {
-                    context.logs.events.push(Event::Hint(hint));
+                self.forward_hint(view, &hint, age_steps, Some(link));
+                if view.logs.get_own_rooms().matches_destination(get_room(kind), &hint.recipients) {
+                    shown.push(hint);
                 }
             }
         }
-        Ok(())
+        Ok(shown)
     }
 
     /// Returns an event for the hints that were dropped since the last call.
@@ -221,17 +223,19 @@ impl Hints {
     }
 }
 
-fn build_item(context: &Context, replicator: &Replicator, link: LinkId, hint: &Hint, age_steps: u32) -> HintItem {
-    let get_created_index = |room| context.forest.find_peer_room_index(link, room);
+fn build_item(view: &View, session: &Session, hint: &Hint, age_steps: u32) -> HintItem {
+    let get_created_index = |room| view.forest.find_peer_room_index(session.link, room);
     let code = match hint.kind {
-        HintKind::Typing(room) => HintCode::Typing(encode_room(&context.config.federation, room, get_created_index)),
+        HintKind::Typing(room) => {
+            HintCode::Typing(RoomCode::from_room(&view.config.federation, room, get_created_index))
+        }
         HintKind::Presence(presence) => HintCode::Presence(presence),
     };
     HintItem {
         code,
         origin: hint.origin,
         age_steps,
-        user: replicator.find_user_code(link, &hint.user),
+        user: session.compressor.find_user_code(&hint.user),
         recipients: hint.recipients.clone(),
     }
 }

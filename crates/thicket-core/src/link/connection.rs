@@ -211,13 +211,6 @@ impl Link {
         }
     }
 
-    /// Returns whether the first handshake may still be in progress. Budgets start empty, so it can take an hour.
-    pub fn awaits_first_session(&self, now: Instant) -> bool {
-        self.counters.established_sessions == 0
-            && now.get_seconds_since(self.created_at)
-                < FIRST_SESSION_DIAL_COUNT * self.path.get_dial_interval_s(0, true)
-    }
-
     /// Tells the peer about the shared modem, if the link has one.
     pub fn announce_modem(&mut self) {
         if let (Some(session), Some(modem)) = (&mut self.session, self.path.get_own_modem()) {

@@ -82,6 +82,11 @@ impl Links {
         self[link].session.as_ref().is_some_and(|session| session.control.get_acknowledged_count() >= position)
     }
 
+    /// Returns the position of the last record that was appended in this session.
+    pub fn get_last_position(&self, link: LinkId) -> u64 {
+        self[link].session.as_ref().map_or(0, |session| session.control.get_last_position())
+    }
+
     /// Returns the position up to which the peer has acknowledged the records of this session.
     pub fn get_acknowledged_position(&self, link: LinkId) -> u64 {
         self[link].session.as_ref().map_or(0, |session| session.control.get_acknowledged_count())

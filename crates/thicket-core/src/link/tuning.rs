@@ -30,8 +30,6 @@ pub const MAX_PARITY_UTILIZATION: f64 = 0.7;
 pub const INITIATOR_DIAL_FACTORS: Range<f64> = 1.0..1.25;
 pub const HALF_DUPLEX_DIAL_FACTORS: Range<f64> = 0.75..1.75;
 pub const RESPONDER_DIAL_FACTORS: Range<f64> = 2.0..2.5;
-/// After a start, a peer counts as unreachable only after this many of the shortest dial intervals.
-pub const FIRST_SESSION_DIAL_COUNT: f64 = 4.0;
 /// How many unanswered initiations, and how many unconfirmed responses, stay valid.
 pub const MAX_OPEN_HANDSHAKES: usize = 3;
 /// How many of the peer's initiations are remembered in order to drop their replays.

@@ -48,6 +48,14 @@ impl Coverage {
         self.append(sequences, rooms);
     }
 
+    /// Forgets all rooms within `sequences`.
+    pub fn remove(&mut self, sequences: &RangeSet) {
+        for segment in std::mem::take(&mut self.0) {
+            let kept = RangeSet::from(segment.sequences).get_difference(sequences);
+            kept.iter().for_each(|range| self.append(range, &segment.rooms));
+        }
+    }
+
     fn append(&mut self, sequences: Range<u32>, rooms: &Arc<RoomSet>) {
         match self.0.last_mut() {
             _ if sequences.is_empty() => {}

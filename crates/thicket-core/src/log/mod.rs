@@ -1,35 +1,39 @@
 //! What this node knows of each origin's logs, and the order in which it shows their messages.
+//!
+//! A log is a numbered series of one origin's messages. A server cannot tell a restored disk from a current one, so it never
+//! appends to a log that an earlier start wrote. *Lineage records*, of which the first is the log's *header*, order each log after
+//! the origin's earlier ones.
 
 mod coverage;
-mod expiry;
-mod gap_timer;
+mod gaps;
 mod ordering;
 mod origin;
 mod persistence;
-mod retirement;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, Range};
 use std::sync::Arc;
 
 use coverage::Coverage;
+pub use ordering::Release;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::event::Event;
-use crate::message::{Gap, LogId, Message, MessageId, MessageKind, RoomId, ServerId};
+use crate::federation::Federation;
+use crate::message::{LogId, Message, MessageId, MessageKind, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
 use crate::storage::Store;
-use crate::time::Instant;
+use crate::wire::descriptor::{LogDescriptor, Placement};
 use crate::wire::lineage::{LineageEntry, decode_lineage};
 
 /// An index in this process's [`Logs`].
 pub type LogIndex = usize;
 
-/// The durable part of a [`Log`].
+/// The durable part of a [`Log`] that changes with most messages. Its stored form depends on the order of the fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogState {
     pub text_model: u32,
@@ -39,71 +43,114 @@ pub struct LogState {
     pub shown_end: u32,
     /// The length that a later log of the origin has declared. `None` while the log may still grow.
     pub declared_end: Option<u32>,
-    /// Text below this may have been deleted, here or by a supplier.
+    /// Retention has deleted the text below this.
     pub expired_end: u32,
     /// Like `declared_end`, but includes the declarations that are not final.
     ordered_end: u32,
     /// The sequence number of the last stored lineage record.
     last_lineage_sequence: u32,
-    /// In a log of this server, each message below this has been stored by a neighbour, or has expired.
+    /// In a log of this server, each message below this has been stored by a neighbour.
     pub forwarded_end: u32,
+    /// The timeline does not wait for these. They are still requested.
     gaps: Vec<Range<u32>>,
     /// Sequence numbers below `shown_end` to examine again, for rooms that were joined since.
     backfill: Range<u32>,
     has_shown_messages: bool,
     /// The incarnations that this log's stored lineage records name. Each is older than this log.
-    predecessors: SmallVec<[u32; 2]>,
-    /// This node wrote the log, and has not yet written its sequence 0.
+    pub predecessors: SmallVec<[u32; 2]>,
+    /// This node wrote the log, and has not yet written its header.
     lacks_header: bool,
+}
+
+/// The durable part of a [`Log`] that most logs do not have.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogExtension {
+    pub placement: Placement,
+    /// The gaps that the origin has not declared, so that this node has to report them to its requesters.
+    unavailable: Vec<Range<u32>>,
 }
 
 pub struct Log {
     pub id: LogId,
     pub state: LogState,
+    pub extension: LogExtension,
     pub coverage: Coverage,
-    /// Silence below this is reported however short it is; see `expiry`.
+    /// A filtered range below this is reported however short it is; see [`Logs::age_logs`].
     pub aged_end: u32,
-    /// Caches whether every other log of the origin with shown messages is known to be older.
-    follows_shown_logs: bool,
+    /// Whether this server is the origin.
+    pub is_own: bool,
+    /// Caches a positive result of `Logs::follows_shown_logs`.
+    is_newest: bool,
+    /// Whether this process has written `state`.
+    is_saved: bool,
+    /// The logs that cannot advance until `shown_end` reaches the given value.
+    waiters: Vec<(LogIndex, u32)>,
 }
 
 impl Log {
-    /// Returns the end of the sequence numbers that are worth requesting.
-    pub fn get_request_end(&self) -> u32 {
-        if self.state.declared_end.is_some() { self.state.known_end } else { OPEN_END }
+    pub fn get_descriptor(&self) -> LogDescriptor {
+        LogDescriptor { text_model: self.state.text_model, placement: self.extension.placement }
     }
 
-    /// Returns whether a later log declares all that is known of this one, so that it needs no announcement.
+    /// Returns the end of the sequence numbers that are worth requesting.
+    pub fn get_request_end(&self) -> u32 {
+        if self.state.declared_end.is_some() || self.is_own { self.state.known_end } else { OPEN_END }
+    }
+
+    /// Returns whether a later log declares all that is known of this one.
     pub fn is_settled(&self) -> bool {
         self.state.declared_end == Some(self.state.known_end)
     }
+
+    /// Returns whether the log is announced along its tree. An own log is not until it has a record, so that a start
+    /// without messages costs the other servers nothing.
+    pub fn needs_announcement(&self) -> bool {
+        !self.is_settled() && (self.state.known_end > 0 || !self.state.lacks_header)
+    }
+}
+
+/// The result of [`Logs::store_message`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Insertion {
+    New,
+    Duplicate,
+    /// A different message with this ID is stored.
+    Conflict,
 }
 
 pub struct Logs {
     server: ServerId,
-    federation: Arc<crate::Federation>,
+    federation: Arc<Federation>,
     logs: Vec<Log>,
+    by_id: FxHashMap<LogId, LogIndex>,
     /// By server index.
     by_origin: Vec<SmallVec<[LogIndex; 2]>>,
-    /// The log that this process writes.
-    current: LogIndex,
-    /// The incarnation of the last log whose sequence 0 was written on this disk.
-    last_header_incarnation: Option<u32>,
+    writer: origin::Writer,
     configured_rooms: Arc<RoomSet>,
     joined_rooms: BTreeSet<RoomId>,
     /// Set until the trees are told of a change to `joined_rooms`.
     pub have_rooms_changed: bool,
     /// The configured and the joined rooms.
     own_rooms: Arc<RoomSet>,
-    /// This server's own messages that no reachable server holds, with their text models.
-    undeclared_gaps: Vec<(Gap, u32)>,
-    gap_timer: gap_timer::GapTimer,
-    aged_at: Instant,
-    retirement: retirement::Retirement,
+    retired_servers: BTreeSet<ServerId>,
+    /// The logs whose timeline may be able to advance, and what has been released from them.
+    ready: Vec<LogIndex>,
+    releases: VecDeque<Release>,
     /// The logs that `replication` has to examine.
     changed: Vec<LogIndex>,
     unsaved: Vec<LogIndex>,
-    pub events: Vec<Event>,
+}
+
+fn push_unless_last(indexes: &mut Vec<LogIndex>, index: LogIndex) {
+    if indexes.last() != Some(&index) {
+        indexes.push(index);
+    }
+}
+
+fn take_sorted(indexes: &mut Vec<LogIndex>) -> Vec<LogIndex> {
+    indexes.sort_unstable();
+    indexes.dedup();
+    std::mem::take(indexes)
 }
 
 impl Logs {
@@ -113,14 +160,6 @@ impl Logs {
 
     pub fn count_logs(&self) -> usize {
         self.logs.len()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Log> {
-        self.logs.iter()
-    }
-
-    pub fn get_current(&self) -> LogIndex {
-        self.current
     }
 
     pub fn get_own_rooms(&self) -> &RoomSet {
@@ -140,19 +179,33 @@ impl Logs {
         self.by_origin.iter().filter(|logs| !logs.is_empty()).count()
     }
 
-    pub fn find_or_add_log(&mut self, id: LogId, text_model: u32) -> LogIndex {
-        let origin_index = usize::from(id.origin.0);
-        self.by_origin.resize_with(self.by_origin.len().max(origin_index + 1), SmallVec::new);
-        let indexes = &mut self.by_origin[origin_index];
-        indexes.iter().copied().rfind(|&index| self.logs[index].id == id).unwrap_or_else(|| {
-            let index = self.logs.len();
-            indexes.push(index);
+    pub fn count_retired_servers(&self) -> usize {
+        self.retired_servers.len()
+    }
+
+    pub fn is_retired(&self, index: LogIndex) -> bool {
+        self.retired_servers.contains(&self[index].id.origin)
+    }
+
+    pub fn find_log(&self, id: LogId) -> Option<LogIndex> {
+        self.by_id.get(&id).copied()
+    }
+
+    pub fn find_or_add_log(&mut self, id: LogId, descriptor: LogDescriptor) -> LogIndex {
+        *self.by_id.entry(id).or_insert_with(|| {
+            let (index, origin_index) = (self.logs.len(), usize::from(id.origin.0));
+            self.by_origin.resize_with(self.by_origin.len().max(origin_index + 1), SmallVec::new);
+            self.by_origin[origin_index].push(index);
             self.logs.push(Log {
                 id,
-                state: LogState { text_model, ..LogState::default() },
+                state: LogState { text_model: descriptor.text_model, ..LogState::default() },
+                extension: LogExtension { placement: descriptor.placement, ..LogExtension::default() },
                 coverage: Coverage::default(),
                 aged_end: 0,
-                follows_shown_logs: false,
+                is_own: id.origin == self.server,
+                is_newest: false,
+                is_saved: false,
+                waiters: Vec::new(),
             });
             self.changed.push(index);
             index
@@ -160,29 +213,25 @@ impl Logs {
     }
 
     pub fn mark_changed(&mut self, index: LogIndex) {
-        if self.changed.last() != Some(&index) {
-            self.changed.push(index);
-        }
+        push_unless_last(&mut self.changed, index);
     }
 
     /// Returns the changed logs in ascending order.
     pub fn take_changed(&mut self) -> Vec<LogIndex> {
-        self.changed.sort_unstable();
-        self.changed.dedup();
-        std::mem::take(&mut self.changed)
+        take_sorted(&mut self.changed)
     }
 
     fn edit_state(&mut self, index: LogIndex) -> &mut LogState {
         self.mark_changed(index);
-        if !self.unsaved.contains(&index) {
-            self.unsaved.push(index);
-        }
+        push_unless_last(&mut self.unsaved, index);
         &mut self.logs[index].state
     }
 
+    /// Records that the sequence numbers below `end` exist.
     pub fn raise_known_end(&mut self, index: LogIndex, end: u32) {
         if end > self[index].state.known_end {
             self.edit_state(index).known_end = end;
+            self.writer.is_rolled_back |= self[index].is_own;
         }
     }
 
@@ -193,76 +242,86 @@ impl Logs {
     }
 
     /// Records a supplier's statement that this node now holds every message of `rooms` within `sequences`. The caller
-    /// stores the statement's own message first, and calls [`Self::show_messages`] afterwards.
+    /// stores the statement's own message first.
     pub fn add_coverage(&mut self, index: LogIndex, sequences: Range<u32>, rooms: &Arc<RoomSet>) {
         self.raise_known_end(index, sequences.end);
         self.logs[index].coverage.insert(sequences, rooms);
         self.mark_changed(index);
+        self.mark_ready(index);
     }
 
-    /// Returns `false` if a message with this ID was stored already.
-    pub fn store_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> bool {
+    pub fn store_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> Insertion {
         if !store.run_operation(|storage| storage.insert_message(message)) {
-            self.events.extend(conflicts_with_stored(store, message).then_some(Event::Conflict(message.id)));
-            return false;
+            return if conflicts_with_stored(store, message) { Insertion::Conflict } else { Insertion::Duplicate };
         }
-        let state = self.edit_state(index);
-        state.known_end = state.known_end.max(message.id.sequence + 1);
+        self.raise_known_end(index, message.id.sequence + 1);
+        self.mark_changed(index);
+        self.release_if_late(index, message);
         if message.kind == MessageKind::Lineage {
-            state.last_lineage_sequence = state.last_lineage_sequence.max(message.id.sequence);
+            self.apply_lineage(index, message);
         }
-        for (other, entry) in self.read_lineage(message) {
+        self.mark_ready(index);
+        Insertion::New
+    }
+
+    fn apply_lineage(&mut self, index: LogIndex, message: &Message) {
+        let state = self.edit_state(index);
+        state.last_lineage_sequence = state.last_lineage_sequence.max(message.id.sequence);
+        // The entries become ready in reverse, so that the first one advances first.
+        for (other, entry) in self.read_lineage(message).into_iter().rev() {
             let incarnation = self[other].id.incarnation;
             if !self[index].state.predecessors.contains(&incarnation) {
                 self.edit_state(index).predecessors.push(incarnation);
             }
             let state = self.edit_state(other);
-            match entry {
+            let end = match entry {
                 LineageEntry::Predecessor { end, is_final, .. } => {
                     state.declared_end = state.declared_end.max(is_final.then_some(end));
                     state.ordered_end = state.ordered_end.max(end);
-                    state.known_end = state.known_end.max(end);
+                    end
                 }
                 LineageEntry::Gap { sequences, .. } => {
-                    state.known_end = state.known_end.max(sequences.end);
-                    state.gaps.push(sequences);
+                    state.gaps.push(sequences.clone());
+                    sequences.end
                 }
-            }
+            };
+            self.raise_known_end(other, end);
+            self.mark_ready(other);
         }
-        true
     }
 
-    /// Returns the entries of a lineage record, each with the log that it is about. Other messages have none.
+    /// Returns the entries of a lineage record, each with the log that it is about.
     fn read_lineage(&mut self, message: &Message) -> Vec<(LogIndex, LineageEntry)> {
-        if message.kind != MessageKind::Lineage {
-            return Vec::new();
-        }
         let entries = decode_lineage(&message.payload).unwrap_or_default().entries.into_iter();
         let resolve_entry = |entry: LineageEntry| {
-            let (incarnation, text_model) = entry.get_log();
-            (self.find_or_add_log(LogId { incarnation, ..message.id.log }, text_model), entry)
+            let (incarnation, descriptor) = entry.get_log();
+            (self.find_or_add_log(LogId { incarnation, ..message.id.log }, descriptor), entry)
         };
         entries.map(resolve_entry).collect()
     }
 
     /// Returns the uncovered sequence numbers that this node needs for itself. Some of them may be stored.
     pub fn find_own_needs(&self, index: LogIndex) -> RangeSet {
-        if index == self.current {
-            return RangeSet::default();
-        }
         let log = &self[index];
-        let mut needs = RangeSet::from(log.state.shown_end..log.get_request_end());
+        let start = if self.is_current(index) { OPEN_END } else { log.state.shown_end };
+        let mut needs = RangeSet::from(start..log.get_request_end());
         needs.insert(log.state.backfill.clone());
         log.state.gaps.iter().for_each(|gap| needs.insert(gap.clone()));
         log.coverage.remove_covered(&mut needs, &self.own_rooms);
         needs
     }
 
+    /// Returns the existing sequence numbers that the timeline waits for.
+    pub fn find_blocking_sequences(&self, index: LogIndex) -> RangeSet {
+        let state = &self[index].state;
+        let mut sequences = self.find_own_needs(index).get_intersection(&(state.shown_end..state.known_end).into());
+        state.gaps.iter().for_each(|gap| sequences.remove(gap.clone()));
+        sequences
+    }
+
     pub fn count_missing(&self) -> u64 {
-        self.logs
-            .iter()
-            .map(|log| u64::from(log.state.known_end - log.state.shown_end) + log.state.backfill.len() as u64)
-            .sum()
+        let states = self.logs.iter().map(|log| &log.state);
+        states.map(|state| u64::from(state.known_end - state.shown_end) + state.backfill.len() as u64).sum()
     }
 
     pub fn compact_coverage(&mut self) {
@@ -275,7 +334,7 @@ impl Logs {
     /// Forgets the coverage that only requesters of log `index` could use, as a restart does. It must have none.
     pub fn release_coverage(&mut self, index: LogIndex) {
         // An origin has no supplier to ask again.
-        if self[index].id.origin != self.server {
+        if !self[index].is_own {
             self.logs[index].coverage.restrict_rooms(&self.own_rooms);
         }
     }
@@ -289,7 +348,7 @@ impl Index<LogIndex> for Logs {
     }
 }
 
-/// Returns whether the stored message with the ID of `message` differs from it. Sequence 0 may; see [`Logs::write_header`].
+/// Returns whether the stored message with the ID of `message` differs from it. A header may; see [`Logs::write_header`].
 #[cold]
 fn conflicts_with_stored(store: &mut Store, message: &Arc<Message>) -> bool {
     let MessageId { log, sequence } = message.id;

@@ -1,49 +1,62 @@
-//! Shows each origin's messages in send order, across its rooms and its logs.
+//! Releases each origin's messages in send order, across its rooms and its logs.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{LogIndex, Logs};
-use crate::directory::find_subscribed_room;
-use crate::event::Event;
-use crate::message::{Delivery, Gap, Message, MessageKind, ServerId};
-use crate::range_set::{OPEN_END, RangeSet};
+use rustc_hash::FxHashSet;
+
+use super::{LogIndex, Logs, push_unless_last};
+use crate::message::{Delivery, Gap, LogId, Message, MessageKind, ServerId};
 use crate::storage::Store;
+use crate::wire::descriptor::{LogDescriptor, Placement};
 use crate::wire::lineage::{LineageEntry, decode_lineage};
 
+/// The most messages that are read from the store at once.
 const READ_BATCH: usize = 128;
 
+/// The next entry of the timeline. It can repeat an earlier one, in whole or in part.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Release {
+    Message(Arc<Message>, Delivery),
+    Gap(Gap),
+}
+
 impl Logs {
-    /// Shows what a change to log `index` has made ready. `new_message` is the message that the change stored, if any.
-    pub fn show_messages(&mut self, store: &mut Store, index: LogIndex, new_message: Option<&Arc<Message>>) {
-        let is_lineage = new_message.is_some_and(|message| message.kind == MessageKind::Lineage);
-        let new_message = new_message.filter(|message| self.is_visible(message));
-        let state = &self[index].state;
-        if let Some(message) = new_message.filter(|message| message.id.sequence < state.shown_end)
-            && state.gaps.iter().any(|gap| gap.contains(&message.id.sequence))
-        {
-            self.append_to_timeline(store, index, message, Delivery::Recovered);
+    /// Returns the next entry that the changes so far have released. The caller writes all of them before it commits.
+    ///
+    /// No log advances past a directory record until the next call, so the caller can join the room that it announces.
+    pub fn poll_release(&mut self, store: &mut Store) -> Option<Release> {
+        while self.releases.is_empty() {
+            let index = self.ready.pop()?;
+            self.advance_backfill(store, index);
+            self.advance_log(store, index);
         }
-        self.advance_backfill(store, index);
-        let may_release_others =
-            self.advance_log(store, index) && self.list_origin_logs(self[index].id.origin).len() > 1;
-        let origin_logs = self.list_origin_logs(self[index].id.origin);
-        if is_lineage || may_release_others || origin_logs.iter().any(|&other| self.is_at_gap(other)) {
-            let origin_logs = origin_logs.to_vec();
-            // The record may declare the gap at which the backfill of another log waits.
-            origin_logs.iter().filter(|_| is_lineage).for_each(|&other| self.advance_backfill(store, other));
-            while origin_logs.iter().any(|&other| self.advance_log(store, other))
-                || self.pass_oldest_gap(store, &origin_logs)
-            {}
-        }
-        if let Some(message) = new_message.filter(|message| message.id.sequence >= self[index].state.shown_end) {
-            self.events.push(Event::Held(message.clone()));
-        }
+        self.releases.pop_front()
+    }
+
+    pub(super) fn mark_ready(&mut self, index: LogIndex) {
+        push_unless_last(&mut self.ready, index);
     }
 
     fn is_visible(&self, message: &Message) -> bool {
         message.kind != MessageKind::Lineage
             && (message.id.log.origin == self.server || self.own_rooms.matches(message))
+    }
+
+    /// Returns whether the stored `message` of log `index` is for this server, and waits for earlier ones.
+    pub fn is_held(&self, index: LogIndex, message: &Message) -> bool {
+        message.id.sequence >= self[index].state.shown_end && self.is_visible(message)
+    }
+
+    /// Releases a new message that fills a gap which the timeline has passed.
+    pub(super) fn release_if_late(&mut self, index: LogIndex, message: &Arc<Message>) {
+        let (state, sequence) = (&self[index].state, message.id.sequence);
+        if sequence < state.shown_end
+            && state.gaps.iter().any(|gap| gap.contains(&sequence))
+            && self.is_visible(message)
+        {
+            self.releases.push_back(Release::Message(message.clone(), Delivery::Recovered));
+        }
     }
 
     /// Returns the first stored messages of `sequences` before which nothing is missing, and the end of that run.
@@ -56,174 +69,151 @@ impl Logs {
         (messages, end)
     }
 
-    /// Returns whether `shown_end` moved.
-    fn advance_log(&mut self, store: &mut Store, index: LogIndex) -> bool {
-        let initial_end = self[index].state.shown_end;
-        'runs: while self[index].state.shown_end < self[index].state.known_end {
-            let start = self[index].state.shown_end;
-            let (messages, end) = self.read_complete_run(store, index, start..self[index].state.known_end);
-            for message in &messages {
-                self.edit_state(index).shown_end = message.id.sequence;
-                if !self.pass_message(store, index, message) {
-                    break 'runs;
-                }
-                // Joining before the log advances keeps the messages that follow the record in send order.
-                if find_subscribed_room(message, self.server)
-                    .is_some_and(|room| self.store_membership(store, room, true))
-                {
-                    self.edit_state(index).shown_end += 1;
-                    continue 'runs;
-                }
-            }
-            if end == start {
+    /// Passes one run of messages or one gap.
+    fn advance_log(&mut self, store: &mut Store, index: LogIndex) {
+        let start = self[index].state.shown_end;
+        let (messages, mut end) = self.read_complete_run(store, index, start..self[index].state.known_end);
+        // A lost header may have named predecessors, so it is passed only when a later log has reached this one in its order.
+        if end == start && (start > 0 || !self[index].waiters.is_empty() || self.is_retired(index)) {
+            end = self.pass_gap(store, index, start).unwrap_or(start);
+        }
+        for message in &messages {
+            if let Some((other, required_end)) = self.find_blocking_log(index, message) {
+                self.wait_for_log(index, other, required_end);
+                end = message.id.sequence;
                 break;
             }
-            self.edit_state(index).shown_end = end;
-        }
-        self[index].state.shown_end > initial_end
-    }
-
-    /// Shows the next message of a log if it is visible. Returns `false` if it waits for a predecessor log.
-    fn pass_message(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) -> bool {
-        for (other, entry) in self.read_lineage(message) {
-            if matches!(entry, LineageEntry::Predecessor { end, .. } if self[other].state.shown_end < end) {
-                return false;
+            if self.is_visible(message) {
+                let delivery = self.record_shown_message(store, index);
+                self.releases.push_back(Release::Message(message.clone(), delivery));
+            }
+            if message.kind == MessageKind::Directory {
+                end = message.id.sequence + 1;
+                break;
             }
         }
-        if self.is_visible(message) {
-            let is_newest = index == self.current || self[index].follows_shown_logs || self.follows_shown_logs(index);
-            self.logs[index].follows_shown_logs = is_newest;
-            self.append_to_timeline(
-                store,
-                index,
-                message,
-                if is_newest { Delivery::InOrder } else { Delivery::Recovered },
-            );
+        if end > start {
+            self.edit_state(index).shown_end = end;
+            let log = &mut self.logs[index];
+            self.ready.extend(log.waiters.extract_if(.., |waiter| waiter.1 <= end).map(|(waiter, _)| waiter));
+            log.waiters.shrink_to_fit();
+            self.mark_ready(index);
         }
-        true
+    }
+
+    fn wait_for_log(&mut self, index: LogIndex, other: LogIndex, required_end: u32) {
+        if !self[other].waiters.contains(&(index, required_end)) {
+            self.logs[other].waiters.push((index, required_end));
+            self.raise_known_end(other, required_end);
+            self.mark_ready(other);
+        }
+    }
+
+    /// Returns another log of the origin that `message` waits for, and the `shown_end` that it must reach.
+    fn find_blocking_log(&mut self, index: LogIndex, message: &Message) -> Option<(LogIndex, u32)> {
+        let mut requirements = Vec::new();
+        if message.kind == MessageKind::Lineage {
+            requirements.extend(self.read_lineage(message).into_iter().filter_map(|(other, entry)| match entry {
+                LineageEntry::Predecessor { end, .. } => Some((other, end)),
+                LineageEntry::Gap { .. } => None,
+            }));
+        } else if self.is_visible(message) {
+            // The stripes take turns, so messages are ordered by sequence number and then by stripe.
+            let Placement { stripe, last_stripe, .. } = self[index].extension.placement;
+            for other in (0..=last_stripe).filter(|&other| other != stripe) {
+                requirements.push((self.find_stripe(index, other), message.id.sequence + u32::from(other < stripe)));
+            }
+        }
+        requirements.into_iter().find(|&(other, end)| self[other].state.shown_end < end)
+    }
+
+    /// Returns the log that is stripe number `stripe` of the group of log `index`. The stripes use consecutive trees.
+    pub(super) fn find_stripe(&mut self, index: LogIndex, stripe: u8) -> LogIndex {
+        let (LogId { origin, incarnation }, descriptor) = (self[index].id, self[index].get_descriptor());
+        let distance = i32::from(stripe) - i32::from(descriptor.placement.stripe);
+        let tree_offset =
+            descriptor.placement.tree_offset.wrapping_add_signed(distance as i8) % crate::MAX_TREE_COUNT as u8;
+        let descriptor =
+            LogDescriptor { placement: Placement { tree_offset, stripe, ..descriptor.placement }, ..descriptor };
+        self.find_or_add_log(LogId { origin, incarnation: incarnation.wrapping_add_signed(distance) }, descriptor)
+    }
+
+    /// Returns whether the next message of log `index` is certain to be newer than those of its origin that were shown.
+    fn record_shown_message(&mut self, store: &mut Store, index: LogIndex) -> Delivery {
+        // The first stripe has the lineage records, and stands for its group.
+        let index = self.find_stripe(index, 0);
+        if !self[index].state.has_shown_messages {
+            self.edit_state(index).has_shown_messages = true;
+            let origin_logs = &self.by_origin[usize::from(self[index].id.origin.0)];
+            origin_logs.iter().for_each(|&other| self.logs[other].is_newest = false);
+        }
+        let is_newest = self.is_current(index)
+            || self[index].is_newest
+            || self.follows_shown_logs(index) && !self.continues_headerless_log(store, index);
+        self.logs[index].is_newest = is_newest;
+        if is_newest { Delivery::InOrder } else { Delivery::Recovered }
     }
 
     /// Returns whether a chain of lineage records leads from log `index` to every other log of its origin that has shown
     /// messages. After a disk loss two logs may have no such chain in either direction, even if a third follows both.
     fn follows_shown_logs(&self, index: LogIndex) -> bool {
-        !self.list_unreached_logs(index).iter().any(|&other| self[other].state.has_shown_messages)
-    }
-
-    /// Returns the other logs of its origin to which no chain of lineage records leads from log `index`.
-    fn list_unreached_logs(&self, index: LogIndex) -> Vec<LogIndex> {
-        let mut unreached = self.list_origin_logs(self[index].id.origin).to_vec();
-        let mut frontier: Vec<_> = unreached.extract_if(.., |other| *other == index).collect();
+        let (origin, mut reached, mut frontier) = (self[index].id.origin, FxHashSet::from_iter([index]), vec![index]);
         while let Some(successor) = frontier.pop() {
-            let predecessors = &self[successor].state.predecessors;
-            frontier.extend(unreached.extract_if(.., |other| predecessors.contains(&self[*other].id.incarnation)));
+            let incarnations = self[successor].state.predecessors.iter();
+            let predecessors = incarnations.filter_map(|&incarnation| self.find_log(LogId { origin, incarnation }));
+            frontier.extend(predecessors.filter(|&other| reached.insert(other)));
         }
-        unreached
+        self.list_origin_logs(origin)
+            .iter()
+            .all(|other| !self[*other].state.has_shown_messages || reached.contains(other))
     }
 
-    fn is_at_gap(&self, index: LogIndex) -> bool {
-        self[index].state.gaps.iter().any(|gap| gap.contains(&self[index].state.shown_end))
-    }
-
-    /// Passes one gap of `origin_logs`, none of which can advance otherwise, and returns whether it did.
-    ///
-    /// A gap may have held the record that orders its log after the others. So it is passed only when the node has all
-    /// else that the origin has declared, and in the log with the most successors first. Successors that the origin never
-    /// lost count before all others, so that only a lost message can be out of order.
-    fn pass_oldest_gap(&mut self, store: &mut Store, origin_logs: &[LogIndex]) -> bool {
-        let mut candidates = origin_logs.iter().copied().filter(|&index| self.is_at_gap(index)).peekable();
-        if candidates.peek().is_none() || origin_logs.iter().any(|&index| self.lacks_declared_messages(store, index)) {
+    /// Returns whether the header of log `index`, or of an earlier log on the same disk, is a gap. The origin has then lost
+    /// that disk, and an older log that only this header named may not have been shown yet.
+    fn continues_headerless_log(&self, store: &mut Store, mut index: LogIndex) -> bool {
+        let origin_logs = self.list_origin_logs(self[index].id.origin);
+        if !origin_logs.iter().any(|&other| self[other].state.gaps.iter().any(|gap| gap.start == 0)) {
             return false;
         }
-        let [unreached_from_disk, unreached] = [&self.list_surviving_logs(store, origin_logs), origin_logs]
-            .map(|logs| Vec::from_iter(logs.iter().flat_map(|&index| self.list_unreached_logs(index))));
-        let oldest = candidates.min_by_key(|&index| {
-            let count_non_successors =
-                |unreached: &[LogIndex]| unreached.iter().filter(|&&other| other == index).count();
-            (
-                count_non_successors(&unreached_from_disk),
-                count_non_successors(&unreached),
-                self[index].state.shown_end == 0,
-            )
-        });
-        let Some((index, end)) =
-            oldest.and_then(|index| Some((index, self.pass_gap(store, index, self[index].state.shown_end)?)))
-        else {
-            return false;
-        };
-        self.edit_state(index).shown_end = end;
-        true
-    }
-
-    /// Returns those of `origin_logs` that were written on the origin's present disk, newest first.
-    fn list_surviving_logs(&self, store: &mut Store, origin_logs: &[LogIndex]) -> Vec<LogIndex> {
-        let newest = origin_logs.iter().copied().min_by_key(|&index| self.list_unreached_logs(index).len());
-        let find_continued_log = |&index: &LogIndex| {
-            let record = decode_lineage(&store.read_messages(self[index].id, 0..1, 1).first()?.payload).ok()?;
-            let incarnation = record.entries.first().filter(|_| record.continues_first_entry)?.get_log().0;
-            origin_logs.iter().copied().find(|&other| self[other].id.incarnation == incarnation)
-        };
-        std::iter::successors(newest, find_continued_log).take(origin_logs.len()).collect()
-    }
-
-    fn lacks_declared_messages(&self, store: &mut Store, index: LogIndex) -> bool {
-        let state = &self[index].state;
-        let mut missing = self.find_blocking_sequences(index);
-        missing.remove(state.ordered_end.max(state.last_lineage_sequence)..OPEN_END);
-        !store.find_unstored(self[index].id, &missing).is_empty()
-    }
-
-    /// If the origin has declared `start` lost, shows that gap up to the next stored message, and returns its end.
-    fn pass_gap(&mut self, store: &mut Store, index: LogIndex, start: u32) -> Option<u32> {
-        let declared_end = self[index].state.gaps.iter().find(|gap| gap.contains(&start))?.end;
-        let stored = store.read_messages(self[index].id, start + 1..declared_end, 1);
-        let end = stored.first().map_or(declared_end, |message| message.id.sequence);
-        // Sequence 0 is a lineage record, whose loss does not concern users.
-        self.show_gap(store, Gap { log: self[index].id, start: start.max(1), end });
-        Some(end)
-    }
-
-    /// Shows the parts of `gap` that are in no earlier gap.
-    pub(super) fn show_gap(&mut self, store: &mut Store, gap: Gap) {
-        let mut sequences = RangeSet::from(gap.start..gap.end);
-        store.run_operation(|storage| storage.list_gaps(gap.log)).into_iter().for_each(|shown| sequences.remove(shown));
-        for gap in sequences.iter().map(|Range { start, end }| Gap { start, end, ..gap }) {
-            store.run_operation(|storage| storage.show_gap(gap));
-            self.events.push(Event::Gap(gap));
+        for _ in origin_logs {
+            let Some(header) = store.read_messages(self[index].id, 0..1, 1).pop() else { return true };
+            let record = decode_lineage(&header.payload).unwrap_or_default();
+            let continued = record.entries.first().filter(|_| record.continues_first_entry);
+            let Some(other) =
+                continued.and_then(|entry| self.find_log(LogId { incarnation: entry.get_log().0, ..header.id.log }))
+            else {
+                break;
+            };
+            index = other;
         }
-    }
-
-    fn append_to_timeline(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>, delivery: Delivery) {
-        if !self[index].state.has_shown_messages {
-            self.edit_state(index).has_shown_messages = true;
-            self.by_origin[usize::from(message.id.log.origin.0)]
-                .iter()
-                .for_each(|&other| self.logs[other].follows_shown_logs = false);
-        }
-        if store.run_operation(|storage| storage.show_message(message, delivery)) {
-            self.events.push(Event::Shown(message.clone(), delivery));
-        }
+        false
     }
 
     /// Examines the last `depth` passed sequence numbers of `origin` again, for rooms that were joined since.
-    pub fn start_backfill(&mut self, store: &mut Store, origin: ServerId, depth: u32) {
-        for index in self.list_origin_logs(origin).to_vec() {
+    pub fn start_backfill(&mut self, origin: ServerId, depth: u32) {
+        for index in self.list_origin_logs(origin).to_vec().into_iter().rev() {
             let state = self.edit_state(index);
             let start = state.shown_end.saturating_sub(depth).max(state.expired_end);
             state.backfill =
                 if state.backfill.is_empty() { start } else { start.min(state.backfill.start) }..state.shown_end;
-            self.advance_backfill(store, index);
+            self.mark_ready(index);
         }
     }
 
+    /// Passes one run of messages or one gap of the backfill.
     fn advance_backfill(&mut self, store: &mut Store, index: LogIndex) {
-        while !self[index].state.backfill.is_empty() {
-            let (mut messages, end) = self.read_complete_run(store, index, self[index].state.backfill.clone());
-            let is_blocked = end == self[index].state.backfill.start;
-            let Some(end) = (if is_blocked { self.pass_gap(store, index, end) } else { Some(end) }) else { break };
-            messages.retain(|message| self.is_visible(message));
-            messages.iter().for_each(|message| self.append_to_timeline(store, index, message, Delivery::History));
-            self.edit_state(index).backfill.start = end;
+        let backfill = self[index].state.backfill.clone();
+        if backfill.is_empty() {
+            return;
         }
+        let (mut messages, end) = self.read_complete_run(store, index, backfill.clone());
+        let Some(end) = (if end == backfill.start { self.pass_gap(store, index, end) } else { Some(end) }) else {
+            return;
+        };
+        messages.retain(|message| self.is_visible(message));
+        self.releases.extend(messages.into_iter().map(|message| Release::Message(message, Delivery::History)));
+        self.edit_state(index).backfill.start = end.min(backfill.end);
+        self.mark_ready(index);
     }
 
     pub fn list_held_messages(&self, store: &mut Store, limit: usize) -> Vec<Arc<Message>> {

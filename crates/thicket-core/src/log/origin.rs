@@ -1,77 +1,162 @@
 //! This node as an origin: it appends to its current log, and links that log to its earlier ones.
 //!
-//! A node cannot tell a restored disk from a current one, so each start begins a new log. Its sequence 0 names the
-//! earlier logs and their lengths, and is written ("sealed") only after the neighbours have said what they know.
+//! A log's header names the earlier logs and their lengths. After a start it is written only when the neighbours have said what they
+//! know of those, so the log's first messages can precede it.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use super::gap_timer::GapTimer;
+use serde::{Deserialize, Serialize};
+
 use super::{Log, LogIndex, Logs};
-use crate::directory::Lineage;
-use crate::event::Event;
-use crate::message::{Draft, Gap, LogId, Message, MessageId};
+use crate::message::{Draft, LogId, Message, MessageId, MessageKind};
 use crate::range_set::RangeSet;
-use crate::storage::Store;
-use crate::time::Instant;
-use crate::wire::control::SearchOutcome;
+use crate::storage::{StateKey, Store};
+use crate::wire::descriptor::{LogDescriptor, Placement};
 use crate::wire::lineage::{LineageEntry, LineageRecord, encode_lineage};
 
-/// The origin declares its missing messages lost when the search for them has been exhausted for this long.
-const GAP_TIMEOUT_S: f64 = 1200.0;
 /// This many entries fit in the largest payload. The rest go into a later record.
-const MAX_LINEAGE_ENTRIES: usize = 300;
+const MAX_LINEAGE_ENTRIES: usize = 250;
+/// Each header whose number is a multiple of a power of this also names the previous such log. A server with an empty disk
+/// then discovers all logs in a logarithmic number of round trips.
+const CHECKPOINT_BASE: u64 = 4;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Checkpoints {
+    header_count: u64,
+    /// For each power of [`CHECKPOINT_BASE`], the incarnation of the last log whose number was a multiple of it.
+    incarnations: Vec<u32>,
+}
+
+#[derive(Default)]
+pub(super) struct Writer {
+    /// The stripes to which this process appends.
+    current: Vec<LogIndex>,
+    /// The incarnation of the last log whose header was written on this disk.
+    pub last_header_incarnation: Option<u32>,
+    pub checkpoints: Checkpoints,
+    /// Set once this process has learned of an own message that its disk lacked.
+    pub is_rolled_back: bool,
+    /// The messages that have not been passed to `replication`.
+    written: Vec<(LogIndex, Arc<Message>)>,
+}
 
 fn build_predecessor_entries(logs: &[&Log], is_final: bool) -> Vec<LineageEntry> {
     let build_entry = |log: &&Log| LineageEntry::Predecessor {
         incarnation: log.id.incarnation,
-        text_model: log.state.text_model,
+        descriptor: log.get_descriptor(),
         end: log.state.known_end,
         is_final,
     };
     logs.iter().take(MAX_LINEAGE_ENTRIES).map(build_entry).collect()
 }
 
+fn build_lineage_draft(entries: Vec<LineageEntry>, continues_first_entry: bool) -> Draft {
+    Draft::from_lineage(encode_lineage(&LineageRecord { entries, continues_first_entry }))
+}
+
 impl Logs {
-    pub(super) fn start_own_log(&mut self, store: &mut Store, text_model: u32, draw_incarnation: impl FnMut() -> u32) {
-        let own_logs = self.list_own_logs().to_vec();
-        let is_unused = |incarnation: &u32| own_logs.iter().all(|&index| self[index].id.incarnation != *incarnation);
+    /// Returns the log to which records are appended. It is the first stripe, if there are several.
+    pub fn get_current(&self) -> LogIndex {
+        self.writer.current[0]
+    }
+
+    pub fn is_current(&self, index: LogIndex) -> bool {
+        self.writer.current.contains(&index)
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.writer.is_rolled_back
+    }
+
+    /// Returns whether every known message of this server's earlier logs is shown or in a gap.
+    pub fn are_earlier_logs_complete(&self) -> bool {
+        self.list_earlier_logs(self.get_current()).all(|log| log.state.shown_end == log.state.known_end)
+    }
+
+    pub fn take_written(&mut self) -> Vec<(LogIndex, Arc<Message>)> {
+        std::mem::take(&mut self.writer.written)
+    }
+
+    /// Makes a new log the current one. It takes the first value of `draw_incarnation` that leaves all its stripes unused IDs.
+    pub(super) fn start_log(&mut self, descriptor: LogDescriptor, draw_incarnation: impl FnMut() -> u32) {
+        let (origin, stripes) = (self.server, 0..=descriptor.placement.last_stripe);
+        let is_unused = |first: &u32| {
+            stripes
+                .clone()
+                .all(|stripe| self.find_log(LogId { origin, incarnation: first.wrapping_add(stripe.into()) }).is_none())
+        };
         let incarnation = std::iter::repeat_with(draw_incarnation).find(is_unused).expect("the iterator is endless");
-        self.current = self.find_or_add_log(LogId { origin: self.server, incarnation }, text_model);
-        self.logs[self.current].state.lacks_header = true;
-        if let Some(&interrupted) = own_logs.iter().find(|&&index| self[index].state.lacks_header) {
-            self.edit_state(interrupted).lacks_header = false;
-            if self[interrupted].state.known_end > 0 {
-                self.write_header(store, interrupted);
+        let first = self.find_or_add_log(LogId { origin, incarnation }, descriptor);
+        self.logs[first].state.lacks_header = true;
+        self.writer.current = stripes.map(|stripe| self.find_stripe(first, stripe)).collect();
+    }
+
+    /// Continues in new logs with `placement`, whose `stripe` is 0. The current log must have its header.
+    pub fn change_placement(&mut self, store: &mut Store, placement: Placement, draw_incarnation: impl FnMut() -> u32) {
+        self.start_log(LogDescriptor { placement, ..self[self.get_current()].get_descriptor() }, draw_incarnation);
+        self.write_header(store, self.get_current());
+        for index in self.writer.current.clone().into_iter().skip(1) {
+            self.write_message(store, index, 0, build_lineage_draft(Vec::new(), false), 0);
+        }
+    }
+
+    /// Writes the header of the log that the previous start left without one.
+    pub(super) fn finish_interrupted_log(&mut self, store: &mut Store) {
+        let mut own_logs = self.list_own_logs().iter().copied();
+        if let Some(index) = own_logs.find(|&index| self[index].state.lacks_header && !self.is_current(index)) {
+            self.edit_state(index).lacks_header = false;
+            if self[index].state.known_end > 0 {
+                self.write_header(store, index);
             }
         }
     }
 
     pub fn has_header(&self) -> bool {
-        !self[self.current].state.lacks_header
+        !self[self.get_current()].state.lacks_header
     }
 
-    /// Writes sequence 0. If the log has messages, a restored snapshot of it may be sealed again with other entries, and
-    /// servers then hold different records under one ID. The entries of such a record are therefore not final.
-    pub fn write_header(&mut self, store: &mut Store, index: LogIndex) -> Arc<Message> {
+    /// Returns whether the current log lacks its header, and has a use for one. A server's first log is announced before its
+    /// first message, and after a rollback the header makes the other servers report what they have of the earlier logs.
+    pub fn needs_header(&self) -> bool {
+        !self.has_header()
+            && (self[self.get_current()].state.known_end > 0
+                || self.list_own_logs().len() == 1
+                || self.is_rolled_back())
+    }
+
+    /// If the log has messages, a restored snapshot of it may get another header, and servers then hold different records
+    /// under one ID. The entries of such a header are therefore not final.
+    pub fn write_header(&mut self, store: &mut Store, index: LogIndex) {
         self.edit_state(index).lacks_header = false;
-        let is_final = self[index].state.known_end == 0;
-        let mut predecessors = self.list_undeclared_logs(index, is_final);
-        let continued =
-            self.list_earlier_logs(index).find(|log| Some(log.id.incarnation) == self.last_header_incarnation);
-        if let Some(continued) = continued {
-            predecessors.retain(|log| log.id != continued.id);
-            predecessors.insert(0, continued);
-        }
-        let entries = build_predecessor_entries(&predecessors, is_final);
-        let draft =
-            Draft::from_lineage(encode_lineage(&LineageRecord { entries, continues_first_entry: continued.is_some() }));
-        self.record_header(store, index);
-        self.write_message(store, index, 0, draft, 0)
+        let (id, is_final) = (self[index].id, self[index].state.known_end == 0);
+        let continued = self.writer.last_header_incarnation.replace(id.incarnation);
+        let checkpoint = self.writer.checkpoints.add_log(id.incarnation);
+        store.put_value(StateKey::LastHeaderIncarnation, &self.writer.last_header_incarnation);
+        store.put_value(StateKey::Checkpoints, &self.writer.checkpoints);
+
+        let find_log = |incarnation| self.find_log(LogId { incarnation, ..id }).map(|other| &self[other]);
+        let continued = continued.and_then(find_log);
+        let mut predecessors = Vec::from_iter(continued);
+        let undeclared = self.list_undeclared_logs(index, is_final);
+        predecessors
+            .extend(undeclared.into_iter().filter(|log| continued.is_none_or(|continued| continued.id != log.id)));
+        predecessors.extend(checkpoint.and_then(find_log));
+        let draft = build_lineage_draft(build_predecessor_entries(&predecessors, is_final), continued.is_some());
+        self.write_message(store, index, 0, draft, 0);
     }
 
-    pub fn append_message(&mut self, store: &mut Store, draft: Draft, sent_minute: u32) -> Arc<Message> {
-        self.write_message(store, self.current, self[self.current].state.known_end.max(1), draft, sent_minute)
+    /// Appends to the stripe whose turn it is. A record waits for the first stripe, and empty lineage records take the turns
+    /// before it.
+    pub fn append_message(&mut self, store: &mut Store, draft: Draft, sent_minute: u32) -> MessageId {
+        loop {
+            let stripes = self.writer.current.iter().copied();
+            let index = stripes.min_by_key(|&index| self[index].state.known_end).expect("a log is current");
+            let sequence = self[index].state.known_end.max(1);
+            if draft.kind == MessageKind::Text || index == self.get_current() {
+                return self.write_message(store, index, sequence, draft, sent_minute);
+            }
+            self.write_message(store, index, sequence, build_lineage_draft(Vec::new(), false), 0);
+        }
     }
 
     fn write_message(
@@ -81,26 +166,19 @@ impl Logs {
         sequence: u32,
         draft: Draft,
         sent_minute: u32,
-    ) -> Arc<Message> {
+    ) -> MessageId {
         let id = MessageId { log: self[index].id, sequence };
-        let message = Arc::new(draft.into_message(id, sent_minute, self[index].state.text_model));
+        let state = self.edit_state(index);
+        state.known_end = state.known_end.max(sequence + 1);
+        let message = Arc::new(draft.into_message(id, sent_minute, state.text_model));
         self.store_message(store, index, &message);
-        self.show_messages(store, index, Some(&message));
-        message
+        self.writer.written.push((index, message));
+        id
     }
 
     fn list_earlier_logs(&self, successor: LogIndex) -> impl Iterator<Item = &Log> {
         let indexes = self.list_own_logs().iter();
-        indexes.filter(move |&&index| index != successor && index != self.current).map(|&index| &self[index])
-    }
-
-    pub fn get_lineage(&self) -> Lineage {
-        let own_logs = self.list_own_logs().iter().map(|&index| &self[index]);
-        Lineage {
-            current: Some(self[self.current].id.incarnation),
-            predecessors: own_logs.map(|log| (log.id.incarnation, log.state.predecessors.to_vec())).collect(),
-            is_complete: self.list_earlier_logs(self.current).all(|log| log.state.shown_end == log.state.known_end),
-        }
+        indexes.filter(move |&&index| index != successor && !self.is_current(index)).map(|&index| &self[index])
     }
 
     fn list_undeclared_logs(&self, successor: LogIndex, is_final: bool) -> Vec<&Log> {
@@ -111,45 +189,33 @@ impl Logs {
         unordered.into_iter().chain(ordered.into_iter().filter(|_| is_final)).collect()
     }
 
-    /// Appends a lineage record if earlier logs or messages have turned up, or if the search for some has failed.
-    /// `find_offered` returns the missing messages of a log that a neighbour holds, and `outcome` is about the others.
-    pub fn maintain_lineage(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        outcome: SearchOutcome,
-        find_offered: impl Fn(LogIndex) -> RangeSet,
-    ) -> Option<Arc<Message>> {
-        let mut entries = build_predecessor_entries(&self.list_undeclared_logs(self.current, true), true);
-        if entries.is_empty() {
-            let gaps = self.find_own_gaps(store, find_offered);
-            if gaps.is_empty() || gaps != self.undeclared_gaps {
-                (self.undeclared_gaps, self.gap_timer) = (gaps.clone(), GapTimer::default());
-            }
-            if !self.gap_timer.advance_time(now, outcome, GAP_TIMEOUT_S) {
-                return None;
-            }
-            for (gap, text_model) in gaps {
-                let (incarnation, sequences) = (gap.log.incarnation, gap.start..gap.end);
-                entries.push(LineageEntry::Gap { incarnation, text_model, sequences });
-                self.events.push(Event::GapDeclared(gap));
-            }
+    /// Appends a lineage record if earlier logs or messages have turned up since the header.
+    pub fn declare_earlier_logs(&mut self, store: &mut Store) {
+        let entries = build_predecessor_entries(&self.list_undeclared_logs(self.get_current(), true), true);
+        if self.has_header() && !entries.is_empty() {
+            self.append_message(store, build_lineage_draft(entries, false), 0);
         }
-        let record = LineageRecord { entries, continues_first_entry: false };
-        Some(self.append_message(store, Draft::from_lineage(encode_lineage(&record)), 0))
     }
 
-    /// Returns this server's undeclared gaps, each with the text model of its log.
-    fn find_own_gaps(&self, store: &mut Store, find_offered: impl Fn(LogIndex) -> RangeSet) -> Vec<(Gap, u32)> {
-        let mut gaps = Vec::new();
-        for &index in self.list_own_logs().iter().filter(|&&index| index != self.current) {
-            let Log { id, state, .. } = &self[index];
-            let mut missing = store.find_unstored(*id, &RangeSet::from(state.shown_end..state.known_end));
-            state.gaps.iter().for_each(|gap| missing.remove(gap.clone()));
-            missing.subtract(&find_offered(index));
-            gaps.extend(missing.iter().map(|Range { start, end }| (Gap { log: *id, start, end }, state.text_model)));
+    /// Tells every server not to wait for `sequences` of this server's log `index`.
+    pub fn declare_gaps(&mut self, store: &mut Store, index: LogIndex, sequences: &RangeSet) {
+        let (incarnation, descriptor) = (self[index].id.incarnation, self[index].get_descriptor());
+        let entries =
+            Vec::from_iter(sequences.iter().map(|sequences| LineageEntry::Gap { incarnation, descriptor, sequences }));
+        for entries in entries.chunks(MAX_LINEAGE_ENTRIES) {
+            self.append_message(store, build_lineage_draft(entries.to_vec(), false), 0);
         }
-        gaps.truncate(MAX_LINEAGE_ENTRIES);
-        gaps
+    }
+}
+
+impl Checkpoints {
+    /// Returns the earlier checkpoint that the header of log `incarnation` names, if it is a checkpoint itself.
+    fn add_log(&mut self, incarnation: u32) -> Option<u32> {
+        self.header_count = self.header_count.saturating_add(1);
+        let is_multiple = |&power: &u32| self.header_count.is_multiple_of(CHECKPOINT_BASE.pow(power));
+        let level_count = (1..16).take_while(is_multiple).count();
+        let replaced = ..level_count.min(self.incarnations.len());
+        // The lower levels are reached through the predecessors.
+        self.incarnations.splice(replaced, vec![incarnation; level_count]).next_back()
     }
 }

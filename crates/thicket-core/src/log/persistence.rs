@@ -2,27 +2,16 @@
 
 use std::sync::Arc;
 
-use super::{LogIndex, LogState, Logs};
+use super::{LogExtension, LogIndex, LogState, Logs, take_sorted};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::{StateKey, StorageError, Store, StoredState, describe_damage};
-use crate::time::Instant;
-
-/// Checks the bounds on which the arithmetic with the log's sequence numbers relies.
-fn check_log_state(id: LogId, state: LogState) -> Result<LogState, StorageError> {
-    let ends = [state.shown_end, state.expired_end, state.ordered_end, state.forwarded_end, state.backfill.end];
-    let mut ends = ends.into_iter().chain(state.declared_end).chain(state.gaps.iter().map(|gap| gap.end));
-    if state.known_end == OPEN_END || ends.any(|end| end > state.known_end) {
-        return Err(describe_damage(format!("{id:?} has a sequence number out of range in {state:?}")));
-    }
-    Ok(state)
-}
+use crate::wire::descriptor::{LogDescriptor, Placement};
 
 impl Logs {
     /// Loads the stored state, and starts a log with the first value of `draw_incarnation` that is not in use.
     pub fn load(
-        now: Instant,
         config: &Config,
         stored: &StoredState,
         store: &mut Store,
@@ -35,82 +24,87 @@ impl Logs {
             server: config.server,
             federation: config.federation.clone(),
             logs: Vec::new(),
-            by_origin: Default::default(),
-            current: 0,
-            last_header_incarnation: None,
+            by_id: Default::default(),
+            by_origin: Vec::new(),
+            writer: Default::default(),
             own_rooms: configured_rooms.clone(),
             configured_rooms,
-            joined_rooms: Default::default(),
+            joined_rooms: stored.get_value(StateKey::JoinedRooms)?.unwrap_or_default(),
             have_rooms_changed: false,
-            undeclared_gaps: Vec::new(),
-            gap_timer: Default::default(),
-            aged_at: now,
-            retirement: Default::default(),
+            retired_servers: stored.get_value(StateKey::RetiredServers)?.unwrap_or_default(),
+            ready: Vec::new(),
+            releases: Default::default(),
             changed: Vec::new(),
             unsaved: Vec::new(),
-            events: Vec::new(),
         };
+        logs.writer.last_header_incarnation = stored.get_value(StateKey::LastHeaderIncarnation)?.flatten();
+        logs.writer.checkpoints = stored.get_value(StateKey::Checkpoints)?.unwrap_or_default();
         for key in stored.list_keys() {
             if let StateKey::Log(id) = key {
-                logs.restore_log(id, check_log_state(id, stored.get_value(key)?.unwrap_or_default())?);
+                let extension = stored.get_value(StateKey::LogExtension(id))?.unwrap_or_default();
+                logs.restore_log(id, stored.get_value(key)?.unwrap_or_default(), extension)?;
             }
         }
-        logs.joined_rooms = stored.get_value(StateKey::JoinedRooms)?.unwrap_or_default();
-        logs.retirement.servers = stored.get_value(StateKey::RetiredServers)?.unwrap_or_default();
-        logs.last_header_incarnation = stored.get_value(StateKey::LastHeaderIncarnation)?.flatten();
         if let Some(room) = logs.joined_rooms.iter().find(|room| !room.is_created()) {
             return Err(describe_damage(format!("joined room {} was not created at run time", room.0)));
         }
         logs.rebuild_own_rooms();
-        logs.start_own_log(store, config.text_model, draw_incarnation);
+        logs.start_log(LogDescriptor { text_model: config.text_model, ..LogDescriptor::default() }, draw_incarnation);
+        logs.finish_interrupted_log(store);
         Ok(logs)
     }
 
-    fn restore_log(&mut self, id: LogId, state: LogState) {
-        let index = self.find_or_add_log(id, state.text_model);
-        let mut covered = RangeSet::from(0..state.shown_end);
-        state.gaps.iter().for_each(|gap| covered.remove(gap.clone()));
+    /// Fails if a value is outside the bounds on which the arithmetic with sequence numbers and stripes relies.
+    fn restore_log(&mut self, id: LogId, state: LogState, extension: LogExtension) -> Result<(), StorageError> {
+        let ends = [state.shown_end, state.expired_end, state.ordered_end, state.forwarded_end, state.backfill.end];
+        let ranges = state.gaps.iter().chain(&extension.unavailable);
+        let mut ends = ends.into_iter().chain(state.declared_end).chain(ranges.map(|range| range.end));
+        if state.known_end == OPEN_END || ends.any(|end| end > state.known_end) || !extension.placement.is_valid() {
+            return Err(describe_damage(format!("{id:?} has a value out of range in {state:?} or {extension:?}")));
+        }
+        let index = self.find_or_add_log(id, LogDescriptor::default());
+        let log = &mut self.logs[index];
+        (log.state, log.extension) = (state, extension);
         // The server has always been in its configured rooms, but may have joined the others at any point of the log.
-        covered.iter().for_each(|range| self.logs[index].coverage.insert(range, &self.configured_rooms));
-        self.logs[index].state = state;
+        let covered = RangeSet::from(0..log.state.shown_end).get_difference(&log.get_gaps());
+        covered.iter().for_each(|range| log.coverage.insert(range, &self.configured_rooms));
         self.cover_expired_range(index);
-    }
-
-    pub(super) fn record_header(&mut self, store: &mut Store, index: LogIndex) {
-        self.last_header_incarnation = Some(self[index].id.incarnation);
-        store.put_value(StateKey::LastHeaderIncarnation, &self.last_header_incarnation);
+        self.mark_ready(index);
+        Ok(())
     }
 
     /// Writes the changed state into the open transaction.
     pub fn save(&mut self, store: &mut Store) {
-        for index in self.unsaved.drain(..) {
-            store.put_value(StateKey::Log(self.logs[index].id), &self.logs[index].state);
+        for index in take_sorted(&mut self.unsaved) {
+            let log = &mut self.logs[index];
+            store.put_value(StateKey::Log(log.id), &log.state);
+            if !std::mem::replace(&mut log.is_saved, true) && log.extension.placement != Placement::default() {
+                self.save_extension(store, index);
+            }
         }
+    }
+
+    pub(super) fn save_extension(&self, store: &mut Store, index: LogIndex) {
+        store.put_value(StateKey::LogExtension(self[index].id), &self[index].extension);
     }
 
     /// Joins or leaves a room that was created at run time.
     pub fn set_membership(&mut self, store: &mut Store, room: RoomId, is_member: bool) {
-        if self.store_membership(store, room, is_member) {
-            (0..self.logs.len()).for_each(|index| self.show_messages(store, index, None));
-        }
-    }
-
-    /// Returns whether the membership changed.
-    pub(super) fn store_membership(&mut self, store: &mut Store, room: RoomId, is_member: bool) -> bool {
         let is_changed = room.is_created()
             && if is_member { self.joined_rooms.insert(room) } else { self.joined_rooms.remove(&room) };
         if is_changed {
             store.put_value(StateKey::JoinedRooms, &self.joined_rooms);
             self.rebuild_own_rooms();
             self.have_rooms_changed = true;
-            (0..self.logs.len()).for_each(|index| self.mark_changed(index));
+            self.changed.extend(0..self.logs.len());
+            self.ready.extend(0..self.logs.len());
         }
-        is_changed
     }
 
     pub fn retire_server(&mut self, store: &mut Store, server: ServerId) {
-        if server != self.server && self.retirement.servers.insert(server) {
-            store.put_value(StateKey::RetiredServers, &self.retirement.servers);
+        if server != self.server && self.retired_servers.insert(server) {
+            store.put_value(StateKey::RetiredServers, &self.retired_servers);
+            self.changed.extend(self.list_origin_logs(server).to_vec());
         }
     }
 

@@ -1,252 +1,305 @@
 //! Moves the logs along the trees.
 //!
 //! Everything is pulled. A node requests ranges of each log from its supplier, with the last range open-ended, and the
-//! supplier answers each sequence number once: with the message, or with the statement that the requester does not
-//! need it. What the supplier cannot answer becomes a request of its own. Live forwarding, repair after a graft and
+//! supplier answers each sequence number once: with the message, or with a *filtered range*, the statement that the requester
+//! needs nothing there. What the supplier cannot answer becomes a request of its own. Live forwarding, repair after a graft and
 //! catch-up after a cut are all this one mechanism, and it is safe whatever shape the trees have.
+//!
+//! The [`Replicator`] has a [`Peer`] for each session, and does what involves several of them. It reads the other modules
+//! through a [`View`], and changes them only by [`Action`]s.
 
-mod added_rooms;
-mod channel;
-mod compression;
-mod exhaustion;
-mod expiry;
-mod fair_queue;
-mod handover;
-mod needs;
+mod fragments;
 mod offers;
-mod reassembly;
-mod receiving;
-mod recovery;
-mod release;
-mod requests;
+mod peer;
+mod records;
 mod scheduler;
-mod scopes;
-mod send_queues;
-mod sending;
-mod supply;
-mod transfers;
+mod search;
+mod session;
+mod subscriptions;
+#[cfg(test)]
+mod tests;
+mod tuning;
+mod view;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
-use channel::{Channel, Stream};
-use compression::{Compressor, Decompressor};
-use reassembly::Reassembler;
-pub use receiving::resolve_room;
+use fragments::Reassembler;
+use offers::Offers;
+use peer::{Peer, Peers, collect_needs};
 use rustc_hash::FxHashMap;
-use send_queues::{SendQueues, SubscriptionKey};
-use sending::SentData;
-pub use sending::encode_room;
-use transfers::Transfers;
+pub use scheduler::FrameContents;
+use scheduler::FrameFiller;
+use search::Searches;
+use session::StreamTarget;
+pub use session::{ReceivedAnswer, Session, resolve_room};
+use subscriptions::SubscriptionKey;
+use tuning::{LIVE_EFFICIENCY, MAX_REPAIR_BACKLOG};
+pub use view::{Action, View};
 
-use crate::bit_set::BitSet;
-use crate::context::Context;
-use crate::link::Links;
+use crate::link::{FrameBuilder, Links};
 use crate::log::{LogIndex, Logs};
-use crate::message::LinkId;
+use crate::message::{LinkId, Message, RoomId};
+use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
-use crate::tree::Forest;
-use crate::wire::control::{LogRecord, Record};
+use crate::wire::control::LogRecord;
 
-/// The state of one session that is not specific to a log.
 #[derive(Default)]
-struct Peer {
-    /// When the peer's `Hello` arrived.
-    started_at: Instant,
-    /// The logs in the order of this node's `Name` records, and of the peer's.
-    own_names: Vec<LogIndex>,
-    peer_names: Vec<LogIndex>,
-    sent_digests: VecDeque<handover::SentDigest>,
-    /// Set if the names that `sent_digests` may save would take longer to send than the replies take to arrive.
-    awaits_digest_replies: bool,
-    /// The logs whose channel `release` has dropped.
-    released_logs: BitSet<1>,
-    is_ready: bool,
-    /// The stream position of this node's last `Want`.
-    want_position: u64,
-    awaits_barrier_echo: bool,
-    compressor: Compressor,
-    decompressor: Decompressor,
-    scopes: scopes::SessionScopes,
-    /// The unsent messages that this node has listed in an `Offer`, by log and sequence number.
-    offered: BTreeSet<(LogIndex, u32)>,
-    queues: SendQueues,
-    transfers: Transfers,
-    /// The data sections of the unresolved frames, in ascending order of frame number.
-    sent_data: VecDeque<SentData>,
-    /// The subscriptions that wait for the acknowledgement of a `Cancel`, with its position, in ascending order.
-    cancelled_subscriptions: VecDeque<(u64, SubscriptionKey)>,
-}
-
-/// The channels of each log.
-#[derive(Default)]
-struct Channels(Vec<Vec<Channel>>);
-
-impl Channels {
-    fn list_mut(&mut self, log: LogIndex) -> &mut Vec<Channel> {
-        if log >= self.0.len() {
-            self.0.resize_with(log + 1, Vec::new);
-        }
-        &mut self.0[log]
-    }
-
-    fn find_or_add(&mut self, context: &Context, link: LinkId, log: LogIndex) -> &mut Channel {
-        let channels = self.list_mut(log);
-        let index = channels.iter().position(|channel| channel.link == link).unwrap_or_else(|| {
-            channels.reserve_exact(1);
-            channels.push(Channel::new(link, context.config.federation.redundancy));
-            channels.len() - 1
-        });
-        &mut channels[index]
-    }
-}
-
-/// The state of each link's session, by link index.
-struct Peers(Vec<Option<Box<Peer>>>);
-
-impl Peers {
-    fn get_mut(&mut self, link: LinkId) -> &mut Peer {
-        self.0[link.0].get_or_insert_default()
-    }
-}
-
 pub struct Replicator {
     peers: Peers,
-    channels: Channels,
-    /// Outlives sessions, so that a long message resumes after a cut.
-    reassemblers: FxHashMap<LinkId, Reassembler>,
-    /// This server's own messages that a neighbour has stored, until `admission` takes them.
-    forwarded: Vec<(LogIndex, Range<u32>)>,
-    /// The link of the last `Offer` of each message, until another link's peer stores it. Outlives sessions.
-    offer_links: BTreeMap<(LogIndex, u32), LinkId>,
-    searches: BTreeMap<LogIndex, recovery::LogSearch>,
-    all_rooms: Arc<RoomSet>,
-    /// The wall clock when the last frame was built.
-    minute: u32,
-    pub duplicate_count: u64,
-    /// The number of new messages that arrived as catch-up, or that are older than their link.
-    pub history_count: u64,
+    /// The incomplete messages of the links that have no session.
+    idle_reassemblers: FxHashMap<LinkId, Reassembler>,
+    pub searches: Searches,
+    offers: Offers,
 }
 
 impl Replicator {
-    pub fn new(link_count: usize) -> Self {
-        Self {
-            peers: Peers(std::iter::repeat_with(|| None).take(link_count).collect()),
-            channels: Channels::default(),
-            reassemblers: FxHashMap::default(),
-            forwarded: Vec::new(),
-            offer_links: BTreeMap::new(),
-            searches: BTreeMap::new(),
-            all_rooms: Arc::new(RoomSet::new_universal()),
-            minute: 0,
-            duplicate_count: 0,
-            history_count: 0,
+    /// Tells a new peer what this node knows of the peer's own logs, in case it has lost its disk.
+    pub fn start_session(&mut self, view: &View, link: LinkId) {
+        let reassembler = self.idle_reassemblers.remove(&link).unwrap_or_default();
+        let mut peer = Box::new(Peer::new(link, view.config.federation.redundancy, reassembler));
+        let peer_logs = view.logs.list_origin_logs(view.config.links[link.0].peer).iter();
+        for &log in peer_logs.filter(|&&log| !view.logs[log].is_settled()) {
+            peer.subscriptions.share_extent(view, &mut peer.session, log);
         }
+        peer.session.send_record(LogRecord::Ready);
+        self.offers.start_session(view, &mut peer);
+        self.peers.insert(link, peer);
     }
 
-    fn list_channels(&self, log: LogIndex) -> &[Channel] {
-        self.channels.0.get(log).map_or(&[], Vec::as_slice)
+    /// Forgets everything about the session on `link`, because the peer may come back with another disk. Returns the logs
+    /// that have to be reviewed.
+    pub fn end_session(&mut self, link: LinkId) -> Vec<LogIndex> {
+        let Some(mut peer) = self.peers.remove(&link) else { return Vec::new() };
+        self.searches.end_session(link);
+        peer.session.reassembler.end_session();
+        self.idle_reassemblers.insert(link, peer.session.reassembler);
+        peer.subscriptions.list_logs().collect()
     }
 
-    fn find_channel(&self, log: LogIndex, link: LinkId) -> Option<&Channel> {
-        self.list_channels(log).iter().find(|channel| channel.link == link)
+    pub fn get_session(&self, link: LinkId) -> Option<&Session> {
+        self.peers.get(&link).map(|peer| &peer.session)
     }
 
-    /// Forgets everything about the session on `link`, because the peer may come back with another disk.
-    pub fn end_session(&mut self, logs: &mut Logs, link: LinkId) {
-        if self.peers.0[link.0].take().is_none() {
-            return;
-        }
-        for (log, channels) in self.channels.0.iter_mut().enumerate() {
-            channels.extract_if(.., |channel| channel.link == link).for_each(|_| logs.mark_changed(log));
-        }
-        if let Some(reassembler) = self.reassemblers.get_mut(&link) {
-            reassembler.end_session();
-        }
+    pub fn get_session_mut(&mut self, link: LinkId) -> Option<&mut Session> {
+        self.peers.get_mut(&link).map(|peer| &mut peer.session)
     }
 
-    /// Returns whether the peer has said what it knows of this node's own logs.
-    pub fn is_peer_ready(&self, link: LinkId) -> bool {
-        self.peers.0[link.0].as_ref().is_some_and(|peer| peer.is_ready)
-    }
-
-    pub fn has_unacknowledged_requests(&self, links: &Links) -> bool {
-        links.get_active().iter().any(|&link| {
-            let is_waiting =
-                |peer: &Peer| !peer.sent_digests.is_empty() || !links.is_processed(link, peer.want_position);
-            links.is_responsive(link) && self.peers.0[link.0].as_deref().is_some_and(is_waiting)
-        })
-    }
-
-    /// Brings the requests and the answers up to date with the logs and the trees.
-    pub fn apply_changes(&mut self, context: &mut Context) {
-        let changed_trees = context.forest.take_changed_trees();
-        if changed_trees != 0 {
-            for log in context.list_tree_logs(changed_trees).collect::<Vec<_>>() {
-                context.logs.mark_changed(log);
-                self.schedule_all_subscriptions(context, log);
+    /// Returns the actions of the calls so far.
+    pub fn take_actions(&mut self) -> Vec<Action> {
+        let mut actions = Vec::new();
+        self.peers.values_mut().for_each(|peer| peer.session.move_actions(&mut actions));
+        for action in &actions {
+            if let Action::MarkForwarded(link, log, sequences) = action {
+                self.offers.record_forwarded(*link, *log, sequences.clone());
             }
         }
-        for log in context.logs.take_changed() {
-            self.announce_log(context, log);
-            self.announce_expiry(context, log);
-            self.answer_scopes(context, log);
-            self.update_requests(context, log);
-            self.schedule_due_filtered_range(context, log);
+        actions
+    }
+
+    /// Brings the requests and the answers up to date with `changed_logs`, which are in ascending order, and with the bit set
+    /// `changed_trees`.
+    pub fn review_logs(&mut self, view: &View, mut changed_logs: Vec<LogIndex>, changed_trees: u32) {
+        if changed_trees != 0 {
+            for log in view.list_tree_logs(changed_trees) {
+                self.peers.values_mut().for_each(|peer| peer.subscriptions.schedule_due_scans(view, log, true));
+                changed_logs.push(log);
+            }
+            changed_logs.sort_unstable();
+            changed_logs.dedup();
+        }
+        for log in changed_logs {
+            self.announce_log(view, log);
+            let unavailable = view.logs[log].get_unavailable();
+            for Peer { session, subscriptions, scheduler } in self.peers.values_mut().map(Box::as_mut) {
+                if !unavailable.is_empty() {
+                    subscriptions.report_gaps(view, session, log, &unavailable, scheduler.list_unresolved(log));
+                }
+                subscriptions.answer_scopes(view, session, log);
+                subscriptions.schedule_due_scans(view, log, false);
+            }
+            view.list_replicas().for_each(|replica| self.update_requests(view, SubscriptionKey { log, replica }));
         }
     }
 
-    /// Starts to forget which messages each peer holds, which bounds the memory of a long session. A request that was
-    /// written before a message arrived may be delayed without limit, so the entries stay until a `BarrierEcho`.
-    pub fn send_barriers(&mut self, links: &mut Links, logs: &Logs) {
-        let mut marked_links = BTreeSet::new();
-        for (channels, log) in self.channels.0.iter_mut().zip(logs.iter()) {
-            for channel in channels {
-                channel.shrink_sets();
-                if !self.peers.get_mut(channel.link).awaits_barrier_echo && channel.mark_holdings(log.is_settled()) {
-                    marked_links.insert(channel.link);
+    /// Spreads along the tree the existence of a log, or of messages, that no later log of the origin declares.
+    fn announce_log(&mut self, view: &View, log: LogIndex) {
+        let replicas = view.list_replicas().filter(|_| view.logs[log].needs_announcement());
+        for tree in replicas.map(|replica| view.get_tree(log, replica)) {
+            for link in view.forest.list_tree_links(tree) {
+                let Some(peer) = self.peers.get_mut(&link).filter(|peer| !peer.session.awaits_digest_reply(tree))
+                else {
+                    continue;
+                };
+                if view.logs[log].state.declared_end.is_some() {
+                    peer.subscriptions.share_extent(view, &mut peer.session, log);
+                } else {
+                    peer.session.name_log(view, log);
                 }
             }
         }
-        for link in marked_links {
-            self.peers.get_mut(link).awaits_barrier_echo = true;
-            links.enqueue_record(link, Record::Log(LogRecord::Barrier));
+    }
+
+    /// Requests from the current suppliers what this node and its requesters lack, and cancels the requests to others.
+    fn update_requests(&mut self, view: &View, key: SubscriptionKey) {
+        let (log, tree) = (&view.logs[key.log], view.get_tree(key.log, key.replica));
+        let (mut suppliers, is_unfiltered) = view.forest.find_suppliers(tree, log.id.origin);
+        if key.replica == 0 {
+            self.searches.record_supply(view.now, key.log, !suppliers.is_empty());
+        }
+        // Two suppliers may overlap for live messages, but both would send the same part of a backlog.
+        let has_backlog = log.state.known_end - log.state.shown_end > MAX_REPAIR_BACKLOG;
+        if has_backlog && !is_unfiltered {
+            suppliers.truncate(1);
+        }
+        let mut awaits_cancel = false;
+        for (&link, peer) in self.peers.iter_mut() {
+            let Some(channel) = peer.subscriptions.find_channel(key.log) else { continue };
+            let subscription = &channel.subscriptions[key.replica];
+            let is_obsolete = subscription
+                .incoming
+                .is_some_and(|stream| stream.is_unfiltered != is_unfiltered || !suppliers.contains(&link));
+            // If the trees change faster than the link carries records, each change would queue a `Want` and a `Cancel`.
+            if is_obsolete || !view.links.is_processed(link, subscription.blocking_position) {
+                suppliers.retain(|supplier| *supplier != link);
+                awaits_cancel |= has_backlog && view.links.is_responsive(link);
+            }
+            if is_obsolete {
+                peer.subscriptions.cancel_request(view, &mut peer.session, key);
+            }
+        }
+        for link in suppliers.into_iter().filter(|_| !awaits_cancel) {
+            let Some(peer) = self.peers.get(&link).filter(|peer| !peer.session.awaits_digest_reply(tree)) else {
+                continue;
+            };
+            let channel = peer.subscriptions.find_channel(key.log);
+            let requested =
+                channel.map(|channel| channel.subscriptions[key.replica].requested.clone()).unwrap_or_default();
+            let spans = collect_needs(view, &self.peers, key, &requested).into_spans(view, is_unfiltered, &requested);
+            if let Some(peer) = self.peers.get_mut(&link).filter(|_| !spans.is_empty()) {
+                let target = StreamTarget { log: key.log, replica: key.replica, is_unfiltered };
+                peer.subscriptions.request_spans(view, &mut peer.session, target, spans);
+            }
         }
     }
 
-    fn handle_barrier_echo(&mut self, link: LinkId) {
-        let peer = self.peers.get_mut(link);
-        peer.awaits_barrier_echo = false;
-        for (log, channels) in self.channels.0.iter_mut().enumerate() {
-            for channel in channels.iter_mut().filter(|channel| channel.link == link) {
-                channel.expire_holdings(peer.sent_data.iter().flat_map(|data| data.list_answered_ranges(log)));
+    /// `old_rooms` are the rooms of the child on `link` in `tree` before the `Graft` that has just been applied.
+    pub fn handle_added_rooms(&mut self, view: &View, link: LinkId, tree: usize, old_rooms: &RoomSet) {
+        let has_grown = view.forest.get_child_rooms(tree, link).is_some_and(|rooms| !old_rooms.is_superset(rooms));
+        let Some(peer) = self.peers.get_mut(&link).filter(|_| has_grown) else { return };
+        for log in view.list_tree_logs(1 << tree) {
+            let replica = view.list_replicas().find(|&replica| view.get_tree(log, replica) == tree).unwrap_or(0);
+            let subscription = peer.subscriptions.find_channel(log).map(|channel| &channel.subscriptions[replica]);
+            if subscription.is_some_and(|subscription| {
+                subscription.outgoing.is_some_and(|stream| !stream.is_unfiltered)
+                    && subscription.pending.count_below(view.logs[log].state.known_end) > 0
+            }) {
+                peer.subscriptions.skip_added_rooms(
+                    view,
+                    &mut peer.session,
+                    SubscriptionKey { log, replica },
+                    old_rooms,
+                );
+                peer.scheduler.enqueue_recent_messages(view, peer.subscriptions.get_channel(log), replica);
             }
         }
+    }
+
+    /// Records an answer from `link` that the caller applies to the logs.
+    pub fn record_answer(&mut self, link: LinkId, answer: &ReceivedAnswer) {
+        self.peers.get_mut(&link).into_iter().for_each(|peer| peer.subscriptions.record_answer(answer));
+    }
+
+    /// Queues a newly stored message for the peers that have requested it.
+    pub fn forward_message(&mut self, view: &View, log: LogIndex, message: &Arc<Message>, is_live: bool) {
+        self.peers.values_mut().for_each(|peer| peer.forward_message(view, log, message, is_live));
+        self.searches.record_message(log, message.id.sequence);
+    }
+
+    /// Appends the data section to `frame`.
+    pub fn fill_frame(&mut self, view: &View, link: LinkId, frame: &mut FrameBuilder) -> FrameContents {
+        let peer =
+            self.peers.get_mut(&link).filter(|peer| peer.get_waiting_time() != Instant::NEVER && frame.limit_bits > 0);
+        let Some(Peer { session, subscriptions, scheduler }) = peer.map(Box::as_mut) else {
+            return FrameContents::default();
+        };
+        FrameFiller::new(view, session, subscriptions, scheduler, frame).fill_frame()
+    }
+
+    /// Acts on the peer's verdicts on this node's frames, each a frame number and whether it was lost.
+    pub fn handle_outcomes(&mut self, view: &View, link: LinkId, outcomes: &[(u64, bool)]) {
+        if let Some(Peer { session, subscriptions, scheduler }) = self.peers.get_mut(&link).map(Box::as_mut) {
+            scheduler.handle_outcomes(view, session, subscriptions, outcomes);
+            subscriptions.resume_answers(view, session);
+        }
+    }
+
+    /// Returns the messages of this server, or of a retired one, for which the wait for a copy has ended.
+    pub fn advance_searches(&mut self, view: &View) -> Vec<(LogIndex, RangeSet)> {
+        self.searches.advance_searches(view, &mut self.peers)
+    }
+
+    /// Offers a neighbour those of `unsent`, each a log, a sequence number and a room, that nobody requests.
+    pub fn offer_messages(&mut self, view: &View, unsent: impl Iterator<Item = (LogIndex, u32, RoomId)>) {
+        self.offers.offer_messages(view, &mut self.peers, unsent);
+    }
+
+    /// Asks the suppliers for the answers that they have deferred, and gives the overdue partial answers.
+    pub fn audit_requests(&mut self, view: &View) {
+        for peer in self.peers.values_mut() {
+            peer.subscriptions.request_deferred_answers(view, &mut peer.session);
+            peer.subscriptions.review_scopes(&mut peer.session);
+        }
+    }
+
+    /// Frees the memory of long sessions. Returns the settled logs that no peer requests or supplies.
+    pub fn compact_channels(&mut self, view: &View) -> Vec<LogIndex> {
+        self.peers.values_mut().for_each(|peer| peer.subscriptions.compact_channels(view, &mut peer.session));
+        let is_unused = |log| self.peers.values().all(|peer| peer.subscriptions.find_channel(log).is_none());
+        (0..view.logs.count_logs()).filter(|&log| view.logs[log].is_settled() && is_unused(log)).collect()
+    }
+
+    pub fn has_unacknowledged_requests(&self, links: &Links) -> bool {
+        self.peers.iter().any(|(&link, peer)| {
+            links.is_responsive(link)
+                && (peer.session.has_unanswered_digest() || !links.is_processed(link, peer.subscriptions.want_position))
+        })
+    }
+
+    /// Returns since when data may be waiting for `link`.
+    pub fn get_waiting_time(&self, link: LinkId) -> Instant {
+        self.peers.get(&link).map_or(Instant::NEVER, |peer| peer.get_waiting_time())
+    }
+
+    /// Like [`Self::get_waiting_time`], for urgent messages and resends alone.
+    pub fn get_urgent_waiting_time(&self, link: LinkId) -> Instant {
+        self.peers.get(&link).and_then(|peer| peer.scheduler.get_urgent_waiting_time()).unwrap_or(Instant::NEVER)
+    }
+
+    /// Returns how long the next live message has waited for `link`.
+    pub fn get_queue_delay_s(&self, now: Instant, link: LinkId) -> f64 {
+        self.peers.get(&link).map_or(0.0, |peer| peer.scheduler.get_queue_delay_s(now))
     }
 
     /// Returns how many existing sequence numbers the peer on `link` has requested and not been sent.
     pub fn count_backlog(&self, logs: &Logs, link: LinkId) -> u64 {
-        let channels = self.channels.0.iter().zip(logs.iter()).filter_map(|(channels, log)| {
-            Some((channels.iter().find(|channel| channel.link == link)?, log.state.known_end))
-        });
-        let subscriptions = channels
-            .flat_map(|(channel, end)| channel.subscriptions.iter().map(move |subscription| (subscription, end)));
-        subscriptions
-            .filter(|(subscription, _)| subscription.is_scheduled.contains(&true))
-            .map(|(subscription, end)| u64::from(subscription.pending.count_below(end)))
-            .sum()
+        self.peers.get(&link).map_or(0, |peer| peer.subscriptions.count_backlog(|log| logs[log].state.known_end))
     }
-}
 
-/// Returns the rooms that `stream` carries to the peer on `link`, or `None` if the peer is not a child that can use it.
-fn get_supply_filter<'a>(
-    forest: &'a Forest,
-    all_rooms: &'a RoomSet,
-    link: LinkId,
-    tree: usize,
-    stream: Stream,
-) -> Option<&'a RoomSet> {
-    if stream.is_unfiltered { Some(all_rooms) } else { forest.get_child_rooms(tree, link) }
+    /// Returns the time that `link` needs for its queued live messages. It shows an overload sooner than their age does.
+    pub fn estimate_drain_s(&self, links: &Links, link: LinkId) -> f64 {
+        let count_bits = |link| self.peers.get(&link).map_or(0, |peer| peer.scheduler.count_queued_bits());
+        // On a radio, the messages that wait for the link's next turn are a frame being filled, not a queue.
+        let path = &links[link].path;
+        let frame_bits = if path.is_half_duplex() { 8 * path.get_target_frame_bytes() } else { 0 };
+        let bit_count = count_bits(link).saturating_sub(frame_bits);
+        if bit_count == 0 || !links.is_responsive(link) {
+            return 0.0;
+        }
+        // The links of a shared modem take turns, so each of the others sends at most as much in that time.
+        let count_modem_bits =
+            || links.list_competing_links(link).map(|other| count_bits(other).min(bit_count)).sum::<usize>();
+        let modem_s = links.get_modem_bps(link).map_or(0.0, |modem_bps| count_modem_bits() as f64 / modem_bps);
+        modem_s.max(bit_count as f64 / path.get_sustained_bps()) / LIVE_EFFICIENCY
+    }
 }

@@ -9,9 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::channel::{Channel, Subscription};
-use super::{Replicator, get_supply_filter};
-use crate::context::Context;
+use super::peer::{Peer, Peers};
+use super::view::View;
 use crate::log::LogIndex;
 use crate::message::{LinkId, RoomId};
 use crate::range_set::{OPEN_END, RangeSet};
@@ -21,112 +20,104 @@ use crate::wire::control::LogRecord;
 /// The limit on the messages that are offered and not yet stored, and on those that a new session offers again.
 const MAX_OFFERED_MESSAGES: usize = 256;
 
-impl Replicator {
-    /// Records the statement of the peer on `link` that it has stored `sequences` of `log`.
-    pub(super) fn record_holdings(&mut self, context: &Context, link: LinkId, log: LogIndex, sequences: &RangeSet) {
-        self.channels.find_or_add(context, link, log).peer_holds.union_with(sequences);
-        if context.logs[log].id.origin == context.config.server {
-            sequences.iter().for_each(|range| self.record_forwarded(link, log, range));
-        }
-    }
+/// Messages are identified by log and sequence number.
+#[derive(Default)]
+pub struct Offers {
+    /// The unsent messages that each link's session has had an `Offer` for.
+    offered: BTreeMap<LinkId, BTreeSet<(LogIndex, u32)>>,
+    /// The link of the last `Offer` of each message, until another link's peer stores it. Outlives sessions.
+    offer_links: BTreeMap<(LogIndex, u32), LinkId>,
+}
 
+impl Offers {
     /// Records that the peer on `link` has stored `sequences` of this server's `log`.
-    pub(super) fn record_forwarded(&mut self, link: LinkId, log: LogIndex, sequences: Range<u32>) {
+    pub fn record_forwarded(&mut self, link: LinkId, log: LogIndex, sequences: Range<u32>) {
         let keys = (log, sequences.start)..(log, sequences.end);
         self.offer_links.extract_if(keys, |_, offer_link| *offer_link != link).for_each(drop);
-        self.forwarded.push((log, sequences));
     }
 
-    pub fn take_forwarded(&mut self) -> Vec<(LogIndex, Range<u32>)> {
-        std::mem::take(&mut self.forwarded)
-    }
-
-    /// Offers those of `unsent`, each a log, a sequence number and a room, that no neighbour requests. Called periodically.
-    pub fn offer_messages(&mut self, context: &mut Context, unsent: impl Iterator<Item = (LogIndex, u32, RoomId)>) {
-        let Some(link) = self.choose_offer_link(context) else { return };
-        let unrequested = unsent.filter(|&(log, sequence, room)| !self.is_requested(context, log, sequence, room));
+    /// Offers those of `unsent`, each a log, a sequence number and a room, that no neighbour requests.
+    pub fn offer_messages(
+        &mut self,
+        view: &View,
+        peers: &mut Peers,
+        unsent: impl Iterator<Item = (LogIndex, u32, RoomId)>,
+    ) {
+        let responsive = Vec::from_iter(peers.values().filter(|peer| view.links.is_responsive(peer.session.link)));
+        let unrequested = unsent.filter(|&(log, sequence, room)| {
+            !responsive.iter().any(|peer| is_requested(view, peer, log, sequence, room))
+        });
         let offered: BTreeSet<_> =
             unrequested.map(|(log, sequence, _)| (log, sequence)).take(MAX_OFFERED_MESSAGES).collect();
-        let peer = self.peers.get_mut(link);
-        let added: Vec<_> = offered.difference(&peer.offered).copied().collect();
-        peer.offered = offered;
+        let links = responsive
+            .iter()
+            .filter(|peer| !offered.is_empty() && is_subscriber(view, peer))
+            .map(|peer| peer.session.link);
+        let link = links.max_by_key(|link| view.config.links[link.0].bps.to_bits());
+        let Some((link, peer)) = link.and_then(|link| Some((link, peers.get_mut(&link)?))) else { return };
+        let previous = self.offered.entry(link).or_default();
+        let added: Vec<_> = offered.difference(previous).copied().collect();
+        *previous = offered;
         self.offer_links.extend(added.iter().map(|&key| (key, link)));
         while self.offer_links.len() > MAX_OFFERED_MESSAGES {
             self.offer_links.pop_first();
         }
-        self.send_offers(context, link, &added);
+        send_offers(view, peer, added);
     }
 
     /// Repeats in a new session the offers of the messages that no other neighbour has stored since.
-    pub(super) fn repeat_offers(&mut self, context: &mut Context, link: LinkId) {
-        self.offer_links.retain(|&(log, sequence), _| sequence >= context.logs[log].state.expired_end);
-        let entries = self.offer_links.iter().filter(|(_, offer_link)| **offer_link == link);
-        let messages: Vec<_> = entries.map(|(&key, _)| key).collect();
-        self.send_offers(context, link, &messages);
+    pub fn start_session(&mut self, view: &View, peer: &mut Peer) {
+        let link = peer.session.link;
+        self.offered.remove(&link);
+        self.offer_links.retain(|&(log, sequence), _| sequence >= view.logs[log].state.expired_end);
+        send_offers(
+            view,
+            peer,
+            self.offer_links.iter().filter(|(_, offer_link)| **offer_link == link).map(|(&key, _)| key),
+        );
     }
+}
 
-    fn send_offers(&mut self, context: &mut Context, link: LinkId, messages: &[(LogIndex, u32)]) {
-        let mut offers = BTreeMap::<_, RangeSet>::new();
-        for &(log, sequence) in messages {
-            offers.entry(log).or_default().insert(sequence..sequence + 1);
-        }
-        for (log, sequences) in offers {
-            let name = self.name_log(context, link, log);
-            context.send_record(link, LogRecord::Offer { log: name, sequences });
-        }
+fn send_offers(view: &View, peer: &mut Peer, messages: impl IntoIterator<Item = (LogIndex, u32)>) {
+    let mut offers = BTreeMap::<_, RangeSet>::new();
+    for (log, sequence) in messages {
+        offers.entry(log).or_default().insert(sequence..sequence + 1);
     }
+    for (log, sequences) in offers {
+        peer.send_named(view, log, |log| LogRecord::Offer { log, sequences });
+    }
+}
 
-    /// Returns the fastest link whose peer requests the current log, and has been sent its lineage record.
-    fn choose_offer_link(&self, context: &Context) -> Option<LinkId> {
-        let has_lineage =
-            |subscription: &Subscription| subscription.outgoing.is_some() && !subscription.pending.contains(0);
-        let channels = self.list_responsive_channels(context, context.logs.get_current());
-        let links =
-            channels.filter(|channel| channel.subscriptions.iter().any(has_lineage)).map(|channel| channel.link);
-        links.max_by_key(|link| context.config.links[link.0].bps.to_bits())
-    }
+/// Returns whether `peer` requests an open log of this server, and has been sent its header.
+fn is_subscriber(view: &View, peer: &Peer) -> bool {
+    let logs = view.logs.list_own_logs().iter().filter(|&&log| view.logs[log].needs_announcement());
+    let mut subscriptions =
+        logs.filter_map(|&log| peer.subscriptions.find_channel(log)).flat_map(|channel| &channel.subscriptions);
+    subscriptions.any(|subscription| subscription.outgoing.is_some() && !subscription.pending.contains(0))
+}
 
-    pub(super) fn list_responsive_channels(&self, context: &Context, log: LogIndex) -> impl Iterator<Item = &Channel> {
-        self.list_channels(log).iter().filter(|channel| context.links.is_responsive(channel.link))
-    }
+/// Returns whether a message waits for `peer`, or for its acknowledgement.
+fn is_requested(view: &View, peer: &Peer, log: LogIndex, sequence: u32, room: RoomId) -> bool {
+    let Some(channel) = peer.subscriptions.find_channel(log) else { return false };
+    let is_pending = |replica: usize| {
+        channel.subscriptions[replica].pending.contains(sequence)
+            && channel.get_filter(view, replica).is_some_and(|rooms| rooms.contains(room))
+    };
+    // `in_flight` also lists the transfers that the peer has stopped requesting.
+    view.list_replicas().any(is_pending)
+        || channel.in_flight.contains(sequence)
+            && peer.scheduler.list_unresolved(log).any(|sent| sent.contains(&sequence))
+}
 
-    /// Returns whether a message waits for a responsive peer, or for that peer's acknowledgement.
-    fn is_requested(&self, context: &Context, log: LogIndex, sequence: u32, room: RoomId) -> bool {
-        self.list_responsive_channels(context, log).any(|channel| {
-            let is_pending = |(replica, subscription): (usize, &Subscription)| {
-                let (stream, tree) = (
-                    subscription.outgoing.filter(|_| subscription.pending.contains(sequence)),
-                    context.get_tree(log, replica),
-                );
-                stream
-                    .and_then(|stream| get_supply_filter(context.forest, &self.all_rooms, channel.link, tree, stream))
-                    .is_some_and(|rooms| rooms.contains(room))
-            };
-            // `in_flight` also lists the transfers that the peer has stopped requesting.
-            let sent_data = self.peers.0[channel.link.0].iter().flat_map(|peer| &peer.sent_data);
-            channel.subscriptions.iter().enumerate().any(is_pending)
-                || channel.in_flight.contains(sequence)
-                    && sent_data.flat_map(|data| data.list_answered_ranges(log)).any(|sent| sent.contains(&sequence))
-        })
+pub fn handle_offer(view: &View, peer: &mut Peer, log: LogIndex, sequences: &RangeSet) -> DecodeResult<()> {
+    check_below("offered message count", sequences.count_below(OPEN_END), MAX_OFFERED_MESSAGES + 1)?;
+    let missing = view.find_unstored(log, sequences);
+    let stored = sequences.get_difference(&missing);
+    if !stored.is_empty() {
+        peer.send_named(view, log, |log| LogRecord::Have { log, sequences: stored });
     }
-
-    pub(super) fn handle_offer(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        log: LogIndex,
-        sequences: &RangeSet,
-    ) -> DecodeResult<()> {
-        check_below("offered message count", sequences.count_below(OPEN_END), MAX_OFFERED_MESSAGES + 1)?;
-        let missing = context.store.find_unstored(context.logs[log].id, sequences);
-        let stored = sequences.get_difference(&missing);
-        if !stored.is_empty() {
-            let name = self.name_log(context, link, log);
-            context.send_record(link, LogRecord::Have { log: name, sequences: stored });
-        }
-        if !missing.is_empty() {
-            self.send_fetch(context, link, log, missing);
-        }
-        Ok(())
+    if !missing.is_empty() {
+        peer.send_fetch(view, log, missing);
     }
+    Ok(())
 }

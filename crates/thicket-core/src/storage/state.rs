@@ -28,6 +28,8 @@ pub(crate) enum StateKey {
     LinkLedger(ServerId, usize),
     ModemLedger(usize),
     PeerSpending(ServerId, usize),
+    Checkpoints,
+    LogExtension(LogId),
 }
 
 /// The stored values at a node's start.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use crate::bit_set::BitSet;
+use fixedbitset::FixedBitSet;
+
 use crate::federation::Federation;
 use crate::link::RECEIVE_WINDOW_FRAMES;
 use crate::message::{RoomId, ServerId};
@@ -18,7 +19,7 @@ const MAX_ROOMS_PER_GRAFT: usize = 1024;
 /// The servers of a subtree, each of which stands for its configured rooms, and the rooms they joined at run time.
 #[derive(Clone, Debug, Default)]
 pub struct Interest {
-    servers: BitSet<8>,
+    servers: FixedBitSet,
     /// The cached size of `servers`.
     server_count: usize,
     pub joined_rooms: BTreeSet<RoomId>,
@@ -30,7 +31,7 @@ impl Interest {
     }
 
     pub fn list_servers(&self) -> impl Iterator<Item = ServerId> {
-        self.servers.iter().map(|index| ServerId(index as u16))
+        self.servers.ones().map(|index| ServerId(index as u16))
     }
 
     pub fn count_servers(&self) -> usize {
@@ -39,14 +40,15 @@ impl Interest {
 
     pub fn union_with(&mut self, other: &Self) {
         self.servers.union_with(&other.servers);
-        self.server_count = self.servers.count_ones();
+        self.server_count = self.servers.count_ones(..);
         self.joined_rooms.extend(&other.joined_rooms);
     }
 
     /// Returns a `Graft` that brings `self` closer to `target`, or `None` if they are equal.
     pub fn build_graft(&self, target: &Self) -> Option<TreeRecord> {
-        let servers: Vec<_> =
-            self.servers.iter_symmetric_difference(&target.servers).map(|index| ServerId(index as u16)).collect();
+        let mut servers: Vec<_> =
+            self.servers.symmetric_difference(&target.servers).map(|index| ServerId(index as u16)).collect();
+        servers.sort_unstable();
         let rooms: Vec<_> =
             self.joined_rooms.symmetric_difference(&target.joined_rooms).take(MAX_ROOMS_PER_GRAFT).copied().collect();
         (!servers.is_empty() || !rooms.is_empty()).then_some(TreeRecord::Graft { servers, rooms })
@@ -54,9 +56,10 @@ impl Interest {
 
     pub fn apply_graft(&mut self, servers: &[ServerId], rooms: &[RoomId]) {
         for server in servers {
+            self.servers.grow(usize::from(server.0) + 1);
             self.servers.toggle(server.0.into());
         }
-        self.server_count = self.servers.count_ones();
+        self.server_count = self.servers.count_ones(..);
         for room in rooms {
             if !self.joined_rooms.remove(room) {
                 self.joined_rooms.insert(*room);
@@ -67,7 +70,7 @@ impl Interest {
     pub fn build_room_set(&self, federation: &Federation) -> RoomSet {
         let mut rooms = RoomSet::default();
         let configured =
-            self.servers.iter().filter_map(|index| federation.get_configured_rooms(ServerId(index as u16)));
+            self.servers.ones().filter_map(|index| federation.get_configured_rooms(ServerId(index as u16)));
         configured.for_each(|server_rooms| rooms.union_with(server_rooms));
         self.joined_rooms.iter().for_each(|&room| rooms.insert(federation.resolve_room_alias(room)));
         self.list_servers().for_each(|server| rooms.insert_server(server));

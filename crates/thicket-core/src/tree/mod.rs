@@ -200,9 +200,13 @@ impl Forest {
         }
     }
 
-    /// Counts a live message toward the estimate of its room's traffic.
-    pub fn record_message(&mut self, now: Instant, message: &Message) {
-        let index = self.federation.get_tree(message.id.log.origin, 0);
+    /// A single server is never a majority.
+    pub fn is_majority(&self, server_count: usize) -> bool {
+        server_count * 2 > self.server_count.max(2)
+    }
+
+    /// Counts a live message of tree `index` toward the estimate of its room's traffic.
+    pub fn record_message(&mut self, now: Instant, index: usize, message: &Message) {
         let rooms = &self.trees[index].rooms;
         if message.kind != MessageKind::Lineage && rooms.matches(message) {
             let room = if rooms.contains(message.room) { message.room } else { RoomId::UNDISCLOSED };
@@ -294,15 +298,6 @@ impl Forest {
     /// Returns the links to the supplying parent and the responsive children.
     pub fn list_tree_links(&self, index: usize) -> LinkList {
         self.get_supplying_parent(index).into_iter().chain(self.list_children(index).map(|(link, _)| link)).collect()
-    }
-
-    /// Returns whether the peer on `link` is a parent or a child in tree `index`, or has announced the same root.
-    pub fn shares_tree(&self, index: usize, link: LinkId) -> bool {
-        let tree = &self.trees[index];
-        let peer_root = self.neighbors.get(&link).and_then(|neighbor| neighbor.routes[index].root);
-        [tree.parent, self.get_supplying_parent(index)].contains(&Some(link))
-            || tree.children.contains_key(&link)
-            || peer_root.zip(tree.root).is_some_and(|(peer_root, root)| peer_root.server == root.server)
     }
 
     fn is_in_own_subtree(&self, index: usize) -> bool {

@@ -3,10 +3,11 @@
 use super::WIRE_VERSION;
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
 use super::congestion::{read_level_changes, write_level_changes};
-use super::control::{Load, LogName, LogRecord, ModemSharing, Record, Root, SearchOutcome, Summary, TreeRecord};
+use super::control::{Load, LogName, LogRecord, ModemSharing, Record, Root, Summary, TreeRecord};
+use super::descriptor::LogDescriptor;
 use super::fields::{
-    read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, read_text_model,
-    write_created_room, write_ranges, write_rooms, write_server, write_servers, write_text_model,
+    read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, write_created_room,
+    write_ranges, write_rooms, write_server, write_servers,
 };
 use super::receipt::{read_receipt_record, write_receipt_record};
 use super::spending::SpendingRecord;
@@ -81,12 +82,12 @@ impl BatchCoder {
 
     fn encode_log_record(&mut self, record: &LogRecord, writer: &mut BitWriter) {
         match record {
-            LogRecord::Name { log, text_model } => {
+            LogRecord::Name { log, descriptor } => {
                 write_server(log.origin, writer);
                 writer.write_bits(log.incarnation, 32);
-                write_text_model(*text_model, writer);
+                descriptor.encode(writer);
             }
-            LogRecord::Extent { log, end } | LogRecord::Expired { log, end } => {
+            LogRecord::Extent { log, end } => {
                 self.write_name(*log, writer);
                 writer.write_golomb(*end, SEQUENCE_ORDER);
             }
@@ -130,14 +131,13 @@ impl BatchCoder {
             }
             LogRecord::Query { log, sequences }
             | LogRecord::Have { log, sequences }
+            | LogRecord::Gap { log, sequences }
+            | LogRecord::Repair { log, sequences }
+            | LogRecord::Located { log, sequences }
             | LogRecord::Unavailable { log, sequences }
             | LogRecord::Offer { log, sequences } => {
                 self.write_name(*log, writer);
                 write_ranges(sequences, writer);
-            }
-            LogRecord::QueryResult { log, outcome } => {
-                self.write_name(*log, writer);
-                writer.write_unary(*outcome as u32);
             }
         }
     }
@@ -171,7 +171,7 @@ impl BatchCoder {
             }
             type_code::NAME => LogRecord::Name {
                 log: LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? },
-                text_model: read_text_model(reader)?,
+                descriptor: LogDescriptor::decode(reader)?,
             },
             type_code::CANCEL => LogRecord::Cancel { stream: self.read_stream(reader)? },
             type_code::SUMMARY..=type_code::CONFIRM | type_code::RAISE | type_code::RANK => {
@@ -190,9 +190,6 @@ impl BatchCoder {
             type_code::FLUSH => LogRecord::Flush { tree: reader.read_bounded(self.tree_count)? as usize },
             type_code::BARRIER => LogRecord::Barrier,
             type_code::BARRIER_ECHO => LogRecord::BarrierEcho,
-            type_code::EXPIRED => {
-                LogRecord::Expired { log: self.read_name(reader)?, end: read_sequence(reader, SEQUENCE_ORDER, 0)? }
-            }
             type_code::HELLO => {
                 let wire_version = reader.read_golomb(VERSION_ORDER)?;
                 let federation_digest = if wire_version == WIRE_VERSION { reader.read_bits(32)? } else { 0 };
@@ -204,15 +201,23 @@ impl BatchCoder {
                 sequence: read_sequence(reader, SEQUENCE_ORDER, 0)?,
                 bytes: read_ranges(reader)?,
             },
-            type_code::QUERY => LogRecord::Query { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
-            type_code::HAVE => LogRecord::Have { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
-            type_code::OFFER => LogRecord::Offer { log: self.read_name(reader)?, sequences: read_ranges(reader)? },
-            type_code::QUERY_RESULT => LogRecord::QueryResult {
-                log: self.read_name(reader)?,
-                outcome: SearchOutcome::ALL[reader.read_unary(SearchOutcome::ALL.len())? as usize],
-            },
-            type_code::UNAVAILABLE => {
-                LogRecord::Unavailable { log: self.read_name(reader)?, sequences: read_ranges(reader)? }
+            type_code::QUERY
+            | type_code::HAVE
+            | type_code::OFFER
+            | type_code::GAP
+            | type_code::REPAIR
+            | type_code::LOCATED
+            | type_code::UNAVAILABLE => {
+                let (log, sequences) = (self.read_name(reader)?, read_ranges(reader)?);
+                match code {
+                    type_code::QUERY => LogRecord::Query { log, sequences },
+                    type_code::HAVE => LogRecord::Have { log, sequences },
+                    type_code::OFFER => LogRecord::Offer { log, sequences },
+                    type_code::GAP => LogRecord::Gap { log, sequences },
+                    type_code::REPAIR => LogRecord::Repair { log, sequences },
+                    type_code::LOCATED => LogRecord::Located { log, sequences },
+                    _ => LogRecord::Unavailable { log, sequences },
+                }
             }
             type_code::FETCH => LogRecord::Fetch { stream: self.read_stream(reader)?, sequences: read_ranges(reader)? },
             type_code::RECEIPT => return read_receipt_record(reader).map(|(id, record)| Record::Receipt(id, record)),

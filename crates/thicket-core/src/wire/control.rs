@@ -1,6 +1,7 @@
 //! The records of the reliable, ordered control stream. `batch` codes them.
 
 use super::congestion::LevelChanges;
+use super::descriptor::LogDescriptor;
 use super::receipt::ReceiptRecord;
 use super::spending::SpendingRecord;
 use crate::message::{LogId, MessageId, Payload, RoomId, ServerId};
@@ -115,25 +116,12 @@ pub struct LogName {
     pub index: u32,
 }
 
-/// Whether a server beyond a node holds a sought message that the node lacks. The minimum merges several.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum SearchOutcome {
-    Located,
-    /// An answer is overdue.
-    Incomplete,
-    Exhausted,
-}
-
-impl SearchOutcome {
-    pub const ALL: [Self; 3] = [Self::Located, Self::Incomplete, Self::Exhausted];
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub enum LogRecord {
     /// Announces a log, and gives it the sender's next name index.
     Name {
         log: LogId,
-        text_model: u32,
+        descriptor: LogDescriptor,
     },
     /// Asks the receiver to name all its announced logs of `tree` at once, if they have this digest.
     NameDigest {
@@ -144,7 +132,7 @@ pub enum LogRecord {
     DigestReply {
         is_match: bool,
     },
-    /// Asks for the deferred silence of all logs of `tree`.
+    /// Asks for the deferred filtered ranges of all logs of `tree`.
     Flush {
         tree: usize,
     },
@@ -153,10 +141,10 @@ pub enum LogRecord {
         log: LogName,
         end: u32,
     },
-    /// The sender's answers below `end` may skip text that retention has deleted.
-    Expired {
+    /// The sender has no copy of these messages, and expects none. Its answers may skip them.
+    Gap {
         log: LogName,
-        end: u32,
+        sequences: RangeSet,
     },
     /// The sender has named all that it knows of the receiver's own logs.
     Ready,
@@ -213,10 +201,15 @@ pub enum LogRecord {
         log: LogName,
         sequences: RangeSet,
     },
-    /// Answers a `Query` after its last `Have`, and again when the result changes; see `replication::exhaustion`.
-    QueryResult {
+    /// The sender has lost or missed these messages, and asks which of them the receiver itself holds.
+    Repair {
         log: LogName,
-        outcome: SearchOutcome,
+        sequences: RangeSet,
+    },
+    /// Answers a `Query` for the messages that the sender will announce later. It replaces the previous `Located`.
+    Located {
+        log: LogName,
+        sequences: RangeSet,
     },
     /// Answers a `Fetch`: the sender withdraws its `Have` of these messages.
     Unavailable {

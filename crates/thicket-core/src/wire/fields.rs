@@ -4,16 +4,6 @@ use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
 use crate::message::{RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 
-pub fn write_text_model(text_model: u32, writer: &mut BitWriter) {
-    if writer.write_flag(text_model != 0) {
-        writer.write_bits(text_model, 32);
-    }
-}
-
-pub fn read_text_model(reader: &mut BitReader) -> DecodeResult<u32> {
-    if reader.read_flag()? { reader.read_bits(32) } else { Ok(0) }
-}
-
 pub fn write_server(server: ServerId, writer: &mut BitWriter) {
     writer.write_golomb(server.0.into(), 8);
 }

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
 use super::fields::{read_created_room, read_sequence, read_servers, write_created_room, write_servers};
+use super::lineage::decode_lineage;
 use super::payload_length::{read_payload_length, write_payload_length};
+use crate::federation::Federation;
 use crate::message::{
-    Addressing, MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, MessageKind, Payload, Priority,
-    RoomId,
+    Addressing, Draft, MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId,
+    MessageKind, Payload, Priority, RoomId,
 };
 
 pub const NEAR_START_BITS: u32 = 4;
@@ -95,6 +97,38 @@ pub enum RoomCode {
     Index(u32),
     /// [`RoomId::FEDERATION`], [`RoomId::UNDISCLOSED`], or a room created at run time.
     Literal(RoomId),
+}
+
+impl RoomCode {
+    /// `get_created_index` returns the receiver's index of a room that was created at run time.
+    pub fn from_room(
+        federation: &Federation,
+        room: RoomId,
+        get_created_index: impl FnOnce(RoomId) -> Option<usize>,
+    ) -> Self {
+        let index = match room.get_configured_index() {
+            Some(index) => federation.ranks_by_room.get(index).copied(),
+            None => get_created_index(room).map(|index| federation.ranks_by_room.len() + index),
+        };
+        index.map_or(Self::Literal(room), |index| Self::Index(index as u32))
+    }
+
+    /// The inverse of [`Self::from_room`].
+    pub fn resolve(
+        self,
+        federation: &Federation,
+        get_created_room: impl FnOnce(usize) -> Option<RoomId>,
+    ) -> DecodeResult<RoomId> {
+        let index = match self {
+            Self::Literal(room) => return Ok(room),
+            Self::Index(index) => index as usize,
+        };
+        match index.checked_sub(federation.rooms_by_rank.len()) {
+            None => Ok(RoomId::from_configured_index(federation.rooms_by_rank[index])),
+            Some(created_index) => get_created_room(created_index)
+                .ok_or(DecodeError::InvalidValue { field: "room index", value: index as u64 }),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -246,6 +280,38 @@ fn write_range(start: StartCode, skipped_count: u32, writer: &mut BitWriter) {
 }
 
 impl Body {
+    pub fn from_message(
+        message: &Message,
+        encode_room: impl FnOnce(RoomId) -> RoomCode,
+        encode_user: impl FnOnce(&Arc<str>) -> UserCode,
+    ) -> Self {
+        let envelope = (message.kind != MessageKind::Lineage).then(|| Envelope {
+            room: encode_room(message.room),
+            priority: message.priority,
+            addressing: message.addressing.clone(),
+            user: if message.addressing.is_encrypted() { UserCode::new_empty() } else { encode_user(&message.user) },
+            sent_minute: message.sent_minute,
+        });
+        Self { kind: message.kind, envelope, payload: message.payload.clone() }
+    }
+
+    /// The inverse of [`Self::from_message`].
+    pub fn into_message(
+        self,
+        id: MessageId,
+        text_model: u32,
+        decode_room: impl FnOnce(RoomCode) -> DecodeResult<RoomId>,
+        decode_user: impl FnOnce(UserCode) -> DecodeResult<Arc<str>>,
+    ) -> DecodeResult<Message> {
+        let Self { kind, envelope, payload } = self;
+        let Some(Envelope { room, addressing, priority, user, sent_minute }) = envelope else {
+            decode_lineage(&payload)?;
+            return Ok(Draft::from_lineage(payload).into_message(id, 0, text_model));
+        };
+        let (room, user) = (decode_room(room)?, decode_user(user)?);
+        Ok(Message { id, room, kind, priority, user, sent_minute, text_model, payload, addressing })
+    }
+
     /// Returns the number of bits that the payload and its length took.
     pub fn encode(&self, base_minute: u32, writer: &mut BitWriter) -> usize {
         let addressing = self.envelope.as_ref().map(|envelope| &envelope.addressing);

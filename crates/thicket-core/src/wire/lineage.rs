@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use super::bits::{BitReader, BitWriter, DecodeResult};
-use super::fields::{read_sequence, read_text_model, write_text_model};
+use super::descriptor::LogDescriptor;
+use super::fields::read_sequence;
 use crate::message::Payload;
 
 /// A statement by an origin about one of its earlier logs.
@@ -11,16 +12,16 @@ use crate::message::Payload;
 pub enum LineageEntry {
     /// The first `end` messages of that log are shown before the messages that follow this record.
     /// Unless `is_final`, the entry only orders the logs, and a later record repeats it.
-    Predecessor { incarnation: u32, text_model: u32, end: u32, is_final: bool },
+    Predecessor { incarnation: u32, descriptor: LogDescriptor, end: u32, is_final: bool },
     /// The origin found no copy of `sequences`, so nothing waits for them.
-    Gap { incarnation: u32, text_model: u32, sequences: Range<u32> },
+    Gap { incarnation: u32, descriptor: LogDescriptor, sequences: Range<u32> },
 }
 
 impl LineageEntry {
-    /// Returns the incarnation and the text model of the log that the entry is about.
-    pub fn get_log(&self) -> (u32, u32) {
-        let (Self::Predecessor { incarnation, text_model, .. } | Self::Gap { incarnation, text_model, .. }) = *self;
-        (incarnation, text_model)
+    /// Returns the incarnation and the descriptor of the log that the entry is about.
+    pub fn get_log(&self) -> (u32, LogDescriptor) {
+        let (Self::Predecessor { incarnation, descriptor, .. } | Self::Gap { incarnation, descriptor, .. }) = *self;
+        (incarnation, descriptor)
     }
 }
 
@@ -34,9 +35,9 @@ pub struct LineageRecord {
 pub fn encode_lineage(record: &LineageRecord) -> Payload {
     let mut writer = BitWriter::default();
     for entry in &record.entries {
-        let (incarnation, text_model) = entry.get_log();
+        let (incarnation, descriptor) = entry.get_log();
         writer.write_bits(incarnation, 32);
-        write_text_model(text_model, &mut writer);
+        descriptor.encode(&mut writer);
         writer.write_flag(matches!(entry, LineageEntry::Gap { .. }));
         match entry {
             LineageEntry::Predecessor { end, is_final, .. } => {
@@ -58,12 +59,12 @@ pub fn encode_lineage(record: &LineageRecord) -> Payload {
 pub fn decode_lineage(payload: &Payload) -> DecodeResult<LineageRecord> {
     let (mut reader, mut entries) = (BitReader::new(payload), Vec::new());
     while reader.get_remaining_bits() > 1 {
-        let (incarnation, text_model) = (reader.read_bits(32)?, read_text_model(&mut reader)?);
+        let (incarnation, descriptor) = (reader.read_bits(32)?, LogDescriptor::decode(&mut reader)?);
         let (is_gap, sequence) = (reader.read_flag()?, read_sequence(&mut reader, 4, 0)?);
         entries.push(if is_gap {
-            LineageEntry::Gap { incarnation, text_model, sequences: sequence..read_sequence(&mut reader, 0, sequence)? }
+            LineageEntry::Gap { incarnation, descriptor, sequences: sequence..read_sequence(&mut reader, 0, sequence)? }
         } else {
-            LineageEntry::Predecessor { incarnation, text_model, end: sequence, is_final: reader.read_flag()? }
+            LineageEntry::Predecessor { incarnation, descriptor, end: sequence, is_final: reader.read_flag()? }
         });
     }
     Ok(LineageRecord { entries, continues_first_entry: reader.get_remaining_bits() > 0 && reader.read_flag()? })

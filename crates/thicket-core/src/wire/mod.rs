@@ -4,6 +4,7 @@ pub mod batch;
 pub mod bits;
 pub mod congestion;
 pub mod control;
+pub mod descriptor;
 pub mod fields;
 pub mod frame;
 pub mod hint;

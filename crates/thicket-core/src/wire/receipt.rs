@@ -1,11 +1,23 @@
 //! The records that ask which servers have a message.
 
+use std::collections::BTreeSet;
+
 use super::bits::{BitReader, BitWriter, DecodeResult};
 use super::fields::{
     read_created_room, read_sequence, read_server, read_servers, write_created_room, write_server, write_servers,
 };
 use crate::message::{LogId, MessageId, RoomId, ServerId};
-use crate::receipts::Receipts;
+
+/// The answers to a query. A server in neither set has not answered.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Receipts {
+    /// The room's servers that have stored the message, whether it is shown or held.
+    pub stored: BTreeSet<ServerId>,
+    /// The room's servers that lacked the message when they answered.
+    pub missing: BTreeSet<ServerId>,
+    /// Whether no more answers will come.
+    pub is_final: bool,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ReceiptRecord {

@@ -42,6 +42,10 @@ impl ControlSender {
         } else {
             self.records.insert(self.find_insertion_index(&record), record);
         }
+        self.get_last_position()
+    }
+
+    pub fn get_last_position(&self) -> u64 {
         self.batched_count + self.records.len() as u64
     }
 
@@ -212,7 +216,8 @@ mod tests {
     #[test]
     fn request_overtakes_announcements_unless_it_needs_their_name() {
         let log = LogId { origin: ServerId(1), incarnation: 1 };
-        let (name, ready) = (Record::Log(LogRecord::Name { log, text_model: 0 }), Record::Log(LogRecord::Ready));
+        let (name, ready) =
+            (Record::Log(LogRecord::Name { log, descriptor: Default::default() }), Record::Log(LogRecord::Ready));
         let [own_open, peer_open] = [true, false].map(|is_own| {
             Record::Log(LogRecord::Open { log: LogName { is_own, index: 0 }, replica: 0, is_unfiltered: true })
         });

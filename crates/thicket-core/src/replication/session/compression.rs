@@ -6,13 +6,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
-use super::Replicator;
-use crate::bit_set::BitSet;
 use crate::log::LogIndex;
-use crate::message::LinkId;
 use crate::range_set::OPEN_END;
 use crate::wire::bits::{DecodeError, DecodeResult, check_below};
 use crate::wire::frame::expand_number;
@@ -22,7 +19,7 @@ use crate::wire::item::{ContextCode, NEAR_MINUTE_BITS, NEAR_START_BITS, StartCod
 const MAX_USER_COUNT: usize = 1 << 14;
 
 /// What an `Open` record defines.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StreamTarget {
     pub log: LogIndex,
     pub replica: usize,
@@ -51,9 +48,9 @@ pub struct Compressor {
     streams: Vec<SentStream>,
     context: FrameContext,
     acknowledged_context: Option<FrameContext>,
-    user_indexes: FxHashMap<SmallVec<[u8; 16]>, u32>,
+    user_indexes: FxHashMap<Arc<str>, u32>,
     /// The indexes of the user names whose definition is acknowledged.
-    acknowledged_users: BitSet<2>,
+    acknowledged_users: FixedBitSet,
 }
 
 impl Compressor {
@@ -105,14 +102,22 @@ impl Compressor {
             Some((index, true)) => return UserCode::Index(index),
             Some((index, false)) => Some(index),
             None => (user_count < MAX_USER_COUNT)
-                .then(|| *self.user_indexes.entry(name.as_bytes().into()).or_insert(user_count as u32)),
+                .then(|| *self.user_indexes.entry(name.clone()).or_insert(user_count as u32)),
         };
         UserCode::Literal { name: name.clone(), new_index }
     }
 
+    /// Returns the code of user `name` without defining an index, for items whose loss goes unnoticed.
+    pub fn find_user_code(&self, name: &Arc<str>) -> UserCode {
+        match self.find_user(name) {
+            Some((index, true)) => UserCode::Index(index),
+            _ => UserCode::Literal { name: name.clone(), new_index: None },
+        }
+    }
+
     /// Returns the index of user `name`, and whether its definition is acknowledged.
     fn find_user(&self, name: &str) -> Option<(u32, bool)> {
-        self.user_indexes.get(name.as_bytes()).map(|&index| (index, self.acknowledged_users.contains(index as usize)))
+        self.user_indexes.get(name).map(|&index| (index, self.acknowledged_users.contains(index as usize)))
     }
 
     pub fn acknowledge_context(&mut self, context: FrameContext) {
@@ -124,22 +129,8 @@ impl Compressor {
         let stream = &mut self.streams[stream as usize];
         stream.acknowledged_end = stream.acknowledged_end.max(end);
         if let Some(index) = defined_user {
-            self.acknowledged_users.insert(index as usize);
+            self.acknowledged_users.grow_and_insert(index as usize);
         }
-    }
-}
-
-impl Replicator {
-    /// Returns the code of user `name` on `link` without defining an index, for items whose loss goes unnoticed.
-    pub fn find_user_code(&self, link: LinkId, name: &Arc<str>) -> UserCode {
-        match self.peers.0[link.0].as_ref().and_then(|peer| peer.compressor.find_user(name)) {
-            Some((index, true)) => UserCode::Index(index),
-            _ => UserCode::Literal { name: name.clone(), new_index: None },
-        }
-    }
-
-    pub fn decode_user(&mut self, link: LinkId, code: UserCode) -> DecodeResult<Arc<str>> {
-        self.peers.get_mut(link).decompressor.decode_user(code)
     }
 }
 
@@ -147,6 +138,7 @@ impl Replicator {
 pub struct Decompressor {
     /// Each stream, with the highest end of its items in the frames before every frame that can still arrive.
     streams: Vec<(StreamTarget, u32)>,
+    streams_by_target: FxHashMap<StreamTarget, u32>,
     /// The frame number, the stream and the end of each later item.
     recent_items: Vec<(u64, u32, u32)>,
     /// Frame numbers and contexts in ascending order, from the last frame before every frame that can still arrive.
@@ -156,16 +148,18 @@ pub struct Decompressor {
 
 impl Decompressor {
     pub fn add_stream(&mut self, target: StreamTarget) -> u32 {
+        let stream = self.streams.len() as u32;
         self.streams.push((target, 0));
-        self.streams.len() as u32 - 1
+        self.streams_by_target.insert(target, stream);
+        stream
+    }
+
+    pub fn find_stream(&self, target: StreamTarget) -> Option<u32> {
+        self.streams_by_target.get(&target).copied()
     }
 
     pub fn get_stream_count(&self) -> usize {
         self.streams.len()
-    }
-
-    pub fn find_stream(&self, target: StreamTarget) -> Option<u32> {
-        (0..self.streams.len() as u32).rfind(|&stream| self.get_target(stream) == target)
     }
 
     /// `stream` is less than the `stream_count` of a decoded context.

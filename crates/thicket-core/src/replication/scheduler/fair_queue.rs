@@ -7,19 +7,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::send_queues::SubscriptionKey;
 use crate::message::Message;
+use crate::replication::subscriptions::SubscriptionKey;
+use crate::replication::tuning::{
+    MAX_MESSAGES_PER_SUBSCRIPTION, MAX_QUEUED_MESSAGES, MAX_SHARE_EXCESS_S, ORIGIN_SHARE, PACKING_WINDOW,
+};
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
-
-/// The share of the link at which an origin's virtual clock keeps up with real time.
-const ORIGIN_SHARE: f64 = 0.25;
-/// An origin loses a preference while its messages exceed its share of the link by this much.
-const MAX_SHARE_EXCESS_S: f64 = 60.0;
-const MAX_QUEUED_MESSAGES: usize = 2048;
-const MAX_MESSAGES_PER_SUBSCRIPTION: usize = MAX_QUEUED_MESSAGES / 2;
-/// The number of messages that [`FairQueue::remove_best_fit`] considers.
-const PACKING_WINDOW: usize = 32;
 
 /// Returns the time that `message` takes at its origin's share of the link.
 fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
@@ -32,25 +26,18 @@ fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
 pub struct OriginShares(Vec<(SubscriptionKey, TokenBucket)>);
 
 impl OriginShares {
-    /// Returns `false` if `subscription` has exceeded its share.
-    pub fn charge_message(
-        &mut self,
-        now: Instant,
-        subscription: SubscriptionKey,
-        message: &Message,
-        link_bps: f64,
-    ) -> bool {
-        let mut bucket =
-            self.0.iter().find(|(key, _)| *key == subscription).map(|&(_, bucket)| bucket).unwrap_or_default();
+    /// Returns `false` if `key` has exceeded its share.
+    pub fn charge_message(&mut self, now: Instant, key: SubscriptionKey, message: &Message, link_bps: f64) -> bool {
+        let mut bucket = self.0.iter().find(|(other, _)| *other == key).map(|&(_, bucket)| bucket).unwrap_or_default();
         let is_within_share = bucket.try_spend_seconds(now, compute_share_s(message, link_bps), MAX_SHARE_EXCESS_S);
-        self.0.retain(|&(key, bucket)| key != subscription && bucket.get_deficit_s(now) > 0.0);
-        self.0.push((subscription, bucket));
+        self.0.retain(|&(other, bucket)| other != key && bucket.get_deficit_s(now) > 0.0);
+        self.0.push((key, bucket));
         is_within_share
     }
 }
 
 pub struct QueuedMessage {
-    pub subscription: SubscriptionKey,
+    pub key: SubscriptionKey,
     pub message: Arc<Message>,
     pub is_resend: bool,
     queued_at: Instant,
@@ -69,14 +56,12 @@ impl FairQueue {
         &mut self,
         now: Instant,
         lead_s: f64,
-        subscription: SubscriptionKey,
+        key: SubscriptionKey,
         message: &Arc<Message>,
         link_bps: f64,
     ) -> bool {
-        let subscription_messages = self
-            .messages
-            .iter()
-            .filter(|queued| queued.subscription == subscription && queued.message.id.sequence < message.id.sequence);
+        let subscription_messages =
+            self.messages.iter().filter(|queued| queued.key == key && queued.message.id.sequence < message.id.sequence);
         let earliest_start = Instant::from_micros(now.as_micros().saturating_sub((lead_s * 1e6) as u64));
         let (subscription_count, start) = subscription_messages
             .fold((0, earliest_start), |(count, start), queued| (count + 1, start.max(queued.deadline)));
@@ -87,20 +72,14 @@ impl FairQueue {
         let index = self.messages.partition_point(|queued| queued.deadline <= deadline);
         self.insert_at(
             index,
-            QueuedMessage { subscription, message: message.clone(), is_resend: false, queued_at: now, deadline },
+            QueuedMessage { key, message: message.clone(), is_resend: false, queued_at: now, deadline },
         );
         true
     }
 
-    pub fn insert_resend(&mut self, now: Instant, subscription: SubscriptionKey, message: Arc<Message>) {
+    pub fn insert_resend(&mut self, now: Instant, key: SubscriptionKey, message: Arc<Message>) {
         let queued_at = self.messages.front().map_or(now, |head| head.queued_at);
-        self.push_front(QueuedMessage {
-            subscription,
-            message,
-            is_resend: true,
-            queued_at,
-            deadline: Instant::default(),
-        });
+        self.push_front(QueuedMessage { key, message, is_resend: true, queued_at, deadline: Instant::default() });
     }
 
     pub fn insert_at(&mut self, index: usize, queued: QueuedMessage) {
@@ -120,25 +99,21 @@ impl FairQueue {
     /// its index.
     pub fn remove_best_fit(&mut self, free_bits: usize) -> Option<(usize, QueuedMessage)> {
         let get_bits = |index: usize| self.messages[index].message.payload.estimate_item_bits();
-        let is_first = |index| {
-            self.messages.range(..index).all(|earlier| earlier.subscription != self.messages[index].subscription)
-        };
+        let is_first = |index| self.messages.range(..index).all(|earlier| earlier.key != self.messages[index].key);
         let index = (0..self.messages.len().min(PACKING_WINDOW))
             .filter(|&index| get_bits(index) <= free_bits && is_first(index))
             .max_by_key(|&index| get_bits(index))?;
         Some((index, self.remove_at(index)?))
     }
 
-    /// Returns the index of message `sequence` of `subscription`.
-    pub fn find_message(&self, subscription: SubscriptionKey, sequence: u32) -> Option<usize> {
-        self.messages
-            .iter()
-            .position(|queued| queued.subscription == subscription && queued.message.id.sequence == sequence)
+    /// Returns the index of message `sequence` of `key`.
+    pub fn find_message(&self, key: SubscriptionKey, sequence: u32) -> Option<usize> {
+        self.messages.iter().position(|queued| queued.key == key && queued.message.id.sequence == sequence)
     }
 
-    pub fn remove_subscription(&mut self, subscription: SubscriptionKey) {
+    pub fn remove_subscription(&mut self, key: SubscriptionKey) {
         for index in (0..self.messages.len()).rev() {
-            if self.messages[index].subscription == subscription {
+            if self.messages[index].key == key {
                 self.remove_at(index);
             }
         }

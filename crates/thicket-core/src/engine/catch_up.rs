@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::context::Context;
 use crate::log::{LogIndex, Logs};
 use crate::message::LinkId;
+use crate::replication::View;
 use crate::time::Instant;
 
 /// A node is catching up from when its suppliers owe more than the first number of answers, until they owe the second.
@@ -45,24 +45,24 @@ impl CatchUp {
         })
     }
 
-    /// Called periodically.
-    pub fn update_progress(&mut self, context: &mut Context) {
-        let elapsed_s = context.now.get_seconds_since(self.sampled_at);
+    /// Called periodically. If it takes a sample, it returns the backlog that the parent owes in each tree.
+    pub fn update_progress(&mut self, view: &View) -> Vec<u64> {
+        let elapsed_s = view.now.get_seconds_since(self.sampled_at);
         if self.is_active && elapsed_s < SAMPLE_INTERVAL_S
-            || !self.is_active && context.logs.count_missing() <= START_COUNT
+            || !self.is_active && view.logs.count_missing() <= START_COUNT
         {
-            return;
+            return Vec::new();
         }
-        self.sampled_at = context.now;
-        self.record_answers(context.logs, elapsed_s);
-        let mut owed_by_tree = vec![0; context.config.federation.tree_count];
-        for log in 0..context.logs.count_logs() {
-            let (owed_count, origin) = (count_owed(context.logs, log), context.logs[log].id.origin);
-            let tree = context.config.federation.get_tree(origin, 0);
+        self.sampled_at = view.now;
+        self.record_answers(view.logs, elapsed_s);
+        let mut owed_by_tree = vec![0; view.config.federation.tree_count];
+        for log in 0..view.logs.count_logs() {
+            let (owed_count, origin) = (count_owed(view.logs, log), view.logs[log].id.origin);
+            let tree = view.get_tree(log, 0);
             if owed_count > 0
-                && let Some(&link) = context.forest.find_suppliers(tree, origin).0.first()
+                && let Some(&link) = view.forest.find_suppliers(tree, origin).0.first()
             {
-                if context.forest.get_parent(tree) == Some(link) {
+                if view.forest.get_parent(tree) == Some(link) {
                     owed_by_tree[tree] += u64::from(owed_count);
                 }
                 self.owed_by_log.insert(log, (link, owed_count));
@@ -71,15 +71,14 @@ impl CatchUp {
         }
         let owed_count: u64 = self.suppliers.values().map(|supplier| supplier.owed_count).sum();
         // A node that is cut off again has no suppliers, but has not caught up.
-        let is_interrupted = context.forest.is_in_minority() && context.logs.count_missing() > START_COUNT;
+        let is_interrupted = view.forest.is_in_minority() && view.logs.count_missing() > START_COUNT;
         self.is_active =
             if self.is_active { owed_count > FINISH_COUNT || is_interrupted } else { owed_count > START_COUNT };
-        for (tree, owed_count) in owed_by_tree.into_iter().enumerate() {
-            context.forest.set_backlog(tree, if self.is_active { owed_count } else { 0 });
-        }
         if !self.is_active {
             *self = Self::default();
+            owed_by_tree.fill(0);
         }
+        owed_by_tree
     }
 
     fn record_answers(&mut self, logs: &Logs, elapsed_s: f64) {

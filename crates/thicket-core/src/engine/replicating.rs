@@ -1,0 +1,144 @@
+//! Passes messages between the logs and replication, and carries out the actions of replication.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Engine;
+use crate::event::Event;
+use crate::log::{Insertion, LogIndex};
+use crate::message::{Gap, LinkId, LogId, Message, MessageId};
+use crate::range_set::RangeSet;
+use crate::replication::{Action, ReceivedAnswer, Replicator, View};
+use crate::storage::Store;
+use crate::time::Instant;
+use crate::trace::trace_link_event;
+use crate::wire::control::Record;
+
+impl Engine {
+    /// Calls `operation`, and then carries out the actions that it has produced.
+    pub(super) fn call_replicator<T>(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        operation: impl FnOnce(&mut Replicator, &View) -> T,
+    ) -> T {
+        let result = operation(&mut self.replicator, &build_view!(self, now, store));
+        self.apply_replication_actions(now, store);
+        result
+    }
+
+    pub(super) fn apply_replication_actions(&mut self, now: Instant, store: &mut Store) {
+        for action in self.replicator.take_actions() {
+            match action {
+                Action::Send(link, record) => _ = self.links.enqueue_record(link, Record::Log(record)),
+                Action::Review(log) => self.logs.mark_changed(log),
+                Action::RaiseEnd(log, end) => {
+                    self.logs.raise_known_end(log, end);
+                    self.logs.mark_changed(log);
+                }
+                Action::Cover(log, sequences, rooms) => self.logs.add_coverage(log, sequences, &rooms),
+                Action::MarkUnavailable(log, sequences) => {
+                    let missing = self.logs.mark_unavailable(store, log, &sequences);
+                    self.replicator.searches.start_repair(now, log, &missing);
+                }
+                Action::MarkForwarded(_, log, sequences) => self.record_forwarded(log, sequences),
+            }
+        }
+    }
+
+    fn record_forwarded(&mut self, log: LogIndex, sequences: Range<u32>) {
+        let (id, removed) = (self.logs[log].id, self.admission.backlog.remove_forwarded(log, sequences));
+        self.events.extend(removed.iter().map(|&sequence| Event::Forwarded(MessageId { log: id, sequence })));
+        if !removed.is_empty() {
+            self.save_forwarded_end(log);
+        }
+    }
+
+    /// Records where the backlog of this server's `log` starts, for the next start and for retention.
+    pub(super) fn save_forwarded_end(&mut self, log: LogIndex) {
+        let end = self.admission.backlog.find_first_unsent(log).unwrap_or(self.logs[log].state.known_end);
+        self.logs.set_forwarded_end(log, end);
+    }
+
+    /// Stores, shows and forwards what an answer from `link` holds.
+    pub(super) fn accept_answer(&mut self, now: Instant, store: &mut Store, link: LinkId, answer: ReceivedAnswer) {
+        self.replicator.record_answer(link, &answer);
+        let ReceivedAnswer { target, sequences, rooms, message, is_live } = answer;
+        let log = target.log;
+        let (id, kind) = (self.logs[log].id, message.as_ref().map(|message| message.kind));
+        trace_link_event(now, &self.config, link, format_args!("Answer {id:?} {sequences:?} {kind:?}"));
+        let new_message = message.filter(|message| self.store_message(store, log, message));
+        self.logs.add_coverage(log, sequences, &rooms);
+        if let Some(message) = new_message {
+            let is_history = !is_live || build_view!(self, now, store).predates_link(link, &message);
+            self.start_recovery.history_count += u64::from(is_history);
+            self.publish_message(now, store, log, &message, is_live);
+        }
+    }
+
+    /// Stores a message from another server. Returns `false` if one with its ID was stored already.
+    pub(super) fn store_message(&mut self, store: &mut Store, log: LogIndex, message: &Arc<Message>) -> bool {
+        let insertion = self.logs.store_message(store, log, message);
+        self.duplicate_count += u64::from(insertion != Insertion::New);
+        self.events.extend((insertion == Insertion::Conflict).then_some(Event::Conflict(message.id)));
+        insertion == Insertion::New
+    }
+
+    /// Shows and forwards a newly stored message.
+    pub(super) fn publish_message(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        log: LogIndex,
+        message: &Arc<Message>,
+        is_live: bool,
+    ) {
+        self.show_or_hold(store, log, message);
+        let tree = self.call_replicator(now, store, |replicator, view| {
+            replicator.forward_message(view, log, message, is_live);
+            view.get_tree(log, 0)
+        });
+        if is_live {
+            self.forest.record_message(now, tree, message);
+        }
+    }
+
+    /// Publishes the messages that this server has appended to its logs.
+    pub(super) fn publish_written(&mut self, now: Instant, store: &mut Store) {
+        for (log, message) in self.logs.take_written() {
+            self.admission.backlog.add_message(log, &message);
+            self.publish_message(now, store, log, &message, true);
+        }
+    }
+
+    /// Ends the wait for `sequences` of `log`, whose origin is this server or a retired one.
+    pub(super) fn declare_lost(&mut self, store: &mut Store, log: LogIndex, sequences: &RangeSet) {
+        if !self.logs[log].is_own {
+            self.logs.mark_unavailable(store, log, sequences);
+            return;
+        }
+        self.logs.declare_gaps(store, log, sequences);
+        let log = self.logs[log].id;
+        self.events.extend(sequences.iter().map(|Range { start, end }| Event::GapDeclared(Gap { log, start, end })));
+    }
+
+    pub fn report_damage(&mut self, now: Instant, store: &mut Store, log: LogId, sequences: Range<u32>) {
+        let Some(log) = self.logs.find_log(log) else { return };
+        let missing = self.logs.mark_damaged(store, log, sequences);
+        if self.logs[log].is_own {
+            // No supplier can make up for the origin, so the servers that still lack these must not wait for them.
+            self.logs.declare_gaps(store, log, &missing);
+            missing.iter().for_each(|sequences| drop(self.admission.backlog.remove_forwarded(log, sequences)));
+        }
+        self.replicator.searches.start_repair(now, log, &missing);
+        // A request that preceded the `Repair` would be answered as if this node held the messages.
+        self.advance_searches(now, store);
+    }
+
+    pub(super) fn advance_searches(&mut self, now: Instant, store: &mut Store) {
+        self.logs.declare_earlier_logs(store);
+        for (log, sequences) in self.call_replicator(now, store, Replicator::advance_searches) {
+            self.declare_lost(store, log, &sequences);
+        }
+    }
+}

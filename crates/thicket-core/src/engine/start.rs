@@ -1,0 +1,116 @@
+//! What a node finds out after a start: whether its disk is current, and when it has its history back.
+//!
+//! The node cannot tell what its disk has lost, and a supplier reports the length of only a long backlog. So recovery
+//! ends when the node's requests have been received, nothing is known to be missing, and no history has arrived for a while.
+
+use crate::message::LinkId;
+use crate::replication::{Replicator, View};
+use crate::time::Instant;
+
+/// A node that may have lost its disk waits for a silent neighbour's `Ready` for this many dial intervals, within the limits.
+const READY_TIMEOUT_DIAL_COUNT: f64 = 2.5;
+const MIN_READY_TIMEOUT_S: f64 = 30.0;
+const MAX_READY_TIMEOUT_S: f64 = 120.0;
+/// If no neighbour is ready, that timeout starts this long after the node does.
+const ISOLATED_DELAY_S: f64 = 30.0;
+/// Recovery ends after this time without history, plus a multiple of the slowest parent's response timeout.
+const QUIET_TIMEOUT_S: f64 = 15.0;
+const QUIET_RESPONSE_COUNT: f64 = 3.0;
+/// The timeout in a federation of which most servers are not known to have started, as during its installation.
+const MINORITY_TIMEOUT_S: f64 = 600.0;
+
+pub struct StartRecovery {
+    pub started_at: Instant,
+    /// When the first neighbour said what it knows of this node's earlier logs.
+    first_ready_at: Instant,
+    /// Whether the neighbours have said so, or have had time to.
+    pub has_reports: bool,
+    has_reached_majority: bool,
+    pub is_rolled_back: bool,
+    is_finished: bool,
+    active_at: Instant,
+    /// The number of new messages that arrived as catch-up, or that are older than their link.
+    pub history_count: u64,
+    /// The number of logs plus `history_count`, at the last update.
+    received_count: u64,
+}
+
+impl StartRecovery {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            started_at: now,
+            first_ready_at: Instant::NEVER,
+            has_reports: false,
+            has_reached_majority: false,
+            is_rolled_back: false,
+            is_finished: false,
+            active_at: now,
+            history_count: 0,
+            received_count: 0,
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_finished && self.has_reports
+    }
+
+    /// Returns whether the node has just learned that its disk was rolled back.
+    pub fn apply_changes(&mut self, view: &View, replicator: &Replicator) -> bool {
+        self.has_reports = self.has_reports || self.are_reports_complete(view, replicator);
+        let is_rollback_new = view.logs.is_rolled_back() && !std::mem::replace(&mut self.is_rolled_back, true);
+        // After a start during a cut, the servers beyond it may know more of this one's history.
+        let is_majority_new = !self.has_reached_majority && !view.forest.is_in_minority();
+        self.has_reached_majority |= is_majority_new;
+        if is_rollback_new || is_majority_new {
+            (self.is_finished, self.active_at) = (false, view.now);
+        }
+        is_rollback_new
+    }
+
+    fn are_reports_complete(&mut self, view: &View, replicator: &Replicator) -> bool {
+        let is_ready = |link: &&LinkId| replicator.get_session(**link).is_some_and(|session| session.is_ready);
+        let (ready, silent): (Vec<_>, Vec<_>) = view.links.get_active().iter().partition(is_ready);
+        if !ready.is_empty() {
+            self.first_ready_at = self.first_ready_at.min(view.now);
+            // After an ordinary restart, one neighbour that agrees with the disk is enough.
+            if view.logs.list_own_logs().len() > 1 && !view.logs.is_rolled_back() {
+                return true;
+            }
+        }
+        let get_timeout_s =
+            |&link: &LinkId| READY_TIMEOUT_DIAL_COUNT * view.links[link].path.get_dial_interval_s(0, true);
+        let Some(timeout_s) = silent.iter().map(get_timeout_s).reduce(f64::max) else { return true };
+        // An isolated node stops waiting only in order to show its own users' messages.
+        let has_messages = view.logs[view.logs.get_current()].state.known_end > 0;
+        let waiting_since = if ready.is_empty() && has_messages {
+            self.started_at.add_seconds(ISOLATED_DELAY_S)
+        } else {
+            self.first_ready_at
+        };
+        view.now.get_seconds_since(waiting_since) >= timeout_s.clamp(MIN_READY_TIMEOUT_S, MAX_READY_TIMEOUT_S)
+    }
+
+    /// Called periodically.
+    pub fn update_progress(&mut self, view: &View, replicator: &Replicator) {
+        if self.is_finished {
+            return;
+        }
+        let (links, received_count) = (view.links.get_active(), view.logs.count_logs() as u64 + self.history_count);
+        let is_connected = links.iter().any(|&link| view.links.is_responsive(link) && view.forest.has_neighbor(link));
+        let is_waiting = !is_connected || replicator.has_unacknowledged_requests(view.links);
+        if std::mem::replace(&mut self.received_count, received_count) != received_count || is_waiting {
+            self.active_at = view.now;
+        }
+        let parents = links.iter().filter(|&&link| view.forest.is_parent(link));
+        let response_s = parents.map(|&link| view.links[link].path.get_response_timeout_s()).fold(0.0, f64::max);
+        let timeout_s = if view.forest.are_all_trees_in_majority() {
+            QUIET_TIMEOUT_S + QUIET_RESPONSE_COUNT * response_s
+        } else if view.forest.is_majority(view.logs.count_origins().saturating_sub(view.logs.count_retired_servers())) {
+            // Servers beyond the partition may hold history that no reachable one knows of.
+            return;
+        } else {
+            MINORITY_TIMEOUT_S
+        };
+        self.is_finished = view.now.get_seconds_since(self.active_at) >= timeout_s && view.logs.count_missing() == 0;
+    }
+}

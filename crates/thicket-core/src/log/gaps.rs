@@ -1,0 +1,113 @@
+//! Messages that the timeline does not wait for, because they are lost, expired or damaged.
+//!
+//! A gap is still requested, and a message that fills it is shown late, as recovered.
+
+use std::ops::Range;
+
+use super::{Log, LogIndex, Logs, Release};
+use crate::message::{Gap, LogId};
+use crate::range_set::RangeSet;
+use crate::room_set::RoomSet;
+use crate::storage::Store;
+
+fn add_ranges(ranges: &mut Vec<Range<u32>>, added: &RangeSet) {
+    let mut merged = RangeSet::from_ranges(ranges);
+    merged.union_with(added);
+    *ranges = merged.iter().collect();
+}
+
+impl Log {
+    pub fn get_gaps(&self) -> RangeSet {
+        RangeSet::from_ranges(&self.state.gaps)
+    }
+
+    /// Returns the sequence numbers at which a missing message may be lost without the origin having said so. Coverage
+    /// proves nothing about text there, so a requester must be told before it is answered.
+    pub fn get_unavailable(&self) -> RangeSet {
+        let mut unavailable = RangeSet::from_ranges(&self.extension.unavailable);
+        // A header never expires.
+        unavailable.insert(1..self.state.expired_end);
+        unavailable
+    }
+}
+
+impl Logs {
+    /// If `start` is in a gap, releases that gap up to the next message that the node has or does not need. Returns its end.
+    pub(super) fn pass_gap(&mut self, store: &mut Store, index: LogIndex, start: u32) -> Option<u32> {
+        let log = &self[index];
+        let mut gap = RangeSet::from(start..log.state.gaps.iter().find(|gap| gap.contains(&start))?.end);
+        log.coverage.remove_covered(&mut gap, &self.own_rooms);
+        let gap = gap.get_first()?;
+        let end = store.read_messages(log.id, gap.clone(), 1).first().map_or(gap.end, |message| message.id.sequence);
+        self.release_gaps(index, &(start..end).into());
+        Some(end)
+    }
+
+    fn release_gaps(&mut self, index: LogIndex, sequences: &RangeSet) {
+        // The loss of a header does not concern users.
+        let (log, sequences) = (self[index].id, sequences.get_difference(&(0..1).into()));
+        self.releases.extend(sequences.iter().map(|Range { start, end }| Release::Gap(Gap { log, start, end })));
+    }
+
+    /// Records that a supplier, or a search, has no copy of `sequences`. Returns those that this node needs for itself and
+    /// had been waiting for.
+    pub fn mark_unavailable(&mut self, store: &mut Store, index: LogIndex, sequences: &RangeSet) -> RangeSet {
+        self.raise_known_end(index, sequences.get_span().end);
+        // Later answers may cover these, so the gap is shown now and not when the timeline reaches it.
+        let needs = self.find_own_needs(index).get_intersection(sequences).get_difference(&self[index].get_gaps());
+        let missing = store.find_unstored(self[index].id, &needs);
+        self.release_gaps(index, &missing);
+        add_ranges(&mut self.edit_state(index).gaps, &missing);
+        add_ranges(&mut self.logs[index].extension.unavailable, sequences);
+        self.save_extension(store, index);
+        self.mark_ready(index);
+        missing
+    }
+
+    /// Forgets that this node held the messages of `sequences` that are no longer stored, and returns them.
+    pub fn mark_damaged(&mut self, store: &mut Store, index: LogIndex, sequences: Range<u32>) -> RangeSet {
+        let log = &self[index];
+        let missing = store.find_unstored(log.id, &(sequences.start..sequences.end.min(log.state.known_end)).into());
+        let passed = missing.get_intersection(&(0..log.state.shown_end).into());
+        self.logs[index].coverage.remove(&missing);
+        self.release_gaps(index, &passed);
+        add_ranges(&mut self.edit_state(index).gaps, &passed);
+        missing
+    }
+
+    /// A short filtered range is normally not reported to a requester. If its messages expired unreported, the requester
+    /// would show a gap although it missed nothing. So all that exist now become due.
+    pub fn age_logs(&mut self) {
+        for (index, log) in self.logs.iter_mut().enumerate() {
+            let is_changed = std::mem::replace(&mut log.aged_end, log.state.known_end) != log.state.known_end;
+            self.changed.extend(is_changed.then_some(index));
+        }
+    }
+
+    /// Deletes the expiring messages of log `id` below `end`, except those that are held. If `keeps_unsent`, it also keeps this
+    /// server's own messages from the first one that no neighbour has stored.
+    pub fn expire_text(&mut self, store: &mut Store, id: LogId, end: u32, keeps_unsent: bool) {
+        let Some(index) = self.find_log(id) else { return };
+        let keeps_unsent = keeps_unsent && self[index].is_own;
+        let state = self.edit_state(index);
+        let end = end.min(state.shown_end).min(if keeps_unsent { state.forwarded_end } else { end });
+        state.expired_end = state.expired_end.max(end);
+        // The store forgets that a deleted message was shown, so a second copy must have no way into the timeline.
+        for range in state.gaps.iter_mut().chain([&mut state.backfill]) {
+            range.start = range.start.max(end).min(range.end);
+        }
+        state.gaps.retain(|gap| !gap.is_empty());
+        store.run_operation(|storage| storage.delete_text(id, end));
+        self.cover_expired_range(index);
+    }
+
+    /// A deleted message no longer proves which room its sequence number belongs to, so coverage takes its place.
+    /// Only the origin holds the records of every room; a relay passes on the requests that it cannot answer.
+    pub(super) fn cover_expired_range(&mut self, index: LogIndex) {
+        let log = &mut self.logs[index];
+        let end = log.state.expired_end.min(log.state.shown_end);
+        if end > 0 && log.is_own {
+            log.coverage.insert(0..end, RoomSet::get_universal());
+        }
+    }
+}

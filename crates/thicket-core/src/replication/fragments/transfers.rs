@@ -1,0 +1,111 @@
+//! The progress of the messages that are being sent in fragments on one link.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{MAX_PARTIAL_MESSAGES, MessageKey};
+use crate::federation::Federation;
+use crate::log::LogIndex;
+use crate::message::{Message, MessageId, Priority};
+use crate::range_set::{OPEN_END, RangeSet};
+use crate::time::Instant;
+use crate::wire::bits::BitWriter;
+use crate::wire::item::{Body, Item, RoomCode, UserCode};
+
+pub struct Transfer {
+    pub log: LogIndex,
+    pub message: Arc<Message>,
+    is_live: bool,
+    encoding: Vec<u8>,
+    pub unsent: RangeSet,
+    unacknowledged: RangeSet,
+    /// All bytes below this offset have been sent at least once.
+    pub sent_end: u32,
+    /// When the peer was last known to request the message.
+    pub requested_at: Instant,
+}
+
+impl Transfer {
+    pub fn build_fragment(&self, stream: u32, bytes: Range<u32>) -> Item {
+        Item::Fragment {
+            stream,
+            sequence: self.message.id.sequence,
+            is_live: self.is_live,
+            total_length: self.encoding.len() as u32,
+            offset: bytes.start,
+            bytes: self.encoding[bytes.start as usize..bytes.end as usize].to_vec(),
+        }
+    }
+
+    /// Returns a key that sorts live, urgent and nearly finished transfers first.
+    pub fn get_rank(&self) -> impl Ord + use<> {
+        (!self.is_live, self.message.priority != Priority::Urgent, self.unsent.count_below(OPEN_END))
+    }
+}
+
+#[derive(Default)]
+pub struct Transfers {
+    pub unfinished: Vec<Transfer>,
+    /// The bytes that the peer kept from earlier transfers.
+    peer_partials: VecDeque<(MessageKey, RangeSet)>,
+    had_turn: bool,
+}
+
+impl Transfers {
+    /// Returns whether fragments go ahead of live messages in this frame, which they do in every second frame.
+    pub fn take_turn(&mut self) -> bool {
+        self.had_turn = !self.had_turn;
+        self.had_turn
+            || self.unfinished.iter().any(|transfer| transfer.is_live && transfer.message.priority == Priority::Urgent)
+    }
+
+    pub fn record_partial(&mut self, key: MessageKey, bytes: RangeSet) {
+        self.peer_partials.retain(|(other, _)| *other != key);
+        self.peer_partials.truncate(MAX_PARTIAL_MESSAGES);
+        self.peer_partials.push_front((key, bytes));
+    }
+
+    /// The encoding uses none of the session's indexes, so that a later session can resume it.
+    pub fn start_transfer(
+        &mut self,
+        now: Instant,
+        federation: &Federation,
+        log: LogIndex,
+        message: &Arc<Message>,
+        is_live: bool,
+    ) {
+        let mut writer = BitWriter::default();
+        let encode_user = |name: &Arc<str>| UserCode::Literal { name: name.clone(), new_index: None };
+        Body::from_message(message, |room| RoomCode::from_room(federation, room, |_| None), encode_user)
+            .encode(0, &mut writer);
+        let encoding = writer.into_payload().bytes;
+
+        let (all_bytes, key) = (RangeSet::from(0..encoding.len() as u32), (log, message.id.sequence));
+        let partial = self.peer_partials.iter().find(|(other, bytes)| *other == key && !bytes.is_superset(&all_bytes));
+        let unsent = partial.map_or(all_bytes.clone(), |(_, bytes)| all_bytes.get_difference(bytes));
+        let (message, unacknowledged) = (message.clone(), unsent.clone());
+        self.unfinished.push(Transfer {
+            log,
+            message,
+            is_live,
+            encoding,
+            unsent,
+            unacknowledged,
+            sent_end: 0,
+            requested_at: now,
+        });
+    }
+
+    /// Records the fate of the fragment with `bytes` of message `id`. Returns the message's log if that completes it.
+    pub fn record_outcome(&mut self, id: MessageId, bytes: Range<u32>, is_lost: bool) -> Option<LogIndex> {
+        let index = self.unfinished.iter().position(|transfer| transfer.message.id == id)?;
+        let transfer = &mut self.unfinished[index];
+        if is_lost {
+            transfer.unsent.insert(bytes)
+        } else {
+            transfer.unacknowledged.remove(bytes)
+        }
+        transfer.unacknowledged.is_empty().then(|| self.unfinished.remove(index).log)
+    }
+}

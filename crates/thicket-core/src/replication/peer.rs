@@ -1,0 +1,72 @@
+//! The parts of replication that belong to one session with one neighbour.
+
+use std::sync::Arc;
+
+use super::fragments::Reassembler;
+use super::scheduler::Scheduler;
+use super::session::{Session, StreamTarget};
+use super::subscriptions::{Needs, ScanKind, SubscriptionKey, Subscriptions};
+use super::view::View;
+use crate::link_map::LinkMap;
+use crate::log::LogIndex;
+use crate::message::{LinkId, Message};
+use crate::range_set::RangeSet;
+use crate::time::Instant;
+use crate::wire::control::{LogName, LogRecord};
+
+pub type Peers = LinkMap<Box<Peer>>;
+
+pub struct Peer {
+    pub session: Session,
+    pub subscriptions: Subscriptions,
+    pub scheduler: Scheduler,
+}
+
+/// Returns what this node and its requesters lack of one replica of a log, apart from `excluded`.
+pub fn collect_needs<'a>(view: &'a View, peers: &'a Peers, key: SubscriptionKey, excluded: &RangeSet) -> Needs<'a> {
+    Needs::collect(view, key, peers.values().filter_map(|peer| peer.subscriptions.find_channel(key.log)), excluded)
+}
+
+impl Peer {
+    pub fn new(link: LinkId, redundancy: usize, reassembler: Reassembler) -> Self {
+        Self {
+            session: Session::new(link, reassembler),
+            subscriptions: Subscriptions::new(link, redundancy),
+            scheduler: Scheduler::default(),
+        }
+    }
+
+    /// Returns since when data may be waiting.
+    pub fn get_waiting_time(&self) -> Instant {
+        self.scheduler.waiting_since.into_iter().chain(self.subscriptions.waiting_since).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Queues a newly stored message if the peer has requested it.
+    pub fn forward_message(&mut self, view: &View, log: LogIndex, message: &Arc<Message>, is_live: bool) {
+        for replica in view.list_replicas() {
+            let Some(channel) = self.subscriptions.find_channel(log) else { return };
+            if channel.subscriptions[replica].pending.contains(message.id.sequence)
+                && channel.get_filter(view, replica).is_some_and(|rooms| rooms.matches(message))
+            {
+                let is_live =
+                    is_live && !view.predates_link(channel.link, message) || view.is_recent(channel.link, message);
+                if !(is_live && self.scheduler.enqueue_message(view, channel, replica, message)) {
+                    self.subscriptions.schedule_scan(view.now, SubscriptionKey { log, replica }, ScanKind::CatchUp);
+                }
+            }
+        }
+    }
+
+    /// Requests messages that the peer has announced.
+    pub fn send_fetch(&mut self, view: &View, log: LogIndex, sequences: RangeSet) {
+        let stream = self.session.open_stream(view, StreamTarget { log, replica: 0, is_unfiltered: true });
+        self.session.report_partial_messages(log, stream, &sequences);
+        self.session.send_record(LogRecord::Fetch { stream, sequences });
+    }
+
+    /// Sends the record that `build_record` makes from the name of `log`.
+    pub fn send_named(&mut self, view: &View, log: LogIndex, build_record: impl FnOnce(LogName) -> LogRecord) {
+        let name = self.session.name_log(view, log);
+        self.session.send_record(build_record(name));
+    }
+}

@@ -1,0 +1,92 @@
+//! Passes each record from a peer to the part of replication that handles it.
+
+use super::Replicator;
+use super::offers::handle_offer;
+use super::peer::Peer;
+use super::session::StreamTarget;
+use super::subscriptions::SubscriptionKey;
+use super::view::{Action, View};
+use crate::message::LinkId;
+use crate::range_set::OPEN_END;
+use crate::wire::bits::{DecodeResult, check_below};
+use crate::wire::control::LogRecord;
+
+impl Replicator {
+    /// The caller adds the log of a `Name` to the logs first.
+    pub fn handle_record(&mut self, view: &View, link: LinkId, record: LogRecord) -> DecodeResult<()> {
+        let Some(peer) = self.peers.get_mut(&link) else { return Ok(()) };
+        let Peer { session, subscriptions, scheduler } = &mut **peer;
+        let get_key = |target: StreamTarget| SubscriptionKey { log: target.log, replica: target.replica };
+        match record {
+            LogRecord::Name { log, .. } => {
+                view.logs.find_log(log).map_or(Ok(()), |log| session.add_name(log, false))?
+            }
+            LogRecord::NameDigest { tree, digest } => session.handle_digest(view, tree, digest)?,
+            LogRecord::DigestReply { is_match } => session.handle_digest_reply(view, is_match)?,
+            LogRecord::Ready => session.is_ready = true,
+            LogRecord::Open { log, replica, is_unfiltered } => {
+                session.handle_open(view, StreamTarget { log: session.resolve_name(log)?, replica, is_unfiltered })?;
+            }
+            LogRecord::Want { stream, missing, servers } => {
+                let target = session.compressor.get_target(stream)?;
+                subscriptions.handle_want(view, session, stream, target, &missing);
+                subscriptions.set_pending_scope(view, get_key(target), missing.get_span(), servers)?;
+                scheduler.enqueue_recent_messages(view, subscriptions.get_channel(target.log), target.replica);
+            }
+            LogRecord::Cancel { stream } => {
+                let key = get_key(session.compressor.get_target(stream)?);
+                subscriptions.handle_cancel(session, key);
+                scheduler.cancel_subscription(key);
+            }
+            LogRecord::Covered { scope, sequences } => subscriptions.handle_covered(session, scope, &sequences),
+            LogRecord::Skipped { stream, sequences, rooms } => {
+                check_below("end of skipped sequences", sequences.get_span().end, OPEN_END as usize)?;
+                check_below("stream", stream, session.decompressor.get_stream_count())?;
+                let key = get_key(session.decompressor.get_target(stream));
+                subscriptions.handle_skipped(view, session, key, &sequences, &rooms);
+            }
+            LogRecord::Flush { tree } => subscriptions.handle_flush(view, session, tree),
+            LogRecord::Extent { log, end } => {
+                let log = session.resolve_name(log)?;
+                subscriptions.handle_extent(session, log, end);
+            }
+            LogRecord::Gap { log, sequences } => {
+                check_below("end of gap", sequences.get_span().end, OPEN_END as usize)?;
+                session.add_action(Action::MarkUnavailable(session.resolve_name(log)?, sequences));
+            }
+            LogRecord::Barrier => session.send_record(LogRecord::BarrierEcho),
+            LogRecord::BarrierEcho => subscriptions.handle_barrier_echo(|log| scheduler.list_unresolved(log)),
+            LogRecord::Partial { stream, sequence, bytes } => {
+                scheduler.transfers.record_partial((session.compressor.get_target(stream)?.log, sequence), bytes);
+            }
+            LogRecord::Fetch { stream, sequences } => {
+                let log = session.compressor.get_target(stream)?.log;
+                subscriptions.handle_fetch(view, session, log, stream, &sequences);
+            }
+            LogRecord::Query { log, sequences } => {
+                let log = session.resolve_name(log)?;
+                self.searches.handle_query(view, peer, log, sequences);
+            }
+            LogRecord::Repair { log, sequences } => {
+                let log = session.resolve_name(log)?;
+                self.searches.handle_repair(peer, log, &sequences);
+            }
+            LogRecord::Have { log, sequences } => {
+                let log = session.resolve_name(log)?;
+                subscriptions.record_holdings(view, session, log, &sequences);
+                self.searches.handle_have(link, log, &sequences);
+            }
+            LogRecord::Located { log, sequences } => {
+                self.searches.handle_located(link, session.resolve_name(log)?, sequences)
+            }
+            LogRecord::Unavailable { log, sequences } => {
+                self.searches.handle_unavailable(link, session.resolve_name(log)?, &sequences)
+            }
+            LogRecord::Offer { log, sequences } => {
+                let log = session.resolve_name(log)?;
+                handle_offer(view, peer, log, &sequences)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,312 @@
+//! Spends the space of each frame: urgent messages, then repairs, then live messages, then catch-up.
+//!
+//! An urgent message that overtakes messages of its log leaves a hole in its subscription, so they follow it as a repair.
+
+use std::sync::Arc;
+
+use super::Scheduler;
+use super::fair_queue::{FairQueue, QueuedMessage};
+use super::writer::{DataWriter, FrameContents, SentItem};
+use crate::link::FrameBuilder;
+use crate::log::LogIndex;
+use crate::message::{Message, MessageKind, Priority};
+use crate::range_set::OPEN_END;
+use crate::replication::session::Session;
+use crate::replication::subscriptions::{Answer, ScanKind, SubscriptionKey, Subscriptions, Supply};
+use crate::replication::tuning::*;
+use crate::replication::view::{Action, View};
+use crate::wire::item::{Body, Item, RoomCode, StartCode, UserCode};
+
+#[derive(PartialEq)]
+enum ScanOutcome {
+    Written,
+    FrameFull,
+    Exhausted,
+}
+
+/// Fills one frame. Its `write_*` functions return `false` if the frame filled up first.
+pub struct FrameFiller<'a, 'b> {
+    view: &'a View<'b>,
+    session: &'a mut Session,
+    subscriptions: &'a mut Subscriptions,
+    scheduler: &'a mut Scheduler,
+    writer: DataWriter<'a>,
+}
+
+impl<'a, 'b> FrameFiller<'a, 'b> {
+    pub fn new(
+        view: &'a View<'b>,
+        session: &'a mut Session,
+        subscriptions: &'a mut Subscriptions,
+        scheduler: &'a mut Scheduler,
+        frame: &'a mut FrameBuilder,
+    ) -> Self {
+        let writer = DataWriter::new(frame, &mut session.compressor, view.minute);
+        Self { view, session, subscriptions, scheduler, writer }
+    }
+
+    /// Appends the data section.
+    pub fn fill_frame(mut self) -> FrameContents {
+        if self.writer.frame.is_urgent_only {
+            self.write_messages(Priority::Urgent);
+        } else {
+            self.write_all_classes();
+        }
+        self.scheduler.sent_data.extend((!self.writer.data.items.is_empty()).then_some(self.writer.data));
+        self.writer.contents
+    }
+
+    fn write_all_classes(&mut self) {
+        let (now, scheduler) = (self.view.now, &mut *self.scheduler);
+        // An urgent message arrives only with the last bit of its frame.
+        if scheduler.urgent.get_bit_count() == 0 && scheduler.get_queue_delay_s(now) > FULL_FRAME_WAIT_S {
+            self.writer.frame.target_bits = self.writer.frame.limit_bits;
+        }
+        let (has_credit, is_transfer_turn) = (scheduler.catch_up_credit > 0, scheduler.transfers.take_turn());
+        let may_expedite = scheduler.live.get_wait_s(now) < MAX_WAIT_FOR_EXPEDITING_S
+            && self.subscriptions.scans[ScanKind::CatchUp as usize].is_empty()
+            && self.view.links[self.session.link].path.has_own_transmitter();
+        let is_drained = self.write_messages(Priority::Urgent);
+        if may_expedite && is_drained && self.writer.get_bit_count() > 0 {
+            self.writer.frame.expedite_content();
+        }
+        let is_drained = is_drained
+            && (!is_transfer_turn || self.write_fragments())
+            && self.write_scans(ScanKind::Repair, usize::MAX)
+            && (!has_credit || self.write_scans(ScanKind::CatchUp, 1))
+            && self.write_messages(Priority::Normal)
+            && self.write_scans(ScanKind::Repair, usize::MAX)
+            && self.write_fragments()
+            && self.write_scans(ScanKind::CatchUp, usize::MAX);
+        if !is_drained {
+            self.pack_short_messages();
+        }
+        let is_drained = self.write_fragments() && is_drained;
+
+        let Self { subscriptions, scheduler, writer, .. } = self;
+        let has_scans = subscriptions.scans.iter().any(|scans| !scans.is_empty());
+        // Only frames that leave both kinds waiting count, so that the use of spare capacity is free.
+        scheduler.catch_up_credit = if has_scans && scheduler.live.get_bit_count() > 0 {
+            scheduler.catch_up_credit.min(0) + writer.get_bit_count() as i64
+        } else {
+            -INITIAL_DEBT_BITS
+        };
+        if is_drained && !has_scans {
+            (scheduler.waiting_since, subscriptions.waiting_since) = (None, None);
+        }
+    }
+
+    fn get_queue(&mut self, priority: Priority) -> &mut FairQueue {
+        if priority == Priority::Urgent { &mut self.scheduler.urgent } else { &mut self.scheduler.live }
+    }
+
+    fn write_messages(&mut self, priority: Priority) -> bool {
+        while let Some(queued) = self.get_queue(priority).pop_front() {
+            if !self.write_queued_message(&queued) {
+                self.get_queue(priority).push_front(queued);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Fills the space that the next message did not fit into with shorter live messages of other logs.
+    fn pack_short_messages(&mut self) {
+        while let Some((index, queued)) = self.scheduler.live.remove_best_fit(self.writer.get_free_bits()) {
+            if !self.write_queued_message(&queued) {
+                return self.scheduler.live.insert_at(index, queued);
+            }
+        }
+    }
+
+    fn write_queued_message(&mut self, queued: &QueuedMessage) -> bool {
+        let supply = Supply::open(self.view, self.subscriptions.get_channel(queued.key.log), queued.key.replica);
+        let answer = supply.and_then(|supply| supply.build_answer(&queued.message));
+        answer.is_none_or(|answer| self.write_answer(answer, true, queued.is_resend))
+    }
+
+    /// Gives up to `turn_count` subscriptions a turn: one answer for a repair, and up to the rest of the frame for catch-up,
+    /// whose headers are shorter in a run.
+    fn write_scans(&mut self, kind: ScanKind, turn_count: usize) -> bool {
+        for _ in 0..turn_count {
+            let Some(key) = self.subscriptions.scans[kind as usize].pop_front() else { break };
+            let start_bits = self.writer.get_bit_count();
+            let mut outcome = self.write_next_answer(key, kind);
+            while kind == ScanKind::CatchUp && outcome == ScanOutcome::Written {
+                outcome = self.write_next_answer(key, kind);
+            }
+            let written_bits = self.writer.get_bit_count() - start_bits;
+            if outcome == ScanOutcome::FrameFull && written_bits == 0 {
+                self.subscriptions.scans[kind as usize].push_front(key);
+                return false;
+            }
+            self.scheduler.catch_up_credit -= written_bits as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
+            self.subscriptions.get_channel(key.log).subscriptions[key.replica].is_scheduled[kind as usize] = false;
+            if outcome != ScanOutcome::Exhausted {
+                self.subscriptions.schedule_scan(self.view.now, key, kind);
+            }
+            if outcome == ScanOutcome::FrameFull {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn write_next_answer(&mut self, key: SubscriptionKey, kind: ScanKind) -> ScanOutcome {
+        let (view, channel) = (self.view, &*self.subscriptions.get_channel(key.log));
+        let fetched = if key.replica == 0 { channel.find_fetched_message(view) } else { None };
+        let (mut has_backlog, is_congested) =
+            (fetched.is_some(), self.scheduler.live.get_wait_s(view.now) >= MAX_WAIT_FOR_REPAIRS_S);
+        let answer = fetched
+            .filter(|_| kind == ScanKind::CatchUp)
+            .or_else(|| Supply::open(view, channel, key.replica)?.scan_pending(kind, is_congested, &mut has_backlog));
+        if has_backlog {
+            self.subscriptions.schedule_scan(view.now, key, ScanKind::CatchUp);
+        }
+        let Some(answer) = answer else { return ScanOutcome::Exhausted };
+        // A live message that the scan reaches first stays live, or the next hop would send it after its backlog.
+        let live_index = self.scheduler.live.find_message(key, answer.sequences.end - 1);
+        if !self.write_answer(answer, kind == ScanKind::Repair || live_index.is_some(), false) {
+            return ScanOutcome::FrameFull;
+        }
+        live_index.and_then(|index| self.scheduler.live.remove_at(index));
+        ScanOutcome::Written
+    }
+
+    /// Writes `answer` and the filtered ranges that its message would be held for, or starts a transfer if no frame can hold
+    /// the message.
+    ///
+    /// Those ranges share a frame with the message or with a fragment. In a frame of their own they could arrive second,
+    /// and then miss the message on every later hop.
+    fn write_answer(&mut self, answer: Answer, is_live: bool, is_resend: bool) -> bool {
+        if self.writer.get_free_bits() == 0 {
+            return false;
+        }
+        let Some(message) = &answer.message else { return self.write_item(&answer, is_live, is_resend) };
+        let (log, had_content) = (answer.key.log, self.writer.frame.has_content());
+        let ranges = self.subscriptions.get_channel(log).list_releasing_ranges(self.view, &answer, message);
+        // Fragments skip no sequence numbers.
+        let skipped = Answer { sequences: answer.sequences.start..message.id.sequence, message: None, ..answer };
+        let is_long = message.payload.bit_count > self.writer.frame.limit_bits;
+        let range_count = ranges.len() + usize::from(is_long && !skipped.sequences.is_empty());
+        let message_bits = if is_long { MIN_FRAGMENT_BITS } else { message.payload.bit_count + 8 * message.user.len() };
+        let needed_bits = message_bits + (range_count + 2) * FILTERED_RANGE_BITS;
+        if had_content && range_count > 0 && self.writer.get_remaining_bits() < needed_bits
+            || is_long && !self.start_transfer(log, message, is_live)
+        {
+            return false;
+        }
+        // What does not fit stays pending, and a repair scan sends it.
+        ranges.iter().all(|range| self.write_item(range, is_live, false));
+        if !is_long {
+            if self.write_item(&answer, is_live, is_resend) {
+                return true;
+            }
+            if had_content || !self.start_transfer(log, message, is_live) {
+                return false;
+            }
+        }
+        if !skipped.sequences.is_empty() {
+            self.write_item(&skipped, is_live, false);
+        } else if ranges.is_empty() {
+            return true;
+        }
+        self.writer.reserve_bits(MIN_FRAGMENT_BITS);
+        if let Some(transfer) = self.scheduler.transfers.unfinished.last_mut() {
+            self.writer.write_transfer(transfer, answer.stream, 0);
+        }
+        self.subscriptions.schedule_scan(self.view.now, answer.key, ScanKind::Repair);
+        true
+    }
+
+    /// Writes `answer` as one item.
+    fn write_item(&mut self, answer: &Answer, is_live: bool, is_resend: bool) -> bool {
+        let (view, link, &Answer { key, stream, ref sequences, ref message }) = (self.view, self.session.link, answer);
+        let (compressor, writer) = (&mut self.session.compressor, &mut self.writer);
+        let start = compressor.encode_start(writer.frame.number, stream, sequences.start);
+        let (skipped_count, mut defined_user) = (sequences.len() as u32 - 1, None);
+        let item = message.as_ref().map_or(Item::FilteredRange { stream, start, skipped_count }, |message| {
+            let encode_room = |room| {
+                RoomCode::from_room(&view.config.federation, room, |room| view.forest.find_peer_room_index(link, room))
+            };
+            let body = Body::from_message(message, encode_room, |name| compressor.encode_user(name));
+            if let Some(&UserCode::Literal { new_index, .. }) = body.envelope.as_ref().map(|envelope| &envelope.user) {
+                defined_user = new_index;
+            }
+            let start =
+                if !is_live && writer.can_continue_run(stream, sequences.start) { StartCode::Continued } else { start };
+            Item::Message { stream, start, skipped_count, is_live, body }
+        });
+        if writer
+            .write_item(&item, SentItem::Answer { answer: answer.clone(), is_live, defined_user }, is_resend)
+            .is_err()
+        {
+            return false;
+        }
+        compressor.record_item(writer.frame.number, stream, sequences.end);
+
+        let channel = self.subscriptions.get_channel(key.log);
+        if let Some(message) = message {
+            channel.in_flight.insert(sequences.end - 1..sequences.end);
+            *(if is_resend { &mut writer.contents.resent_count } else { &mut writer.contents.sent_count }) +=
+                u64::from(message.kind != MessageKind::Lineage);
+        }
+        let subscription = &mut channel.subscriptions[key.replica];
+        if !subscription.scopes.is_empty() {
+            self.session.add_action(Action::Review(key.log));
+        }
+        subscription.pending.remove(sequences.clone());
+        if subscription
+            .pending
+            .get_first()
+            .is_some_and(|first| first.start < sequences.start || is_live && first.end != OPEN_END)
+        {
+            self.subscriptions.schedule_scan(view.now, key, ScanKind::Repair);
+        }
+        true
+    }
+
+    /// Returns the index and the stream of each transfer that the peer still requests, and drops the obsolete ones.
+    fn list_active_transfers(&mut self) -> Vec<(usize, u32)> {
+        let (mut active, mut index, now) = (Vec::new(), 0, self.view.now);
+        self.scheduler.transfers.unfinished.retain_mut(|transfer| {
+            let (channel, sequence) = (self.subscriptions.get_channel(transfer.log), transfer.message.id.sequence);
+            let stream = channel.find_requesting_stream(self.view, sequence);
+            if stream.is_some() {
+                transfer.requested_at = now;
+            }
+            if channel.peer_holds.contains(sequence)
+                || now.get_seconds_since(transfer.requested_at) > PAUSED_TRANSFER_TIMEOUT_S
+            {
+                channel.in_flight.remove(sequence..sequence + 1);
+                return false;
+            }
+            active.extend(stream.map(|stream| (index, stream)));
+            index += 1;
+            true
+        });
+        active
+    }
+
+    /// Returns `false` if too many transfers have bytes to send.
+    fn start_transfer(&mut self, log: LogIndex, message: &Arc<Message>, is_live: bool) -> bool {
+        let (active, transfers) = (self.list_active_transfers(), &mut self.scheduler.transfers);
+        if active.iter().filter(|&&(index, _)| !transfers.unfinished[index].unsent.is_empty()).count()
+            >= MAX_ACTIVE_TRANSFERS
+        {
+            return false;
+        }
+        transfers.start_transfer(self.view.now, &self.view.config.federation, log, message, is_live);
+        self.subscriptions.get_channel(log).in_flight.insert(message.id.sequence..message.id.sequence + 1);
+        self.writer.contents.sent_count += 1;
+        true
+    }
+
+    fn write_fragments(&mut self) -> bool {
+        let (mut active, transfers) = (self.list_active_transfers(), &mut self.scheduler.transfers.unfinished);
+        active.sort_by_key(|&(index, _)| transfers[index].get_rank());
+        active
+            .into_iter()
+            .all(|(index, stream)| self.writer.write_transfer(&mut transfers[index], stream, MIN_FRAGMENT_BITS))
+    }
+}

@@ -1,0 +1,160 @@
+//! What waits to be sent on one link, in which order it is sent, and what becomes of it.
+
+mod fair_queue;
+mod filling;
+mod writer;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use fair_queue::{FairQueue, OriginShares};
+pub use filling::FrameFiller;
+pub use writer::FrameContents;
+use writer::{SentData, SentItem};
+
+use super::fragments::Transfers;
+use super::session::Session;
+use super::subscriptions::{Answer, Channel, ScanKind, SubscriptionKey, Subscriptions};
+use super::tuning::{MAX_RECENT_COUNT, UPWARD_LEAD_S};
+use super::view::View;
+use crate::log::LogIndex;
+use crate::message::{Message, Priority};
+use crate::time::Instant;
+
+#[derive(Default)]
+pub struct Scheduler {
+    urgent: FairQueue,
+    live: FairQueue,
+    urgent_shares: OriginShares,
+    upward_shares: OriginShares,
+    /// Catch-up goes ahead of live messages while this is positive.
+    catch_up_credit: i64,
+    /// Since when there may be a message or a fragment to send.
+    pub waiting_since: Option<Instant>,
+    pub transfers: Transfers,
+    /// The data sections of the unresolved frames, in ascending order of frame number.
+    sent_data: VecDeque<SentData>,
+}
+
+impl Scheduler {
+    /// Returns how long the next live message has waited.
+    pub fn get_queue_delay_s(&self, now: Instant) -> f64 {
+        self.urgent.get_wait_s(now).max(self.live.get_wait_s(now))
+    }
+
+    pub fn get_urgent_waiting_time(&self) -> Option<Instant> {
+        self.waiting_since.filter(|_| self.urgent.get_bit_count() > 0)
+    }
+
+    pub fn count_queued_bits(&self) -> usize {
+        self.urgent.get_bit_count() + self.live.get_bit_count()
+    }
+
+    /// Returns `false` if the queue is full. The message is then read from the log as catch-up.
+    pub fn enqueue_message(&mut self, view: &View, channel: &Channel, replica: usize, message: &Arc<Message>) -> bool {
+        let (now, link_bps) = (view.now, view.links[channel.link].path.get_sustained_bps());
+        let key = SubscriptionKey { log: channel.log, replica };
+        self.waiting_since.get_or_insert(now);
+        let is_upward = channel.subscriptions[replica].outgoing.is_some_and(|stream| stream.is_unfiltered);
+        let has_lead = is_upward && self.upward_shares.charge_message(now, key, message, link_bps);
+        let is_urgent = message.priority == Priority::Urgent || !message.kind.expires();
+        is_urgent
+            && self.urgent_shares.charge_message(now, key, message, link_bps)
+            && self.urgent.insert_message(now, 0.0, key, message, link_bps)
+            || self.live.insert_message(now, if has_lead { UPWARD_LEAD_S } else { 0.0 }, key, message, link_bps)
+    }
+
+    /// Queues the recent ones of the messages that the peer lacks as live, unless the link was down when they were sent.
+    /// A change of supplier would otherwise turn a long live queue into catch-up, and hold all that follows it.
+    pub fn enqueue_recent_messages(&mut self, view: &View, channel: &Channel, replica: usize) {
+        let Some(rooms) = channel.get_filter(view, replica) else { return };
+        let (key, known_end) = (SubscriptionKey { log: channel.log, replica }, view.logs[channel.log].state.known_end);
+        let recent = (known_end.saturating_sub(MAX_RECENT_COUNT)..known_end).into();
+        for sequences in channel.subscriptions[replica].pending.get_intersection(&recent).iter() {
+            for message in view.read_messages(key.log, sequences, MAX_RECENT_COUNT as usize) {
+                if rooms.matches(&message)
+                    && channel.is_unsent(message.id.sequence)
+                    && view.is_recent(channel.link, &message)
+                    && [&self.urgent, &self.live]
+                        .iter()
+                        .all(|queue| queue.find_message(key, message.id.sequence).is_none())
+                {
+                    self.enqueue_message(view, channel, replica, &message);
+                }
+            }
+        }
+    }
+
+    /// Drops the messages of a subscription that the peer has cancelled, so that they no longer count as congestion.
+    pub fn cancel_subscription(&mut self, key: SubscriptionKey) {
+        self.live.remove_subscription(key);
+    }
+
+    /// Iterates over the sequence numbers of `log` that unresolved frames answer.
+    pub fn list_unresolved(&self, log: LogIndex) -> impl Iterator<Item = Range<u32>> {
+        self.sent_data.iter().flat_map(|data| &data.items).filter_map(move |item| match item {
+            SentItem::Answer { answer, .. } if answer.key.log == log => Some(answer.sequences.clone()),
+            _ => None,
+        })
+    }
+
+    /// Acts on the peer's verdicts on this node's frames, each a frame number and whether it was lost.
+    pub fn handle_outcomes(
+        &mut self,
+        view: &View,
+        session: &mut Session,
+        subscriptions: &mut Subscriptions,
+        outcomes: &[(u64, bool)],
+    ) {
+        let mut lost_answers = Vec::new();
+        for &(number, is_lost) in outcomes {
+            let Some(data) = self.sent_data.pop_front_if(|data| data.frame_number == number) else { continue };
+            if !is_lost {
+                session.compressor.acknowledge_context(data.frame_context);
+            }
+            for item in data.items {
+                match item {
+                    SentItem::Answer { answer, is_live, .. } if is_lost => lost_answers.push((answer, is_live)),
+                    SentItem::Answer { answer, defined_user, .. } => {
+                        session.compressor.acknowledge_item(answer.stream, answer.sequences.end, defined_user);
+                        if let Some(message) = answer.message {
+                            subscriptions.record_delivery(view, session, answer.key.log, message.id.sequence);
+                        }
+                    }
+                    SentItem::Fragment { message, bytes } => {
+                        self.waiting_since = self.waiting_since.or(is_lost.then_some(view.now));
+                        if let Some(log) = self.transfers.record_outcome(message.id, bytes, is_lost) {
+                            subscriptions.record_delivery(view, session, log, message.id.sequence);
+                        }
+                    }
+                }
+            }
+        }
+        // Each goes to the head of its queue, so the oldest goes last.
+        for (answer, is_live) in lost_answers.into_iter().rev() {
+            self.restore_answer(view, subscriptions, answer, is_live);
+        }
+    }
+
+    /// Makes the sequence numbers of a lost answer pending again.
+    fn restore_answer(&mut self, view: &View, subscriptions: &mut Subscriptions, answer: Answer, is_live: bool) {
+        let channel = subscriptions.get_channel(answer.key.log);
+        let subscription = &mut channel.subscriptions[answer.key.replica];
+        if subscription.outgoing.is_some() {
+            subscription.pending.insert(answer.sequences.clone());
+        }
+        if let Some(message) = answer.message {
+            channel.in_flight.remove(answer.sequences.end - 1..answer.sequences.end);
+            // It has had its turn and later messages are held for it, so it goes ahead of all others.
+            if is_live {
+                self.urgent.insert_resend(view.now, answer.key, message);
+            }
+        }
+        // The other replicas may have been waiting for this copy.
+        for replica in view.list_replicas() {
+            let kind = if is_live { ScanKind::Repair } else { ScanKind::CatchUp };
+            subscriptions.schedule_scan(view.now, SubscriptionKey { replica, ..answer.key }, kind);
+        }
+    }
+}

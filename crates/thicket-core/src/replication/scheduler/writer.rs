@@ -1,0 +1,141 @@
+//! Writes items into the data section of a frame, and keeps a record of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::link::FrameBuilder;
+use crate::message::{Message, MessageId, MessageKind};
+use crate::replication::fragments::Transfer;
+use crate::replication::session::{Compressor, FrameContext};
+use crate::replication::subscriptions::Answer;
+use crate::status::BitClass;
+use crate::wire::item::{ContextCode, Item, Run};
+
+pub enum SentItem {
+    Answer { answer: Answer, is_live: bool, defined_user: Option<u32> },
+    Fragment { message: Arc<Message>, bytes: Range<u32> },
+}
+
+/// The data section of a sent frame.
+pub struct SentData {
+    pub frame_number: u64,
+    pub frame_context: FrameContext,
+    pub items: SmallVec<[SentItem; 2]>,
+}
+
+/// What a frame adds to the trace and to the link's counters.
+#[derive(Default)]
+pub struct FrameContents {
+    /// The text messages that it carries in whole or in part.
+    pub text_ids: Vec<MessageId>,
+    pub sent_count: u64,
+    pub resent_count: u64,
+}
+
+pub struct DataWriter<'a> {
+    pub frame: &'a mut FrameBuilder,
+    /// The length of the frame's body before the data section.
+    start_bits: usize,
+    context_code: ContextCode,
+    run: Option<Run>,
+    pub data: SentData,
+    pub contents: FrameContents,
+}
+
+impl<'a> DataWriter<'a> {
+    pub fn new(frame: &'a mut FrameBuilder, compressor: &mut Compressor, minute: u32) -> Self {
+        let (frame_context, context_code) = compressor.encode_context(minute);
+        let data = SentData { frame_number: frame.number, frame_context, items: SmallVec::new() };
+        Self {
+            start_bits: frame.body.get_bit_count(),
+            frame,
+            context_code,
+            run: None,
+            data,
+            contents: FrameContents::default(),
+        }
+    }
+
+    pub fn get_bit_count(&self) -> usize {
+        self.frame.body.get_bit_count() - self.start_bits
+    }
+
+    /// Returns the bits that remain until the frame has its target length.
+    pub fn get_free_bits(&self) -> usize {
+        self.frame.target_bits.saturating_sub(self.frame.body.get_bit_count())
+    }
+
+    /// Returns the bits that remain until the frame has its greatest length.
+    pub fn get_remaining_bits(&self) -> usize {
+        self.frame.limit_bits.saturating_sub(self.frame.body.get_bit_count())
+    }
+
+    /// Raises the frame's target length until `bit_count` bits are free, as far as its limit allows.
+    pub fn reserve_bits(&mut self, bit_count: usize) {
+        let end = self.frame.body.get_bit_count() + bit_count.min(self.get_remaining_bits());
+        self.frame.target_bits = self.frame.target_bits.max(end);
+    }
+
+    /// Returns whether the previous item is a catch-up message of `stream` that ends at `start`.
+    pub fn can_continue_run(&self, stream: u32, start: u32) -> bool {
+        self.run.is_some_and(|run| run.stream == stream)
+            && matches!(self.data.items.last(), Some(SentItem::Answer { answer, .. }) if answer.sequences.end == start)
+    }
+
+    /// Writes `item`, or returns by how many bits the frame's limit is too small for it.
+    pub fn write_item(&mut self, item: &Item, sent: SentItem, is_resend: bool) -> Result<(), usize> {
+        let FrameBuilder { body, bit_counts, limit_bits, .. } = &mut *self.frame;
+        let (context, context_start) = (self.data.frame_context, body.get_bit_count());
+        if self.data.items.is_empty() {
+            self.context_code.encode(body);
+        }
+        let item_start = body.get_bit_count();
+        let text_bits = item.encode(context.stream_count, context.minute, self.run, body);
+        let end = body.get_bit_count();
+        if end > *limit_bits {
+            body.truncate(context_start);
+            return Err(end - *limit_bits);
+        }
+        let message = match &sent {
+            SentItem::Answer { answer, .. } => answer.message.as_ref(),
+            SentItem::Fragment { message, .. } => Some(message),
+        };
+        let (text_class, header_class) = match message.map(|message| message.kind) {
+            _ if is_resend => (BitClass::Resend, BitClass::Resend),
+            Some(MessageKind::Lineage) => (BitClass::TreeControl, BitClass::TreeControl),
+            _ => (BitClass::Text, BitClass::MessageHeader),
+        };
+        bit_counts.add_bits(text_class, text_bits);
+        bit_counts.add_bits(header_class, end - item_start - text_bits);
+        self.contents
+            .text_ids
+            .extend(message.filter(|message| message.kind == MessageKind::Text).map(|message| message.id));
+        self.data.items.push(sent);
+        self.run = item.get_run();
+        Ok(())
+    }
+
+    /// Writes the unsent bytes of `transfer`. Returns `false` if the frame filled up first.
+    pub fn write_transfer(&mut self, transfer: &mut Transfer, stream: u32, min_fragment_bits: usize) -> bool {
+        while let Some(mut bytes) = transfer.unsent.get_first() {
+            if self.frame.has_content() && self.get_free_bits() < min_fragment_bits.min(bytes.len() * 8) {
+                return false;
+            }
+            bytes.end = bytes.end.min(bytes.start + self.get_free_bits() as u32 / 8);
+            loop {
+                if bytes.is_empty() {
+                    return false;
+                }
+                let item = transfer.build_fragment(stream, bytes.clone());
+                let sent = SentItem::Fragment { message: transfer.message.clone(), bytes: bytes.clone() };
+                let Err(excess_bits) = self.write_item(&item, sent, bytes.end <= transfer.sent_end) else { break };
+                bytes.end = bytes.end.saturating_sub(excess_bits.div_ceil(8) as u32);
+            }
+            transfer.sent_end = transfer.sent_end.max(bytes.end);
+            transfer.unsent.remove(bytes);
+        }
+        true
+    }
+}

@@ -1,0 +1,144 @@
+//! The records of the search for one log on one link.
+
+use crate::log::LogIndex;
+use crate::message::Message;
+use crate::range_set::{OPEN_END, RangeSet};
+use crate::replication::peer::Peer;
+use crate::replication::tuning::{MAX_ANNOUNCED_MESSAGES, MAX_QUERY_RANGES};
+use crate::replication::view::View;
+use crate::wire::control::LogRecord;
+
+#[derive(Default)]
+pub struct Exchange {
+    /// The peer's last `Query`, and the part of it for which the stored messages have not been announced.
+    pub peer_query: RangeSet,
+    pub unannounced: RangeSet,
+    /// The same for its `Repair` records.
+    pub unannounced_repairs: RangeSet,
+    sent_located: RangeSet,
+    /// This node's last `Query`.
+    own_query: RangeSet,
+    /// What this node has listed in a `Repair`, and still lacks.
+    own_repairs: RangeSet,
+    /// What the peer has announced, and the part of it that this node has sent a `Fetch` for.
+    pub offered: RangeSet,
+    pub fetching: RangeSet,
+    /// The peer's last `Located`.
+    pub located: RangeSet,
+}
+
+/// Returns a superset of `sequences` with a bounded number of ranges.
+fn limit_ranges(sequences: &RangeSet) -> RangeSet {
+    let mut widened = sequences.clone();
+    sequences
+        .iter()
+        .nth(MAX_QUERY_RANGES)
+        .into_iter()
+        .for_each(|range| widened.insert(range.start..sequences.get_span().end));
+    widened
+}
+
+/// Sends a `Have` for the next stored messages of `unannounced` that satisfy `is_needed`, and removes what it has examined.
+fn announce_batch(
+    view: &View,
+    peer: &mut Peer,
+    log: LogIndex,
+    unannounced: &mut RangeSet,
+    is_needed: impl Fn(&Message) -> bool,
+) {
+    let (mut sequences, mut remaining_count) = (RangeSet::default(), MAX_ANNOUNCED_MESSAGES);
+    while let Some(range) = unannounced.get_first().filter(|_| remaining_count > 0) {
+        let stored = view.read_messages(log, range.clone(), remaining_count);
+        unannounced.remove(range.start..stored.get(remaining_count - 1).map_or(range.end, |last| last.id.sequence + 1));
+        remaining_count -= stored.len();
+        sequences.union_with(
+            &stored.iter().filter(|message| is_needed(message)).map(|message| message.id.sequence).collect(),
+        );
+    }
+    if !sequences.is_empty() {
+        peer.send_named(view, log, |log| LogRecord::Have { log, sequences });
+    }
+}
+
+impl Exchange {
+    pub fn is_idle(&self) -> bool {
+        [&self.peer_query, &self.unannounced_repairs, &self.own_query, &self.own_repairs]
+            .iter()
+            .all(|set| set.is_empty())
+    }
+
+    pub fn handle_query(&mut self, sequences: RangeSet) {
+        self.unannounced = self.unannounced.get_intersection(&sequences);
+        self.unannounced.union_with(&sequences.get_difference(&self.peer_query));
+        self.peer_query = sequences;
+    }
+
+    /// Replaces this node's `Query` unless it still serves. That withdraws the fetches outside `sequences`.
+    pub fn update_query(&mut self, view: &View, peer: &mut Peer, log: LogIndex, sequences: &RangeSet) {
+        let old = &self.own_query;
+        if !old.is_superset(sequences) || old.is_open() != sequences.is_open() || old.is_empty() != sequences.is_empty()
+        {
+            self.own_query = limit_ranges(sequences);
+            self.offered.subtract(&self.offered.get_difference(&self.own_query).get_difference(&self.own_repairs));
+            self.fetching = self.fetching.get_intersection(&self.own_query);
+            peer.send_named(view, log, |log| LogRecord::Query { log, sequences: self.own_query.clone() });
+        }
+    }
+
+    /// Asks the peer for each of `sequences` once.
+    pub fn update_repairs(&mut self, view: &View, peer: &mut Peer, log: LogIndex, sequences: &RangeSet) {
+        let added = Vec::from_iter(sequences.get_difference(&self.own_repairs).iter());
+        for sequences in added.chunks(MAX_QUERY_RANGES).map(RangeSet::from_ranges) {
+            self.fetching.subtract(&sequences);
+            peer.send_named(view, log, |log| LogRecord::Repair { log, sequences });
+        }
+        self.own_repairs = sequences.clone();
+    }
+
+    /// Fetches those of `unassigned` that the peer has announced, and removes them from it.
+    pub fn fetch_offered(&mut self, view: &View, peer: &mut Peer, log: LogIndex, unassigned: &mut RangeSet) {
+        let mut sequences = self.offered.get_intersection(unassigned);
+        let end = sequences.iter().nth(MAX_ANNOUNCED_MESSAGES).map_or(OPEN_END, |range| range.start);
+        sequences.remove(end..OPEN_END);
+        if !sequences.is_empty() {
+            unassigned.subtract(&sequences);
+            self.fetching.union_with(&sequences);
+            peer.send_fetch(view, log, sequences);
+        }
+    }
+
+    pub fn announce_stored(&mut self, view: &View, peer: &mut Peer, log: LogIndex) {
+        announce_batch(view, peer, log, &mut self.unannounced, |_| true);
+        // A repair is for the peer itself. Of its rooms, only the configured ones are known here.
+        let server = view.config.links[peer.session.link.0].peer;
+        let rooms = view.config.federation.get_configured_rooms(server);
+        announce_batch(view, peer, log, &mut self.unannounced_repairs, |message| {
+            let recipients = &message.addressing.recipients;
+            message.id.log.origin == server
+                || recipients.contains(&server)
+                || message.room.get_configured_index().is_none() && recipients.is_empty()
+                || rooms.is_some_and(|rooms| rooms.contains(message.room))
+        });
+    }
+
+    /// Tells the peer which of its messages are on their way here, or are stored and not yet announced. `missing` are those
+    /// that this node lacks.
+    pub fn report_located(
+        &mut self,
+        view: &View,
+        peer: &mut Peer,
+        log: LogIndex,
+        located: &RangeSet,
+        missing: &RangeSet,
+    ) {
+        let mut sequences = self.unannounced.get_difference(missing);
+        sequences.union_with(&located.get_intersection(&self.peer_query));
+        let sequences = limit_ranges(&sequences);
+        // What has been stored since the last record is announced by a `Have`, so it needs no new one.
+        let withdrawn = self.sent_located.get_difference(&sequences).get_intersection(missing);
+        if !self.sent_located.is_superset(&sequences) || !withdrawn.is_empty() {
+            self.sent_located = sequences.clone();
+            peer.send_named(view, log, |log| LogRecord::Located { log, sequences });
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Reads the data section of a frame.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{Session, StreamTarget};
+use crate::message::{LinkId, Message, MessageId, MessageKind, RoomId};
+use crate::replication::view::View;
+use crate::room_set::RoomSet;
+use crate::wire::bits::{BitReader, DecodeResult};
+use crate::wire::item::{ContextCode, Item, RoomCode};
+
+/// The peer's statement that this node holds every message of `rooms` within `sequences`, once it has stored `message`.
+pub struct ReceivedAnswer {
+    pub target: StreamTarget,
+    pub sequences: Range<u32>,
+    pub rooms: Arc<RoomSet>,
+    pub message: Option<Arc<Message>>,
+    pub is_live: bool,
+}
+
+impl Session {
+    /// Appends the text messages of frame `frame_number` to `arrivals`, whether or not they were stored already.
+    pub fn read_data(
+        &mut self,
+        view: &View,
+        frame_number: u64,
+        reader: &mut BitReader,
+        arrivals: &mut Vec<MessageId>,
+    ) -> DecodeResult<Vec<ReceivedAnswer>> {
+        let (mut answers, mut run, decompressor) = (Vec::new(), None, &mut self.decompressor);
+        let Some(code) = ContextCode::decode(reader)? else { return Ok(answers) };
+        let context = decompressor.decode_context(frame_number, code)?;
+        while let Some(item) = Item::decode(reader, context.stream_count, context.minute, run)? {
+            run = item.get_run();
+            let target = decompressor.get_target(item.get_stream());
+            let log = &view.logs[target.log];
+            let ((start, last), body, is_live) = match item {
+                Item::Message { stream, start, skipped_count, is_live, body } => {
+                    (decompressor.decode_range(frame_number, stream, start, skipped_count)?, Some(body), is_live)
+                }
+                Item::FilteredRange { stream, start, skipped_count } => {
+                    (decompressor.decode_range(frame_number, stream, start, skipped_count)?, None, true)
+                }
+                Item::Fragment { sequence, is_live, total_length, offset, bytes, .. } => {
+                    let is_stored = |log, sequence| view.is_stored(log, sequence);
+                    let (body, is_repeated) = self.reassembler.add_fragment(
+                        (target.log, sequence),
+                        total_length,
+                        offset,
+                        &bytes,
+                        is_stored,
+                    )?;
+                    arrivals.extend(is_repeated.then_some(MessageId { log: log.id, sequence }));
+                    let Some(body) = body else { continue };
+                    ((sequence, sequence), Some(body), is_live)
+                }
+            };
+            let id = MessageId { log: log.id, sequence: last };
+            let decode_room = |code| resolve_room(view, self.link, code);
+            let message = body
+                .map(|body| {
+                    body.into_message(id, log.state.text_model, decode_room, |code| decompressor.decode_user(code))
+                })
+                .transpose()?;
+            arrivals.extend(message.iter().filter(|message| message.kind == MessageKind::Text).map(|_| id));
+            let rooms = if target.is_unfiltered {
+                RoomSet::get_universal().clone()
+            } else {
+                view.forest.get_subscribed_rooms(view.get_tree(target.log, target.replica), self.link, frame_number)
+            };
+            let message = message.map(Arc::new);
+            answers.push(ReceivedAnswer { target, sequences: start..last + 1, rooms, message, is_live });
+        }
+        Ok(answers)
+    }
+}
+
+/// Returns the room that `code` stands for in a frame from `link`.
+pub fn resolve_room(view: &View, link: LinkId, code: RoomCode) -> DecodeResult<RoomId> {
+    code.resolve(&view.config.federation, |index| view.forest.find_grafted_room(link, index))
+}

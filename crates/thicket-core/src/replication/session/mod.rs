@@ -1,0 +1,133 @@
+//! The short numbers by which the two ends of a session refer to logs, streams, users and rooms.
+
+mod compression;
+mod decoding;
+mod digests;
+
+use std::collections::VecDeque;
+
+use compression::Decompressor;
+pub use compression::{Compressor, FrameContext, StreamTarget};
+pub use decoding::{ReceivedAnswer, resolve_room};
+use rustc_hash::FxHashMap;
+
+use super::fragments::Reassembler;
+use super::view::{Action, View};
+use crate::log::LogIndex;
+use crate::message::LinkId;
+use crate::range_set::RangeSet;
+use crate::wire::bits::{DecodeResult, check_below};
+use crate::wire::control::{LogName, LogRecord};
+
+/// The limit on a session's names and streams, which bounds what a peer can make this node allocate.
+const MAX_TABLE_LENGTH: usize = 1 << 18;
+
+pub struct Session {
+    pub link: LinkId,
+    /// Whether the peer has said what it knows of this node's own logs.
+    pub is_ready: bool,
+    /// The logs in the order of this node's `Name` records, and of the peer's.
+    own_names: Vec<LogIndex>,
+    peer_names: Vec<LogIndex>,
+    /// How this node refers to each log that either end has named.
+    names: FxHashMap<LogIndex, LogName>,
+    sent_digests: VecDeque<digests::SentDigest>,
+    /// Set if the names that `sent_digests` may save would take longer to send than the replies take to arrive.
+    awaits_digest_replies: bool,
+    pub compressor: Compressor,
+    pub decompressor: Decompressor,
+    /// Passes to the link's next session, so that a long message resumes after a cut.
+    pub reassembler: Reassembler,
+    actions: Vec<Action>,
+    /// The number of records in `actions`.
+    queued_record_count: u64,
+}
+
+impl Session {
+    pub fn new(link: LinkId, reassembler: Reassembler) -> Self {
+        Self {
+            link,
+            is_ready: false,
+            own_names: Vec::new(),
+            peer_names: Vec::new(),
+            names: FxHashMap::default(),
+            sent_digests: VecDeque::new(),
+            awaits_digest_replies: false,
+            compressor: Compressor::default(),
+            decompressor: Decompressor::default(),
+            reassembler,
+            actions: Vec::new(),
+            queued_record_count: 0,
+        }
+    }
+
+    pub fn add_action(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub fn send_record(&mut self, record: LogRecord) {
+        self.actions.push(Action::Send(self.link, record));
+        self.queued_record_count += 1;
+    }
+
+    /// Returns the position in the control stream of the last record, for `Links::is_processed`.
+    pub fn get_position(&self, view: &View) -> u64 {
+        view.links.get_last_position(self.link) + self.queued_record_count
+    }
+
+    pub fn move_actions(&mut self, actions: &mut Vec<Action>) {
+        actions.append(&mut self.actions);
+        self.queued_record_count = 0;
+    }
+
+    /// Returns the name of `log`, after sending a `Name` if it has none.
+    pub fn name_log(&mut self, view: &View, log: LogIndex) -> LogName {
+        if let Some(&name) = self.names.get(&log) {
+            return name;
+        }
+        let name = LogName { is_own: true, index: self.own_names.len() as u32 };
+        self.own_names.push(log);
+        self.names.insert(log, name);
+        self.send_record(LogRecord::Name { log: view.logs[log].id, descriptor: view.logs[log].get_descriptor() });
+        name
+    }
+
+    /// Appends `log` to this node's names or to the peer's, because of a record from the peer.
+    pub fn add_name(&mut self, log: LogIndex, is_own: bool) -> DecodeResult<()> {
+        let names = if is_own { &mut self.own_names } else { &mut self.peer_names };
+        let index = check_below("name count", names.len() as u64, MAX_TABLE_LENGTH)?;
+        names.push(log);
+        self.names.entry(log).or_insert(LogName { is_own, index });
+        Ok(())
+    }
+
+    /// Returns the log that `name` stands for in a record of the peer.
+    pub fn resolve_name(&self, name: LogName) -> DecodeResult<LogIndex> {
+        let names = if name.is_own { &self.peer_names } else { &self.own_names };
+        Ok(names[check_below("log name", name.index, names.len())? as usize])
+    }
+
+    /// Returns this node's stream for `target`, after sending an `Open` if it has none.
+    pub fn open_stream(&mut self, view: &View, target: StreamTarget) -> u32 {
+        self.decompressor.find_stream(target).unwrap_or_else(|| {
+            let StreamTarget { log, replica, is_unfiltered } = target;
+            let log = self.name_log(view, log);
+            self.send_record(LogRecord::Open { log, replica, is_unfiltered });
+            self.decompressor.add_stream(target)
+        })
+    }
+
+    pub fn handle_open(&mut self, view: &View, target: StreamTarget) -> DecodeResult<()> {
+        check_below("stream count", self.compressor.get_stream_count() as u64, MAX_TABLE_LENGTH)?;
+        check_below("replica", target.replica as u64, view.list_replicas().end)?;
+        self.compressor.add_stream(target);
+        Ok(())
+    }
+
+    /// Tells the peer which bytes of the messages in `sequences` have already arrived from it.
+    pub fn report_partial_messages(&mut self, log: LogIndex, stream: u32, sequences: &RangeSet) {
+        for (sequence, bytes) in self.reassembler.list_partial_messages(log, sequences) {
+            self.send_record(LogRecord::Partial { stream, sequence, bytes });
+        }
+    }
+}

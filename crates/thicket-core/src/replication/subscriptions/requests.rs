@@ -1,0 +1,90 @@
+//! This node's requests to the peer.
+
+use super::needs::NeededSpan;
+use super::{Stream, SubscriptionKey, Subscriptions};
+use crate::log::LogIndex;
+use crate::message::ServerId;
+use crate::range_set::RangeSet;
+use crate::replication::session::{Session, StreamTarget};
+use crate::replication::tuning::MAX_LISTED_MESSAGES;
+use crate::replication::view::{Action, View};
+use crate::room_set::RoomSet;
+use crate::wire::control::LogRecord;
+
+impl Subscriptions {
+    /// Withdraws this node's request, if it has one.
+    pub fn cancel_request(&mut self, view: &View, session: &mut Session, key: SubscriptionKey) {
+        let subscription = &mut self.get_channel(key.log).subscriptions[key.replica];
+        let Some(stream) = subscription.incoming.take() else { return };
+        subscription.requested = RangeSet::default();
+        session.send_record(LogRecord::Cancel { stream: stream.index });
+        self.block_answers(view, session, key);
+    }
+
+    /// Requests `spans`, and lists the messages in them that are stored.
+    pub fn request_spans(&mut self, view: &View, session: &mut Session, target: StreamTarget, spans: Vec<NeededSpan>) {
+        let known_end = view.logs[target.log].state.known_end;
+        let requested = &self.get_channel(target.log).subscriptions[target.replica].requested;
+        let mut is_saturated = requested.count_below(known_end) as usize >= MAX_LISTED_MESSAGES;
+        for NeededSpan { sequences: mut span, servers } in spans {
+            while !span.is_empty() {
+                let limit = if is_saturated { MAX_LISTED_MESSAGES / 16 } else { MAX_LISTED_MESSAGES };
+                let stored = view.read_messages(target.log, span.start..span.end.min(known_end), limit);
+                let end = stored.get(limit - 1).map_or(span.end, |last| last.id.sequence + 1);
+                if end < span.end && is_saturated {
+                    span.start = known_end;
+                    continue;
+                }
+                let missing = RangeSet::from(span.start..end)
+                    .get_difference(&stored.iter().map(|message| message.id.sequence).collect());
+                // Stored messages at the edges are not requested, so no answer will cover them.
+                for edge in RangeSet::from(span.start..end).get_difference(&missing.get_span().into()).iter() {
+                    session.add_action(Action::Cover(target.log, edge, RoomSet::get_universal().clone()));
+                }
+                if !missing.is_empty() {
+                    is_saturated |= end < span.end;
+                    self.send_want(view, session, target, missing, &servers);
+                }
+                span.start = end;
+            }
+        }
+    }
+
+    fn send_want(
+        &mut self,
+        view: &View,
+        session: &mut Session,
+        target: StreamTarget,
+        missing: RangeSet,
+        servers: &[ServerId],
+    ) {
+        let StreamTarget { log, replica, is_unfiltered } = target;
+        let index = session.open_stream(view, target);
+        let subscription = &mut self.get_channel(log).subscriptions[replica];
+        subscription.incoming = Some(Stream { index, is_unfiltered });
+        subscription.requested.insert(missing.get_span());
+        session.report_partial_messages(log, index, &missing);
+        if !servers.is_empty() {
+            self.add_requested_scope(view, SubscriptionKey { log, replica }, missing.get_span(), servers);
+        }
+        session.send_record(LogRecord::Want { stream: index, missing, servers: servers.to_vec() });
+        self.want_position = session.get_position(view);
+    }
+
+    /// Sends an `Extent` for each log of which the peer has not answered numbers that this node knows to exist. A supplier
+    /// defers a filtered range at the end of an open request, except below a shared extent.
+    pub fn request_deferred_answers(&mut self, view: &View, session: &mut Session) {
+        let is_deferred = |&log: &LogIndex| {
+            let channel = &self.channels[&log];
+            let mut firsts = channel.subscriptions.iter().filter_map(|subscription| subscription.requested.get_first());
+            firsts.any(|first| (channel.shared_extent..view.logs[log].state.known_end).contains(&first.start))
+        };
+        let mut logs = Vec::from_iter(self.list_logs().filter(is_deferred));
+        logs.sort_unstable();
+        for log in logs {
+            self.share_extent(view, session, log);
+            // The extent also makes the filtered ranges due that this node owes the peer on another replica.
+            session.add_action(Action::Review(log));
+        }
+    }
+}

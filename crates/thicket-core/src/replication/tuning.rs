@@ -1,0 +1,91 @@
+//! The constants that trade delay against airtime and memory. None has to agree between servers.
+
+// Requests
+
+/// A `Want` lists at most this many held messages, and no long one is added while this many numbers are unanswered.
+pub const MAX_LISTED_MESSAGES: usize = 512;
+/// Needed ranges this close together go into one `Want`.
+pub const MAX_SPAN_DISTANCE: u32 = 16;
+/// A digest and its reply are shorter than this many `Name` records.
+pub const MIN_DIGEST_LOGS: usize = 3;
+/// The typical length of a `Name` record.
+pub const NAME_BITS: f64 = 48.0;
+
+// Answers
+
+/// A filtered range at the end of an open request waits for the next message until it has a length within these limits,
+/// which is [`DEFERRED_LENGTH_BPS`] divided by the link's rate. A stale position makes the next change of parent expensive.
+pub const MIN_DEFERRED_LENGTH: usize = 24;
+pub const MAX_DEFERRED_LENGTH: usize = 128;
+pub const DEFERRED_LENGTH_BPS: f64 = 20_000.0;
+/// The most stored messages that are read to find one answer.
+pub const SCAN_BATCH: usize = 48;
+/// A message takes at most this many separate filtered ranges along, from the last [`MAX_SKIPPED`] numbers before it.
+pub const MAX_RELEASING_RANGES: usize = 4;
+pub const MAX_SKIPPED: u32 = 256;
+/// A message of a room that a `Graft` adds is sent only if it is younger than this, since the new servers may have had no parent.
+pub const MIN_SKIPPED_AGE_MINUTES: u32 = 3;
+/// A partial answer to a scoped request waits at least this long for the earlier numbers, which may be a gap.
+pub const PARTIAL_ANSWER_TIMEOUT_S: f64 = 120.0;
+
+// Priorities
+
+/// A subscription that is at most this far behind is repaired ahead of live messages, which would be held without it.
+pub const MAX_REPAIR_BACKLOG: u32 = 24;
+/// Repairs go ahead of live messages until those have waited this long. After that only filtered ranges do, which are short
+/// and release held messages.
+pub const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
+/// A message of at most this age is live, not catch-up. A wrong wall clock only changes the priority of a few messages.
+pub const RECENT_MINUTES: u32 = 10;
+/// A new request has at most this many of a log's last messages queued as live.
+pub const MAX_RECENT_COUNT: u32 = 256;
+/// A message on its way to the root has most of its room waiting, so it is queued as if it had arrived this much earlier.
+pub const UPWARD_LEAD_S: f64 = 200.0;
+/// Catch-up is guaranteed one bit for this many bits of other data.
+pub const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 4;
+/// That guarantee starts after live messages have had this many bits, so it does not interrupt a short burst.
+pub const INITIAL_DEBT_BITS: i64 = 8192;
+/// The share of the link at which a log's virtual clock keeps up with real time.
+pub const ORIGIN_SHARE: f64 = 0.25;
+/// A log loses a preference while its messages exceed its share of the link by this much.
+pub const MAX_SHARE_EXCESS_S: f64 = 60.0;
+/// Further live messages are read from the log as catch-up.
+pub const MAX_QUEUED_MESSAGES: usize = 2048;
+pub const MAX_MESSAGES_PER_SUBSCRIPTION: usize = MAX_QUEUED_MESSAGES / 2;
+
+// Frames
+
+/// Urgent messages and resends get short frames with parity until live messages have waited this long.
+pub const MAX_WAIT_FOR_EXPEDITING_S: f64 = 8.0;
+/// When messages have waited this long, frames are filled to the MTU, since overhead then costs more than their length.
+pub const FULL_FRAME_WAIT_S: f64 = 20.0;
+/// The number of queued messages that are considered for the rest of a frame.
+pub const PACKING_WINDOW: usize = 32;
+/// The share of a link's rate that is typically left for live messages.
+pub const LIVE_EFFICIENCY: f64 = 0.8;
+/// A generous estimate of a filtered range's item, and of half of a message's header.
+pub const FILTERED_RANGE_BITS: usize = 40;
+/// A frame that has other content takes a fragment only if this much space remains.
+pub const MIN_FRAGMENT_BITS: usize = 200;
+/// A sender starts no further transfer on a link while this many can make progress.
+pub const MAX_ACTIVE_TRANSFERS: usize = 8;
+/// A transfer that the peer has stopped requesting is forgotten after this time.
+pub const PAUSED_TRANSFER_TIMEOUT_S: f64 = 3600.0;
+
+// Searches
+
+/// A root searches for the messages of an origin that has been absent from its tree for this long.
+pub const ABSENCE_TIMEOUT_S: f64 = 300.0;
+/// After a partition hundreds of origins are absent at once, so their searches start at this interval.
+pub const SEARCH_START_INTERVAL_S: f64 = 10.0;
+/// An origin declares a message lost when it has been connected this long without learning of a copy. With the timer's
+/// resolution, that is the promised 5 minutes.
+pub const GAP_TIMEOUT_S: f64 = 270.0;
+/// The same at the root, for a retired origin. No user of that server waits, so a slow branch gets more time.
+pub const RETIRED_GAP_TIMEOUT_S: f64 = 3600.0;
+/// A neighbour that connects within this time is also asked for expired or damaged messages.
+pub const REPAIR_TIMEOUT_S: f64 = 3600.0;
+/// A `Query` or a `Located` with more ranges than this is widened to fewer.
+pub const MAX_QUERY_RANGES: usize = 64;
+/// The most messages that one `Have` lists.
+pub const MAX_ANNOUNCED_MESSAGES: usize = 128;

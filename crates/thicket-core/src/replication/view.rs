@@ -1,0 +1,98 @@
+//! The state that replication reads, and the actions by which it changes the state that it does not own.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::tuning::RECENT_MINUTES;
+use crate::config::Config;
+use crate::link::Links;
+use crate::log::{LogIndex, Logs};
+use crate::message::{LinkId, Message};
+use crate::range_set::RangeSet;
+use crate::room_set::RoomSet;
+use crate::storage::Store;
+use crate::time::Instant;
+use crate::tree::Forest;
+use crate::wire::control::LogRecord;
+
+/// The caller carries out all actions, in order, before it adds any other record to a link.
+#[derive(Debug, PartialEq)]
+pub enum Action {
+    Send(LinkId, LogRecord),
+    /// The log's requests and answers have to be examined again.
+    Review(LogIndex),
+    /// The sequence numbers below this one exist. The log is also reviewed.
+    RaiseEnd(LogIndex, u32),
+    /// The node holds every message of these rooms within the range.
+    Cover(LogIndex, Range<u32>, Arc<RoomSet>),
+    /// A supplier or a search has no copy of these messages.
+    MarkUnavailable(LogIndex, RangeSet),
+    /// The peer on the link has stored these messages of this server.
+    MarkForwarded(LinkId, LogIndex, Range<u32>),
+}
+
+/// Read-only access to the modules below replication.
+pub struct View<'a> {
+    pub now: Instant,
+    /// The wall clock, in minutes since the Unix epoch.
+    pub minute: u32,
+    pub config: &'a Config,
+    pub links: &'a Links,
+    pub logs: &'a Logs,
+    pub forest: &'a Forest,
+    pub messages: MessageReader<'a>,
+}
+
+/// Read-only access to the stored messages.
+pub struct MessageReader<'a>(RefCell<&'a mut Store>);
+
+impl<'a> From<&'a mut Store> for MessageReader<'a> {
+    fn from(store: &'a mut Store) -> Self {
+        Self(RefCell::new(store))
+    }
+}
+
+impl View<'_> {
+    /// Returns the first `limit` stored messages of `log` within `sequences`.
+    pub fn read_messages(&self, log: LogIndex, sequences: Range<u32>, limit: usize) -> Vec<Arc<Message>> {
+        self.messages.0.borrow_mut().read_messages(self.logs[log].id, sequences, limit)
+    }
+
+    pub fn is_stored(&self, log: LogIndex, sequence: u32) -> bool {
+        !self.read_messages(log, sequence..sequence.saturating_add(1), 1).is_empty()
+    }
+
+    pub fn find_unstored(&self, log: LogIndex, sequences: &RangeSet) -> RangeSet {
+        self.messages.0.borrow_mut().find_unstored(self.logs[log].id, sequences)
+    }
+
+    /// Returns the tree that carries copy `replica` of the messages of `log`.
+    pub fn get_tree(&self, log: LogIndex, replica: usize) -> usize {
+        let (log, federation) = (&self.logs[log], &self.config.federation);
+        let tree = federation.get_tree(log.id.origin, replica) + usize::from(log.extension.placement.tree_offset);
+        if tree < federation.tree_count { tree } else { tree % federation.tree_count }
+    }
+
+    pub fn list_replicas(&self) -> Range<usize> {
+        0..self.config.federation.redundancy
+    }
+
+    /// Iterates over the logs that travel on any tree in the bit set `trees`.
+    pub fn list_tree_logs(&self, trees: u32) -> impl Iterator<Item = LogIndex> {
+        let logs = 0..self.logs.count_logs();
+        logs.filter(move |&log| self.list_replicas().any(|replica| trees >> self.get_tree(log, replica) & 1 == 1))
+    }
+
+    /// Returns whether `message` was sent shortly before now, at a time when it could reach `link`.
+    pub fn is_recent(&self, link: LinkId, message: &Message) -> bool {
+        message.sent_minute.abs_diff(self.minute) < RECENT_MINUTES && !self.predates_link(link, message)
+    }
+
+    /// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
+    pub fn predates_link(&self, link: LinkId, message: &Message) -> bool {
+        let age_minutes = self.minute.saturating_sub(message.sent_minute);
+        (2..2 * RECENT_MINUTES).contains(&age_minutes)
+            && f64::from(age_minutes - 1) * 60.0 > self.forest.get_uptime_s(self.now, link)
+    }
+}
