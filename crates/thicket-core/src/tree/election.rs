@@ -48,7 +48,7 @@ impl Forest {
         match tree.root {
             Some(root) if is_root => {
                 // A single server is never a majority.
-                let has_majority = 2 * tree.interest.count_servers() > self.server_count.max(2);
+                let has_majority = super::is_majority(tree.interest.count_servers(), self.server_count);
                 if has_majority {
                     attachment.had_majority_at = now;
                 }

@@ -158,6 +158,11 @@ pub struct Forest {
     pub move_count: u64,
 }
 
+/// A single server is never a majority.
+fn is_majority(server_count: usize, total_count: usize) -> bool {
+    server_count * 2 > total_count.max(2)
+}
+
 impl Forest {
     pub fn new(now: Instant, config: &Config) -> Self {
         let mut own_interest = Interest::default();
@@ -200,9 +205,8 @@ impl Forest {
         }
     }
 
-    /// A single server is never a majority.
     pub fn is_majority(&self, server_count: usize) -> bool {
-        server_count * 2 > self.server_count.max(2)
+        is_majority(server_count, self.server_count)
     }
 
     /// Counts a live message of tree `index` toward the estimate of its room's traffic.
