@@ -143,9 +143,9 @@ enum Edit {
 }
 
 /// A ring in which link 0 of each node leads to link 1 of the next.
-struct Network {
-    now: Instant,
-    configs: Vec<Config>,
+pub(crate) struct Network {
+    pub now: Instant,
+    pub configs: Vec<Config>,
     nodes: Vec<Node<MemoryStorage>>,
     /// The arrival time, the receiver, its link and the datagram.
     in_flight: VecDeque<(Instant, usize, LinkId, Vec<u8>)>,
@@ -187,7 +187,7 @@ pub(crate) fn build_config(node: usize, federation: &Arc<Federation>) -> Config 
 }
 
 impl Network {
-    fn new(redundancy: usize) -> Self {
+    pub fn new(redundancy: usize) -> Self {
         let rooms = [&[0, 1, 2][..], &[0, 2]].map(|members| members.iter().copied().map(ServerId).collect());
         let federation = Arc::new(Federation::new(rooms.into(), TREE_COUNT, redundancy).unwrap());
         let configs = (0..NODE_COUNT).map(|node| build_config(node, &federation)).collect();
@@ -218,11 +218,16 @@ impl Network {
         self.advance_time(seconds);
     }
 
+    #[cfg(test)]
+    pub fn get_engine(&self, node: usize) -> &crate::engine::Engine {
+        self.nodes[node].engine.as_ref().ok().expect("the storage never fails")
+    }
+
     fn get_link(&mut self, node: usize, link: LinkId) -> &mut Link {
         &mut self.nodes[node].engine.as_mut().ok().expect("the storage never fails").links[link]
     }
 
-    fn advance_time(&mut self, seconds: u64) {
+    pub fn advance_time(&mut self, seconds: u64) {
         let deadline = self.now + Duration::from_secs(seconds);
         (0..NODE_COUNT).for_each(|node| self.flush_node(node));
         for _ in 0..MAX_STEP_COUNT {

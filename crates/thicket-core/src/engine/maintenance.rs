@@ -7,6 +7,7 @@ use super::timers::Timer;
 use crate::replication::Replicator;
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::descriptor::Placement;
 
 impl Engine {
     pub(super) fn run_timers(&mut self, now: Instant, store: &mut Store) {
@@ -39,6 +40,13 @@ impl Engine {
                 self.logs.list_own_logs().to_vec().into_iter().for_each(|log| self.save_forwarded_end(log));
                 self.replicator.offer_messages(&build_view!(self, now, store), self.admission.backlog.list_messages());
                 self.apply_replication_actions(now, store);
+            }
+            Timer::Spread => {
+                let last_stripe = (self.spreading.choose_stripe_count(now, &self.config) - 1) as u8;
+                let placement = self.logs[self.logs.get_current()].extension.placement;
+                if last_stripe != placement.last_stripe && self.logs.has_header() {
+                    self.logs.change_placement(store, Placement { last_stripe, ..placement }, || self.rng.random());
+                }
             }
             Timer::Audit => self.call_replicator(now, store, Replicator::audit_requests),
             Timer::Compact => {

@@ -20,6 +20,7 @@ mod catch_up;
 mod maintenance;
 mod receiving;
 mod replicating;
+mod spreading;
 mod start;
 mod status;
 mod timeline;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 use catch_up::CatchUp;
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
+use spreading::Spreading;
 use start::StartRecovery;
 use timers::{Timer, TimerTable};
 
@@ -71,6 +73,7 @@ pub(crate) struct Engine {
     replicator: Replicator,
     hints: Hints,
     catch_up: CatchUp,
+    spreading: Spreading,
     start_recovery: StartRecovery,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
@@ -100,6 +103,7 @@ impl Engine {
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),
             catch_up: CatchUp::default(),
+            spreading: Spreading::default(),
             hints: Hints::new(&config),
             receipts: ReceiptQueries::default(),
             config,

@@ -100,6 +100,7 @@ impl Engine {
         });
         if is_live {
             self.forest.record_message(now, tree, message);
+            self.spreading.record_message(message.payload.estimate_item_bits(), self.logs.is_current(log));
         }
     }
 

@@ -15,6 +15,8 @@ pub enum Timer {
     Search,
     /// Offers a neighbour this server's messages that nobody requests.
     Offer,
+    /// Decides over how many trees this server spreads its messages.
+    Spread,
     /// Asks suppliers for the answers that they have deferred.
     Audit,
     /// Frees the state of settled logs.
@@ -24,12 +26,13 @@ pub enum Timer {
 }
 
 impl Timer {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::SelectPeers,
         Self::Rebalance,
         Self::SampleCatchUp,
         Self::Search,
         Self::Offer,
+        Self::Spread,
         Self::Audit,
         Self::Compact,
         Self::AgeLogs,
@@ -38,7 +41,9 @@ impl Timer {
     /// Returns the mean interval at which the timer repeats.
     pub fn get_interval_s(self) -> f64 {
         match self {
-            Self::SelectPeers | Self::Rebalance | Self::SampleCatchUp | Self::Search | Self::Offer => 10.0,
+            Self::SelectPeers | Self::Rebalance | Self::SampleCatchUp | Self::Search | Self::Offer | Self::Spread => {
+                10.0
+            }
             Self::Audit => 300.0,
             Self::Compact => 3600.0,
             Self::AgeLogs => 6.0 * 3600.0,

@@ -8,7 +8,7 @@ use crate::tree::{Action, LinkProfile, ModemProfile};
 use crate::wire::control::{LogRecord, Record};
 
 impl Engine {
-    pub(super) fn build_link_profile(&self, now: Instant, link: LinkId) -> LinkProfile {
+    pub fn build_link_profile(&self, now: Instant, link: LinkId) -> LinkProfile {
         let path = &self.links[link].path;
         let build_modem_profile = |index| {
             let (send_bps, receive_bps) = self.links.get_modem_bps(link).zip(self.links.get_receiver_bps(link))?;

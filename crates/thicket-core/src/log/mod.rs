@@ -10,7 +10,7 @@ mod ordering;
 mod origin;
 mod persistence;
 #[cfg(test)]
-pub mod tests;
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, Range};

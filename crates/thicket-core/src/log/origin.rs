@@ -130,7 +130,7 @@ impl Logs {
         self.edit_state(index).lacks_header = false;
         let (id, is_final) = (self[index].id, self[index].state.known_end == 0);
         let continued = self.writer.last_header_incarnation.replace(id.incarnation);
-        let checkpoint = self.writer.checkpoints.add_log(id.incarnation);
+        let checkpoints = self.writer.checkpoints.add_log(id.incarnation);
         store.put_value(StateKey::LastHeaderIncarnation, &self.writer.last_header_incarnation);
         store.put_value(StateKey::Checkpoints, &self.writer.checkpoints);
 
@@ -140,7 +140,7 @@ impl Logs {
         let undeclared = self.list_undeclared_logs(index, is_final);
         predecessors
             .extend(undeclared.into_iter().filter(|log| continued.is_none_or(|continued| continued.id != log.id)));
-        predecessors.extend(checkpoint.and_then(find_log));
+        predecessors.extend(checkpoints.into_iter().filter_map(find_log));
         let draft = build_lineage_draft(build_predecessor_entries(&predecessors, is_final), continued.is_some());
         self.write_message(store, index, 0, draft, 0);
     }
@@ -209,13 +209,12 @@ impl Logs {
 }
 
 impl Checkpoints {
-    /// Returns the earlier checkpoint that the header of log `incarnation` names, if it is a checkpoint itself.
-    fn add_log(&mut self, incarnation: u32) -> Option<u32> {
+    /// Returns the earlier checkpoints that the header of log `incarnation` names.
+    fn add_log(&mut self, incarnation: u32) -> Vec<u32> {
         self.header_count = self.header_count.saturating_add(1);
         let is_multiple = |&power: &u32| self.header_count.is_multiple_of(CHECKPOINT_BASE.pow(power));
         let level_count = (1..16).take_while(is_multiple).count();
         let replaced = ..level_count.min(self.incarnations.len());
-        // The lower levels are reached through the predecessors.
-        self.incarnations.splice(replaced, vec![incarnation; level_count]).next_back()
+        self.incarnations.splice(replaced, vec![incarnation; level_count]).collect()
     }
 }

@@ -1,1 +1,228 @@
+use super::*;
+use crate::fuzzing::build_config;
+use crate::storage::StoredState;
+use crate::{Delivery, Draft, Gap, MemoryStorage, Payload, Priority, Storage};
 
+const ROOM: RoomId = RoomId::from_configured_index(0);
+const ORIGIN: usize = 0;
+const READER: usize = 1;
+
+/// One start of a server, which is driven without links.
+struct Run {
+    logs: Logs,
+    store: Store<MemoryStorage>,
+    timeline: Vec<Release>,
+}
+
+impl Run {
+    fn start(server: usize, incarnation: u32, storage: MemoryStorage) -> Self {
+        let federation = Arc::new(Federation::new(vec![vec![ServerId(0), ServerId(1)]], 4, 1).unwrap());
+        let mut store = Store { error: None, storage };
+        let stored = StoredState::load(&mut store).unwrap();
+        let logs = Logs::load(&build_config(server, &federation), &stored, &mut store, || incarnation).unwrap();
+        Self { logs, store, timeline: Vec::new() }
+    }
+
+    fn start_reader() -> Self {
+        Self::start(READER, 1, MemoryStorage::default())
+    }
+
+    fn write_timeline(&mut self) {
+        while let Some(release) = self.logs.poll_release(&mut self.store) {
+            self.timeline.push(release);
+        }
+    }
+
+    fn copy_disk(&mut self) -> MemoryStorage {
+        self.write_timeline();
+        self.logs.save(&mut self.store);
+        self.store.storage.commit().unwrap();
+        self.store.storage.clone()
+    }
+
+    /// Appends a message with the text `number`, and returns all that the server has written since the last call.
+    fn send_message(&mut self, kind: MessageKind, number: u8) -> Vec<Arc<Message>> {
+        if !self.logs.has_header() {
+            self.logs.write_header(&mut self.store, self.logs.get_current());
+        }
+        let draft =
+            Draft { room: ROOM, kind, priority: Priority::Normal, user: "amina".into(), payload: vec![number].into() };
+        self.logs.append_message(&mut self.store, draft, 0);
+        self.logs.take_written().into_iter().map(|(_, message)| message).collect()
+    }
+
+    fn send_text(&mut self, number: u8) -> Vec<Arc<Message>> {
+        self.send_message(MessageKind::Text, number)
+    }
+
+    fn receive_messages(&mut self, messages: &[Arc<Message>]) {
+        for message in messages {
+            let index = self.logs.find_or_add_log(message.id.log, LogDescriptor::default());
+            self.logs.store_message(&mut self.store, index, message);
+            self.logs.add_coverage(index, message.id.sequence..message.id.sequence + 1, RoomSet::get_universal());
+            self.write_timeline();
+        }
+    }
+
+    fn find_origin_log(&self, incarnation: u32) -> LogIndex {
+        self.logs.find_log(LogId { origin: ServerId(0), incarnation }).unwrap()
+    }
+
+    /// Lists each message as its text, with `r` if it is marked recovered, and each gap as its range.
+    fn describe_timeline(&mut self) -> String {
+        self.write_timeline();
+        let describe_release = |release: &Release| match release {
+            Release::Message(message, Delivery::Recovered) => format!("{}r", message.payload.bytes[0]),
+            Release::Message(message, _) => message.payload.bytes[0].to_string(),
+            Release::Gap(Gap { start, end, .. }) => format!("{start}..{end}"),
+        };
+        Vec::from_iter(self.timeline.iter().map(describe_release)).join(" ")
+    }
+}
+
+/// Returns the last of `count` starts of the origin, each of which sends its own number, and all that they wrote.
+fn run_starts(count: u8) -> (Run, Vec<Arc<Message>>) {
+    let (mut run, mut messages) = (Run::start(ORIGIN, 0, MemoryStorage::default()), Vec::new());
+    for number in 1..=count {
+        run = Run::start(ORIGIN, number.into(), run.copy_disk());
+        messages.extend(run.send_text(number));
+    }
+    (run, messages)
+}
+
+#[test]
+fn logs_that_arrive_in_reverse_are_shown_in_send_order() {
+    let (mut reader, (_, mut messages)) = (Run::start_reader(), run_starts(5));
+    messages.reverse();
+    reader.receive_messages(&messages);
+    assert_eq!(reader.describe_timeline(), "1 2 3 4 5");
+}
+
+#[test]
+fn start_without_messages_leaves_no_log() {
+    let (mut run, _) = run_starts(1);
+    for incarnation in 2..100 {
+        run = Run::start(ORIGIN, incarnation, run.copy_disk());
+        assert!(!run.logs.needs_header() && !run.logs[run.logs.get_current()].needs_announcement());
+    }
+    assert_eq!(run.logs.count_logs(), 2);
+}
+
+#[test]
+fn headers_lead_to_250_logs_in_few_round_trips() {
+    let (mut reader, (_, messages)) = (Run::start_reader(), run_starts(250));
+    reader.receive_messages(&messages[messages.len() - 2..]);
+    for _ in 0..24 {
+        let known =
+            Vec::from_iter(messages.iter().filter(|message| reader.logs.find_log(message.id.log).is_some()).cloned());
+        reader.receive_messages(&known);
+    }
+    assert_eq!(reader.timeline.len(), 250);
+}
+
+#[test]
+fn logs_without_a_known_order_are_marked_whichever_arrives_first() {
+    // A counter would order these wrongly: the wiped origin, which hears no neighbour, starts it again.
+    let (old_messages, new_messages) = (run_starts(2).1, Run::start(ORIGIN, 9, MemoryStorage::default()).send_text(9));
+    for (messages, expected) in
+        [([&old_messages, &new_messages], "1 2 9r"), ([&new_messages, &old_messages], "9 1r 2r")]
+    {
+        let mut reader = Run::start_reader();
+        messages.into_iter().for_each(|messages| reader.receive_messages(messages));
+        assert_eq!(reader.describe_timeline(), expected);
+    }
+}
+
+#[test]
+fn message_that_origin_never_lost_precedes_later_logs_whose_header_was_destroyed() {
+    // Log 1 is wiped. The disk is then restored to the end of log 2, which loses logs 3 to 6.
+    let mut lost_messages = run_starts(1).1.split_off(1);
+    let mut run = Run::start(ORIGIN, 2, MemoryStorage::default());
+    run.receive_messages(&lost_messages);
+    assert!(run.logs.is_rolled_back());
+    let (surviving_messages, backup) = (run.send_text(2), run.copy_disk());
+    for number in 3..=6 {
+        run = Run::start(ORIGIN, number.into(), run.copy_disk());
+        lost_messages.extend(run.send_text(number).split_off(usize::from(number == 3)));
+    }
+    let mut run = Run::start(ORIGIN, 7, backup);
+    run.receive_messages(&lost_messages);
+    run.logs.write_header(&mut run.store, run.logs.get_current());
+    for incarnation in [1, 3] {
+        let index = run.find_origin_log(incarnation);
+        run.logs.declare_gaps(&mut run.store, index, &(0..1).into());
+    }
+
+    let mut reader = Run::start_reader();
+    reader.receive_messages(&[lost_messages, surviving_messages, run.send_text(7)].concat());
+    assert_eq!(reader.describe_timeline(), "1r 2 3r 4r 5r 6r 7");
+}
+
+#[test]
+fn stripes_are_merged_in_send_order_across_changes_and_a_restart() {
+    let (mut run, mut messages) = run_starts(1);
+    run.logs.change_placement(&mut run.store, Placement { last_stripe: 2, ..Placement::default() }, || 10);
+    messages.extend((2..6).flat_map(|number| run.send_text(number)));
+    let record = run.send_message(MessageKind::Roster, 6);
+    assert_eq!(record.last().map(|message| message.id.log.incarnation), Some(10));
+    messages.extend([record, run.send_text(7), Run::start(ORIGIN, 20, run.copy_disk()).send_text(8)].concat());
+
+    // Each log arrives whole before the next.
+    for is_reversed in [false, true] {
+        let mut reader = Run::start_reader();
+        (0..run.logs.count_logs())
+            .for_each(|index| _ = reader.logs.find_or_add_log(run.logs[index].id, run.logs[index].get_descriptor()));
+        messages.sort_by_key(|message| message.id);
+        if is_reversed {
+            messages.reverse();
+        }
+        reader.receive_messages(&messages);
+        assert_eq!(reader.describe_timeline(), "1 2 3 4 5 6 7 8");
+    }
+}
+
+/// Returns the origin, which has sent the texts 1 to 4 with these sequence numbers, and its log.
+fn run_four_texts() -> (Run, Vec<Arc<Message>>) {
+    let (mut run, mut messages) = run_starts(1);
+    messages.extend((2..=4).flat_map(|number| run.send_text(number)));
+    (run, messages)
+}
+
+#[test]
+fn unavailable_messages_release_later_ones_and_stay_needed_after_restart() {
+    let (mut reader, (_, messages)) = (Run::start_reader(), run_four_texts());
+    reader.receive_messages(&[&messages[..1], &messages[3..]].concat());
+    let index = reader.find_origin_log(1);
+    assert_eq!(reader.logs.mark_unavailable(&mut reader.store, index, &(1..3).into()), (1..3).into());
+    assert!(reader.describe_timeline().ends_with("1..3 3 4"));
+
+    let mut reader = Run::start(READER, 2, reader.copy_disk());
+    let index = reader.find_origin_log(1);
+    assert_eq!(reader.logs[index].get_unavailable(), (1..3).into());
+    assert_eq!(reader.logs.find_own_needs(index).get_first(), Some(1..3));
+    reader.receive_messages(&messages[2..3]);
+    assert_eq!(reader.describe_timeline(), "2r");
+}
+
+#[test]
+fn origin_keeps_unsent_messages_past_their_expiry() {
+    let (mut run, messages) = run_four_texts();
+    run.write_timeline();
+    run.logs.set_forwarded_end(run.logs.get_current(), 3);
+    run.logs.expire_text(&mut run.store, messages[0].id.log, 5, true);
+    assert_eq!(
+        Vec::from_iter(messages.iter().map(|message| run.store.storage.has_message(message.id))),
+        [true, false, false, true, true]
+    );
+}
+
+#[test]
+fn only_different_content_after_the_header_is_a_conflict() {
+    for (sequence, received_byte, expected) in [(1, 7, false), (1, 8, true), (0, 8, false)] {
+        let id = MessageId { log: LogId { origin: ServerId(0), incarnation: 0 }, sequence };
+        let build_message = |byte| Arc::new(Draft::from_lineage(Payload::from(vec![byte])).into_message(id, 0, 0));
+        let mut store = Store { error: None, storage: MemoryStorage::default() };
+        store.storage.insert_message(&build_message(7)).unwrap();
+        assert_eq!(conflicts_with_stored(&mut store, &build_message(received_byte)), expected);
+    }
+}

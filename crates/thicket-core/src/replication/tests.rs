@@ -1,1 +1,195 @@
+//! Plays the neighbours of one replicator. A running network supplies its links and trees.
 
+use super::*;
+use crate::fuzzing::Network;
+use crate::message::{Draft, LogId, MessageId, MessageKind, Priority, ServerId};
+use crate::range_set::OPEN_END;
+use crate::storage::{MemoryStorage, Store, StoredState};
+use crate::tree::Forest;
+use crate::wire::bits::{DecodeError, DecodeResult};
+use crate::wire::control::{LogName, TreeRecord};
+use crate::wire::descriptor::LogDescriptor;
+
+/// The peer on this link is a child, and is in `CHILD_ROOM` only.
+const CHILD: LinkId = LinkId(0);
+const CHILD_ROOM: RoomId = RoomId::from_configured_index(0);
+const OTHER_ROOM: RoomId = RoomId::from_configured_index(1);
+/// The log of a server that has no link.
+const LOG: LogId = LogId { origin: ServerId(8), incarnation: 1 };
+const CHILD_NAME: LogName = LogName { is_own: true, index: 0 };
+
+struct Fixture {
+    network: Network,
+    now: Instant,
+    logs: Logs,
+    forest: Forest,
+    store: Store<MemoryStorage>,
+    replicator: Replicator,
+    log: LogIndex,
+}
+
+impl Fixture {
+    /// The node stores the messages of `LOG` with these sequence numbers and rooms. The child has opened stream 0 for that log.
+    fn new(messages: &[(u32, RoomId)]) -> Self {
+        let mut network = Network::new(1);
+        network.advance_time(90);
+        let (now, config) = (network.now, &network.configs[0]);
+        let mut store = Store { error: None, storage: MemoryStorage::default() };
+        let mut logs = Logs::load(config, &StoredState::load(&mut store).unwrap(), &mut store, || 1).unwrap();
+        let log = logs.find_or_add_log(LOG, LogDescriptor::default());
+        for &(sequence, room) in messages {
+            let (kind, priority, payload) = (MessageKind::Text, Priority::Normal, vec![1].into());
+            let draft = Draft { room, kind, priority, user: "amina".into(), payload };
+            logs.store_message(&mut store, log, &Arc::new(draft.into_message(MessageId { log: LOG, sequence }, 0, 0)));
+        }
+        let mut forest = Forest::new(now, config);
+        forest.add_neighbor(now, CHILD, ServerId(1), network.get_engine(0).build_link_profile(now, CHILD));
+        forest
+            .handle_record(now, CHILD, 0, TreeRecord::Graft { servers: vec![ServerId(1)], rooms: Vec::new() })
+            .unwrap();
+        let mut fixture = Self { network, now, logs, forest, store, replicator: Replicator::default(), log };
+        fixture.call(|replicator, view| replicator.start_session(view, CHILD));
+        fixture.receive(LogRecord::Name { log: LOG, descriptor: LogDescriptor::default() }).unwrap();
+        fixture.receive(LogRecord::Open { log: CHILD_NAME, replica: 0, is_unfiltered: false }).unwrap();
+        fixture.take_records();
+        fixture
+    }
+
+    fn call<T>(&mut self, operation: impl FnOnce(&mut Replicator, &View) -> T) -> T {
+        let (config, links, store) =
+            (&self.network.configs[0], &self.network.get_engine(0).links, &mut self.store as &mut Store);
+        let view = View {
+            now: self.now,
+            minute: 0,
+            config,
+            links,
+            logs: &self.logs,
+            forest: &self.forest,
+            messages: store.into(),
+        };
+        operation(&mut self.replicator, &view)
+    }
+
+    fn receive(&mut self, record: LogRecord) -> DecodeResult<()> {
+        self.call(|replicator, view| replicator.handle_record(view, CHILD, record))
+    }
+
+    fn receive_want(&mut self, missing: impl Into<RangeSet>, server_count: u16) -> DecodeResult<()> {
+        self.receive(LogRecord::Want {
+            stream: 0,
+            missing: missing.into(),
+            servers: (1..=server_count).map(ServerId).collect(),
+        })
+    }
+
+    fn take_records(&mut self) -> Vec<LogRecord> {
+        let actions = self.replicator.take_actions().into_iter();
+        actions.filter_map(|action| if let Action::Send(_, record) = action { Some(record) } else { None }).collect()
+    }
+
+    fn review_log(&mut self) -> Vec<LogRecord> {
+        let log = self.log;
+        self.call(|replicator, view| replicator.review_logs(view, vec![log], 0));
+        self.take_records()
+    }
+
+    /// Advances the searches after `elapsed_s`. Returns what they declare lost.
+    fn advance_searches(&mut self, elapsed_s: f64) -> Vec<(LogIndex, RangeSet)> {
+        self.now = self.now.add_seconds(elapsed_s);
+        self.call(Replicator::advance_searches)
+    }
+
+    /// Returns the range of the next answer to the child, and whether it has a message.
+    fn find_next_answer(&mut self) -> Option<(std::ops::Range<u32>, bool)> {
+        let log = self.log;
+        self.call(|replicator, view| {
+            let supply =
+                subscriptions::Supply::open(view, replicator.peers[&CHILD].subscriptions.find_channel(log)?, 0)?;
+            let answer = supply.scan_pending(subscriptions::ScanKind::CatchUp, false, &mut false)?;
+            Some((answer.sequences, answer.message.is_some()))
+        })
+    }
+}
+
+/// How the node refers to `LOG`.
+const NAME: LogName = LogName { is_own: false, index: 0 };
+
+#[test]
+fn answer_skips_other_rooms_but_not_unknown_numbers() {
+    for (start, expected) in [(0, 2..4), (2, 2..4), (3, 3..4)] {
+        let mut fixture = Fixture::new(&[(0, OTHER_ROOM), (2, OTHER_ROOM), (3, CHILD_ROOM)]);
+        fixture.receive_want(start..OPEN_END, 0).unwrap();
+        assert_eq!(fixture.find_next_answer(), Some((expected, true)));
+    }
+}
+
+#[test]
+fn filtered_range_at_open_end_waits_until_peer_needs_it() {
+    let mut fixture = Fixture::new(&[(0, OTHER_ROOM), (1, OTHER_ROOM)]);
+    fixture.receive_want(0..OPEN_END, 0).unwrap();
+    assert_eq!(fixture.find_next_answer(), None);
+    fixture.receive(LogRecord::Extent { log: CHILD_NAME, end: 2 }).unwrap();
+    assert_eq!(fixture.find_next_answer(), Some((0..2, false)));
+}
+
+#[test]
+fn message_that_peer_holds_is_not_sent_until_it_asks_for_a_repair() {
+    let mut fixture = Fixture::new(&[(1, CHILD_ROOM), (2, OTHER_ROOM)]);
+    fixture.receive_want(RangeSet::from_iter([0, 2]), 0).unwrap();
+    assert_eq!(fixture.find_next_answer(), Some((1..3, false)));
+    fixture.receive(LogRecord::Repair { log: CHILD_NAME, sequences: (1..3).into() }).unwrap();
+    assert_eq!(fixture.find_next_answer(), Some((1..2, true)));
+    fixture.advance_searches(1.0);
+    assert_eq!(fixture.take_records(), [LogRecord::Have { log: NAME, sequences: (1..2).into() }]);
+}
+
+#[test]
+fn gap_lists_only_unstored_messages_and_precedes_all_answers() {
+    let mut fixture = Fixture::new(&[(2, CHILD_ROOM), (5, CHILD_ROOM)]);
+    fixture.logs.mark_unavailable(&mut fixture.store, fixture.log, &(1..5).into());
+    fixture.receive_want(2..OPEN_END, 0).unwrap();
+    assert_eq!(fixture.review_log(), [LogRecord::Gap { log: NAME, sequences: (3..5).into() }]);
+    assert_eq!((fixture.find_next_answer(), fixture.review_log()), (None, Vec::new()));
+}
+
+#[test]
+fn origin_declares_lost_only_what_has_no_known_copy() {
+    let mut fixture = Fixture::new(&[]);
+    let own_log = LogId { origin: ServerId(0), incarnation: 7 };
+    fixture.log = fixture.logs.find_or_add_log(own_log, LogDescriptor::default());
+    fixture.logs.raise_known_end(fixture.log, 3);
+    fixture.review_log();
+    fixture.advance_searches(1.0);
+    let (name, peer_name) = (LogName { is_own: true, index: 0 }, LogName { is_own: false, index: 0 });
+    assert_eq!(fixture.take_records(), [LogRecord::Query { log: name, sequences: (0..3).into() }]);
+    fixture.receive(LogRecord::Have { log: peer_name, sequences: (0..1).into() }).unwrap();
+    fixture.receive(LogRecord::Located { log: peer_name, sequences: (1..2).into() }).unwrap();
+    assert_eq!(fixture.advance_searches(tuning::GAP_TIMEOUT_S - 1.0), []);
+    assert_eq!(fixture.take_records().last(), Some(&LogRecord::Fetch { stream: 0, sequences: (0..1).into() }));
+    assert_eq!(fixture.advance_searches(1.0), [(fixture.log, (2..3).into())]);
+}
+
+#[test]
+fn scopes_beyond_their_limits_are_rejected_or_not_stored() {
+    let mut fixture = Fixture::new(&[]);
+    (0..100).for_each(|start| fixture.receive_want(start..start + 1, 1).unwrap());
+    assert_eq!(
+        fixture.replicator.peers[&CHILD].subscriptions.find_channel(fixture.log).unwrap().subscriptions[0].scopes.len(),
+        16
+    );
+    assert_eq!(fixture.receive_want(0..256, 32), Ok(()));
+    assert_eq!(
+        fixture.receive_want(0..1, 33),
+        Err(DecodeError::InvalidValue { field: "scope server count", value: 33 })
+    );
+    assert_eq!(fixture.receive_want(0..257, 1), Err(DecodeError::InvalidValue { field: "scope length", value: 257 }));
+}
+
+#[test]
+fn records_with_undefined_indexes_are_rejected() {
+    let mut fixture = Fixture::new(&[]);
+    assert!(fixture.receive(LogRecord::Cancel { stream: 1 }).is_err());
+    assert!(fixture.receive(LogRecord::Extent { log: NAME, end: 1 }).is_err());
+    assert!(fixture.receive(LogRecord::Open { log: CHILD_NAME, replica: 1, is_unfiltered: false }).is_err());
+    assert!(fixture.receive(LogRecord::DigestReply { is_match: true }).is_err());
+}

@@ -1,6 +1,6 @@
-//! A destroyed message becomes a gap, and one that a reachable server holds does not.
+//! A destroyed message becomes a gap, and one that is known to be on its way does not.
 
-use thicket_core::ServerId;
+use thicket_core::{Delivery, Event, ServerId};
 use thicket_sim::scenario::{Budget, NodeFault, Priority, Scenario};
 
 use crate::support::*;
@@ -47,28 +47,21 @@ fn message_queued_behind_other_history_is_not_declared_lost() {
 }
 
 #[test]
-fn message_queued_for_hours_is_not_declared_lost_by_origin_or_by_retirement() {
-    for (is_retired, min_delay_s) in [(false, 7.0 * 3600.0), (true, 2.0 * 3600.0)] {
-        let (mut scenario, wipe_s) = (build_queued_message_scenario(DAY_S), START_S + DAY_S);
-        scenario.links[1].budget = Some(Budget { bytes: 600, window_s: 600.0 });
-        if is_retired {
-            scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
-            scenario.add_node_fault(wipe_s, None, 0, NodeFault::Kill);
-        } else {
-            scenario.add_node_fault(wipe_s, Some(10.0), 0, NodeFault::Wipe);
-        }
-        let mut simulator = start_simulator(&scenario);
-        run_until_second(&mut simulator, wipe_s + 11.0);
-        let events = EventLog::attach_to(&mut simulator);
-        for node in (1..scenario.nodes.len()).filter(|_| is_retired) {
-            simulator.call_node(node, |core, _| core.retire_server(ServerId(0))).unwrap();
-        }
-        run_until_second(&mut simulator, wipe_s + DAY_S);
-        let delay_s = events.find_shown_time_s(2, "successor").unwrap() - wipe_s;
-        assert!(delay_s > min_delay_s, "delay_s={delay_s} is_retired={is_retired}");
-        assert_eq!(list_gaps(&simulator, 2), []);
-        assert_eq!(simulator.get_checker_mut().iter_violations().next(), None);
+fn message_queued_for_hours_is_not_declared_lost_by_retirement() {
+    let (mut scenario, wipe_s) = (build_queued_message_scenario(DAY_S), START_S + DAY_S);
+    scenario.links[1].budget = Some(Budget { bytes: 600, window_s: 600.0 });
+    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
+    scenario.add_node_fault(wipe_s, None, 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, wipe_s + 11.0);
+    let events = EventLog::attach_to(&mut simulator);
+    for node in 1..scenario.nodes.len() {
+        simulator.call_node(node, |core, _| core.retire_server(ServerId(0))).unwrap();
     }
+    run_until_second(&mut simulator, wipe_s + DAY_S);
+    assert!(events.find_shown_time_s(2, "successor") > Some(wipe_s + 2.0 * 3600.0));
+    assert_eq!(list_gaps(&simulator, 2), []);
+    assert_eq!(simulator.get_checker_mut().iter_violations().next(), None);
 }
 
 #[test]
@@ -78,6 +71,7 @@ fn message_that_expires_while_its_fetch_is_queued_becomes_gap() {
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
     run_until_second(&mut simulator, wipe_s + 900.0);
+    assert!(simulator.get_status(0).unwrap().missing_count > 0);
     let log = events.find_shown_id(0).unwrap().log;
     for node in 3..scenario.nodes.len() {
         simulator.call_node(node, |core, _| core.expire_text(log, 2)).unwrap().unwrap();
@@ -101,22 +95,6 @@ fn destroyed_message_becomes_gap_although_other_servers_keep_restarting() {
 }
 
 #[test]
-fn message_behind_link_whose_budget_delays_handshake_is_not_declared_lost() {
-    for (bytes, window_s) in [(300, 600.0), (600, 3600.0), (10_000, DAY_S)] {
-        let mut scenario = build_network(1200, [(0, 1), (1, 2), (1, 3), (1, 5), (2, 4)]);
-        scenario.links[1].budget = Some(Budget { bytes, window_s });
-        scenario.add_room_message(30_000.0, 0, EVEN_NODES_ROOM, Priority::Normal, "old");
-        scenario.add_node_fault(50_000.0, Some(5.0), 0, NodeFault::Kill);
-        (0..2).for_each(|node| scenario.add_node_fault(60_000.0, Some(10.0), node, NodeFault::Wipe));
-        scenario.add_room_message(60_500.0, 0, EVEN_NODES_ROOM, Priority::Normal, "successor");
-        let mut simulator = start_simulator(&scenario);
-        simulator.run_to_end(|_| {}).unwrap();
-        let result = simulator.finish().unwrap();
-        assert_eq!((result.violations, result.recovered_out_of_order), (Vec::new(), 0));
-    }
-}
-
-#[test]
 fn server_that_answers_slowly_after_each_restart_does_not_prevent_gap() {
     let mut scenario = build_network(300, [(0, 2), (2, 1), (2, 4), (2, 5), (1, 3)]);
     scenario.links[4].budget = Some(Budget { bytes: 300, window_s: 600.0 });
@@ -131,30 +109,46 @@ fn server_that_answers_slowly_after_each_restart_does_not_prevent_gap() {
     assert_at_most(events.find_shown_time_s(2, "successor"), 10_000.0 + 4.0 * 3600.0);
 }
 
-#[test]
-fn outages_of_a_holder_that_is_sending_do_not_add_up_to_a_gap() {
-    let (mut scenario, wipe_s) = (build_network(1200, [(0, 1), (1, 2), (1, 3), (1, 5), (2, 4)]), START_S + 8000.0);
-    scenario.links[1].bps = 100;
-    scenario.add_room_message(START_S, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(8000));
-    scenario.add_message(START_S + 4000.0, 0, "successor");
+/// Node 0 is wiped at `wipe_s` together with node 1, so the only copy of its message "old" is beyond link 1.
+fn build_distant_copy_scenario(wipe_s: f64) -> Scenario {
+    let mut scenario = build_network(1200, [(0, 1), (1, 2), (1, 3), (1, 5), (2, 4)]);
+    scenario.add_room_message(20_000.0, 0, EVEN_NODES_ROOM, Priority::Normal, "old");
+    scenario.add_message(40_000.0, 0, "successor");
     (0..2).for_each(|node| scenario.add_node_fault(wipe_s, Some(10.0), node, NodeFault::Wipe));
-    for index in 0..3 {
-        scenario.add_node_fault(wipe_s + 300.0 + 1100.0 * f64::from(index), Some(850.0), 2, NodeFault::Kill);
-    }
-    assert_origin_declares_no_gap(start_simulator(&scenario));
+    scenario.add_room_message(wipe_s + 15.0, 0, ALL_NODES_ROOM, Priority::Urgent, "evacuate");
+    scenario
 }
 
 #[test]
-fn reconnections_of_the_origin_do_not_add_up_to_a_gap() {
-    let mut scenario = build_network(1200, [(0, 1), (1, 2), (1, 3), (1, 5), (2, 4)]);
-    for (link, bytes) in [(0, 300), (1, 600)] {
-        scenario.links[link].budget = Some(Budget { bytes, window_s: 600.0 });
+fn origin_waits_five_minutes_for_unreachable_copy_and_shows_it_later_as_recovered() {
+    let wipe_s = 60_000.0;
+    for budget in [None, Some(Budget { bytes: 600, window_s: 3600.0 }), Some(Budget { bytes: 10_000, window_s: DAY_S })]
+    {
+        let mut scenario = build_distant_copy_scenario(wipe_s);
+        scenario.links[1].budget = budget;
+        scenario.add_cut(wipe_s, 3000.0, 1);
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, wipe_s + 1.0);
+        let events = EventLog::attach_to(&mut simulator);
+        simulator.run_to_end(|_| {}).unwrap();
+        assert_at_most(events.find_held_time_s(0, "evacuate"), wipe_s + 15.0);
+        // The trees and the relay's own recovery take the first minute.
+        for node in [0, 3] {
+            assert_at_most(events.find_shown_time_s(node, "evacuate"), wipe_s + 60.0 + 300.0);
+        }
+        let is_recovered = |event: &Event| matches!(event, Event::Shown(message, Delivery::Recovered) if message.payload.bytes == b"old");
+        assert!(events.find_time_s(0, is_recovered).is_some(), "{budget:?}");
+        assert_eq!(simulator.finish().unwrap().violations, []);
     }
-    scenario.add_room_message(20_000.0, 0, EVEN_NODES_ROOM, Priority::Normal, &"x".repeat(2000));
-    scenario.add_node_fault(50_000.0, Some(5.0), 0, NodeFault::Kill);
-    (0..2).for_each(|node| scenario.add_node_fault(60_000.0, Some(10.0), node, NodeFault::Wipe));
-    (0..10).for_each(|index| scenario.add_cut(61_200.0 + 6000.0 * f64::from(index), 5000.0, 0));
+}
+
+#[test]
+fn time_without_a_neighbour_does_not_count_toward_a_gap() {
+    let (mut scenario, wipe_s) = (build_distant_copy_scenario(60_000.0), 60_000.0);
+    scenario.add_cut(wipe_s, 3000.0, 1);
+    scenario.add_cut(wipe_s + 70.0, 3200.0, 0);
     let mut simulator = start_simulator(&scenario);
-    run_until_second(&mut simulator, 150_000.0);
-    assert_eq!((list_gaps(&simulator, 0), simulator.get_status(0).unwrap().missing_count), (Vec::new(), 0));
+    run_until_second(&mut simulator, wipe_s + 10_000.0);
+    assert_eq!(list_gaps(&simulator, 0), []);
+    assert_convergence(simulator);
 }

@@ -106,7 +106,7 @@ fn relay_does_not_skip_old_record_of_room_that_it_never_carried() {
         run_until_second(simulator, 8.0 * HOUR_S);
         expire_text(simulator, 0..4, 3);
         run_until_second(simulator, 14.0 * HOUR_S);
-        assert_eq!(describe_timeline(simulator, 4), "1..3 1");
+        assert_eq!(describe_timeline(simulator, 4), "1..3 1!");
     });
 }
 

@@ -81,7 +81,7 @@ fn history_fetch_that_waits_for_destroyed_message_continues_once_it_is_a_gap() {
         }
         simulator.call_node(2, |core, now| core.join_room(now, ROOM)).unwrap();
         simulator.call_node(2, |core, now| core.fetch_history(now, ServerId(0), u32::MAX)).unwrap();
-        run_until_second(&mut simulator, wipe_s + 1000.0);
+        run_until_second(&mut simulator, wipe_s + if is_retired { 1000.0 } else { 250.0 });
         assert!(simulator.get_status(2).unwrap().missing_count > 0);
 
         run_until_second(&mut simulator, wipe_s + 7200.0);

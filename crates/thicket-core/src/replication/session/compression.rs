@@ -154,6 +154,11 @@ impl Decompressor {
         stream
     }
 
+    pub fn retain_logs(&mut self, is_used: impl Fn(LogIndex) -> bool) {
+        self.streams_by_target.retain(|target, _| is_used(target.log));
+        self.streams_by_target.shrink_to_fit();
+    }
+
     pub fn find_stream(&self, target: StreamTarget) -> Option<u32> {
         self.streams_by_target.get(&target).copied()
     }

@@ -92,6 +92,13 @@ impl Session {
         name
     }
 
+    /// Forgets how this node refers to the logs that fail `is_used`. A later use names and opens them again.
+    pub fn retain_logs(&mut self, is_used: impl Fn(LogIndex) -> bool) {
+        self.names.retain(|&log, _| is_used(log));
+        self.names.shrink_to_fit();
+        self.decompressor.retain_logs(is_used);
+    }
+
     /// Appends `log` to this node's names or to the peer's, because of a record from the peer.
     pub fn add_name(&mut self, log: LogIndex, is_own: bool) -> DecodeResult<()> {
         let names = if is_own { &mut self.own_names } else { &mut self.peer_names };

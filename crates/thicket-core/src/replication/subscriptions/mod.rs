@@ -279,6 +279,7 @@ impl Subscriptions {
         }
         self.channels.retain(|&log, channel| !(view.logs[log].is_settled() && channel.is_unused(view)));
         self.channels.shrink_to_fit();
+        session.retain_logs(|log| !view.logs[log].is_settled() || self.channels.contains_key(&log));
         let mut needs_barrier = false;
         for (&log, channel) in &mut self.channels {
             channel.shrink_sets();
