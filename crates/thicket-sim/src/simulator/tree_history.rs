@@ -113,8 +113,8 @@ impl<'a> TreeHistory<'a> {
             .max()
     }
 
-    /// Returns the bit set of the replicas whose silence has to arrive with the message: those whose tree has the link
-    /// of `arrival`, unless the rooms of that edge have changed. The sender then has to request the silence first.
+    /// Returns the bit set of the replicas whose filtered range has to arrive with the message: those whose tree has the link
+    /// of `arrival`, unless the rooms of that edge have changed. The sender then has to request that range first.
     pub(super) fn find_ordered_replicas(&self, id: MessageId, sent_us: u64, arrival: &Arrival) -> u32 {
         let ends = self.list_tree_nodes(arrival.from, id).zip(self.list_tree_nodes(arrival.to, id));
         ends.enumerate().fold(0, |replicas, (replica, (sender, receiver))| {
