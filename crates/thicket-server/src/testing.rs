@@ -73,6 +73,17 @@ pub enum TraceEvent {
         /// The frame was dropped because it had been declared lost.
         is_late: bool,
     },
+    /// A datagram was accepted on the net with this name.
+    NetArrive {
+        net: String,
+        messages: Vec<String>,
+        fingerprint: u32,
+    },
+    /// The datagram that is about to be offered to a net starts these messages, without a request for them.
+    Unasked {
+        messages: Vec<String>,
+        fingerprint: u32,
+    },
     Held {
         message_id: String,
     },

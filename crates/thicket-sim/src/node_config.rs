@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use thicket_core::{Config, ConfigError, Federation, Key, NetConfig, ServerId, Station, derive_public_key};
-use thicket_server::config::{LinkConfig, ModemConfig};
+use thicket_core::{Config, ConfigError, Federation, Key, ServerId, Station, derive_public_key};
+use thicket_server::config::{LinkConfig, ModemConfig, NetConfig};
 
 use crate::scenario::{Link, Media, Medium, Scenario};
 
@@ -34,6 +34,11 @@ pub fn build_node_configs(
     let public_keys: Vec<Key> = private_keys.iter().map(derive_public_key).collect();
 
     let media = Media::new(scenario);
+    let build_net = |net: usize| {
+        let build_station = |&node: &usize| Station { server: ServerId(node as u16), public_key: public_keys[node] };
+        let stations = media.nets[net].stations.iter().map(build_station).collect();
+        build_net_config(scenario, &media, net).to_core_config(stations).expect("every required field is set")
+    };
     let build_config = |(node, link_indexes): (usize, Vec<usize>)| {
         let modems = &scenario.nodes[node].modems;
         let links = link_indexes.iter().map(|&index| {
@@ -48,11 +53,7 @@ pub fn build_node_configs(
             federation: federation.clone(),
             links: links.collect(),
             modems: modems.iter().map(ModemConfig::to_core_config).collect(),
-            nets: media
-                .list_nets(node)
-                .into_iter()
-                .map(|net| build_net_config(scenario, &media, net, &public_keys))
-                .collect(),
+            nets: media.list_nets(node).into_iter().map(build_net).collect(),
             text_model: 0,
         };
         let node_name = &scenario.nodes[node].name;
@@ -62,23 +63,23 @@ pub fn build_node_configs(
     scenario.list_links_by_node().into_iter().enumerate().map(build_config).collect()
 }
 
-fn build_net_config(scenario: &Scenario, media: &Media, net: usize, public_keys: &[Key]) -> NetConfig {
+/// Returns the settings of `net` as the configuration file of each station has them, without an adapter.
+pub fn build_net_config(scenario: &Scenario, media: &Media, net: usize) -> NetConfig {
     let link = &scenario.links[media.get_settings_link(Medium::Net(net))];
     let (latency_ms, jitter) = media.nets[net].compute_nominal_delay(&scenario.links);
-    let settings = LinkConfig { latency_ms, jitter, ..build_link_config(scenario, link.a, link) };
-    let settings = settings.to_core_config(ServerId(0), Key::default(), &[]);
-    let build_station = |&node: &usize| Station { server: ServerId(node as u16), public_key: public_keys[node] };
     NetConfig {
-        stations: media.nets[net].stations.iter().map(build_station).collect(),
-        bps: settings.bps,
-        latency: settings.latency,
-        jitter,
-        frame_overhead_bytes: settings.frame_overhead_bytes,
-        mtu_bytes: settings.mtu_bytes,
-        block_bytes: settings.block_bytes,
-        preamble: settings.preamble,
-        has_carrier_sense: scenario.nets[net].has_carrier_sense(),
-        budget: settings.budget,
+        name: scenario.nets[net].name.clone(),
+        stations: media.nets[net].stations.iter().map(|&node| scenario.nodes[node].name.clone()).collect(),
+        bps: Some(link.bps),
+        latency_ms: Some(latency_ms),
+        jitter: Some(jitter),
+        frame_overhead_bytes: Some(link.frame_overhead_bytes),
+        mtu_bytes: Some(link.mtu_bytes),
+        block_bytes: Some(link.block_bytes),
+        preamble_ms: Some(link.preamble_ms),
+        carrier_sense: Some(scenario.nets[net].has_carrier_sense()),
+        budget: link.budget,
+        ..NetConfig::default()
     }
 }
 

@@ -5,6 +5,7 @@ use std::fs;
 use clap::ValueEnum;
 use serde_json::{Value, json};
 use thicket_sim::analysis::{Bounds, MessageSize, Resilience};
+use thicket_sim::fuzz::{FuzzCase, FuzzMode};
 use thicket_sim::generator::{GeneratorOptions, Preset, generate_scenario, generate_traffic};
 use thicket_sim::input::FileError;
 use thicket_sim::scenario::{ActionKind, Link, Scenario};
@@ -162,5 +163,14 @@ fn generator_rejects_invalid_options() {
         (GeneratorOptions { duration_s: Some(300.0), ..defaults() }, "duration_s is 300"),
     ] {
         assert!(generate_scenario(&options).unwrap_err().0.contains(expected), "{options:?}");
+    }
+}
+
+#[test]
+fn fuzzer_draws_valid_connected_nets() {
+    for seed in 0..300 {
+        let scenario = FuzzCase::from_seed(seed, FuzzMode::Nets).scenario;
+        assert_eq!(scenario.validate(), Ok(()), "seed={seed}");
+        assert!(!scenario.nets.is_empty() && Resilience::new(&scenario).disconnected_nodes.is_empty(), "seed={seed}");
     }
 }

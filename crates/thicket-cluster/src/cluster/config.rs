@@ -4,14 +4,14 @@
 
 use std::net::SocketAddr;
 
-use thicket_server::config::{LinkConfig, ServerConfig, UdpConfig};
+use thicket_server::config::{LinkConfig, NetConfig, ServerConfig, UdpConfig};
 use thicket_server::keys::ServerKey;
 use thicket_server::roster::{Roster, RosterRoom, RosterServer};
 
 use super::directory::NodeFiles;
 use crate::emulator::Proxies;
-use thicket_sim::node_config::build_link_config;
-use thicket_sim::scenario::{Room, Scenario};
+use thicket_sim::node_config::{build_link_config, build_net_config};
+use thicket_sim::scenario::{Media, Room, Scenario};
 
 /// Returns a roster with the default tree count and redundancy. `keys` has one entry for each node.
 pub fn build_roster(scenario: &Scenario, keys: &[ServerKey]) -> Roster {
@@ -33,10 +33,16 @@ pub fn build_server_config(
     address: SocketAddr,
     proxies: &Proxies,
 ) -> ServerConfig {
-    let links = scenario.links.iter().enumerate().filter(|(_, link)| link.get_ends().contains(&node));
+    let links =
+        scenario.links.iter().enumerate().filter(|(_, link)| link.get_ends().contains(&node) && link.net.is_none());
     let links = links.map(|(index, link)| LinkConfig {
         udp: Some(UdpConfig::new(address, proxies.get_peer_address(index, node))),
         ..build_link_config(scenario, node, link)
+    });
+    let media = Media::new(scenario);
+    let nets = media.list_nets(node).into_iter().map(|net| NetConfig {
+        udp: Some(UdpConfig { bind: address, remote: proxies.get_peer_address(media.nets[net].links[0], node) }),
+        ..build_net_config(scenario, &media, net)
     });
     ServerConfig {
         key_file: files.key.clone(),
@@ -45,6 +51,7 @@ pub fn build_server_config(
         listen: address,
         modems: scenario.nodes[node].modems.clone(),
         links: links.collect(),
+        nets: nets.collect(),
         ..ServerConfig::new(&scenario.nodes[node].name)
     }
 }

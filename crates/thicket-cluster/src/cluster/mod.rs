@@ -4,6 +4,7 @@ pub(crate) mod client;
 pub(crate) mod config;
 pub(crate) mod directory;
 pub mod hosts;
+mod nets;
 mod node;
 pub mod ports;
 pub(crate) mod process;
@@ -22,6 +23,7 @@ use thicket_core::Status;
 use crate::emulator::ScenarioClock;
 use crate::interrupt::listen_for_interrupt;
 use directory::WorkDirectory;
+use nets::NetTracer;
 use record::{Event, HostEvent, OfferTimes, Record, Totals};
 use runner::{RecordSink, ResumeState, Runner};
 use setup::{HostShare, Setup};
@@ -88,6 +90,7 @@ struct RunOutput<'a> {
     settings: RunSettings,
     recorder: Recorder<'a>,
     offer_times: OfferTimes,
+    nets: NetTracer<'a>,
     totals: Totals,
     statuses: BTreeMap<usize, Status>,
 }
@@ -107,6 +110,7 @@ impl<'a> RunOutput<'a> {
             settings,
             recorder,
             offer_times: OfferTimes::default(),
+            nets: NetTracer::new(scenario),
             totals: Totals::default(),
             statuses: BTreeMap::new(),
         })
@@ -116,6 +120,7 @@ impl<'a> RunOutput<'a> {
         let RunSettings { seed, tree_count, redundancy, rate_scale } = self.settings;
         let run = RunInfo { driver: Driver::Cluster, seed, rate_scale, redundancy, end_time_us };
         let mut media_counters = LinkModel::new(self.scenario, seed).collect_counters();
+        media_counters.nets.iter_mut().zip(self.totals.net_counters).for_each(|(net, counters)| *net = counters);
         for (link, direction, counters) in &self.totals.link_counters {
             media_counters.links[*link][*direction].add_counters(counters);
         }
@@ -141,6 +146,7 @@ impl RecordSink for RunOutput<'_> {
         match record.event {
             Event::Host(HostEvent::Totals(totals)) => self.totals = *totals,
             Event::Host(HostEvent::Status { node, status }) => drop(self.statuses.insert(node, *status)),
+            Event::Net(event) => self.nets.write_event(&mut self.recorder, record.time_us, event),
             _ => record.write_to(&mut self.recorder, &mut self.offer_times),
         }
         Ok(())

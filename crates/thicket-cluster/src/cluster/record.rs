@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use thicket_core::Status;
 
 use super::ClusterFigures;
+use super::nets::NetEvent;
 use thicket_sim::history::{Delivery, FrameEvent, FrameRecord, HistoryEvent};
-use thicket_sim::link_model::LinkCounters;
+use thicket_sim::link_model::{LinkCounters, NetCounters};
 use thicket_sim::recorder::{HintOutcome, Recorder};
 use thicket_sim::scenario::{Medium, Scenario};
 
@@ -38,6 +39,7 @@ pub(super) enum Event {
     Fault { index: usize, node: Option<usize> },
     Offer { link: usize, from: usize, bytes: usize, fingerprint: u32 },
     Arrive { link: usize, to: usize, messages: Vec<String>, fingerprint: u32, is_accepted: bool, is_late: bool },
+    Net(NetEvent),
     Host(HostEvent),
 }
 
@@ -82,6 +84,9 @@ pub(super) struct Totals {
     pub figures: ClusterFigures,
     /// (link, direction, counters) for each used direction whose receiver is on this host.
     pub link_counters: Vec<(usize, usize, LinkCounters)>,
+    /// Empty with several hosts, which cannot share a net.
+    #[serde(skip)]
+    pub net_counters: Vec<NetCounters>,
 }
 
 /// The recent offers of each link that have not arrived, newest first: the sender, the fingerprint and the time.
@@ -131,6 +136,7 @@ impl Record {
                 check_link_end(*link, from).and(check_below("bytes", *bytes, u32::MAX as usize))
             }
             Event::Arrive { link, to, .. } => check_link_end(*link, to),
+            Event::Net(_) => bail!("the record concerns a net, which a run on several hosts cannot have"),
             Event::Host(HostEvent::Reachability { since_us, .. }) => check_below("since_us", *since_us, MAX_TIME_US),
             Event::Host(HostEvent::Totals(totals)) => {
                 totals.link_counters.iter().try_for_each(|&(link, direction, _)| {
@@ -141,7 +147,7 @@ impl Record {
         }
     }
 
-    /// Passes the record to the checker and the result files. Ignores a [`HostEvent`].
+    /// Passes the record to the checker and the result files. Ignores a [`HostEvent`] or a [`NetEvent`].
     pub fn write_to(&self, recorder: &mut Recorder, offers: &mut OfferTimes) {
         let time_us = self.time_us;
         let event = match self.event {
@@ -182,7 +188,7 @@ impl Record {
                 let event = FrameEvent::Arrive { link, to, messages: &messages, offered_us, is_late };
                 return recorder.record_frame(&FrameRecord { time_us, event });
             }
-            Event::Host(_) => return,
+            Event::Host(_) | Event::Net(_) => return,
         };
         recorder.record_history(time_us, event);
     }

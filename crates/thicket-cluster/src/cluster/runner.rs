@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use tokio::sync::mpsc;
 
 use super::client::{ClientEvent, Reply, StreamMessage, create_http_client, fetch_status};
+use super::nets::NetEvent;
 use super::node::ManagedNode;
 use super::ports::PortReservation;
 use super::record::{Event, HostEvent, Record, RecordQueue, ShownMessage, Totals};
@@ -17,6 +18,7 @@ use super::{ClusterFigures, ClusterOptions};
 use crate::emulator::{Emulator, EmulatorOptions, LagHistogram, Offer, ReachabilityChange, ScenarioClock, Tunnel};
 use thicket_sim::fault_schedule::{FaultPhase, FaultSchedule, FaultStep, NodeCondition};
 use thicket_sim::history::compute_body_crc32;
+use thicket_sim::link_model::{LinkCounters, MediaCounters};
 use thicket_sim::progress::create_progress_bar;
 use thicket_sim::scenario::{
     ActionKind, FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, Scenario, ScenarioNames,
@@ -88,6 +90,8 @@ impl<'a> Runner<'a> {
         nodes.iter_mut().for_each(|(index, node)| node.cursor = resume.cursors.remove(index));
         let emulator_options =
             EmulatorOptions { seed: options.settings.seed, clock, proxies, tunnel, is_recording: true };
+        let emulator = Emulator::start(scenario, emulator_options)?;
+        emulator.configure_modems();
         let actions = scenario.get_actions();
         let disk_losses = scenario.faults.iter().filter_map(|fault| match fault.kind {
             FaultKind::Node { node: NodeSelector::Index(node), fault: NodeFault::Wipe | NodeFault::Restore { .. } } => {
@@ -102,7 +106,7 @@ impl<'a> Runner<'a> {
             nodes,
             _ports: ports,
             client_events,
-            emulator: Emulator::start(scenario, emulator_options)?,
+            emulator,
             faults: FaultSchedule::new(scenario),
             started_faults: resume.started_faults,
             disk_losses: disk_losses.collect(),
@@ -320,7 +324,14 @@ impl<'a> Runner<'a> {
         self.nodes.values_mut().try_for_each(|node| collect_trace(node, &self.names, &self.clock, &mut self.queue))?;
         let observations = self.emulator.take_observations();
         for Offer { time_us, link, from, bytes, fingerprint } in observations.offers {
-            self.queue.push_event(time_us, Event::Offer { link, from, bytes, fingerprint });
+            let event = match self.scenario.find_net(&self.scenario.links[link]) {
+                Some(net) => Event::Net(NetEvent::Offer { net, from, bytes, fingerprint }),
+                None => Event::Offer { link, from, bytes, fingerprint },
+            };
+            self.queue.push_event(time_us, event);
+        }
+        for transmission in observations.transmissions {
+            self.queue.push_event(transmission.start_us, Event::Net(NetEvent::Transmit(transmission)));
         }
         for ReachabilityChange { time_us, host, is_reachable } in observations.reachability_changes {
             self.queue
@@ -357,15 +368,20 @@ impl<'a> Runner<'a> {
             ..self.figures.clone()
         };
         let mut link_counters = Vec::new();
-        for (index, counters) in self.emulator.access_links(|links, _| links.list_counters()).into_iter().enumerate() {
+        let MediaCounters { links, nets: net_counters } =
+            self.emulator.access_links(|links, _| links.collect_counters());
+        for (index, counters) in links.into_iter().enumerate() {
             let link = &self.scenario.links[index];
             for (direction, receiver) in [link.b, link.a].into_iter().enumerate() {
-                if counters[direction].offered_frames > 0 && self.nodes.contains_key(&receiver) {
+                if counters[direction] != LinkCounters::default() && self.nodes.contains_key(&receiver) {
                     link_counters.push((index, direction, counters[direction]));
                 }
             }
         }
-        self.queue.push_event(now_us, Event::Host(HostEvent::Totals(Box::new(Totals { figures, link_counters }))));
+        self.queue.push_event(
+            now_us,
+            Event::Host(HostEvent::Totals(Box::new(Totals { figures, link_counters, net_counters }))),
+        );
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use thicket_server::testing::{TraceEvent, TraceRecord};
 
+use super::nets::NetEvent;
 use super::record::{Event, Record};
 use crate::emulator::ScenarioClock;
 use thicket_sim::scenario::ScenarioNames;
@@ -41,6 +42,13 @@ impl TraceReader {
             TraceEvent::Arrive { link, messages, fingerprint, is_accepted, is_late } => {
                 let link = names.links.resolve_name("link", &link).map_err(anyhow::Error::msg)?;
                 Event::Arrive { link, to: node, messages, fingerprint, is_accepted, is_late }
+            }
+            TraceEvent::NetArrive { net, messages, fingerprint } => {
+                let net = names.nets.resolve_name("net", &net).map_err(anyhow::Error::msg)?;
+                Event::Net(NetEvent::Arrive { net, to: node, messages, fingerprint })
+            }
+            TraceEvent::Unasked { messages, fingerprint } => {
+                Event::Net(NetEvent::Unasked { from: node, messages, fingerprint })
             }
             TraceEvent::Held { message_id } => Event::Held { node, message_id },
             TraceEvent::Shedding { active } => Event::Shedding { node, active },

@@ -99,6 +99,7 @@ impl Demo {
         let clock = ScenarioClock::new(SystemTime::now(), 1.0)?;
         let options = EmulatorOptions { seed: TOPOLOGY_SEED, clock, proxies, tunnel: None, is_recording: false };
         let emulator = Emulator::start(&scenario, options)?;
+        emulator.configure_modems();
 
         let (mut nodes, mut processes) = (Vec::new(), Vec::new());
         for ((config, files), user) in configs.into_iter().zip(node_files).zip(USER_NAMES.into_iter().cycle()) {

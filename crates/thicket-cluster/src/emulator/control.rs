@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixListener;
@@ -29,12 +30,12 @@ const EMULATOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub enum LinkCommand {
     /// Print the settings, state and counters of links
     List {
-        /// A link, or a node for all its links [default: every link]
+        /// A link, or a net or a node for all its links [default: every link]
         target: Option<String>,
     },
     /// Lose every frame until the link is healed
     Cut {
-        /// A link, or a node for all its links
+        /// A link, or a net or a node for all its links
         target: String,
         /// Lose only the frames that this node sends
         #[arg(long, value_name = "NODE")]
@@ -42,12 +43,12 @@ pub enum LinkCommand {
     },
     /// Undo cuts, except those that the scenario schedules
     Heal {
-        /// A link, or a node for all its links [default: every link]
+        /// A link, or a net or a node for all its links [default: every link]
         target: Option<String>,
     },
     /// Change link settings. The programs at the ends are not told
     Set {
-        /// A link, or a node for all its links
+        /// A link, or a net or a node for all its links
         target: String,
         /// A field of a scenario's link and its JSON value, such as bps=100 or loss=0.2
         #[arg(required = true, value_name = "FIELD=VALUE")]
@@ -85,7 +86,11 @@ impl LinkCommand {
             Self::Set { settings, .. } => {
                 let change_link = |&index: &usize| apply_settings(scenario, &links.get_links()[index], settings);
                 let changed_links = link_indexes.iter().map(change_link).collect::<Result<Vec<_>>>()?;
-                link_indexes.iter().zip(changed_links).try_for_each(|(&index, link)| links.set_link(index, link))?;
+                let (nodes, nets) = (scenario.nodes.clone(), scenario.nets.clone());
+                let mut changed = Scenario { nodes, nets, links: links.get_links().to_vec(), ..Scenario::default() };
+                link_indexes.iter().zip(changed_links).for_each(|(&index, link)| changed.links[index] = link);
+                changed.validate()?;
+                link_indexes.iter().try_for_each(|&index| links.set_link(index, changed.links[index].clone()))?;
             }
         }
         Ok(format_links(scenario, links, &link_indexes))
@@ -108,7 +113,7 @@ pub fn apply_settings(scenario: &Scenario, link: &Link, settings: &[String]) -> 
     let mut json = serde_json::to_value(link)?;
     for setting in settings {
         let (field, value) = setting.split_once('=').with_context(|| format!("{setting:?} is not FIELD=VALUE"))?;
-        ensure!(!["name", "a", "b"].contains(&field), "field {field:?} of a link cannot be changed");
+        ensure!(!["name", "a", "b", "net"].contains(&field), "field {field:?} of a link cannot be changed");
         json[field] = value.parse().map_err(|_| anyhow!("{field} is {value:?}, expected a JSON value"))?;
     }
     let changed_link: Link = parse_json(&json.to_string()).map_err(anyhow::Error::msg)?;
@@ -118,12 +123,14 @@ pub fn apply_settings(scenario: &Scenario, link: &Link, settings: &[String]) -> 
 
 fn select_links(scenario: &Scenario, target: Option<&str>) -> Result<Vec<usize>> {
     let Some(target) = target else { return Ok((0..scenario.links.len()).collect()) };
-    if let Some(index) = scenario.links.iter().position(|link| link.name == target) {
-        return Ok(vec![index]);
+    let list_links = |is_selected: &dyn Fn(&Link) -> bool| Vec::from_iter(scenario.links.iter().positions(is_selected));
+    let named_links = list_links(&|link| link.name == target || link.net.as_deref() == Some(target));
+    if !named_links.is_empty() {
+        return Ok(named_links);
     }
     let node = scenario.nodes.iter().position(|node| node.name == target);
-    let node = node.with_context(|| format!("target is {target:?}, which is neither a link nor a node"))?;
-    Ok(scenario.list_links_by_node().swap_remove(node))
+    let node = node.with_context(|| format!("target is {target:?}, which is neither a link nor a node nor a net"))?;
+    Ok(list_links(&|link| link.get_ends().contains(&node)))
 }
 
 fn format_links(scenario: &Scenario, links: &LinkModel, link_indexes: &[usize]) -> String {

@@ -20,7 +20,7 @@ pub use proxies::{Endpoint, Proxies, raise_open_file_limit};
 use socket::ReceivedDatagram;
 use thicket_sim::fault_schedule::{FaultPhase, FaultSchedule, FaultStep};
 pub use thicket_sim::lag::{LagHistogram, LagSummary};
-use thicket_sim::link_model::LinkModel;
+use thicket_sim::link_model::{ChannelAccess, LinkModel, Output, Transmission};
 use thicket_sim::scenario::Scenario;
 use tunnel::TunnelMessage;
 pub use tunnel::{HEARTBEAT_TIMEOUT, ReachabilityChange, Tunnel};
@@ -30,7 +30,7 @@ const MAX_DATAGRAM_BYTES: usize = 65_536;
 const MAX_POLL_EVENTS: usize = 8192;
 const TUNNEL_TOKEN: mio::Token = mio::Token(usize::MAX);
 
-/// A datagram that the local node `from` offered to a link.
+/// A datagram that the local node `from` offered to `link`, or to the net of `link`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Offer {
     pub time_us: u64,
@@ -44,6 +44,7 @@ pub struct Offer {
 #[derive(Debug, Default)]
 pub struct Observations {
     pub offers: Vec<Offer>,
+    pub transmissions: Vec<Transmission>,
     pub reachability_changes: Vec<ReachabilityChange>,
     /// Every earlier offer has been returned.
     pub complete_until_us: u64,
@@ -80,6 +81,7 @@ struct State {
     /// The latest time passed to `links`.
     model_time_us: u64,
     offers: Vec<Offer>,
+    transmissions: Vec<Transmission>,
     complete_until_us: u64,
     lag: LagHistogram,
     unroutable_datagrams: u64,
@@ -100,6 +102,7 @@ impl Emulator {
             options,
             model_time_us: 0,
             offers: Vec::new(),
+            transmissions: Vec::new(),
             complete_until_us: 0,
             lag: LagHistogram::default(),
             unroutable_datagrams: 0,
@@ -122,6 +125,15 @@ impl Emulator {
         operation(&mut state.links, now_us)
     }
 
+    /// Sets every modem of a net as a Thicket server sets a real one. UDP carries no KISS commands.
+    pub fn configure_modems(&self) {
+        self.access_links(|links, _| {
+            for (net, members) in links.get_media().nets.clone().iter().enumerate() {
+                members.stations.iter().for_each(|&node| links.set_channel_access(net, node, ChannelAccess::IMMEDIATE));
+            }
+        });
+    }
+
     /// Returns the next step of `schedule` that is due at `now_us`, after applying it if it concerns a link.
     pub fn poll_fault_step(&self, scenario: &Scenario, schedule: &mut FaultSchedule, now_us: u64) -> Option<FaultStep> {
         schedule.poll_timeout().filter(|&due_us| due_us <= now_us)?;
@@ -141,6 +153,7 @@ impl Emulator {
         let changes = state.options.tunnel.as_mut().map(|tunnel| std::mem::take(&mut tunnel.reachability_changes));
         Observations {
             offers: std::mem::take(&mut state.offers),
+            transmissions: std::mem::take(&mut state.transmissions),
             reachability_changes: changes.unwrap_or_default(),
             complete_until_us: state.complete_until_us,
         }
@@ -214,9 +227,14 @@ impl State {
     /// Delivers the frames that arrive up to `time_us`, and returns the model's time, which never decreases.
     fn advance_model(&mut self, time_us: u64) -> u64 {
         self.model_time_us = self.model_time_us.max(time_us);
-        while let Some(arrival) = self.links.poll_arrival(self.model_time_us) {
-            self.unroutable_datagrams += u64::from(!self.options.proxies.deliver_arrival(&arrival));
-            self.lag.add_sample(arrival.time_us, self.options.clock.get_now_us());
+        while let Some(output) = self.links.poll_output(self.model_time_us) {
+            match output {
+                Output::Arrival(arrival) => {
+                    self.unroutable_datagrams += u64::from(!self.options.proxies.deliver_arrival(&arrival));
+                    self.lag.add_sample(arrival.time_us, self.options.clock.get_now_us());
+                }
+                Output::Transmission(frame) => self.transmissions.extend(self.options.is_recording.then_some(frame)),
+            }
         }
         self.model_time_us
     }
@@ -236,6 +254,9 @@ impl State {
             return Some(());
         }
         let (link, from) = proxies.identify_sender(token.0, datagram.source)?;
+        // The transmission of a net's frame refers to its offer by the model's time.
+        let time_us =
+            if self.links.get_links()[link].net.is_some() { time_us.max(self.model_time_us) } else { time_us };
         if *is_recording {
             self.offers.push(Offer {
                 time_us,

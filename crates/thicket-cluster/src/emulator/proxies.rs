@@ -2,7 +2,7 @@
 //!
 //! A *proxy* socket represents one node to all its neighbours: they send to it, and receive that node's frames from it.
 //! The source address identifies the sender, so the socket count grows with the nodes and not with the links. A node
-//! has additional proxies only to distinguish parallel links.
+//! has additional proxies only to distinguish parallel links. A net has one proxy, to which all its stations send.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::socket::TimestampingSocket;
 use thicket_sim::link_model::Arrival;
-use thicket_sim::scenario::Scenario;
+use thicket_sim::scenario::{Media, Medium, Scenario};
 
 /// The address from which a node's program sends, and at which it receives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,21 +57,29 @@ impl Proxies {
         }
 
         let (mut proxies, mut proxy_indexes) = (Vec::new(), FxHashMap::default());
-        for (index, ((receiver, _), links_by_sender)) in group_links(scenario, &endpoints).into_iter().enumerate() {
+        let media = Media::new(scenario);
+        for (index, (target, links_by_sender)) in group_links(scenario, &media, &endpoints).into_iter().enumerate() {
             let mut learned_senders = links_by_sender.keys().filter(|&&node| endpoints[node] == Endpoint::Learned);
             let learned_sender = learned_senders.next().copied();
             if let Some((first, &second)) = learned_sender.zip(learned_senders.next()) {
-                let [first, second, receiver] = [first, second, receiver].map(get_name);
+                let [first, second] = [first, second].map(get_name);
+                let receiver = match target {
+                    ProxyTarget::Node { node, .. } => get_name(node),
+                    ProxyTarget::Net(net) => &scenario.nets[net].name,
+                };
                 bail!("nodes {first:?} and {second:?} both send to {receiver:?}, so one of them requires an endpoint");
             }
-            proxy_indexes.extend(links_by_sender.iter().map(|(&sender, &link)| ((link, sender), index)));
+            for (&sender, &link) in &links_by_sender {
+                proxy_indexes
+                    .extend(media.get_links(&media.get_medium(link)).iter().map(|&link| ((link, sender), index)));
+            }
             let socket = TimestampingSocket::bind(offset_port(first_address, index)?)?;
             proxies.push(Proxy { socket, links_by_sender, learned_sender });
         }
         Ok(Self { proxies, proxy_indexes, endpoints, nodes_by_fixed_address, learned_addresses: FxHashMap::default() })
     }
 
-    /// Returns the address at which the local `node` reaches the other end of `link`.
+    /// Returns the address at which the local `node` reaches the other end of `link`, or the net of `link`.
     pub fn get_peer_address(&self, link: usize, node: usize) -> SocketAddr {
         self.proxies[self.proxy_indexes[&(link, node)]].socket.address
     }
@@ -113,16 +121,34 @@ impl Proxies {
     }
 }
 
-/// Returns the link of each local sender, by (receiver, index among the parallel links from that sender).
-fn group_links(scenario: &Scenario, endpoints: &[Endpoint]) -> BTreeMap<(usize, usize), FxHashMap<usize, usize>> {
+/// What a proxy represents.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ProxyTarget {
+    /// `parallel_index` counts the earlier links between the sender and `node`.
+    Node {
+        node: usize,
+        parallel_index: usize,
+    },
+    Net(usize),
+}
+
+/// Returns the link of each local sender. For a net, that is any of the sender's links on it.
+fn group_links(
+    scenario: &Scenario,
+    media: &Media,
+    endpoints: &[Endpoint],
+) -> BTreeMap<ProxyTarget, FxHashMap<usize, usize>> {
     let mut groups: BTreeMap<_, FxHashMap<_, _>> = BTreeMap::new();
     for (link_index, link) in scenario.links.iter().enumerate() {
         for sender in link.get_ends().into_iter().filter(|&node| !matches!(endpoints[node], Endpoint::Remote(_))) {
-            let mut key = (link.get_peer(sender), 0);
-            while groups.get(&key).is_some_and(|group| group.contains_key(&sender)) {
-                key.1 += 1;
-            }
-            groups.entry(key).or_default().insert(sender, link_index);
+            let mut targets =
+                (0..).map(|parallel_index| ProxyTarget::Node { node: link.get_peer(sender), parallel_index });
+            let is_free = |target: &ProxyTarget| groups.get(target).is_none_or(|group| !group.contains_key(&sender));
+            let target = match media.get_medium(link_index) {
+                Medium::Link(_) => targets.find(is_free).expect("the range is unbounded"),
+                Medium::Net(net) => ProxyTarget::Net(net),
+            };
+            groups.entry(target).or_default().insert(sender, link_index);
         }
     }
     groups

@@ -53,6 +53,31 @@ fn bind_socket() -> UdpSocket {
 }
 
 #[test]
+fn net_delivers_one_datagram_to_every_station_that_hears_the_sender() {
+    let build_link = |(a, b)| Link { net: Some("hf".to_owned()), ..Link::new(format!("{a}-{b}"), a, b, 800, 1000) };
+    let (nodes, links) = (["a", "b", "c"].map(Node::new).into(), [(0, 1), (1, 2)].map(build_link).into());
+    let scenario = Scenario { nodes, links, nets: vec![thicket_sim::scenario::Net::new("hf")], ..Scenario::default() };
+    let sockets = [(); 3].map(|()| bind_socket());
+    let endpoints = sockets.iter().map(|socket| Endpoint::Fixed(socket.local_addr().unwrap())).collect();
+    let proxies = Proxies::bind(&scenario, endpoints, (Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let (address, clock) = (proxies.get_peer_address(0, 2), ScenarioClock::new(SystemTime::now(), 100.0).unwrap());
+    let options = EmulatorOptions { seed: 1, clock, proxies, tunnel: None, is_recording: true };
+    let emulator = Emulator::start(&scenario, options).unwrap();
+    let receive_byte = |node: usize| {
+        let mut buffer = [0];
+        (sockets[node].recv_from(&mut buffer).unwrap().1, buffer[0])
+    };
+
+    sockets[0].send_to(&[7], address).unwrap();
+    assert_eq!(receive_byte(1), (address, 7));
+    sockets[1].send_to(&[8], address).unwrap();
+    assert_eq!([0, 2].map(receive_byte), [(address, 8); 2]);
+    let observations = emulator.take_observations();
+    let offers = Vec::from_iter(observations.offers.iter().map(|offer| (offer.from, offer.time_us)));
+    assert_eq!(offers, Vec::from_iter(observations.transmissions.iter().map(|frame| (frame.from, frame.offered_us))));
+}
+
+#[test]
 fn delays_frames_by_serialization_and_latency() {
     let fixture = Fixture::start();
     let start_us = fixture.clock.get_now_us();

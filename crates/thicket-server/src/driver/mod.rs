@@ -25,7 +25,7 @@ use crate::config::{LoadedFiles, ResolvedConfig};
 use crate::keys::generate_secret;
 use crate::links::{LinkSender, UdpSockets};
 use crate::roster::Roster;
-use crate::testing::{InjectedFaults, TraceEvent, TraceWriter};
+use crate::testing::{InjectedFaults, TraceEvent, TraceWriter, get_fingerprint};
 
 pub type SqliteNode = Node<SqliteStorage>;
 
@@ -153,20 +153,24 @@ impl Driver {
     /// Returns whether the node accepted `datagram`.
     fn handle_datagram(&mut self, now: Instant, link_index: usize, datagram: &[u8]) -> bool {
         let config = &self.files.config;
-        let (name, messages, is_late) = match link_index.checked_sub(config.links.len()) {
-            Some(net) => (&config.nets[net].name, self.node.handle_net_datagram(now, NetId(net), datagram), false),
-            None => {
-                let Ok(link) = self.resolved.link_indexes.binary_search(&link_index).map(LinkId) else { return false };
-                let late_count = self.node.count_late_frames(link);
-                let messages = self.node.handle_datagram(now, link, datagram);
-                (&config.links[link_index].name, messages, self.node.count_late_frames(link) > late_count)
+        if let Some(net) = link_index.checked_sub(config.links.len()) {
+            let messages = self.node.handle_net_datagram(now, NetId(net), datagram);
+            if let Some((trace, messages)) = self.trace.as_mut().zip(messages.as_ref()) {
+                let (net, messages) =
+                    (config.nets[net].name.clone(), messages.iter().map(ToString::to_string).collect());
+                trace.write_event(TraceEvent::NetArrive { net, messages, fingerprint: get_fingerprint(datagram) });
             }
-        };
+            return messages.is_some();
+        }
+        let Ok(link) = self.resolved.link_indexes.binary_search(&link_index).map(LinkId) else { return false };
+        let late_count = self.node.count_late_frames(link);
+        let messages = self.node.handle_datagram(now, link, datagram);
+        let is_late = self.node.count_late_frames(link) > late_count;
         if let Some(trace) = &mut self.trace {
             trace.write_event(TraceEvent::Arrive {
-                link: name.clone(),
+                link: config.links[link_index].name.clone(),
                 messages: messages.iter().flatten().map(ToString::to_string).collect(),
-                fingerprint: crate::testing::get_fingerprint(datagram),
+                fingerprint: get_fingerprint(datagram),
                 is_accepted: messages.is_some(),
                 is_late,
             });
@@ -181,6 +185,10 @@ impl Driver {
                 .send_datagram(self.clock.get_now(), &transmit.datagram);
         }
         while let Some(transmit) = self.node.poll_net_transmit(self.clock.get_now()) {
+            if let Some(trace) = self.trace.as_mut().filter(|_| !transmit.messages.is_empty()) {
+                let messages = transmit.messages.iter().map(ToString::to_string).collect();
+                trace.write_event(TraceEvent::Unasked { messages, fingerprint: get_fingerprint(&transmit.datagram) });
+            }
             self.senders[self.files.config.links.len() + transmit.net.0]
                 .send_datagram(self.clock.get_now(), &transmit.datagram);
         }

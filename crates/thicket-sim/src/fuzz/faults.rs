@@ -158,7 +158,7 @@ impl FaultGenerator<'_> {
 
     fn draw_degradation(&mut self, link: usize) -> LinkDegradation {
         let link = &self.scenario.links[link];
-        let field_mask = self.rng.random_range(1..8);
+        let field_mask = if link.net.is_some() { 2 * self.rng.random_range(1..4) } else { self.rng.random_range(1..8) };
         LinkDegradation {
             bps: (field_mask & 1 != 0).then(|| link.bps / choose_value(self.rng, &[2, 4, 10])),
             latency_ms: (field_mask & 2 != 0).then(|| choose_value(self.rng, &[0, 4000, 10_000, 60_000])),

@@ -62,6 +62,8 @@ pub enum FuzzMode {
     Healthy,
     /// Room changes on every seed, among a few nodes that restart, lose disks and are cut off.
     Rooms,
+    /// Like [`Self::Faults`], on radio nets with hidden stations.
+    Nets,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -75,10 +77,16 @@ impl FuzzCase {
     pub fn from_seed(seed: u64, mode: FuzzMode) -> Self {
         let rng = &mut FuzzRng::seed_from_u64(seed);
         let max_node_count = if mode == FuzzMode::Rooms { MAX_ROOM_MODE_NODE_COUNT } else { MAX_NODE_COUNT };
-        let (nodes, links) = topology::draw_topology(rng, max_node_count);
-        let rooms = workload::draw_rooms(rng, nodes.len());
+        let topology = match mode {
+            FuzzMode::Nets => topology::draw_net_topology(rng),
+            _ => {
+                let (nodes, links) = topology::draw_topology(rng, max_node_count);
+                Scenario { nodes, links, ..Scenario::default() }
+            }
+        };
+        let rooms = workload::draw_rooms(rng, topology.nodes.len());
         let name = format!("fuzz-{seed}");
-        let mut scenario = Scenario { name, drain_s: DRAIN_S, nodes, links, rooms, ..Scenario::default() };
+        let mut scenario = Scenario { name, drain_s: DRAIN_S, rooms, ..topology };
         let period_s = choose_value(rng, &[200.0, 600.0, 1500.0, 4000.0]);
         scenario.faults = faults::draw_faults(rng, &scenario, period_s, mode);
         scenario.workload = workload::draw_workload(rng, &scenario, period_s);
@@ -112,7 +120,7 @@ impl FuzzCase {
                 rooms::run_room_changes(&mut simulator, self.options.seed)?;
             }
             match self.mode {
-                FuzzMode::Faults | FuzzMode::Rooms => run_to_convergence(simulator).map(drop),
+                FuzzMode::Faults | FuzzMode::Rooms | FuzzMode::Nets => run_to_convergence(simulator).map(drop),
                 FuzzMode::Healthy => convergence::run_to_delivery(simulator).map(drop),
             }
         };

@@ -56,6 +56,7 @@ impl Shrinker {
         let mut candidate = self.case.clone();
         edit(&mut candidate);
         if candidate != self.case
+            && candidate.scenario.validate().is_ok()
             && is_connected(&candidate.scenario)
             && candidate.run_case(None).is_err_and(|failure| is_same_kind(&failure, &self.failure))
         {
@@ -93,24 +94,26 @@ fn remove_room(scenario: &mut Scenario, removed: usize) {
 
 fn remove_link(scenario: &mut Scenario, removed: usize) {
     scenario.links.remove(removed);
+    scenario.nets.retain(|net| scenario.links.iter().any(|link| link.net.as_ref() == Some(&net.name)));
     scenario.faults.retain_mut(|fault| match &mut fault.kind {
         FaultKind::CutLink { link, .. } | FaultKind::DegradeLink { link, .. } => shift_index(link, removed),
         _ => true,
     });
 }
 
-/// Moves the links of node `removed` to its first neighbour, so that the graph stays connected.
+/// Moves the point-to-point links of node `removed` to its first neighbour, so that the graph stays connected.
 fn remove_node(scenario: &mut Scenario, removed: usize) {
     let first_link = scenario.links.iter().find(|link| link.get_ends().contains(&removed));
     let neighbour = first_link.map_or(removed, |link| link.get_peer(removed));
     scenario.nodes.remove(removed);
     for index in (0..scenario.links.len()).rev() {
         let link = &mut scenario.links[index];
+        let leaves_net = link.net.is_some() && link.get_ends().contains(&removed);
         for end in [&mut link.a, &mut link.b] {
             *end = if *end == removed { neighbour } else { *end };
             shift_index(end, removed);
         }
-        if link.a == link.b {
+        if link.a == link.b || leaves_net {
             remove_link(scenario, index);
         }
     }
@@ -130,7 +133,10 @@ fn remove_node(scenario: &mut Scenario, removed: usize) {
 
 fn simplify_link(scenario: &mut Scenario, index: usize) {
     let link = &mut scenario.links[index];
-    *link = Link::new(link.name.clone(), link.a, link.b, link.bps, link.latency_ms);
+    *link = match link.net {
+        Some(_) => Link { loss: 0.0, bit_error_rate: 0.0, fade: None, duplicate: 0.0, corrupt: 0.0, ..link.clone() },
+        None => Link::new(link.name.clone(), link.a, link.b, link.bps, link.latency_ms),
+    };
 }
 
 fn simplify_action(scenario: &mut Scenario, line: usize) {

@@ -3,9 +3,11 @@
 use rand::RngExt;
 
 use super::random::{FuzzRng, choose_value, draw_log_uniform};
-use crate::scenario::{Budget, Fade, HalfDuplex, Link, Modem, Node};
+use crate::scenario::{Budget, Fade, HalfDuplex, Link, Modem, Net, Node, Scenario};
 
 const MODEM_NAME: &str = "modem";
+const MAX_BACKBONE_NODE_COUNT: usize = 8;
+const MAX_NEW_STATION_COUNT: f64 = 12.0;
 const RATES_BPS: [u32; 6] = [100, 200, 300, 600, 1200, 2000];
 
 /// Returns a connected graph of 2 to `max_node_count` nodes.
@@ -29,6 +31,66 @@ pub(super) fn draw_topology(rng: &mut FuzzRng, max_node_count: usize) -> (Vec<No
         links.push(link);
     }
     (nodes, links)
+}
+
+/// Returns one to four nets. Each adds new stations to some that exist already: one node, or a graph of links at first.
+pub(super) fn draw_net_topology(rng: &mut FuzzRng) -> Scenario {
+    let (nodes, links) = if rng.random_bool(0.7) {
+        draw_topology(rng, MAX_BACKBONE_NODE_COUNT)
+    } else {
+        (vec![Node::new("n0")], Vec::new())
+    };
+    let mut scenario = Scenario { nodes, links, ..Scenario::default() };
+    let profile = LinkProfile { half_duplex: 0.0, ..LinkProfile::draw_profile(rng) };
+    for _ in 0..choose_value(rng, &[1, 1, 2, 4]) {
+        add_net(rng, &profile, &mut scenario);
+    }
+    // A station may also have a link of its own, to any other node or to a node that has no other.
+    for _ in 0..choose_value(rng, &[0, 0, 0, 1, 2]) {
+        let (a, b) = (rng.random_range(0..scenario.nodes.len()), rng.random_range(0..=scenario.nodes.len()));
+        scenario.nodes.extend((b == scenario.nodes.len()).then(|| Node::new(format!("n{b}"))));
+        scenario.links.extend((a != b).then(|| profile.draw_link(rng, scenario.links.len(), a, b)));
+    }
+    // The protocol breaks ties by server index, so the feeding stations must not always have the lowest.
+    let shift = rng.random_range(0..scenario.nodes.len());
+    scenario.nodes.rotate_right(shift);
+    for link in &mut scenario.links {
+        [link.a, link.b] = link.get_ends().map(|node| (node + shift) % scenario.nodes.len());
+    }
+    scenario
+}
+
+fn add_net(rng: &mut FuzzRng, profile: &LinkProfile, scenario: &mut Scenario) {
+    let feeder_count = choose_value(rng, &[1, 2, 2, 3]).min(scenario.nodes.len());
+    let mut stations = rand::seq::index::sample(rng, scenario.nodes.len(), feeder_count).into_vec();
+    for _ in 0..draw_log_uniform(rng, 1.0, MAX_NEW_STATION_COUNT + 1.0) as usize {
+        stations.push(scenario.nodes.len());
+        scenario.nodes.push(Node::new(format!("n{}", scenario.nodes.len())));
+    }
+    let carrier_detect_ms = choose_value(rng, &[50, 200, 200, u32::MAX]);
+    let net = Net { carrier_detect_ms, ..Net::new(format!("net{}", scenario.nets.len())) };
+    let template = Link { net: Some(net.name.clone()), ..profile.draw_link(rng, 0, 0, 0) };
+    let (hidden_probability, has_relays) = (choose_value(rng, &[0.0, 0.0, 0.2, 0.6]), rng.random_bool(0.3));
+    for (index, &b) in stations.iter().enumerate().skip(1) {
+        // Each station hears an earlier one, so the net is connected.
+        let parent_index = rng.random_range(0..if has_relays { index } else { index.min(feeder_count) });
+        for (other_index, &a) in stations[..index].iter().enumerate() {
+            if other_index == parent_index || !rng.random_bool(hidden_probability) {
+                let Link { name, loss, bit_error_rate, fade, duplicate, corrupt, .. } =
+                    profile.draw_link(rng, scenario.links.len(), a, b);
+                scenario.links.push(Link {
+                    name,
+                    loss,
+                    bit_error_rate,
+                    fade,
+                    duplicate,
+                    corrupt,
+                    ..template.with_ends(a, b)
+                });
+            }
+        }
+    }
+    scenario.nets.push(net);
 }
 
 /// Returns a chain, a star or a random tree, plus further edges that form a ring, a mesh or parallel links.

@@ -2,4 +2,5 @@
 
 mod fixture;
 mod latency;
+mod nets;
 mod promises;

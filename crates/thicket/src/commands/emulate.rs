@@ -9,7 +9,7 @@ use thicket_cluster::emulator::control::{ControlSocket, LinkCommand, apply_setti
 use thicket_cluster::emulator::{Emulator, EmulatorOptions, Endpoint, Proxies, ScenarioClock};
 use thicket_cluster::interrupt::listen_for_interrupt;
 use thicket_sim::fault_schedule::FaultSchedule;
-use thicket_sim::scenario::{FaultKind, Link, Node, Scenario, ScenarioNames};
+use thicket_sim::scenario::{FaultKind, Link, Media, Node, Scenario, ScenarioNames};
 use thicket_sim::table::format_table;
 
 use crate::output::print_line;
@@ -86,6 +86,7 @@ impl Command {
         };
         let links = scenario.links.iter().map(|link| apply_settings(&scenario, link, &self.settings));
         scenario.links = links.collect::<Result<_>>().context("--set is invalid")?;
+        scenario.validate().context("--set is invalid")?;
         if scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Node { .. })) {
             eprintln!("warning: the scenario's node faults are ignored, since the emulator does not run the nodes");
         }
@@ -112,13 +113,17 @@ fn parse_endpoint(text: &str) -> Result<(String, SocketAddr)> {
 }
 
 fn format_addresses(scenario: &Scenario, proxies: &Proxies) -> String {
-    let rows = scenario.links.iter().enumerate().flat_map(|(index, link)| {
+    let rows = scenario.links.iter().enumerate().filter(|(_, link)| link.net.is_none()).flat_map(|(index, link)| {
         link.get_ends().map(|sender| {
             let [from, to] = [sender, link.get_peer(sender)].map(|node| scenario.nodes[node].name.clone());
             [link.name.clone(), from, to, proxies.get_peer_address(index, sender).to_string()]
         })
     });
-    format_table(["link", "from", "to", "send_to"], rows)
+    let net_rows = scenario.nets.iter().zip(Media::new(scenario).nets).map(|(net, members)| {
+        let address = proxies.get_peer_address(members.links[0], members.stations[0]);
+        [net.name.clone(), "any station".to_owned(), "the net".to_owned(), address.to_string()]
+    });
+    format_table(["link", "from", "to", "send_to"], rows.chain(net_rows))
 }
 
 /// Applies the scenario's link faults at their times. Never completes.

@@ -28,6 +28,9 @@ pub struct FuzzArguments {
     /// Change rooms in each scenario, among at most 4 nodes that restart, lose disks and are cut off
     #[arg(long, conflicts_with = "healthy")]
     rooms: bool,
+    /// Put each scenario on radio nets, with hidden stations
+    #[arg(long, conflicts_with_all = ["healthy", "rooms"])]
+    nets: bool,
     /// The number of threads [default: the number of cores]
     #[arg(long = "jobs", value_name = "N")]
     thread_count: Option<NonZero<usize>>,
@@ -55,6 +58,7 @@ impl FuzzArguments {
         match (self.healthy, self.rooms) {
             (true, _) => (FuzzMode::Healthy, " --healthy"),
             (_, true) => (FuzzMode::Rooms, " --rooms"),
+            _ if self.nets => (FuzzMode::Nets, " --nets"),
             _ => (FuzzMode::Faults, ""),
         }
     }

@@ -52,6 +52,9 @@ pub async fn run_host(
     let host_count = addresses.len();
     ensure!(host < host_count, "host_index is {host}, expected less than the host count, {host_count}");
     ensure!(addresses.iter().all_unique(), "the host addresses {addresses:?} are not distinct");
+    if let Some(net) = scenario.nets.first() {
+        bail!("net {:?} requires one host: its collisions depend on the timing of all its stations", net.name);
+    }
     check_faults(scenario)?;
     let start_time = UNIX_EPOCH.checked_add(Duration::from_secs(start_unix_s));
     let start_time = start_time.with_context(|| format!("start_at is {start_unix_s}, which is not a Unix time"))?;
