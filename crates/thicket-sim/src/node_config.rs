@@ -5,6 +5,7 @@
 //! A node is not told the other links, the loss rates, the faults or the workload.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -44,7 +45,12 @@ pub fn build_node_configs(
         let links = link_indexes.iter().map(|&index| {
             let link = &scenario.links[index];
             let peer = link.get_peer(node);
-            build_link_config(scenario, node, link).to_core_config(ServerId(peer as u16), public_keys[peer], modems)
+            let config = build_link_config(scenario, node, link).to_core_config(
+                ServerId(peer as u16),
+                public_keys[peer],
+                modems,
+            );
+            thicket_core::LinkConfig { keep_alive: link.get_keep_alive_s(node).map(Duration::from_secs_f64), ..config }
         });
         let config = Config {
             server: ServerId(node as u16),

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::Path;
 
 use tempfile::TempDir;
-use thicket_server::provision::FederationFile;
 use thicket_sim::plan::{PlanOptions, Planner, Recommendations};
 use thicket_sim::scenario::{ActionKind, Priority, Scenario};
 
@@ -18,10 +17,10 @@ fn build_chain(fields: &str) -> String {
     )
 }
 
-fn load_file(text: &str) -> anyhow::Result<FederationFile> {
+fn load_planner(text: &str, messages_per_s: f64) -> anyhow::Result<Planner> {
     let directory = TempDir::new().unwrap();
     fs::write(directory.path().join("federation.toml"), text).unwrap();
-    FederationFile::load(&directory.path().join("federation.toml"))
+    Planner::load(&directory.path().join("federation.toml"), build_options(messages_per_s))
 }
 
 /// A corpus of one line saves the time of coding text.
@@ -37,7 +36,7 @@ fn build_options(messages_per_s: f64) -> PlanOptions {
 }
 
 fn build_planner(text: &str, messages_per_s: f64) -> Planner {
-    Planner::new(&load_file(text).unwrap(), build_options(messages_per_s)).unwrap()
+    load_planner(text, messages_per_s).unwrap()
 }
 
 /// Asserts that the plan fails, and that its first recommendation starts with `expected` and makes it work.
@@ -137,8 +136,7 @@ fn off_hours_delay_messages_without_failing_the_plan() {
 fn example_from_csv_files_reports_usage_and_full_mesh() {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/plan/federation.toml");
     let options = PlanOptions { seeds: vec![1], ..build_options(0.2) };
-    let (planner, directory) =
-        (Planner::new(&FederationFile::load(&path).unwrap(), options).unwrap(), TempDir::new().unwrap());
+    let (planner, directory) = (Planner::load(&path, options).unwrap(), TempDir::new().unwrap());
     let mut plan = planner.compute_verdict(directory.path()).unwrap();
     plan.estimate_usage().unwrap();
     plan.compare_full_mesh();
@@ -157,6 +155,32 @@ fn example_from_csv_files_reports_usage_and_full_mesh() {
 fn unknown_field_in_every_link_is_reported_once() {
     let links = (0..60)
         .map(|index| format!("[[links]]\nname = 'l{index}'\na = 'hq'\nb = 'hub'\nbps = 1\nlatency_ms = 1\nbaud = 1\n"));
-    let error = format!("{:#}", load_file(&(CAMPS.to_owned() + &links.collect::<String>())).unwrap_err());
+    let error = format!("{:#}", load_planner(&(CAMPS.to_owned() + &links.collect::<String>()), 1.0).err().unwrap());
     assert!(error.matches("unknown field `baud`").count() == 1 && error.contains("and 57 more"), "{error}");
+}
+
+#[test]
+fn keep_alives_behind_a_nat_raise_the_idle_estimate() {
+    let estimate_idle_bytes = |camps: &str| {
+        let (planner, directory) = (build_planner(&(build_chain("bps = 2000") + camps), 0.01), TempDir::new().unwrap());
+        let mut plan = planner.compute_verdict(directory.path()).unwrap();
+        plan.estimate_usage().unwrap();
+        plan.usage.iter().find(|usage| usage.sender == "port").unwrap().idle_hour_bytes
+    };
+    let behind_nat = estimate_idle_bytes(&CAMPS.replace("'hq' }", "'hq', address = '192.0.2.1:7400' }"));
+    assert!(behind_nat > 3600.0 / 25.0 * 28.0 && behind_nat > 2.0 * estimate_idle_bytes(CAMPS), "{behind_nat}");
+}
+
+#[test]
+fn text_model_of_a_camp_codes_its_messages() {
+    let directory = TempDir::new().unwrap();
+    let model_path = directory.path().join("field.model");
+    let camps = CAMPS.replace("'hq' }", &format!("'hq', text.model = {model_path:?} }}"));
+    let planner = build_planner(&(build_chain("bps = 2000") + &camps), 0.01);
+    let error = planner.compute_verdict(directory.path()).err().unwrap();
+    assert!(error.to_string().contains("field.model"), "{error}");
+
+    fs::write(&model_path, thicket_codec::Model::get_first_builtin().as_bytes()).unwrap();
+    assert!(planner.compute_verdict(directory.path()).unwrap().verdict.is_working());
+    assert_eq!(Scenario::load(&directory.path().join("scenario.json")).unwrap().list_text_models(), [model_path]);
 }

@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 
-use thicket_server::config::{LinkConfig, NetConfig, ServerConfig, UdpConfig};
+use thicket_server::config::{LinkConfig, NetConfig, ServerConfig, TextConfig, UdpConfig};
 use thicket_server::keys::ServerKey;
 use thicket_server::roster::{Roster, RosterRoom, RosterServer};
 
@@ -36,12 +36,15 @@ pub fn build_server_config(
     let links =
         scenario.links.iter().enumerate().filter(|(_, link)| link.get_ends().contains(&node) && link.net.is_none());
     let links = links.map(|(index, link)| LinkConfig {
-        udp: Some(UdpConfig::new(address, proxies.get_peer_address(index, node))),
+        udp: Some(UdpConfig {
+            keep_alive_s: link.get_keep_alive_s(node),
+            ..UdpConfig::new(address, proxies.get_peer_address(index, node))
+        }),
         ..build_link_config(scenario, node, link)
     });
     let media = Media::new(scenario);
     let nets = media.list_nets(node).into_iter().map(|net| NetConfig {
-        udp: Some(UdpConfig { bind: address, remote: proxies.get_peer_address(media.nets[net].links[0], node) }),
+        udp: Some(UdpConfig::new(address, proxies.get_peer_address(media.nets[net].links[0], node))),
         ..build_net_config(scenario, &media, net)
     });
     ServerConfig {
@@ -52,6 +55,10 @@ pub fn build_server_config(
         modems: scenario.nodes[node].modems.clone(),
         links: links.collect(),
         nets: nets.collect(),
+        text: TextConfig {
+            model: scenario.nodes[node].text_model.clone(),
+            additional_models: scenario.list_text_models(),
+        },
         ..ServerConfig::new(&scenario.nodes[node].name)
     }
 }

@@ -100,6 +100,10 @@ impl Scenario {
             parse_json(&read_text(path)?).map_err(|message| FileError::from_message(path, message))?;
         let workload_path = json.workload.take().map(|relative_path| path.with_file_name(relative_path));
         let mut scenario = json.into_scenario().map_err(|error| FileError::from_message(path, error))?;
+        for model_path in scenario.nodes.iter_mut().filter_map(|node| node.text_model.as_mut()) {
+            *model_path = std::path::absolute(path.with_file_name(&model_path))
+                .map_err(|cause| FileError::from_io(path, cause))?;
+        }
         if let Some(workload_path) = workload_path {
             let names = ScenarioNames::new(&scenario);
             let mut validator = ActionValidator::new(&scenario);

@@ -11,7 +11,9 @@ mod topology;
 mod validation;
 mod workload;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::path::PathBuf;
 
 pub use fault::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector};
 pub use names::{NameIndex, ScenarioNames};
@@ -91,6 +93,11 @@ impl Scenario {
             }
         }
         link
+    }
+
+    /// Returns each model file of the nodes once, in ascending order.
+    pub fn list_text_models(&self) -> Vec<PathBuf> {
+        Vec::from_iter(BTreeSet::from_iter(self.nodes.iter().filter_map(|node| node.text_model.clone())))
     }
 
     /// Divides the time of every action by `rate_scale`. Fault times and `duration_s` are not scaled.

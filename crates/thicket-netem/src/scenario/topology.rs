@@ -1,5 +1,7 @@
 //! Nodes, modems, links and rooms. `NodeId` is a name in files and an index in memory.
 
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
 pub use thicket_server::config::{BudgetConfig as Budget, HalfDuplexConfig as HalfDuplex, ModemConfig as Modem};
 use thicket_server::config::{DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES};
@@ -13,6 +15,9 @@ pub struct Node {
     pub name: String,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub modems: Vec<Modem>,
+    /// The model file that codes this node's messages, instead of the built-in model.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub text_model: Option<PathBuf>,
     /// Only the report's map uses it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<Position>,
@@ -28,7 +33,7 @@ pub struct Position {
 
 impl Node {
     pub fn new(name: impl Into<String>) -> Self {
-        Self { name: name.into(), modems: Vec::new(), position: None }
+        Self { name: name.into(), modems: Vec::new(), text_model: None, position: None }
     }
 
     /// Returns the index in `modems` of the modem that `link` shares at this node, if any.
@@ -101,6 +106,11 @@ pub struct Link<NodeId = usize> {
     /// The name of the net on which the two ends hear each other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub net: Option<String>,
+    /// The longest silence of each end, as for a server behind a NAT.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub a_keep_alive_s: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub b_keep_alive_s: Option<f64>,
 }
 
 impl<NodeId> Link<NodeId> {
@@ -127,6 +137,8 @@ impl<NodeId> Link<NodeId> {
             half_duplex: None,
             modem: None,
             net: None,
+            a_keep_alive_s: None,
+            b_keep_alive_s: None,
         }
     }
 
@@ -153,6 +165,8 @@ impl<NodeId> Link<NodeId> {
             half_duplex: self.half_duplex,
             modem: self.modem.clone(),
             net: self.net.clone(),
+            a_keep_alive_s: self.a_keep_alive_s,
+            b_keep_alive_s: self.b_keep_alive_s,
         }
     }
 
@@ -172,6 +186,10 @@ impl Link {
     pub fn get_direction(&self, sender: usize) -> usize {
         debug_assert!(sender == self.a || sender == self.b, "node {sender} is not an end of link {}", self.name);
         usize::from(sender != self.a)
+    }
+
+    pub fn get_keep_alive_s(&self, sender: usize) -> Option<f64> {
+        [self.a_keep_alive_s, self.b_keep_alive_s][self.get_direction(sender)]
     }
 
     /// Returns the end that is not `node`.

@@ -14,6 +14,7 @@ use super::{
 const MAX_TIME_S: f64 = 1e9;
 const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=MAX_TIME_S;
 const PERIOD_RANGE_S: RangeInclusive<f64> = 0.001..=MAX_TIME_S;
+const KEEP_ALIVE_RANGE_S: RangeInclusive<f64> = 5.0..=MAX_TIME_S;
 const FRACTION_RANGE: RangeInclusive<f64> = 0.0..=1.0;
 const RATE_RANGE_BPS: RangeInclusive<u32> = 1..=1_000_000_000;
 const MIN_MTU_BYTES: u32 = 48;
@@ -210,6 +211,9 @@ fn check_link(link: &Link, nodes: &[Node]) -> Result<(), String> {
     check_range("frame_overhead_bytes", link.frame_overhead_bytes, 0..=MAX_DATAGRAM_BYTES)?;
     check_range("mtu_bytes", link.mtu_bytes, MIN_MTU_BYTES..=MAX_DATAGRAM_BYTES)?;
     check_range("block_bytes", link.block_bytes, 1..=MAX_DATAGRAM_BYTES)?;
+    for (field, interval_s) in [("a_keep_alive_s", link.a_keep_alive_s), ("b_keep_alive_s", link.b_keep_alive_s)] {
+        interval_s.map_or(Ok(()), |interval_s| check_range(field, interval_s, KEEP_ALIVE_RANGE_S))?;
+    }
     if let Some(fade) = link.fade {
         check_range("fade.mean_interval_s", fade.mean_interval_s, PERIOD_RANGE_S)?;
         check_range("fade.mean_duration_s", fade.mean_duration_s, TIME_RANGE_S)?;

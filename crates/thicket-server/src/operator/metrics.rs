@@ -63,10 +63,12 @@ impl Metrics<'_> {
 
     fn add_link_metrics(&mut self) {
         self.add_link_gauges("link_up", "1 while the peer answers", |_, link| (link.state == LinkState::Up).into());
-        self.add_link_gauges("link_allowed_bits_per_second", "The lower of line rate and budget", |config, _| {
-            compute_allowed_bps(config.bps, config.budget)
+        self.add_link_gauges("link_allowed_bytes_per_second", "The lower of line rate and budget", |config, _| {
+            compute_allowed_bps(config.bps, config.budget) / 8.0
         });
-        self.add_link_gauges("link_measured_bits_per_second", "Estimated sending rate", |_, link| link.measured_bps);
+        self.add_link_gauges("link_measured_bytes_per_second", "Estimated sending rate", |_, link| {
+            link.measured_bps / 8.0
+        });
         self.add_link_gauges("link_round_trip_seconds", "Estimate, or NaN", |_, link| {
             link.round_trip_s.unwrap_or(f64::NAN)
         });
@@ -77,7 +79,9 @@ impl Metrics<'_> {
         self.add_link_gauges("link_backlog_messages", "Upper bound of what the peer lacks", |_, link| {
             link.backlog as f64
         });
-        self.add_link_counters("link_sent_bits", "Wire bits offered", "class", |link| link.counters.sent_bits.iter());
+        self.add_link_counters("link_sent_bytes", "Wire bytes offered", "class", |link| {
+            link.counters.sent_bits.iter().map(|(class, bit_count)| (class, bit_count / 8))
+        });
         self.add_link_counters("link_frames", "Frames by outcome", "outcome", |LinkStatus { counters, .. }| {
             [
                 ("sent", counters.sent_frames),

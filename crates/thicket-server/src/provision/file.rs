@@ -126,6 +126,17 @@ impl FederationFile {
         self.camps.iter().filter(|camp| !camp.retired)
     }
 
+    /// Returns the longest silence of the ends `a` and `b` of `link`, where their adapters limit it.
+    pub fn get_keep_alive_intervals_s(link: &Link, [a, b]: [&Camp; 2]) -> [Option<f64>; 2] {
+        [(a, b, &link.a_udp, &link.a_kiss), (b, a, &link.b_udp, &link.b_kiss)].map(
+            |(camp, peer, udp, kiss)| match udp {
+                Some(udp) => udp.keep_alive_s,
+                None if kiss.is_none() && peer.address.is_some() => build_udp_config(camp, peer).ok()?.keep_alive_s,
+                None => None,
+            },
+        )
+    }
+
     /// Returns each link between two camps that are not retired, with its ends `a` and `b`.
     pub fn list_active_links(&self) -> impl Iterator<Item = (&Link, [&Camp; 2])> {
         let find_active_camp = |name| self.find_camp(name).filter(|camp| !camp.retired);

@@ -20,7 +20,7 @@ async fn page_and_metrics_escape_names() {
     assert_contains(
         request_operator(&servers[0], "[::1]:9000", "GET /metrics", "").await.1,
         &[
-            r#"thicket_link_allowed_bits_per_second{link="<b>\"hf\"\\",peer="north"} 300"#,
+            r#"thicket_link_allowed_bytes_per_second{link="<b>\"hf\"\\",peer="north"} 37.5"#,
             "thicket_refused_sends_total",
         ],
     );

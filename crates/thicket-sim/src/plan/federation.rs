@@ -1,6 +1,7 @@
 //! Converts a federation file to scenarios.
 
 use std::ops::Range;
+use std::path::{self, Path};
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -34,14 +35,15 @@ pub(super) struct FederationModel {
 }
 
 impl FederationModel {
-    pub(super) fn new(file: &FederationFile) -> Result<Self> {
+    /// A relative path of a text model starts at `directory`.
+    pub(super) fn new(file: &FederationFile, directory: &Path) -> Result<Self> {
         let FederationFile { tree_count, redundancy, .. } = *file;
         let topology = Scenario { name: "plan".to_owned(), tree_count, redundancy, ..Scenario::default() };
         let mut model = Self { topology, traffic: TrafficPlan::default(), schedules: Vec::new() };
-        file.list_active_camps().try_for_each(|camp| model.add_camp(camp))?;
+        file.list_active_camps().try_for_each(|camp| model.add_camp(camp, directory))?;
         let names = ScenarioNames::new(&model.topology).nodes;
-        for (link, _) in file.list_active_links() {
-            model.add_link(link, &names).with_context(|| format!("link {}", link.get_name()))?;
+        for (link, ends) in file.list_active_links() {
+            model.add_link(link, ends, &names).with_context(|| format!("link {}", link.get_name()))?;
         }
         for net in &file.nets {
             model.add_net(net, &names).with_context(|| format!("net {}", net.name))?;
@@ -99,21 +101,25 @@ impl FederationModel {
         scenario.faults.sort_by(|x, y| x.at_s.total_cmp(&y.at_s));
     }
 
-    fn add_camp(&mut self, camp: &provision::Camp) -> Result<()> {
+    fn add_camp(&mut self, camp: &provision::Camp, directory: &Path) -> Result<()> {
         let planning = &camp.planning;
         let position =
             planning.latitude.zip(planning.longitude).map(|(latitude, longitude)| Position { latitude, longitude });
         let fault = FaultKind::Node { node: NodeSelector::Index(self.topology.nodes.len()), fault: NodeFault::Kill };
         self.schedules.extend(planning.hours.clone().map(|hours| (fault, hours)));
         self.traffic.staff_counts.push(planning.staff.unwrap_or(DEFAULT_STAFF_COUNT));
-        self.topology.nodes.push(Node { modems: camp.build_config()?.modems, position, ..Node::new(&camp.name) });
+        let config = camp.build_config()?;
+        let text_model = config.text.model.map(|path| path::absolute(directory.join(path))).transpose()?;
+        self.topology.nodes.push(Node { modems: config.modems, text_model, position, ..Node::new(&camp.name) });
         Ok(())
     }
 
     /// Converts through JSON, since a link has the same fields in both formats.
-    fn add_link(&mut self, link: &provision::Link, names: &NameIndex) -> Result<()> {
+    fn add_link(&mut self, link: &provision::Link, ends: [&provision::Camp; 2], names: &NameIndex) -> Result<()> {
         let [a, b] = [&link.a, &link.b].map(|name| names.resolve_name("an end", name).expect("both ends are active"));
         let mut fields = json!({ "name": link.get_name(), "a": a, "b": b, "loss": link.loss });
+        let [a_keep_alive_s, b_keep_alive_s] = FederationFile::get_keep_alive_intervals_s(link, ends);
+        (fields["a_keep_alive_s"], fields["b_keep_alive_s"]) = (json!(a_keep_alive_s), json!(b_keep_alive_s));
         link.settings.iter().for_each(|(name, value)| fields[name] = json!(value));
         self.push_link(parse_json(&fields.to_string()).map_err(anyhow::Error::msg)?, &link.planning);
         Ok(())

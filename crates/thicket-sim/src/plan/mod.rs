@@ -73,11 +73,12 @@ pub struct Comparison {
 }
 
 impl Planner {
-    pub fn new(file: &FederationFile, options: PlanOptions) -> Result<Self> {
+    /// Reads the federation file at `path`.
+    pub fn load(path: &Path, options: PlanOptions) -> Result<Self> {
         let limit_s = options.urgent_limit_s;
         ensure!(limit_s.is_finite() && limit_s > 0.0, "urgent_limit_s is {limit_s}, expected a number above 0");
         ensure!(!options.seeds.is_empty(), "seeds is empty, expected at least one");
-        let model = FederationModel::new(file)?;
+        let model = FederationModel::new(&FederationFile::load(path)?, path.parent().unwrap_or(Path::new("")))?;
         let scenarios =
             options.seeds.iter().map(|&seed| model.generate_scenario(&options, seed)).collect::<Result<_>>()?;
         Ok(Self { model, options, scenarios })

@@ -148,7 +148,8 @@ impl Simulator<'_> {
                     scenario::Priority::Normal => Priority::Normal,
                 };
                 let member_count = self.scenario.rooms[room].nodes.len();
-                let (room, payload) = (RoomId::from_configured_index(room), self.text.get_payload(body).clone());
+                let (room, payload) =
+                    (RoomId::from_configured_index(room), self.text.get_payload(action.node, body).clone());
                 return self.send_message(
                     line,
                     member_count,
@@ -304,7 +305,7 @@ impl Simulator<'_> {
             origin: message.id.log.origin.0.into(),
             room: message.room.get_configured_index().expect("the workload uses only configured rooms"),
             user: &message.user,
-            body_crc32: self.text.get_decoded_crc32(&message.payload),
+            body_crc32: self.text.get_decoded_crc32(message.id.log.origin.0.into(), &message.payload),
             recovered: delivery == Delivery::Recovered,
         };
         self.recorder.record_history(self.now_us, HistoryEvent::Deliver(delivery));

@@ -229,7 +229,7 @@ impl<'a> Simulator<'a> {
             timers: EventQueue::default(),
             remaining_lines: 0..scenario.get_actions().len(),
             blocked_lines: VecDeque::new(),
-            text: TextCache::new(scenario.get_actions(), options.raw_text),
+            text: TextCache::new(scenario, options.raw_text)?,
             id_strings: FxHashMap::default(),
             observations: Vec::new(),
             is_batching: false,

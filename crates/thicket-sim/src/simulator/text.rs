@@ -6,59 +6,80 @@ use thicket_codec::{DecodeError, Model};
 use thicket_core::Payload;
 
 use crate::history::compute_body_crc32;
-use crate::scenario::{Action, ActionKind};
+use crate::input::FileError;
+use crate::scenario::{ActionKind, Scenario};
 
+/// A model is an index in `models`, or `None` for the built-in one.
 pub(super) struct TextCache<'a> {
     is_raw: bool,
-    payloads: FxHashMap<&'a str, Payload>,
-    /// The CRC-32 of the text that each payload decodes to.
-    checksums: FxHashMap<Payload, u32>,
+    models: Vec<Model>,
+    /// Indexed by node.
+    origin_models: Vec<Option<usize>>,
+    /// By model and body.
+    payloads: FxHashMap<(Option<usize>, &'a str), Payload>,
+    /// The CRC-32 of the text that each payload decodes to, with the model that coded it.
+    checksums: FxHashMap<Payload, (Option<usize>, u32)>,
 }
 
 impl<'a> TextCache<'a> {
-    /// Encodes and decodes the body of every action, which must be valid, on all cores.
-    pub(super) fn new(actions: &'a [Action], is_raw: bool) -> Self {
-        let bodies = actions.iter().filter_map(|action| match &action.kind {
-            ActionKind::Message { body, .. } => Some(body.as_str()),
+    /// Encodes and decodes the body of every action of a valid `scenario`, on all cores.
+    pub(super) fn new(scenario: &'a Scenario, is_raw: bool) -> Result<Self, FileError> {
+        let paths = scenario.list_text_models();
+        let models = paths.iter().map(|path| Model::open(path).map_err(|error| FileError::from_message(path, error)));
+        let origin_models = scenario.nodes.iter().map(|node| paths.binary_search(node.text_model.as_ref()?).ok());
+        let mut cache = Self {
+            is_raw,
+            models: models.collect::<Result<_, _>>()?,
+            origin_models: origin_models.collect(),
+            payloads: FxHashMap::default(),
+            checksums: FxHashMap::default(),
+        };
+        let bodies = scenario.get_actions().iter().filter_map(|action| match &action.kind {
+            ActionKind::Message { body, .. } => Some((cache.origin_models[action.node], body.as_str())),
             _ => None,
         });
-        let bodies: FxHashSet<&str> = bodies.collect();
-        let code_body = |body| {
-            let (payload, checksum) = encode_body(body, is_raw);
-            ((body, payload.clone()), (payload, checksum))
+        let bodies: FxHashSet<_> = bodies.collect();
+        let code_body = |(model, body)| {
+            let (payload, checksum) = cache.encode_body(model, body);
+            (((model, body), payload.clone()), (payload, (model, checksum)))
         };
-        let (payloads, checksums) = match is_raw {
+        (cache.payloads, cache.checksums) = match is_raw {
             true => bodies.into_iter().map(code_body).unzip(),
             false => bodies.into_par_iter().map(code_body).unzip(),
         };
-        Self { is_raw, payloads, checksums }
+        Ok(cache)
     }
 
-    /// `body` must belong to one of the actions.
-    pub(super) fn get_payload(&self, body: &str) -> &Payload {
-        &self.payloads[body]
+    /// `body` must belong to one of the actions of `origin`.
+    pub(super) fn get_payload(&self, origin: usize, body: &'a str) -> &Payload {
+        &self.payloads[&(self.origin_models[origin], body)]
     }
 
-    pub(super) fn get_decoded_crc32(&self, payload: &Payload) -> u32 {
-        self.checksums.get(payload).copied().unwrap_or_else(|| compute_decoded_crc32(payload, self.is_raw))
+    pub(super) fn get_decoded_crc32(&self, origin: usize, payload: &Payload) -> u32 {
+        let model = self.origin_models[origin];
+        match self.checksums.get(payload) {
+            Some(&(cached_model, checksum)) if cached_model == model => checksum,
+            _ if self.is_raw => compute_body_crc32(&String::from_utf8_lossy(&payload.bytes)),
+            _ => compute_text_crc32(self.get_model(model).decode(&payload.bytes, payload.bit_count)),
+        }
     }
-}
 
-/// Returns the payload, and the CRC-32 of the text that it decodes to.
-fn encode_body(body: &str, is_raw: bool) -> (Payload, u32) {
-    if is_raw {
-        return (body.as_bytes().to_vec().into(), compute_body_crc32(body));
+    fn get_model(&self, model: Option<usize>) -> &Model {
+        match model {
+            Some(index) => &self.models[index],
+            None => Model::get_builtin(),
+        }
     }
-    let (coded, text) =
-        Model::get_builtin().encode_and_decode(body).expect("scenario validation limits the body length");
-    (Payload { bytes: coded.bytes, bit_count: coded.bit_count }, compute_text_crc32(text))
-}
 
-fn compute_decoded_crc32(payload: &Payload, is_raw: bool) -> u32 {
-    if is_raw {
-        return compute_body_crc32(&String::from_utf8_lossy(&payload.bytes));
+    /// Returns the payload, and the CRC-32 of the text that it decodes to.
+    fn encode_body(&self, model: Option<usize>, body: &str) -> (Payload, u32) {
+        if self.is_raw {
+            return (body.as_bytes().to_vec().into(), compute_body_crc32(body));
+        }
+        let (coded, text) =
+            self.get_model(model).encode_and_decode(body).expect("scenario validation limits the body length");
+        (Payload { bytes: coded.bytes, bit_count: coded.bit_count }, compute_text_crc32(text))
     }
-    compute_text_crc32(Model::get_builtin().decode(&payload.bytes, payload.bit_count))
 }
 
 /// An undecodable payload yields the checksum of the error text, which the checker reports as wrong content.

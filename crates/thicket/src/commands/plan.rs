@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use thicket_server::provision::FederationFile;
 use thicket_sim::generator::read_corpus;
 use thicket_sim::plan::{PlanOptions, Planner};
 use thicket_sim::report::HTML_FILE_NAME;
@@ -52,7 +51,7 @@ impl Command {
             urgent_limit_s: self.urgent_limit_s,
             corpus: self.corpus.as_deref().map(read_corpus).transpose()?.unwrap_or_default(),
         };
-        let planner = Planner::new(&FederationFile::load(&self.federation_file)?, options)?;
+        let planner = Planner::load(&self.federation_file, options)?;
         let mut plan = planner.compute_verdict(&self.output_directory)?;
         plan.write_files(&self.output_directory)?;
         print_line!("{}", plan.format_verdict())?;
