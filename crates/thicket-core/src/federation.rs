@@ -117,10 +117,15 @@ impl Federation {
         restricted
     }
 
-    /// Returns the tree that carries copy `replica` (below the redundancy) of the messages of `origin`.
+    /// Returns the tree that carries copy `replica` (below the redundancy) of the messages of `origin` by default.
     pub fn get_tree(&self, origin: ServerId, replica: usize) -> usize {
-        let offset = if replica == 0 { 0 } else { replica * (self.tree_count / self.redundancy) };
-        let index = usize::from(origin.0) + offset;
+        self.get_log_tree(origin, 0, replica)
+    }
+
+    /// Like [`Self::get_tree`], for a log with the given [`Placement::tree_offset`](crate::Placement::tree_offset).
+    pub fn get_log_tree(&self, origin: ServerId, tree_offset: u8, replica: usize) -> usize {
+        let replica_offset = if replica == 0 { 0 } else { replica * (self.tree_count / self.redundancy) };
+        let index = usize::from(origin.0) + usize::from(tree_offset) + replica_offset;
         // Scans of all logs call this, so the default settings avoid division.
         if self.tree_count.is_power_of_two() { index & (self.tree_count - 1) } else { index % self.tree_count }
     }

@@ -40,5 +40,6 @@ pub use node_nets::NetTransmit;
 pub use status::*;
 pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry};
 pub use time::Instant;
+pub use wire::descriptor::Placement;
 pub use wire::payload_length::count_payload_length_bits;
 pub use wire::receipt::Receipts;

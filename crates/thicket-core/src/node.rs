@@ -19,6 +19,7 @@ use crate::message::{
 use crate::status::{PreviousCounters, Status, TreeStatus};
 use crate::storage::{Storage, StorageError, Store};
 use crate::time::Instant;
+use crate::wire::descriptor::Placement;
 use crate::wire::receipt::Receipts;
 
 /// The interval between attempts to restart after a storage failure.
@@ -332,6 +333,12 @@ impl<S: Storage + 'static> Node<S> {
     /// Returns whether this node takes `server` for itself or a descendant in tree `index`.
     pub fn is_in_subtree(&self, index: usize, server: ServerId) -> bool {
         self.engine.as_ref().is_ok_and(|engine| engine.forest.is_in_subtree(index, server))
+    }
+
+    /// Returns `None` if the node does not know `log`.
+    pub fn find_placement(&self, log: LogId) -> Option<Placement> {
+        let logs = &self.engine.as_ref().ok()?.logs;
+        Some(logs[logs.find_log(log)?].extension.placement)
     }
 
     /// Counts the rooms of this node and its descendants in tree `index`.

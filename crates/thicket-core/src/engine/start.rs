@@ -82,11 +82,8 @@ impl StartRecovery {
         let Some(timeout_s) = silent.iter().map(get_timeout_s).reduce(f64::max) else { return true };
         // An isolated node stops waiting only in order to show its own users' messages.
         let has_messages = view.logs[view.logs.get_current()].state.known_end > 0;
-        let waiting_since = if ready.is_empty() && has_messages {
-            self.started_at.add_seconds(ISOLATED_DELAY_S)
-        } else {
-            self.first_ready_at
-        };
+        let isolated_at = if has_messages { self.started_at.add_seconds(ISOLATED_DELAY_S) } else { Instant::NEVER };
+        let waiting_since = self.first_ready_at.min(isolated_at);
         view.now.get_seconds_since(waiting_since) >= timeout_s.clamp(MIN_READY_TIMEOUT_S, MAX_READY_TIMEOUT_S)
     }
 

@@ -69,9 +69,8 @@ impl View<'_> {
 
     /// Returns the tree that carries copy `replica` of the messages of `log`.
     pub fn get_tree(&self, log: LogIndex, replica: usize) -> usize {
-        let (log, federation) = (&self.logs[log], &self.config.federation);
-        let tree = federation.get_tree(log.id.origin, replica) + usize::from(log.extension.placement.tree_offset);
-        if tree < federation.tree_count { tree } else { tree % federation.tree_count }
+        let log = &self.logs[log];
+        self.config.federation.get_log_tree(log.id.origin, log.extension.placement.tree_offset, replica)
     }
 
     pub fn list_replicas(&self) -> Range<usize> {

@@ -80,6 +80,7 @@ impl Simulator<'_> {
                 continue;
             }
             let can_show_log = self.now_us < self.healthy_paths.end_us
+                && !self.healthy_paths.trees.is_stripe(id.log)
                 && self.delays.list_preceding_records(id).all(|id| self.get_disk(arrival.to).contents.has_message(id));
             self.delays.record_arrival(self.now_us, id, arrival, can_show_log, &self.healthy_paths);
         }
@@ -259,6 +260,9 @@ impl Simulator<'_> {
 
     pub(super) fn record_send(&mut self, line: usize, id: MessageId, member_count: usize) {
         let node = self.scenario.workload[line].node;
+        if let Some(placement) = self.get_node(node).and_then(|core| core.find_placement(id.log)) {
+            self.healthy_paths.trees.record_send(self.now_us, id.log, placement);
+        }
         self.delays.record_send(id, self.scenario.workload[line].at_us, self.now_us, member_count);
         let message_id = intern_id(&mut self.id_strings, id);
         self.recorder.record_history(self.now_us, HistoryEvent::Ack { node, line, message_id });

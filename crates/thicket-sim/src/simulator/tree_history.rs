@@ -3,8 +3,8 @@
 use std::iter;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
-use thicket_core::{Federation, LinkId, MAX_TREE_COUNT, MessageId, Node, ServerId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use thicket_core::{Federation, LinkId, LogId, MAX_TREE_COUNT, MessageId, Node, Placement, ServerId};
 
 use super::{Disk, Host};
 use crate::link_model::Arrival;
@@ -43,6 +43,10 @@ pub(super) struct TreeHistory<'a> {
     federation: Arc<Federation>,
     redundancy: usize,
     tree_revisions: Vec<u64>,
+    /// The placement of each log with a message, and from when its messages are checked.
+    logs: FxHashMap<LogId, (Placement, u64)>,
+    /// Each origin that has sent, with the tree offset of each of its logs.
+    tree_offsets: FxHashSet<(ServerId, u8)>,
     /// When each node was last observed.
     observed_us: Vec<u64>,
 }
@@ -58,13 +62,35 @@ impl<'a> TreeHistory<'a> {
             federation,
             redundancy,
             tree_revisions: vec![0; scenario.nodes.len()],
+            logs: FxHashMap::default(),
+            tree_offsets: FxHashSet::default(),
             observed_us: vec![0; scenario.nodes.len()],
         }
     }
 
+    /// Records a send in `log`. A log that is not its origin's first needs time to be requested, like a tree that has changed.
+    pub(super) fn record_send(&mut self, now_us: u64, log: LogId, placement: Placement) {
+        let is_first =
+            self.tree_offsets.insert((log.origin, placement.tree_offset)) && placement == Placement::default();
+        self.logs.entry(log).or_insert((placement, if is_first { 0 } else { now_us + SETTLING_TIME_US }));
+    }
+
+    /// Returns whether the messages of `log` also wait for those of other logs.
+    pub(super) fn is_stripe(&self, log: LogId) -> bool {
+        self.logs.get(&log).is_some_and(|(placement, _)| placement.last_stripe > 0)
+    }
+
+    fn get_tree(&self, log: LogId, replica: usize) -> usize {
+        self.federation.get_log_tree(
+            log.origin,
+            self.logs.get(&log).map_or(0, |(placement, _)| placement.tree_offset),
+            replica,
+        )
+    }
+
     /// Iterates over what is known of `node` in each tree that carries message `id`.
     fn list_tree_nodes(&self, node: usize, id: MessageId) -> impl Iterator<Item = &TreeNode> {
-        let get_tree = move |replica| self.federation.get_tree(id.log.origin, replica);
+        let get_tree = move |replica| self.get_tree(id.log, replica);
         (0..self.redundancy).map(move |replica| &self.tree_nodes[node][get_tree(replica)])
     }
 
@@ -73,15 +99,15 @@ impl<'a> TreeHistory<'a> {
     }
 
     pub(super) fn is_settled(&self, node: usize, id: MessageId, sent_us: u64) -> bool {
-        self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
+        self.logs.get(&id.log).is_none_or(|&(_, settled_us)| settled_us <= sent_us)
+            && self.list_tree_nodes(node, id).all(|tree_node| tree_node.settled_us <= sent_us)
     }
 
     /// Returns when `path` settled, if a parent change on it took the origin out of the subtree of one of its nodes. That
     /// node learns of it over the origin's old branch, which is not on the path.
     pub(super) fn find_departure_end_us(&self, id: MessageId, path: &[usize]) -> Option<u64> {
         let find_end_us = |replica| {
-            let tree_nodes =
-                path.iter().map(|&node| &self.tree_nodes[node][self.federation.get_tree(id.log.origin, replica)]);
+            let tree_nodes = path.iter().map(|&node| &self.tree_nodes[node][self.get_tree(id.log, replica)]);
             let limit_us =
                 tree_nodes.clone().map(|tree_node| tree_node.parent_changed_us).max()? + MAX_SETTLING_TIME_US;
             let departures_us = tree_nodes.filter_map(|tree_node| *tree_node.departures_us.get(&id.log.origin)?);
@@ -101,7 +127,7 @@ impl<'a> TreeHistory<'a> {
             let is_parent = |child, parent| self.get_parent(child, tree) == Some(parent);
             path.windows(2).all(|ends| is_parent(ends[0], ends[1]) || is_parent(ends[1], ends[0]))
         };
-        let mut trees = (0..self.redundancy).map(|replica| self.federation.get_tree(id.log.origin, replica));
+        let mut trees = (0..self.redundancy).map(|replica| self.get_tree(id.log, replica));
         if self.redundancy == 1 || trees.clone().any(|tree| has_path(tree, path)) {
             return None;
         }
@@ -157,10 +183,11 @@ impl<'a> TreeHistory<'a> {
                 (observed.parent_link, observed.children) = (parent_link, tree.children);
                 (observed.links_changed_us, observed.settled_us) = (now_us, now_us + SETTLING_TIME_US);
             }
-            let is_origin = |&server: &ServerId| {
-                (0..self.redundancy).any(|replica| self.federation.get_tree(server, replica) == index)
+            let default_offsets = (0..self.scenario.nodes.len() as u16).map(|server| (ServerId(server), 0));
+            let uses_tree = |&(server, offset): &(ServerId, u8)| {
+                (0..self.redundancy).any(|replica| self.federation.get_log_tree(server, offset, replica) == index)
             };
-            for origin in (0..self.scenario.nodes.len() as u16).map(ServerId).filter(is_origin) {
+            for (origin, _) in default_offsets.chain(self.tree_offsets.iter().copied()).filter(uses_tree) {
                 if core.is_in_subtree(index, origin) {
                     observed.departures_us.insert(origin, None);
                 } else if let Some(departure_us) = observed.departures_us.get_mut(&origin) {
