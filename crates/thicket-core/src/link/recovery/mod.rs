@@ -4,4 +4,5 @@ pub mod liveness;
 pub mod parity;
 pub mod receive_window;
 pub mod send_window;
+pub mod shards;
 pub mod tail_probe;
