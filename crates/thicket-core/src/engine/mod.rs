@@ -226,8 +226,7 @@ impl Engine {
 
     fn build_datagram(&mut self, now: Instant, store: &mut Store, link: LinkId) -> Option<Transmit> {
         let has_traffic = self.links[link].session.is_none() && self.has_traffic(now);
-        let handshake = self.links[link].build_handshake(now, has_traffic, &mut self.rng);
-        if let Some(datagram) = handshake.or_else(|| self.links[link].take_shard(now)) {
+        if let Some(datagram) = self.links[link].build_handshake(now, has_traffic, &mut self.rng) {
             return Some(Transmit { link, datagram, messages: Vec::new() });
         }
         let mut frame = self.links.begin_frame(now, link, self.config.federation.tree_count)?;

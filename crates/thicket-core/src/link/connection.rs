@@ -142,13 +142,6 @@ impl Link {
             self.start_session(now, cipher);
             frame = self.session.as_mut().and_then(|session| session.decrypt_frame(&mut self.path, now, datagram));
         }
-        let mut is_shard = false;
-        if let Some(session) = self.session.as_mut().filter(|_| frame.is_none())
-            && let Some(candidates) = session.add_shard(datagram)
-        {
-            frame = candidates.iter().find_map(|datagram| session.decrypt_frame(&mut self.path, now, datagram));
-            is_shard = true;
-        }
         let outcome = match frame {
             Some(Ok(frame)) => return Some(Reception { is_new_session, frame: Some(frame) }),
             Some(Err(Rejection::DeclaredLost)) => {
@@ -178,7 +171,6 @@ impl Link {
                 self.counters.echoed_datagrams += 1;
                 return None;
             }
-            HandshakeOutcome::Unauthenticated if is_shard => return None,
             HandshakeOutcome::Unauthenticated => {
                 self.counters.unauthenticated_datagrams += 1;
                 return None;
@@ -285,7 +277,6 @@ impl Link {
         match &self.session {
             _ if self.handshaker.has_response() => (served_at, Instant::NEVER),
             None => (self.dial_at, Instant::NEVER),
-            Some(session) if session.has_unsent_shard() => (self.turns.offered_at, Instant::NEVER),
             Some(session) => {
                 let control_at = match session.control.can_send() {
                     false => Instant::NEVER,
@@ -335,11 +326,6 @@ impl Link {
         })
     }
 
-    /// Returns the next shard of the last frame, which must be sent before another frame is begun.
-    pub fn take_shard(&mut self, now: Instant) -> Option<Vec<u8>> {
-        self.session.as_mut()?.take_shard(&self.path, self.turns.get_start_time(&self.path, now))
-    }
-
     pub fn begin_frame(&mut self, now: Instant, modem: Option<&Modem>, tree_count: usize) -> Option<FrameBuilder> {
         if self.get_hole_deadline(modem) <= now {
             self.session.as_mut()?.expire_holes(now);
@@ -355,9 +341,9 @@ impl Link {
             self.path.transmit_queue = modem.transmit_queue;
         }
         let limit_bytes = self.compute_limit_bytes(now, modem);
-        let utilization =
-            self.pacer.get_utilization(now).max(modem.map_or(0.0, |modem| modem.pacer.get_utilization(now)));
-        Some(self.session.as_mut()?.begin_frame(&self.path, now, limit_bytes, utilization, tree_count))
+        let has_spare_airtime = self.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION
+            && modem.is_none_or(|modem| modem.pacer.get_utilization(now) < MAX_PARITY_UTILIZATION);
+        Some(self.session.as_mut()?.begin_frame(&self.path, now, limit_bytes, has_spare_airtime, tree_count))
     }
 
     /// Returns the length of the longest datagram that may be offered at `now`, or 0 while content has to wait.

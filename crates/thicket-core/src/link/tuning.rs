@@ -62,10 +62,6 @@ pub const RETAINED_RECORD_CAPACITY: usize = 32;
 
 /// While the list of losses is longer, frames carry no content and request the acknowledgement that shortens it.
 pub const MAX_LOSS_LIST_BITS: usize = 100;
-/// A frame is sent as shards only while its airtime is below this many latencies, on a link below this utilization.
-pub const MAX_SHARDED_LATENCIES: f64 = 1.0;
-pub const MAX_SHARDING_UTILIZATION: f64 = 0.5;
-pub const MAX_BUFFERED_SHARDS: usize = 24;
 /// Above this loss a second probe follows the first.
 pub const SECOND_PROBE_LOSS: f64 = 0.02;
 /// After a parity frame, a probe waits this many times longer.
@@ -207,8 +203,6 @@ pub const TYPICAL_FRAME_BYTES: usize = 45;
 pub const SCHEDULING_LAG_S: f64 = 0.1;
 /// A link with less loss than this sends no parity.
 pub const MIN_PARITY_LOSS: f64 = 0.002;
-/// Nor does a frame get parity if its airtime exceeds this many latencies.
-pub const MAX_PARITY_LATENCIES: f64 = 1.0;
 /// In saturation intervals: the least idle time before a tail probe or a repeated loss report.
 pub const OPTIONAL_FRAME_INTERVALS: f64 = 2.0;
 /// On a half-duplex link an optional frame also blocks the peer, so it waits this many times longer.

@@ -80,10 +80,10 @@ impl PathEstimate {
     }
 
     /// Returns whether parity for a frame of `datagram_bytes` saves more time than it takes from other frames.
-    pub fn is_parity_useful(&self, datagram_bytes: usize, max_latencies: f64) -> bool {
+    pub fn is_parity_useful(&self, datagram_bytes: usize) -> bool {
         self.get_loss() > MIN_PARITY_LOSS
             && !self.is_half_duplex()
-            && self.get_saturation_interval_s(datagram_bytes) < max_latencies * self.get_latency_s()
+            && self.get_saturation_interval_s(datagram_bytes) < self.get_latency_s()
     }
 
     /// Returns how long a frame on a busy link waits for parity, before a resend would be faster.

@@ -4,5 +4,4 @@ pub mod liveness;
 pub mod parity;
 pub mod receive_window;
 pub mod send_window;
-pub mod shards;
 pub mod tail_probe;

@@ -139,20 +139,6 @@ impl SendWindow {
         indexes.len() >= 2 && indexes.iter().any(|&index| self.frames[index].parity_end.is_none())
     }
 
-    /// Returns whether the next frame could share a parity frame with an earlier one, if it ends at `end`.
-    pub fn has_parity_partner(&self, path: &PathEstimate, end: FrameEnd) -> bool {
-        let partners = self.select_parity_frames(PARITY_SPAN - 1, 1);
-        partners
-            .first()
-            .is_some_and(|&index| end.time.get_seconds_since(self.frames[index].end.time) < path.get_parity_timeout_s())
-    }
-
-    /// Records a further shard of the last frame, which ends at `end`.
-    pub fn record_shard(&mut self, end: FrameEnd) {
-        self.airtime_s = end.airtime_s;
-        self.frames.back_mut().into_iter().for_each(|frame| (frame.end, frame.parity_end) = (end, Some(end)));
-    }
-
     /// Returns the mask and the body of a parity frame.
     pub fn build_parity(&self) -> (u32, Payload) {
         let (mut parity_mask, mut sum) = (0, ParitySum::default());

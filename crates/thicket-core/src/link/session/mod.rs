@@ -18,7 +18,6 @@ use crate::link::recovery::liveness::Liveness;
 use crate::link::recovery::parity::ParityDecoder;
 use crate::link::recovery::receive_window::ReceiveWindow;
 use crate::link::recovery::send_window::SendWindow;
-use crate::link::recovery::shards::ShardBuffer;
 use crate::link::recovery::tail_probe::TailProbe;
 use crate::link::session::cipher::FrameCipher;
 use crate::link::session::control_stream::{ControlReceiver, ControlSender};
@@ -34,10 +33,7 @@ pub struct Session {
     window: ReceiveWindow,
     highest_received: Option<u64>,
     parity_decoder: ParityDecoder,
-    received_shards: ShardBuffer,
     sent: SendWindow,
-    /// The shards of the last frame that are still to be sent, last first.
-    unsent_shards: Vec<Vec<u8>>,
     pub control: ControlSender,
     control_receiver: ControlReceiver,
     liveness: Liveness,
@@ -78,9 +74,7 @@ impl Session {
             window: ReceiveWindow::default(),
             highest_received: None,
             parity_decoder: ParityDecoder::default(),
-            received_shards: ShardBuffer::default(),
             sent: SendWindow::default(),
-            unsent_shards: Vec::new(),
             control: ControlSender::default(),
             control_receiver: ControlReceiver::default(),
             liveness: Liveness::new(now),
@@ -102,10 +96,6 @@ impl Session {
 
     pub fn request_acknowledgement(&mut self) {
         self.needs_request = true;
-    }
-
-    pub fn has_unsent_shard(&self) -> bool {
-        !self.unsent_shards.is_empty()
     }
 
     pub fn is_responsive(&self) -> bool {

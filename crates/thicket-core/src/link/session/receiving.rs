@@ -59,11 +59,6 @@ impl Session {
         frame.is_some_and(|(number, _)| Some(number) > self.highest_received)
     }
 
-    /// Returns the datagrams that `datagram` may complete, or `None` if it is no shard.
-    pub fn add_shard(&mut self, datagram: &[u8]) -> Option<Vec<Vec<u8>>> {
-        self.received_shards.add_shard(datagram)
-    }
-
     /// Reads frame `number`, and the frames that it lets parity recover.
     pub fn read_frame(
         &mut self,

@@ -3,7 +3,6 @@
 use super::{Session, starts_hole_timer};
 use crate::link::congestion::PathEstimate;
 use crate::link::recovery::send_window::{SegmentIndexes, SentFrame};
-use crate::link::recovery::shards::split_datagram;
 use crate::link::recovery::tail_probe::TailProbe;
 use crate::link::session::cipher::{ENVELOPE_BYTES, derive_random_fraction};
 use crate::link::tuning::*;
@@ -27,8 +26,7 @@ pub struct FrameBuilder {
     header: FrameHeader,
     acknowledgement: u64,
     segments: SegmentIndexes,
-    /// The recent share of the time that the link or its modem spent on content.
-    utilization: f64,
+    has_spare_airtime: bool,
     is_expedited: bool,
 }
 
@@ -55,7 +53,7 @@ impl Session {
         path: &PathEstimate,
         now: Instant,
         limit_bytes: usize,
-        utilization: f64,
+        has_spare_airtime: bool,
         tree_count: usize,
     ) -> FrameBuilder {
         let number = self.sent.get_next_number();
@@ -87,7 +85,7 @@ impl Session {
             header,
             acknowledgement,
             segments,
-            utilization,
+            has_spare_airtime,
             is_expedited: false,
             is_urgent_only: false,
         }
@@ -155,23 +153,13 @@ impl Session {
         let FrameBuilder { number, body, mut bit_counts, mut header, acknowledgement, segments, .. } = frame;
         let min_datagram_bytes = ENVELOPE_BYTES + 1 + body.get_bit_count().div_ceil(8);
         let is_protected = is_time_critical
-            && (frame.utilization < MAX_PARITY_UTILIZATION || frame.is_expedited)
+            && (frame.has_spare_airtime || frame.is_expedited)
             && body.get_bit_count() + 8 + MAX_PARITY_HEADER_BITS <= frame.limit_bits
-            && path.is_parity_useful(
-                min_datagram_bytes / if frame.is_expedited { EXPEDITED_FRAME_WEIGHT } else { 1 },
-                MAX_PARITY_LATENCIES,
-            );
+            && path.is_parity_useful(min_datagram_bytes / if frame.is_expedited { EXPEDITED_FRAME_WEIGHT } else { 1 });
         self.sent.record_parity(header.parity_mask, self.sent.compute_frame_end(path, starts_at, min_datagram_bytes));
         let earliest_start = self.sent.get_earliest_start(path, starts_at);
         let earliest_end = self.sent.compute_frame_end(path, earliest_start, min_datagram_bytes);
-        // A resend stays whole, so that it gets through even if forged shards displace the real ones.
-        let is_sharded = is_time_critical
-            && frame.utilization < MAX_SHARDING_UTILIZATION
-            && bit_counts.get(BitClass::Resend) == 0
-            && self.short_frame_count.is_none()
-            && path.is_parity_useful(min_datagram_bytes, MAX_SHARDED_LATENCIES)
-            && !(is_protected && self.sent.has_parity_partner(path, earliest_end));
-        header.reorder_count = self.sent.count_reorderable(path, earliest_end, is_protected && !is_sharded);
+        header.reorder_count = self.sent.count_reorderable(path, earliest_end, is_protected);
         // An isolated message costs the least with a request of its own, in place of a tail probe and a later request.
         let is_metered_burst = has_content
             && path.has_allowance()
@@ -193,15 +181,8 @@ impl Session {
             header.encode(&mut plaintext);
         }
         plaintext.write_payload(body.as_payload());
-        let mut datagram = self.cipher.encrypt_frame(number, &plaintext.as_payload().bytes);
+        let datagram = self.cipher.encrypt_frame(number, &plaintext.as_payload().bytes);
         bit_counts.add_bits(BitClass::FrameHeader, datagram.len() * 8 - bit_counts.get_total() as usize);
-
-        let (whole_bytes, random) = (datagram.len(), derive_random_fraction(&datagram));
-        if is_sharded {
-            let [first, second, third] = split_datagram(&datagram);
-            bit_counts.add_bits(BitClass::Parity, 8 * (3 * first.len() - whole_bytes));
-            (datagram, self.unsent_shards) = (first, vec![third, second]);
-        }
 
         let end = self.sent.compute_frame_end(path, starts_at, datagram.len());
         let delay_s = path.get_acknowledgement_delay_s();
@@ -219,8 +200,7 @@ impl Session {
             end,
             departure: path.build_departure(
                 starts_at,
-                // The frame is complete with its second shard.
-                if is_sharded { 2 * datagram.len() + path.get_config().frame_overhead_bytes } else { whole_bytes },
+                datagram.len(),
                 !has_content && self.sent.get_request_time() == Instant::NEVER,
             ),
             request_at,
@@ -231,20 +211,10 @@ impl Session {
         };
         self.sent.push_frame(sent, header.reorder_count);
         if is_request {
-            self.liveness.record_request(path, number, end.time, random);
+            self.liveness.record_request(path, number, end.time, derive_random_fraction(&datagram));
         }
         self.update_timers(path, &header, number, end.time, is_time_critical && !(is_metered_burst && is_request));
         (datagram, bit_counts)
-    }
-
-    /// Returns the next shard of the last frame. Its first bit is transmitted at `starts_at`.
-    pub fn take_shard(&mut self, path: &PathEstimate, starts_at: Instant) -> Option<Vec<u8>> {
-        let shard = self.unsent_shards.pop()?;
-        let end = self.sent.compute_frame_end(path, starts_at, shard.len());
-        self.sent.record_shard(end);
-        self.tail_probe.iter_mut().for_each(|probe| probe.record_parity(path, end.time));
-        self.needs_parity = self.sent.needs_parity();
-        Some(shard)
     }
 
     fn update_timers(

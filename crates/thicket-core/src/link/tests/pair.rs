@@ -221,10 +221,7 @@ impl End {
             self.link.end_session(now);
             return None;
         }
-        self.link
-            .build_handshake(now, true, rng)
-            .or_else(|| self.link.take_shard(now))
-            .or_else(|| self.build_frame(now))
+        self.link.build_handshake(now, true, rng).or_else(|| self.build_frame(now))
     }
 
     fn build_frame(&mut self, now: Instant) -> Option<Vec<u8>> {
