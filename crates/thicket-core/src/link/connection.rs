@@ -288,8 +288,9 @@ impl Link {
                 let content_at = control_at.min(data_at).max(self.path.get_content_ready_time());
                 let content_at = if session.can_send_content(&self.path) { content_at } else { Instant::NEVER };
                 let optional_at = session.get_optional_frame_time().max(self.path.get_content_ready_time());
-                let required_at = content_at.min(self.request_at).min(session.get_acknowledgement_time());
-                let paced_at = self.turns.offered_at.add_seconds(self.frame_interval_s).max(served_at);
+                let empty_at = self.turns.offered_at.add_seconds(self.path.empty_frame_interval_s);
+                let required_at = content_at.min(self.request_at.min(session.get_acknowledgement_time()).max(empty_at));
+                let paced_at = self.turns.offered_at.add_seconds(self.frame_interval_s).max(served_at).max(empty_at);
                 (required_at.max(served_at), optional_at.max(paced_at))
             }
         }

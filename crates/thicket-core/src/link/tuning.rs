@@ -299,6 +299,11 @@ pub const MAX_RATE_INCREASE: f64 = 0.25;
 pub const RATE_INCREASE_GROWTH: f64 = 1.3;
 /// Without any evidence, a reduced rate doubles in this time.
 pub const RATE_DOUBLING_S: f64 = 3600.0;
+/// The part of a round trip's wait for half-duplex turns that can precede the arrival of the frame.
+pub const FORWARD_TURN_SHARE: f64 = 0.5;
+/// After two round trips of this many response timeouts, only this many frames without content are sent in that time.
+pub const LONG_QUEUE_TIMEOUTS: f64 = 4.0;
+pub const EMPTY_FRAMES_PER_ROUND_TRIP: f64 = 4.0;
 /// Loss and queues can only lengthen a round trip, so the shortest of this many is taken as the latency.
 pub const LATENCY_SAMPLE_COUNT: usize = 3;
 /// The ratio of a long round trip to a short one.

@@ -32,6 +32,7 @@ impl PathEstimate {
 
     pub fn start_session(&mut self, now: Instant) {
         self.rate.start_session();
+        self.empty_frame_interval_s = 0.0;
         self.outages.start_observation(now);
     }
 
@@ -81,10 +82,15 @@ impl PathEstimate {
         let lateness_s = report.arrival_time.map_or(0.0, |time| {
             self.update_rate(now, frame, f64::from(time) * ARRIVAL_UNIT_S, (round_trip_s - timeout_s).max(0.0))
         });
-        if !is_answer {
+        // The longest delay that a report can state may have been any longer one.
+        if !is_answer || report.delay_s == u8::MAX {
             return;
         }
         let answer_s = (total_s - f64::from(report.delay_s)).max(0.0);
+        // Probes, answers and reports of the frames that overflowed could otherwise keep a slow modem full for ever.
+        let queue_s = std::mem::replace(&mut self.last_round_trip_s, answer_s).min(answer_s);
+        let has_long_queue = !report.has_receive_queue && queue_s > LONG_QUEUE_TIMEOUTS * timeout_s;
+        self.empty_frame_interval_s = if has_long_queue { queue_s / EMPTY_FRAMES_PER_ROUND_TRIP } else { 0.0 };
         let smoothed_s = self.round_trip_s.get_or_insert(answer_s);
         *smoothed_s += (answer_s - *smoothed_s) / ROUND_TRIP_MEMORY_SAMPLES;
         let excess_s = total_s - self.get_response_timeout_s();
@@ -123,7 +129,10 @@ impl PathEstimate {
             arrival_s,
             round_trip_excess_s,
             jitter_s: 2.0 * self.config.jitter * latency_s + self.extra_reordering_s + ARRIVAL_UNIT_S,
-            max_wait_s: self.compute_turn_wait_s(frame) + self.get_preamble_s() + transmit_wait_s + receive_wait_s,
+            max_wait_s: FORWARD_TURN_SHARE * self.compute_turn_wait_s(frame)
+                + self.get_preamble_s()
+                + transmit_wait_s
+                + receive_wait_s,
             is_drained: frame.is_drained,
             loss: self.get_loss(),
         };

@@ -57,6 +57,9 @@ pub struct PathEstimate {
     /// The pacing rate. It falls below `nominal_bps` when frames arrive late.
     pub bps: f64,
     pub round_trip_s: Option<f64>,
+    last_round_trip_s: f64,
+    /// The least interval between frames without content, which is positive while round trips show a long queue.
+    pub(in crate::link) empty_frame_interval_s: f64,
     /// The last round trips, without the known waits at either end.
     recent_round_trips_s: [f64; LATENCY_SAMPLE_COUNT],
     /// The part of the round trip that neither the configuration nor this node's queue explains.
@@ -94,6 +97,8 @@ impl PathEstimate {
             rate: RateEstimator::new(nominal_bps),
             bps: nominal_bps,
             round_trip_s: None,
+            last_round_trip_s: 0.0,
+            empty_frame_interval_s: 0.0,
             recent_round_trips_s: [0.0; LATENCY_SAMPLE_COUNT],
             extra_delay_s: 0.0,
             loss: LossEstimator::default(),

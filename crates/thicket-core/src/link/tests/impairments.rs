@@ -107,6 +107,22 @@ fn make_radio_pair() -> Pair {
     Pair::new(LinkConfig { latency, jitter: 0.0, turnaround, mtu_bytes: 240, ..make_config(300.0, 0) })
 }
 
+#[test]
+fn half_duplex_link_far_below_configured_rate_delivers_and_falls_idle() {
+    for (bps, real_bps) in [(300.0, 75.0), (2000.0, 100.0)] {
+        let turnaround = Some(Duration::from_millis(1500));
+        let mut pair = Pair::connect(LinkConfig { turnaround, frame_overhead_bytes: 28, ..make_config(bps, 0) });
+        (pair.channel.bps, pair.modem.max_wait_s) = (real_bps, 250.0);
+        exchange_backlog(&mut pair, 2000.0);
+        pair.run_for(1500.0);
+        let count_frames = |pair: &Pair| pair.ends[0].link.counters.sent_frames;
+        let initial_count = count_frames(&pair);
+        pair.run_for(1800.0);
+        assert!(count_frames(&pair) - initial_count < 30, "bps={bps} count={}", count_frames(&pair) - initial_count);
+        assert_one_session(&pair);
+    }
+}
+
 /// Sends a backlog of 100 messages in each direction, and checks that it arrives within `timeout_s`.
 fn exchange_backlog(pair: &mut Pair, timeout_s: f64) {
     for end in &mut pair.ends {
