@@ -9,6 +9,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [tree-balance.md](tree-balance.md) | Parent choice, the number of trees, and the cost of a move |
 | [loss-recovery.md](loss-recovery.md) | Parity, failure detection and rate estimation |
+| [link-conditions.md](link-conditions.md) | Fades, bit errors, wrong rates, collisions, overlapping rate controls and allowances |
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |
 | [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
 | [text-model.md](text-model.md) | Context mixing, a neural model and their mix |

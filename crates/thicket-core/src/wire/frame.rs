@@ -156,3 +156,45 @@ impl Segment {
 pub fn expand_number(low_bits: u64, width: u32, minimum: u64) -> u64 {
     minimum + (low_bits.wrapping_sub(minimum) & ((1 << width) - 1))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::spending::{Spending, SpendingKind, SpendingRecord};
+
+    fn format_bits(writer: &BitWriter) -> String {
+        let mut reader = BitReader::new(writer.as_payload());
+        std::iter::from_fn(|| reader.read_flag().ok()).map(|bit| if bit { '1' } else { '0' }).collect()
+    }
+
+    #[test]
+    fn headers_match_specified_bits() {
+        let plain = FrameHeader { acknowledgement: 5, ..FrameHeader::default() };
+        let loss_runs = [LossRun { distance: 0, length: 3 }, LossRun { distance: 2, length: 1 }].into_iter().collect();
+        let report = TimingReport { delay_s: 3, has_receive_queue: false, arrival_time: Some(0xabc) };
+        for (header, expected) in [
+            (plain.clone(), "0 1 0000101 0"),
+            (
+                FrameHeader { requests_acknowledgement: true, reorder_count: 2, loss_runs, ..plain.clone() },
+                "10 011 0000101 1 1 011 1 010 1 0",
+            ),
+            (FrameHeader { parity_mask: 3, ..plain.clone() }, "11 0 1011 0 1 0000101 0"),
+            (FrameHeader { report, ..plain.clone() }, "11 0 1000 1 0101 0 1 101010111100 0 1 0000101 0"),
+            (FrameHeader { is_padded: true, ..plain }, "11 0 1000 1 10 0 0 1 000000000000000000000000 1 0000101 0"),
+        ] {
+            let mut writer = BitWriter::default();
+            header.encode(&mut writer);
+            assert_eq!(format_bits(&writer), expected.replace(' ', ""));
+            assert_eq!(FrameHeader::decode(&mut BitReader::new(writer.as_payload())).unwrap(), header);
+        }
+    }
+
+    #[test]
+    fn spending_record_matches_specified_bits() {
+        let (spending, mut writer) = (Spending { total_units: 300, window_units: 7 }, BitWriter::default());
+        let record = SpendingRecord { is_modem: true, spending, kind: SpendingKind::Recorded { age_s: 9 } };
+        record.encode(&mut writer);
+        assert_eq!(format_bits(&writer), "1 01000101100 100000111 1001001 1".replace(' ', ""));
+        assert_eq!(SpendingRecord::decode(&mut BitReader::new(writer.as_payload())).unwrap(), record);
+    }
+}

@@ -64,17 +64,18 @@ fn peak_hour_uses_bytes_of_day_and_leaves_reserve_for_orders() {
     let mut scenario = build_metered_star(1);
     add_reports(&mut scenario, START_S, 120_000);
     let order_s = START_S + 10.0 * 3600.0;
-    scenario.add_room_message(order_s, 0, ALL_NODES_ROOM, Priority::Urgent, "evacuate");
+    let order = "evacuate ".repeat(60);
+    scenario.add_room_message(order_s, 0, ALL_NODES_ROOM, Priority::Urgent, &order);
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
     run_until_second(&mut simulator, START_S + 3600.0);
     assert!(get_spent_bytes(&simulator) > 60_000, "spent_bytes={}", get_spent_bytes(&simulator));
-    run_until_second(&mut simulator, order_s + 10.0);
-    assert!(events.find_held_time_s(1, "evacuate").is_some());
+    run_until_second(&mut simulator, order_s + 15.0);
+    assert!(events.find_held_time_s(1, &order).is_some());
     let remaining_bytes = get_link_status(&simulator, 0, 1).remaining_budget_bytes.unwrap();
     assert!((10_000..30_000).contains(&remaining_bytes), "remaining_bytes={remaining_bytes}");
     run_until_second(&mut simulator, 4.0 * DAY_S);
-    assert!(events.find_shown_time_s(1, "evacuate").is_some());
+    assert!(events.find_shown_time_s(1, &order).is_some());
     assert_no_violation(&mut simulator);
 }
 

@@ -49,8 +49,10 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
     pub fn fill_frame(mut self) -> FrameContents {
         if self.writer.frame.is_urgent_only {
             self.write_messages(Priority::Urgent);
+            self.scheduler.has_urgent_fragments = !self.write_fragments();
         } else {
             self.write_all_classes();
+            self.scheduler.has_urgent_fragments = !self.scheduler.transfers.unfinished.is_empty();
         }
         self.scheduler.sent_data.extend((!self.writer.data.items.is_empty()).then_some(self.writer.data));
         self.writer.contents
@@ -304,6 +306,9 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
 
     fn write_fragments(&mut self) -> bool {
         let (mut active, transfers) = (self.list_active_transfers(), &mut self.scheduler.transfers.unfinished);
+        active.retain(|&(index, _)| {
+            !self.writer.frame.is_urgent_only || transfers[index].message.priority == Priority::Urgent
+        });
         active.sort_by_key(|&(index, _)| transfers[index].get_rank());
         active
             .into_iter()

@@ -33,6 +33,8 @@ pub struct Scheduler {
     /// Since when there may be a message or a fragment to send.
     pub waiting_since: Option<Instant>,
     pub transfers: Transfers,
+    /// Whether an urgent transfer may have bytes to send.
+    has_urgent_fragments: bool,
     /// The data sections of the unresolved frames, in ascending order of frame number.
     sent_data: VecDeque<SentData>,
 }
@@ -44,7 +46,7 @@ impl Scheduler {
     }
 
     pub fn get_urgent_waiting_time(&self) -> Option<Instant> {
-        self.waiting_since.filter(|_| self.urgent.get_bit_count() > 0)
+        self.waiting_since.filter(|_| self.urgent.get_bit_count() > 0 || self.has_urgent_fragments)
     }
 
     pub fn count_queued_bits(&self) -> usize {
@@ -124,6 +126,7 @@ impl Scheduler {
                     }
                     SentItem::Fragment { message, bytes } => {
                         self.waiting_since = self.waiting_since.or(is_lost.then_some(view.now));
+                        self.has_urgent_fragments |= is_lost && message.priority == Priority::Urgent;
                         if let Some(log) = self.transfers.record_outcome(message.id, bytes, is_lost) {
                             subscriptions.record_delivery(view, session, log, message.id.sequence);
                         }
