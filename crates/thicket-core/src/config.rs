@@ -13,6 +13,11 @@ pub const MIN_MTU_BYTES: usize = 48;
 /// The most stations on one net.
 pub const MAX_NET_STATIONS: usize = 32;
 
+/// Returns the smallest MTU that holds a net's longest header and some data.
+pub(crate) fn get_min_net_mtu_bytes(station_count: usize) -> usize {
+    MIN_MTU_BYTES.max(40 + 2 * station_count)
+}
+
 /// An X25519 key.
 pub type Key = [u8; 32];
 
@@ -67,6 +72,8 @@ impl LinkConfig {
 pub struct Station {
     pub server: ServerId,
     pub public_key: Key,
+    /// A retired station keeps its position in the list, but gets no key.
+    pub is_retired: bool,
 }
 
 /// The nominal properties of one radio frequency that several stations share. Nobody knows beforehand who hears whom.
@@ -132,7 +139,9 @@ impl Config {
         check_value(servers.len() <= MAX_NET_STATIONS, "stations.count", servers.len(), requirement)?;
         check_value(net.bps >= 1.0, "bps", net.bps, "at least 1")?;
         check_value((0.0..=1.0).contains(&net.jitter), "jitter", net.jitter, "between 0 and 1")?;
-        check_value(net.mtu_bytes >= MIN_MTU_BYTES, "mtu_bytes", net.mtu_bytes, "at least 48")?;
+        let min_bytes = get_min_net_mtu_bytes(servers.len());
+        let requirement = format_args!("at least {min_bytes} for {} stations", servers.len());
+        check_value(net.mtu_bytes >= min_bytes, "mtu_bytes", net.mtu_bytes, requirement)?;
         check_value(net.block_bytes >= 1, "block_bytes", net.block_bytes, "at least 1")
     }
 

@@ -1,6 +1,7 @@
 //! The Thicket protocol as a state machine without I/O, clocks or unseeded randomness. Start at [`Node`].
 
 mod admission;
+mod broadcast;
 mod config;
 mod config_error;
 pub mod directory;
@@ -14,8 +15,8 @@ mod link;
 mod link_map;
 mod log;
 mod message;
+mod net;
 mod node;
-mod node_nets;
 mod range_set;
 mod receipts;
 mod replication;
@@ -30,13 +31,12 @@ mod wire;
 
 pub use config::{Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig, Station};
 pub use config_error::ConfigError;
-pub use engine::Transmit;
+pub use engine::{NetTransmit, Transmit};
 pub use event::{BusyReason, Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, MAX_REDUNDANCY, MAX_TREE_COUNT};
 pub use link::derive_public_key;
 pub use message::*;
 pub use node::Node;
-pub use node_nets::NetTransmit;
 pub use status::*;
 pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry};
 pub use time::Instant;

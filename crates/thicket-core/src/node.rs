@@ -10,8 +10,9 @@ use rand_chacha::ChaCha12Rng;
 use crate::config::Config;
 use crate::config_error::ConfigError;
 use crate::directory::Lineage;
-use crate::engine::{Engine, Transmit};
+use crate::engine::{Engine, NetTransmit, Transmit};
 use crate::event::{Event, SendError};
+use crate::message::NetId;
 use crate::message::{
     Draft, Hint, HintKind, LinkId, LogId, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind,
     RoomId, ServerId,
@@ -137,6 +138,11 @@ impl<S: Storage + 'static> Node<S> {
         self.engine.as_ref().map_or(0, |engine| engine.links[link].counters.late_frames)
     }
 
+    /// Like [`Self::handle_datagram`], for a datagram from any station of `net`.
+    pub fn handle_net_datagram(&mut self, now: Instant, net: NetId, datagram: &[u8]) -> Option<Vec<MessageId>> {
+        self.apply_input(|engine, store| engine.handle_net_datagram(now, store, net, datagram)).ok()?
+    }
+
     pub fn handle_timeout(&mut self, _now: Instant) {
         self.has_uncommitted_input = true;
     }
@@ -254,13 +260,22 @@ impl<S: Storage + 'static> Node<S> {
 
     /// Builds the next datagram that a link can take at `now`.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
+        self.poll_engine(now, Engine::poll_transmit)
+    }
+
+    /// Like [`Self::poll_transmit`], for the nets. The driver calls both.
+    pub fn poll_net_transmit(&mut self, now: Instant) -> Option<NetTransmit> {
+        self.poll_engine(now, Engine::poll_net_transmit)
+    }
+
+    fn poll_engine<T>(&mut self, now: Instant, poll: fn(&mut Engine, Instant, &mut Store) -> Option<T>) -> Option<T> {
         if self.has_uncommitted_input {
             self.commit(now).ok()?;
         }
         let minute = self.get_minute(now);
         let engine = self.engine.as_mut().ok()?;
         engine.minute = minute;
-        let transmit = engine.poll_transmit(now, &mut self.store);
+        let transmit = poll(engine, now, &mut self.store);
         self.check_store(now).ok().and(transmit)
     }
 

@@ -4,6 +4,47 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::{LinkId, ServerId};
 
+/// Counted since the protocol last started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetCounters {
+    pub sent_frames: u64,
+    /// Including the modem's overhead.
+    pub sent_bytes: u64,
+    /// The 32-bit symbols of data and of parity in those frames.
+    pub source_symbols: u64,
+    pub repair_symbols: u64,
+    pub received_frames: u64,
+    /// Damaged frames, those of other networks, and those of stations with another station list.
+    pub unreadable_frames: u64,
+    /// How often this station has asked to join a parent, and has become the coordinator.
+    pub session_count: u64,
+    pub term_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StationStatus {
+    pub server: ServerId,
+    /// `None` if the station has not been heard since the start.
+    pub last_heard_s: Option<f64>,
+    /// Whether it receives this station's stream.
+    pub is_child: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NetStatus {
+    /// The station that schedules the net; `None` while this one receives no plans.
+    pub coordinator: Option<ServerId>,
+    /// The station whose stream this one receives.
+    pub parent: Option<ServerId>,
+    /// The time in which each station has one turn.
+    pub cycle_s: f64,
+    /// How long the oldest live message has waited for this station's turn.
+    pub queue_delay_s: f64,
+    /// The other stations.
+    pub stations: Vec<StationStatus>,
+    pub counters: NetCounters,
+}
+
 /// What a transmitted bit was spent on. Every wire bit is in exactly one class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BitClass {
@@ -212,6 +253,9 @@ impl PreviousCounters {
 pub struct Status {
     /// In the order of [`Config::links`](crate::Config::links).
     pub links: Vec<LinkStatus>,
+    /// In the order of [`Config::nets`](crate::Config::nets).
+    #[serde(default)]
+    pub nets: Vec<NetStatus>,
     pub trees: Vec<TreeStatus>,
     /// Set from the start until history has stopped arriving, and while `missing_count` is large or storage fails.
     pub is_catching_up: bool,

@@ -36,7 +36,8 @@ pub fn build_node_configs(
 
     let media = Media::new(scenario);
     let build_net = |net: usize| {
-        let build_station = |&node: &usize| Station { server: ServerId(node as u16), public_key: public_keys[node] };
+        let build_station =
+            |&node: &usize| Station { server: ServerId(node as u16), public_key: public_keys[node], is_retired: false };
         let stations = media.nets[net].stations.iter().map(build_station).collect();
         build_net_config(scenario, &media, net).to_core_config(stations).expect("every required field is set")
     };

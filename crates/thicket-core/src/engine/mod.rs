@@ -18,6 +18,7 @@ macro_rules! build_view {
 
 mod catch_up;
 mod maintenance;
+mod nets;
 mod receiving;
 mod replicating;
 mod spreading;
@@ -30,6 +31,7 @@ mod trees;
 use std::sync::Arc;
 
 use catch_up::CatchUp;
+pub use nets::NetTransmit;
 use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 use spreading::Spreading;
@@ -37,12 +39,14 @@ use start::StartRecovery;
 use timers::{Timer, TimerTable};
 
 use crate::admission::Admission;
+use crate::broadcast::Broadcaster;
 use crate::config::Config;
 use crate::event::{Event, SendError};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
 use crate::message::{Draft, Hint, LinkId, MessageId, RoomId};
+use crate::net::Nets;
 use crate::receipts::ReceiptQueries;
 use crate::replication::Replicator;
 use crate::storage::{StorageError, Store, StoredState};
@@ -70,7 +74,9 @@ pub(crate) struct Engine {
     pub links: Links,
     pub logs: Logs,
     pub forest: Forest,
+    nets: Nets,
     replicator: Replicator,
+    broadcaster: Broadcaster,
     hints: Hints,
     catch_up: CatchUp,
     spreading: Spreading,
@@ -99,7 +105,9 @@ impl Engine {
         links.select_peers(now, false, &mut rng);
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
         Ok(Self {
+            nets: Nets::new(now, &config, forest.get_local_path()),
             replicator: Replicator::default(),
+            broadcaster: Broadcaster::new(config.nets.len()),
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),
             catch_up: CatchUp::default(),
@@ -165,6 +173,8 @@ impl Engine {
     /// Derives from the inputs since the last call what to show, request, send and save.
     pub fn apply_changes(&mut self, now: Instant, store: &mut Store) {
         self.run_timers(now, store);
+        self.update_net_routes(now, store);
+        self.start_recovery.nets = self.get_net_progress(now);
         if self.start_recovery.apply_changes(&build_view!(self, now, store), &self.replicator) {
             self.events.push(Event::RolledBack);
         }
@@ -177,7 +187,9 @@ impl Engine {
             self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
         }
         self.update_trees(now, store);
+        self.update_net_subscriptions(now, store);
         let (changed_logs, changed_trees) = (self.logs.take_changed(), self.forest.take_changed_trees());
+        self.review_net_logs(now, store, &changed_logs);
         self.call_replicator(now, store, |replicator, view| replicator.review_logs(view, changed_logs, changed_trees));
         self.write_timeline(store);
         if self.replicator.searches.has_input {
@@ -247,6 +259,10 @@ impl Engine {
     /// The result is not before `now`.
     pub fn get_timeout(&self, now: Instant) -> Instant {
         let send_at = self.find_next_sender(now).map_or(Instant::NEVER, |(send_at, _)| send_at);
-        send_at.min(self.timers.get_next_deadline()).min(self.forest.get_timeout()).max(now)
+        send_at
+            .min(self.timers.get_next_deadline())
+            .min(self.forest.get_timeout())
+            .min(self.nets.get_timeout())
+            .max(now)
     }
 }

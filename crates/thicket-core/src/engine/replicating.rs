@@ -46,7 +46,7 @@ impl Engine {
         }
     }
 
-    fn record_forwarded(&mut self, log: LogIndex, sequences: Range<u32>) {
+    pub(super) fn record_forwarded(&mut self, log: LogIndex, sequences: Range<u32>) {
         let (id, removed) = (self.logs[log].id, self.admission.backlog.remove_forwarded(log, sequences));
         self.events.extend(removed.iter().map(|&sequence| Event::Forwarded(MessageId { log: id, sequence })));
         if !removed.is_empty() {
@@ -138,6 +138,7 @@ impl Engine {
 
     pub(super) fn advance_searches(&mut self, now: Instant, store: &mut Store) {
         self.logs.declare_earlier_logs(store);
+        self.exchange_net_queries(now, store);
         for (log, sequences) in self.call_replicator(now, store, Replicator::advance_searches) {
             self.declare_lost(store, log, &sequences);
         }

@@ -19,7 +19,21 @@ const QUIET_RESPONSE_COUNT: f64 = 3.0;
 /// The timeout in a federation of which most servers are not known to have started, as during its installation.
 const MINORITY_TIMEOUT_S: f64 = 600.0;
 
+/// Joining a net takes several of its cycles, so a server with only nets waits this long for a report.
+const NET_READY_TIMEOUT_S: f64 = 240.0;
+
+#[derive(Clone, Copy, Default)]
+pub struct NetProgress {
+    /// A parent or a child has said what it knows of this node's earlier logs.
+    pub has_ready_peer: bool,
+    /// Answers to this node's requests are arriving.
+    pub is_catching_up: bool,
+    /// The longest cycle of any net.
+    pub cycle_s: f64,
+}
+
 pub struct StartRecovery {
+    pub nets: NetProgress,
     pub started_at: Instant,
     /// When the first neighbour said what it knows of this node's earlier logs.
     first_ready_at: Instant,
@@ -38,6 +52,7 @@ pub struct StartRecovery {
 impl StartRecovery {
     pub fn new(now: Instant) -> Self {
         Self {
+            nets: NetProgress::default(),
             started_at: now,
             first_ready_at: Instant::NEVER,
             has_reports: false,
@@ -68,6 +83,9 @@ impl StartRecovery {
     }
 
     fn are_reports_complete(&mut self, view: &View, replicator: &Replicator) -> bool {
+        if view.config.links.is_empty() && !view.config.nets.is_empty() {
+            return self.nets.has_ready_peer || view.now.get_seconds_since(self.started_at) >= NET_READY_TIMEOUT_S;
+        }
         let is_ready = |link: &&LinkId| replicator.get_session(**link).is_some_and(|session| session.is_ready);
         let (ready, silent): (Vec<_>, Vec<_>) = view.links.get_active().iter().partition(is_ready);
         if !ready.is_empty() {
@@ -94,12 +112,15 @@ impl StartRecovery {
         }
         let (links, received_count) = (view.links.get_active(), view.logs.count_logs() as u64 + self.history_count);
         let is_connected = links.iter().any(|&link| view.links.is_responsive(link) && view.forest.has_neighbor(link));
-        let is_waiting = !is_connected || replicator.has_unacknowledged_requests(view.links);
+        let is_waiting = !(is_connected || self.nets.has_ready_peer)
+            || self.nets.is_catching_up
+            || replicator.has_unacknowledged_requests(view.links);
         if std::mem::replace(&mut self.received_count, received_count) != received_count || is_waiting {
             self.active_at = view.now;
         }
         let parents = links.iter().filter(|&&link| view.forest.is_parent(link));
-        let response_s = parents.map(|&link| view.links[link].path.get_response_timeout_s()).fold(0.0, f64::max);
+        let response_s =
+            parents.map(|&link| view.links[link].path.get_response_timeout_s()).fold(self.nets.cycle_s, f64::max);
         let timeout_s = if view.forest.are_all_trees_in_majority() {
             QUIET_TIMEOUT_S + QUIET_RESPONSE_COUNT * response_s
         } else if view.forest.is_majority(view.logs.count_origins().saturating_sub(view.logs.count_retired_servers())) {

@@ -34,13 +34,15 @@ impl Status {
 
 impl Engine {
     pub fn is_catching_up(&self) -> bool {
-        !self.start_recovery.is_finished() && !self.config.links.is_empty() || self.catch_up.is_active()
+        !self.start_recovery.is_finished() && self.config.links.len() + self.config.nets.len() > 0
+            || self.catch_up.is_active()
     }
 
     pub fn get_status(&self, now: Instant) -> Status {
         let missing_count = self.logs.count_missing();
         Status {
             links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
+            nets: self.nets.get_status(now, |stream| self.broadcaster.get_queue_delay_s(now, stream)),
             trees: self.forest.get_status(),
             is_catching_up: self.is_catching_up(),
             missing_count,

@@ -33,6 +33,9 @@ use crate::wire::lineage::{LineageEntry, decode_lineage};
 /// An index in this process's [`Logs`].
 pub type LogIndex = usize;
 
+/// Sequence numbers that this node's streams on nets wait for, each with the rooms for which they do.
+pub type RelayedNeeds = Vec<(RangeSet, Arc<RoomSet>)>;
+
 /// The durable part of a [`Log`] that changes with most messages. Its stored form depends on the order of the fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogState {
@@ -75,6 +78,7 @@ pub struct Log {
     pub state: LogState,
     pub extension: LogExtension,
     pub coverage: Coverage,
+    pub relayed_needs: RelayedNeeds,
     /// A filtered range below this is reported however short it is; see [`Logs::age_logs`].
     pub aged_end: u32,
     /// Whether this server is the origin.
@@ -201,6 +205,7 @@ impl Logs {
                 state: LogState { text_model: descriptor.text_model, ..LogState::default() },
                 extension: LogExtension { placement: descriptor.placement, ..LogExtension::default() },
                 coverage: Coverage::default(),
+                relayed_needs: Vec::new(),
                 aged_end: 0,
                 is_own: id.origin == self.server,
                 is_newest: false,
@@ -233,6 +238,10 @@ impl Logs {
             self.edit_state(index).known_end = end;
             self.writer.is_rolled_back |= self[index].is_own;
         }
+    }
+
+    pub fn set_relayed_needs(&mut self, index: LogIndex, needs: RelayedNeeds) {
+        self.logs[index].relayed_needs = needs;
     }
 
     pub fn set_forwarded_end(&mut self, index: LogIndex, end: u32) {

@@ -259,6 +259,15 @@ impl Replicator {
         (0..view.logs.count_logs()).filter(|&log| view.logs[log].is_settled() && is_unused(log)).collect()
     }
 
+    /// Returns the uncovered sequence numbers of `log` that this node, its requesters and its nets need.
+    pub fn find_needs(&self, view: &View, log: LogIndex) -> RangeSet {
+        let mut needs = RangeSet::default();
+        for key in view.list_replicas().map(|replica| SubscriptionKey { log, replica }) {
+            needs.union_with(&collect_needs(view, &self.peers, key, &RangeSet::default()).merge_sequences());
+        }
+        needs
+    }
+
     pub fn has_unacknowledged_requests(&self, links: &Links) -> bool {
         self.peers.iter().any(|(&link, peer)| {
             links.is_responsive(link)

@@ -7,6 +7,7 @@ use super::tuning::*;
 use crate::config::Config;
 use crate::time::Instant;
 use crate::wire::control::Root;
+use crate::wire::net_frame::{Backbone, Path};
 
 /// Returns twice the binary logarithm of the node's total link rate.
 pub fn compute_capacity_class(config: &Config) -> u8 {
@@ -27,8 +28,8 @@ fn compute_priority(root: Root, tree: usize) -> (u32, u32) {
 }
 
 /// Returns a key that is greater for a better root.
-pub(super) fn compute_root_key(root: Root, tree: usize) -> (bool, (u32, u32)) {
-    (root.has_majority, compute_priority(root, tree))
+pub(super) fn compute_root_key(root: Root, tree: usize) -> (bool, Option<Path>, (u32, u32)) {
+    (root.has_majority && root.uplink.is_none(), root.uplink, compute_priority(root, tree))
 }
 
 pub(super) fn compare_roots(left: Option<Root>, right: Option<Root>, tree: usize) -> Ordering {
@@ -42,10 +43,18 @@ pub(super) fn compare_roots(left: Option<Root>, right: Option<Root>, tree: usize
 impl Forest {
     /// Makes this node the root if it has been without one for long enough, or if it has twice the root's capacity.
     pub(super) fn run_election(&mut self, now: Instant, index: usize) {
-        let mut claim = Root { server: self.server, capacity_class: self.capacity_class, has_majority: false };
+        let mut claim =
+            Root { server: self.server, capacity_class: self.capacity_class, has_majority: false, uplink: self.uplink };
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let attachment = &mut tree.attachment;
         match tree.root {
+            _ if let Some(path) = self.uplink => {
+                claim.has_majority = path.backbone == Backbone::Majority;
+                if !is_root && compare_roots(tree.root, Some(claim), index).is_gt() {
+                    return;
+                }
+            }
+            Some(root) if root.uplink.is_some() && !is_root => return,
             Some(root) if is_root => {
                 // A single server is never a majority.
                 let has_majority = super::is_majority(tree.interest.count_servers(), self.server_count);
@@ -55,6 +64,7 @@ impl Forest {
                 // In a slow tree, the news of a lost majority drives subtrees away just as the root regains it.
                 let timeout_s = MAJORITY_TIMEOUT_S
                     * f64::from(1 << attachment.majority_loss_count.min(MAX_MAJORITY_TIMEOUT_DOUBLINGS));
+                let root = Root { has_majority: root.has_majority && root.uplink.is_none(), ..root };
                 claim.has_majority =
                     has_majority || root.has_majority && now.get_seconds_since(attachment.had_majority_at) < timeout_s;
                 attachment.majority_loss_count += u32::from(root.has_majority && !claim.has_majority);

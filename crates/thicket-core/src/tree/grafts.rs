@@ -35,12 +35,14 @@ impl Forest {
     }
 
     pub(super) fn update_interest(&mut self, index: usize) {
-        let mut interest = self.own_interest.clone();
+        let mut local_interest = self.own_interest.clone();
+        local_interest.union_with(&self.attached);
+        let mut interest = local_interest.clone();
         self.list_children(index).for_each(|(_, child)| interest.union_with(&child.interest));
         let tree = &mut self.trees[index];
         if tree.interest.build_graft(&interest).is_some() {
             for link in tree.children.keys().copied().collect::<LinkList>() {
-                let mut other_rooms = self.own_interest.build_room_set(&self.federation);
+                let mut other_rooms = local_interest.build_room_set(&self.federation);
                 let others = tree.children.iter().filter(|(other, _)| **other != link);
                 others.for_each(|(_, child)| other_rooms.union_with(&child.rooms));
                 tree.children.entry(link).or_default().other_rooms = other_rooms;

@@ -16,6 +16,7 @@ mod loads;
 mod metric;
 mod moves;
 mod neighbors;
+mod nets;
 mod profile;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ mod tuning;
 
 use std::sync::Arc;
 
-use interest::Interest;
+pub use interest::Interest;
 use neighbors::Neighbor;
 use profile::LinkProfiles;
 pub use profile::{LinkProfile, ModemProfile};
@@ -133,6 +134,9 @@ pub struct Forest {
     federation: Arc<Federation>,
     capacity_class: u8,
     own_interest: Interest,
+    /// What is behind this node's children on nets, and its path through its parent on one; see `nets`.
+    attached: Interest,
+    uplink: Option<crate::wire::net_frame::Path>,
     trees: Vec<Tree>,
     neighbors: LinkMap<Neighbor>,
     links: LinkProfiles,
@@ -173,6 +177,8 @@ impl Forest {
             federation: config.federation.clone(),
             capacity_class: election::compute_capacity_class(config),
             own_interest,
+            attached: Interest::default(),
+            uplink: None,
             trees: std::iter::repeat_with(make_tree).take(config.federation.tree_count).collect(),
             neighbors: LinkMap::default(),
             links: LinkMap::default(),

@@ -9,6 +9,7 @@ use super::fields::{
     read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, write_created_room,
     write_ranges, write_rooms, write_server, write_servers,
 };
+use super::net_frame::Path;
 use super::receipt::{read_receipt_record, write_receipt_record};
 use super::spending::SpendingRecord;
 use super::type_code::{self, get_type_code};
@@ -263,6 +264,8 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
                 write_server(root.server, writer);
                 writer.write_bits(root.capacity_class, CAPACITY_CLASS_BITS);
                 writer.write_flag(root.has_majority);
+                writer.write_flag(root.uplink.is_some());
+                root.uplink.iter().for_each(|path| path.encode(writer));
                 writer.write_golomb(*rank, RANK_ORDER);
             }
         }
@@ -303,6 +306,7 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
                 server: read_server(reader)?,
                 capacity_class: reader.read_bits(CAPACITY_CLASS_BITS)? as u8,
                 has_majority: reader.read_flag()?,
+                uplink: reader.read_flag()?.then(|| Path::decode(reader)).transpose()?,
             };
             TreeRecord::Root(Some((root, reader.read_golomb(RANK_ORDER)?)))
         }

@@ -115,6 +115,7 @@ impl BitWriter {
     }
 }
 
+#[derive(Clone)]
 pub struct BitReader<'a> {
     payload: &'a Payload,
     position: usize,

@@ -2,6 +2,7 @@
 
 use super::congestion::LevelChanges;
 use super::descriptor::LogDescriptor;
+use super::net_frame::Path;
 use super::receipt::ReceiptRecord;
 use super::spending::SpendingRecord;
 use crate::message::{LogId, MessageId, Payload, RoomId, ServerId};
@@ -78,6 +79,8 @@ pub struct Root {
     pub capacity_class: u8,
     /// Whether the tree spans more than half of the founding servers.
     pub has_majority: bool,
+    /// Set if the root is the child of a station on a net, and so not the top of the federation.
+    pub uplink: Option<Path>,
 }
 
 /// The value of [`Summary::marginal_share`] for a share of 1.

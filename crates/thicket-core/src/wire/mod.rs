@@ -10,6 +10,8 @@ pub mod frame;
 pub mod hint;
 pub mod item;
 pub mod lineage;
+pub mod net_frame;
+pub mod net_item;
 pub mod payload_length;
 pub mod receipt;
 pub mod spending;

@@ -31,8 +31,8 @@ impl ResolvedConfig {
         }
         let find_station = |name: &String| {
             let station = roster.find_server(name)?;
-            let entry = roster.get_server(station).filter(|entry| !entry.retired || station == server)?;
-            Some(Station { server: station, public_key: entry.public_key.0 })
+            let entry = roster.get_server(station)?;
+            Some(Station { server: station, public_key: entry.public_key.0, is_retired: entry.retired })
         };
         let build_net = |net: &NetConfig| net.to_core_config(net.stations.iter().filter_map(find_station).collect());
         let nets = config.nets.iter().map(build_net).collect::<Result<_>>()?;
@@ -67,7 +67,8 @@ pub(super) fn validate_link(link: &LinkConfig, modem: Option<&ModemConfig>) -> R
 /// Like [`validate_link`], for a net.
 pub(super) fn validate_net(net: &NetConfig) -> Result<()> {
     let indexes = (0..=u16::MAX).take(net.stations.len().max(1));
-    let stations = indexes.map(|index| Station { server: ServerId(index), public_key: [0; 32] }).collect();
+    let stations =
+        indexes.map(|index| Station { server: ServerId(index), public_key: [0; 32], is_retired: false }).collect();
     let config = Config { nets: vec![net.to_core_config(stations)?], ..build_empty_config()? };
     Ok(config.validate().map_err(|error| ConfigError { field: error.field.replace("nets[0].", ""), ..error })?)
 }

@@ -11,6 +11,7 @@ mod healthy_network;
 mod healthy_path;
 mod hints;
 mod link_reports;
+mod nets;
 mod operations;
 mod overload;
 mod repair;

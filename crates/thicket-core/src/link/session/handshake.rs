@@ -23,6 +23,14 @@ pub fn derive_public_key(private_key: &Key) -> Key {
     key_pair.pubkey().try_into().expect("an X25519 public key has 32 bytes")
 }
 
+/// Returns `None` if `public_key` is a point of low order, with which the result would not be secret.
+pub fn compute_shared_secret(private_key: &Key, public_key: &Key) -> Option<Key> {
+    let (mut key_pair, mut secret) = (DefaultResolver.resolve_dh(&DHChoice::Curve25519)?, Key::default());
+    key_pair.set(private_key);
+    key_pair.dh(public_key, &mut secret).ok()?;
+    (secret != Key::default()).then_some(secret)
+}
+
 /// Makes snow draw its ephemeral key from the node's seed.
 struct SeededResolver {
     seed: [u8; 32],

@@ -48,6 +48,10 @@ pub struct Searches {
     next_start_at: Instant,
     /// Set if a record has arrived that the next step answers or passes on.
     pub has_input: bool,
+    /// What origins behind this node's children on nets have asked for of their own logs.
+    origin_requests: BTreeMap<LogIndex, RangeSet>,
+    /// Set while a net connects this node, and brings it no catch-up among which a missing message could be.
+    pub is_net_idle: bool,
 }
 
 impl Searches {
@@ -66,6 +70,18 @@ impl Searches {
         } else if let Some(search) = self.by_log.get_mut(&log) {
             (search.unsupplied_since, search.is_top, search.wait) = (None, false, GapWait::default());
         }
+    }
+
+    /// This node searches on behalf of an origin that it supplies over a net.
+    pub fn set_origin_requests(&mut self, now: Instant, requests: BTreeMap<LogIndex, RangeSet>) {
+        requests.keys().for_each(|&log| self.record_supply(now, log, false));
+        self.origin_requests = requests;
+    }
+
+    /// Returns the messages that are searched for and not stored.
+    pub fn list_missing(&self) -> BTreeMap<LogIndex, RangeSet> {
+        let searches = self.by_log.iter().filter(|(_, search)| !search.missing.is_empty());
+        searches.map(|(&log, search)| (log, search.missing.clone())).collect()
     }
 
     /// Asks each neighbour once for `sequences`, which this node needs for itself.
@@ -121,13 +137,16 @@ impl Searches {
     ///
     /// Returns the messages of this server, or of a retired one, for which the wait has ended.
     pub fn advance_searches(&mut self, view: &View, peers: &mut Peers) -> Vec<(LogIndex, RangeSet)> {
-        let is_connected = peers.keys().any(|&link| view.links.is_responsive(link));
+        let is_connected = self.is_net_idle || peers.keys().any(|&link| view.links.is_responsive(link));
         let elapsed_s = view.now.get_seconds_since(std::mem::replace(&mut self.advanced_at, view.now));
         let mut lost = Vec::new();
         self.has_input = false;
         self.by_log.retain(|&log, search| {
+            let is_on_net = !view.logs[log].is_own
+                && view.forest.is_supplied_by_net(view.get_tree(log, 0), view.logs[log].id.origin);
             let needs = match search.unsupplied_since {
                 None => RangeSet::default(),
+                Some(_) if is_on_net => self.origin_requests.get(&log).cloned().unwrap_or_default(),
                 // The requesters of a current log wait for messages that are stored, or for its header.
                 Some(_) if view.logs.is_current(log) => view.logs.find_own_needs(log),
                 Some(_) => collect_needs(view, peers, SubscriptionKey { log, replica: 0 }, &RangeSet::default())
@@ -135,11 +154,15 @@ impl Searches {
             };
             let (is_own, is_retired) = (view.logs[log].is_own, view.logs.is_retired(log));
             if let Some(since) = search.unsupplied_since.filter(|_| !search.is_top && !needs.is_empty()) {
-                let is_absent = is_retired || view.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S;
+                let is_absent = is_on_net || is_retired || view.now.get_seconds_since(since) >= ABSENCE_TIMEOUT_S;
                 search.is_top = is_own || is_absent && view.now >= self.next_start_at;
                 if search.is_top && !is_own {
                     self.next_start_at = view.now.add_seconds(SEARCH_START_INTERVAL_S);
                 }
+            }
+            if is_on_net && needs.is_empty() {
+                // The log is examined again when its origin leaves the net.
+                (search.unsupplied_since, search.is_top) = (None, false);
             }
             let mut unlocated = search.take_step(view, peers, log, &needs);
             // Most servers may hold a copy that a minority cannot reach.

@@ -18,6 +18,8 @@ enum Requester<'a> {
     Servers(&'a [ServerId]),
     Subtree(LinkId),
     Unfiltered,
+    /// The stations behind this node on nets.
+    Attached,
 }
 
 /// The span of a `Want`, and the servers that need it. The list is empty if it stands for the whole subtree.
@@ -50,6 +52,11 @@ impl<'a> Needs<'a> {
         };
         let own = Requester::Servers(std::slice::from_ref(&view.config.server));
         add_needs(own, view.logs.find_own_needs(key.log).get_difference(excluded), view.logs.get_own_rooms());
+        for (sequences, rooms) in &log.relayed_needs {
+            let requester =
+                if rooms.is_superset(RoomSet::get_universal()) { Requester::Unfiltered } else { Requester::Attached };
+            add_needs(requester, sequences.get_difference(excluded), rooms);
+        }
         for channel in channels {
             let subscription = &channel.subscriptions[key.replica];
             let Some(stream) = subscription.outgoing else { continue };
@@ -123,6 +130,7 @@ impl<'a> Needs<'a> {
                 Requester::Servers(listed) => servers.extend(listed),
                 Requester::Subtree(link) => servers.extend(view.forest.list_child_servers(self.tree, link)),
                 Requester::Unfiltered => {}
+                Requester::Attached => return Vec::new(),
             }
         }
         servers.sort_unstable();

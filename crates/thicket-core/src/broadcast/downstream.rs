@@ -1,0 +1,239 @@
+//! A parent's side of its sessions on one net: what its children subscribe to, and where its shared stream starts in each log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use super::SentEnds;
+use super::incoming::Incoming;
+use super::outgoing::{Control, Outgoing};
+use super::tuning::*;
+use crate::config::NetConfig;
+use crate::federation::Federation;
+use crate::log::LogIndex;
+use crate::message::{LogId, RoomId, ServerId};
+use crate::range_set::RangeSet;
+use crate::replication::View;
+use crate::room_set::RoomSet;
+use crate::time::Instant;
+use crate::tree::Interest;
+use crate::wire::net_item::{LogReference, NetItem};
+
+#[derive(Default)]
+pub struct Child {
+    pub incoming: Incoming,
+    /// Empty while the child only listens.
+    pub interest: Interest,
+    rooms: Arc<RoomSet>,
+    /// The rooms of the other subscribers, if there are any.
+    other_rooms: Option<Arc<RoomSet>>,
+    subscription_count: u32,
+}
+
+#[derive(Default)]
+pub struct Children {
+    pub by_station: BTreeMap<usize, Child>,
+    /// The rooms of all subscribers, if there are any.
+    rooms: Option<Arc<RoomSet>>,
+}
+
+impl Children {
+    pub fn find_supplier(&self, origin: ServerId) -> Option<usize> {
+        self.by_station.iter().find(|(_, child)| child.interest.contains_server(origin)).map(|(&station, _)| station)
+    }
+
+    pub fn has_subscribers(&self) -> bool {
+        self.rooms.is_some()
+    }
+
+    fn merge_rooms(&self, is_included: impl Fn(usize) -> bool) -> Option<Arc<RoomSet>> {
+        let subscribers = self
+            .by_station
+            .iter()
+            .filter(|&(&station, child)| is_included(station) && child.interest.count_servers() > 0);
+        subscribers.map(|(_, child)| child.rooms.clone()).reduce(|mut rooms, other| {
+            Arc::make_mut(&mut rooms).union_with(&other);
+            rooms
+        })
+    }
+
+    fn update_rooms(&mut self) {
+        self.rooms = self.merge_rooms(|_| true);
+        for station in Vec::from_iter(self.by_station.keys().copied()) {
+            let other_rooms = self.merge_rooms(|other| other != station);
+            self.by_station.entry(station).or_default().other_rooms = other_rooms;
+        }
+    }
+
+    /// Returns the rooms of `log` that are sent without a request. No message goes back to the child that supplied it alone.
+    /// A server without links sends all its own messages, since a child may be the only other place to keep them.
+    pub fn find_live_rooms(&self, view: &View, log: LogIndex) -> Option<&Arc<RoomSet>> {
+        match self.find_supplier(view.logs[log].id.origin) {
+            Some(station) => self.by_station[&station].other_rooms.as_ref(),
+            None if is_sole_holder(view, log) => self.rooms.as_ref().map(|_| RoomSet::get_universal()),
+            None => self.rooms.as_ref(),
+        }
+    }
+
+    /// An origin that has lost its disk gets back the messages of all rooms.
+    pub fn find_requested_rooms(&self, view: &View, audience: u32, log: LogIndex) -> Arc<RoomSet> {
+        if self.find_supplier(view.logs[log].id.origin).is_some_and(|station| audience >> station & 1 == 1) {
+            return RoomSet::get_universal().clone();
+        }
+        self.merge_rooms(|station| audience >> station & 1 == 1).unwrap_or_default()
+    }
+}
+
+fn is_sole_holder(view: &View, log: LogIndex) -> bool {
+    view.logs[log].is_own && view.config.links.is_empty() && !view.forest.has_uplink()
+}
+
+pub struct Downstream {
+    pub outgoing: Outgoing,
+    pub children: Children,
+    /// The configured rooms of all stations of the net.
+    net_rooms: RoomSet,
+    /// How far the stream that this station had been listening to had come.
+    overheard_ends: FxHashMap<LogId, u32>,
+    sent_queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
+}
+
+impl Downstream {
+    pub fn new(view: &View, net: &NetConfig, overheard_ends: FxHashMap<LogId, u32>) -> Self {
+        let others = Vec::from_iter(
+            net.stations.iter().map(|station| station.server).filter(|&server| server != view.config.server),
+        );
+        let mut interest = Interest::default();
+        interest.apply_graft(&others, &[]);
+        Self {
+            outgoing: Outgoing::default(),
+            children: Children::default(),
+            net_rooms: interest.build_room_set(&view.config.federation),
+            overheard_ends,
+            sent_queries: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_child(&mut self, station: usize) {
+        self.children.by_station.insert(station, Child::default());
+        self.children.update_rooms();
+        self.sent_queries.clear();
+    }
+
+    pub fn remove_child(&mut self, station: usize) {
+        self.children.by_station.remove(&station);
+        self.children.update_rooms();
+        self.outgoing.requests.retain(|_, request| {
+            request.audience &= !(1 << station);
+            request.audience != 0
+        });
+        self.outgoing.control.retain(|control| !matches!(control, Control::Item(NetItem::Subscribed { station: other, .. }) if *other == station));
+        self.outgoing
+            .requests_to_send
+            .retain(|item| !matches!(item, NetItem::Want { station: other, .. } if *other == Some(station)));
+    }
+
+    pub fn handle_subscription(&mut self, view: &View, station: usize, servers: &[ServerId], rooms: &[RoomId]) {
+        let Some(child) = self.children.by_station.get_mut(&station) else { return };
+        child.interest.apply_graft(servers, rooms);
+        child.rooms = Arc::new(child.interest.build_room_set(&view.config.federation));
+        child.subscription_count += 1;
+        // A server that has just come behind the child may have lost its disk.
+        let added = servers.iter().filter(|&&server| child.interest.contains_server(server));
+        let logs =
+            added.flat_map(|&server| view.logs.list_origin_logs(server)).filter(|&&log| !view.logs[log].is_settled());
+        self.outgoing.control.extend(logs.map(|&log| Control::Extent(log)));
+        self.outgoing
+            .control
+            .push_back(Control::Item(NetItem::Subscribed { station, count: child.subscription_count }));
+        self.children.update_rooms();
+        self.reconsider_filtered();
+    }
+
+    /// Call it when the rooms of live answers may have grown.
+    pub fn reconsider_filtered(&mut self) {
+        self.outgoing.live.values_mut().for_each(|live| live.reconsider_filtered());
+    }
+
+    /// A log that `goes_up` to a parent on the same net is only announced to the children, since a station transmits a message
+    /// without a request only once.
+    pub fn update_log(&mut self, view: &View, log: LogIndex, sent_ends: &SentEnds, goes_up: bool) {
+        self.outgoing.schedule_request(log);
+        let Some(rooms) = self.children.find_live_rooms(view, log).cloned() else {
+            self.outgoing.stop_live(log);
+            return;
+        };
+        let (state, is_sole_holder) = (&view.logs[log].state, is_sole_holder(view, log));
+        if goes_up {
+            let live = self.outgoing.live.get(&log);
+            if live.map_or(view.logs[log].needs_announcement(), |live| live.sent_end < state.known_end) {
+                self.outgoing.stop_live(log);
+                self.outgoing.start_live(view, log, state.known_end, true);
+            }
+            return;
+        }
+        if !self.outgoing.live.contains_key(&log) {
+            let has_unsent = is_sole_holder && state.forwarded_end < state.known_end;
+            if !view.logs[log].needs_announcement() && !has_unsent {
+                return;
+            }
+            let first = if is_sole_holder { state.forwarded_end } else { self.find_start(view, log, &rooms) };
+            let start = first.max(sent_ends.get(&view.logs[log].id).copied().unwrap_or(0));
+            self.outgoing.start_live(view, log, start, false);
+            if is_sole_holder && first < start {
+                self.outgoing.add_request(log, &(first..start).into(), self.children.get_audience());
+            }
+        }
+        let expects_messages = shares_room(&view.config.federation, view.logs[log].id.origin, &rooms);
+        self.outgoing.update_live(view, log, &rooms, expects_messages);
+        if !is_sole_holder
+            && self.outgoing.live[&log].unresolved.count_below(state.known_end)
+                > MAX_LIVE_BACKLOG + START_SEARCH_DEPTH * u32::from(self.outgoing.live[&log].sent_end == 0)
+        {
+            self.outgoing.start_live(view, log, state.known_end, true);
+        }
+    }
+
+    /// Returns the position that the children have probably reached. Too low a one repeats messages, and too high a one costs
+    /// each child a request.
+    fn find_start(&mut self, view: &View, log: LogIndex, rooms: &RoomSet) -> u32 {
+        if let Some(end) = self.overheard_ends.remove(&view.logs[log].id) {
+            return end;
+        }
+        let known_end = view.logs[log].state.known_end;
+        let first = known_end.saturating_sub(START_SEARCH_DEPTH);
+        let stored = view.read_messages(log, first.max(1)..known_end, START_SEARCH_DEPTH as usize);
+        let last_needed = stored.iter().rfind(|message| self.net_rooms.matches(message) || rooms.matches(message));
+        last_needed.map_or(first, |message| message.id.sequence + 1)
+    }
+
+    /// Asks the children for the `missing` messages of each log, and withdraws the queries that have ended.
+    pub fn update_queries(&mut self, view: &View, missing: &BTreeMap<LogIndex, RangeSet>) {
+        let logs = Vec::from_iter(
+            self.sent_queries.keys().filter(|log| !missing.contains_key(log)).chain(missing.keys()).copied(),
+        );
+        for log in logs {
+            let sequences = missing.get(&log).cloned().unwrap_or_default();
+            let is_due = |(sent, sent_at): &(RangeSet, Instant)| {
+                *sent != sequences && view.now.get_seconds_since(*sent_at) >= QUERY_INTERVAL_S
+            };
+            if self.sent_queries.get(&log).is_none_or(is_due) {
+                self.sent_queries.insert(log, (sequences.clone(), view.now));
+                let log = LogReference::Full(view.logs[log].id, view.logs[log].get_descriptor());
+                self.outgoing.requests_to_send.push_back(NetItem::Query { log, sequences });
+            }
+        }
+        self.sent_queries.retain(|_, (sequences, _)| !sequences.is_empty());
+    }
+}
+
+impl Children {
+    fn get_audience(&self) -> u32 {
+        self.by_station.keys().fold(0, |audience, station| audience | 1 << station)
+    }
+}
+
+fn shares_room(federation: &Federation, origin: ServerId, rooms: &RoomSet) -> bool {
+    federation.get_configured_rooms(origin).is_some_and(|own_rooms| own_rooms.iter().any(|room| rooms.contains(room)))
+}

@@ -1,0 +1,77 @@
+//! What the sender of one incoming stream will still answer, and so what remains to be requested from it.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::coding::ItemReader;
+use crate::log::Log;
+use crate::message::LogId;
+use crate::range_set::{OPEN_END, RangeSet};
+use crate::wire::net_item::LogReference;
+
+#[derive(Default)]
+struct Expected {
+    is_named: bool,
+    /// The end of the highest live answer, or the announced start.
+    live_end: Option<u32>,
+    /// The numbers below `live_end` that later ones have overtaken.
+    overtaken: RangeSet,
+    requested: RangeSet,
+}
+
+#[derive(Default)]
+pub struct Incoming {
+    pub reader: ItemReader,
+    logs: FxHashMap<LogId, Expected>,
+}
+
+impl Incoming {
+    pub fn record_name(&mut self, log: LogId, live_start: Option<u32>) {
+        let expected = self.logs.entry(log).or_default();
+        expected.is_named = true;
+        if live_start.is_some() && live_start != expected.live_end {
+            (expected.live_end, expected.overtaken) = (live_start, RangeSet::default());
+        }
+    }
+
+    /// `is_own_request` says that a requested answer is for this station.
+    pub fn record_answer(&mut self, log: LogId, sequences: Range<u32>, is_live: bool, is_own_request: bool) {
+        let expected = self.logs.entry(log).or_default();
+        if let Some(live_end) = expected.live_end.as_mut().filter(|_| is_live) {
+            expected.overtaken.insert(*live_end..sequences.start.max(*live_end));
+            expected.overtaken.remove(sequences.clone());
+            *live_end = sequences.end.max(*live_end);
+        }
+        if is_live || is_own_request {
+            expected.requested.remove(sequences);
+        }
+    }
+
+    /// Returns those of `needs` that are not on their way. The sender defers filtered numbers after its last live answer, so
+    /// any that are known to exist there have to be requested too.
+    pub fn find_unrequested(&self, log: &Log, needs: &RangeSet) -> RangeSet {
+        let mut unrequested = needs.clone();
+        unrequested.remove(log.state.known_end..OPEN_END);
+        if let Some(expected) = self.logs.get(&log.id) {
+            unrequested.subtract(&expected.overtaken);
+            unrequested.subtract(&expected.requested);
+        }
+        unrequested
+    }
+
+    /// Returns how to name `log` to the sender.
+    pub fn record_request(&mut self, log: &Log, sequences: &RangeSet) -> LogReference {
+        let expected = self.logs.entry(log.id).or_default();
+        expected.requested.union_with(sequences);
+        match expected.is_named {
+            true => LogReference::Short(log.id.origin, log.id.incarnation as u8),
+            false => LogReference::Full(log.id, log.get_descriptor()),
+        }
+    }
+
+    /// Returns the end of the live answers of each log.
+    pub fn list_live_ends(&self) -> FxHashMap<LogId, u32> {
+        self.logs.iter().filter_map(|(&log, expected)| Some((log, expected.live_end?))).collect()
+    }
+}

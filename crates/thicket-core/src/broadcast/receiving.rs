@@ -1,0 +1,203 @@
+//! Handles the events of the nets: sessions that start and end, and the items of incoming streams.
+
+use super::coding::Statement;
+use super::downstream::Downstream;
+use super::incoming::Incoming;
+use super::tuning::MAX_INHERITED_AGE_S;
+use super::upstream::Upstream;
+use super::{Action, Broadcaster, NetState};
+use crate::log::LogIndex;
+use crate::message::NetId;
+use crate::net::StreamId;
+use crate::range_set::{OPEN_END, RangeSet};
+use crate::replication::View;
+use crate::room_set::RoomSet;
+use crate::wire::bits::DecodeResult;
+use crate::wire::net_frame::Direction;
+use crate::wire::net_item::{LogReference, NetItem};
+
+/// A `Want` or a `Query`, from `station` on the incoming `stream`.
+pub struct ReceivedRequest {
+    stream: StreamId,
+    station: usize,
+    log: LogReference,
+    sequences: RangeSet,
+    is_query: bool,
+}
+
+fn find_own_station(view: &View, net: NetId) -> usize {
+    view.config.nets[net.0].stations.iter().take_while(|station| station.server != view.config.server).count()
+}
+
+impl Broadcaster {
+    pub fn set_parent(&mut self, view: &View, id: NetId, parent: Option<usize>) {
+        let net = &mut self.nets[id.0];
+        let upstream = parent.map(|station| Upstream::new(view.config.nets[id.0].stations[station].server));
+        if let Some(previous) = std::mem::replace(&mut net.upstream, upstream) {
+            let live_ends = previous.incoming.list_live_ends();
+            if !live_ends.is_empty() {
+                net.overheard = Some((live_ends, view.now));
+            }
+        }
+        self.received_requests.retain(|request| request.stream != StreamId { net: id, direction: Direction::Down });
+        self.actions.push(Action::ReviewAll);
+    }
+
+    pub fn add_child(&mut self, view: &View, id: NetId, station: usize) {
+        let NetState { downstream, overheard, upstream, .. } = &mut self.nets[id.0];
+        let make_downstream = || {
+            let ended =
+                overheard.take().filter(|(_, ended_at)| view.now.get_seconds_since(*ended_at) < MAX_INHERITED_AGE_S);
+            let current = upstream.as_ref().map(|upstream| upstream.incoming.list_live_ends());
+            let live_ends = current.filter(|ends| !ends.is_empty()).or(ended.map(|(ends, _)| ends));
+            Downstream::new(view, &view.config.nets[id.0], live_ends.unwrap_or_default())
+        };
+        downstream.get_or_insert_with(make_downstream).add_child(station);
+    }
+
+    pub fn remove_child(&mut self, id: NetId, station: usize) {
+        let net = &mut self.nets[id.0];
+        if let Some(downstream) = &mut net.downstream {
+            downstream.remove_child(station);
+            downstream.reconsider_filtered();
+        }
+        net.downstream.take_if(|downstream| downstream.children.by_station.is_empty());
+        self.received_requests.retain(|request| (request.stream.net, request.station) != (id, station));
+        self.have_children_changed = true;
+        self.actions.push(Action::ReviewAll);
+    }
+
+    pub fn handle_acknowledgement(&mut self, stream: StreamId, symbols: std::ops::Range<u64>) {
+        let forwarded =
+            self.get_outgoing_mut(stream).map(|outgoing| outgoing.take_forwarded(symbols)).unwrap_or_default();
+        self.actions.extend(forwarded.into_iter().map(|(log, sequence)| Action::MarkForwarded(log, sequence)));
+    }
+
+    fn get_incoming(&mut self, stream: StreamId, station: usize) -> Option<&mut Incoming> {
+        let net = &mut self.nets[stream.net.0];
+        match stream.direction {
+            Direction::Up => Some(&mut net.downstream.as_mut()?.children.by_station.get_mut(&station)?.incoming),
+            Direction::Down => Some(&mut net.upstream.as_mut()?.incoming),
+        }
+    }
+
+    /// Reads the next `bytes` of the incoming `stream` from `station`.
+    pub fn read_stream(&mut self, view: &View, stream: StreamId, station: usize, bytes: Vec<u8>) -> DecodeResult<()> {
+        let Some(incoming) = self.get_incoming(stream, station) else { return Ok(()) };
+        for statement in incoming.reader.read_statements(&view.config.federation, bytes)? {
+            self.handle_statement(view, stream, station, statement);
+        }
+        Ok(())
+    }
+
+    fn handle_statement(&mut self, view: &View, stream: StreamId, station: usize, statement: Statement) {
+        let (own, is_from_child) = (find_own_station(view, stream.net), stream.direction == Direction::Up);
+        match statement {
+            Statement::Answer { log, sequences, message, audience } => {
+                let (is_live, is_own_request) =
+                    (audience.is_none(), audience.is_some_and(|audience| is_from_child || audience >> own & 1 == 1));
+                self.catch_up_at = is_own_request.then_some(view.now).or(self.catch_up_at);
+                let Some(incoming) = self.get_incoming(stream, station) else { return };
+                incoming.record_answer(log, sequences.clone(), is_live, is_own_request);
+                let upstream = self.nets[stream.net.0].upstream.as_mut().filter(|_| !is_from_child);
+                let rooms = match &upstream {
+                    Some(upstream) => {
+                        upstream.find_answered_rooms(log.origin, is_live).filter(|_| is_live || is_own_request)
+                    }
+                    None => Some(RoomSet::get_universal().clone()),
+                };
+                // What the parent has sent does not go back up, whoever asked for it.
+                if let Some(((upstream, index), message)) = upstream.zip(view.logs.find_log(log)).zip(message.as_ref())
+                {
+                    upstream.outgoing.exclude_message(index, message.id.sequence);
+                }
+                self.actions.push(Action::Answer { log, sequences, message, rooms, is_live });
+            }
+            Statement::Unavailable { log, sequences } => {
+                if is_from_child || self.nets[stream.net.0].upstream.as_ref().is_some_and(Upstream::is_subscribed) {
+                    self.actions.push(Action::MarkUnavailable(log, sequences));
+                }
+            }
+            Statement::Item(NetItem::Name { log, descriptor, end, is_live }) => {
+                self.get_incoming(stream, station)
+                    .into_iter()
+                    .for_each(|incoming| incoming.record_name(log, is_live.then_some(end)));
+                self.actions.push(Action::AddLog(log, descriptor, end));
+            }
+            Statement::Item(NetItem::Want { station: target, log, sequences })
+                if is_from_child || target == Some(own) =>
+            {
+                self.add_request(ReceivedRequest { stream, station, log, sequences, is_query: false });
+            }
+            Statement::Item(NetItem::Query { log, sequences }) if !is_from_child => {
+                self.add_request(ReceivedRequest { stream, station, log, sequences, is_query: true });
+            }
+            Statement::Item(NetItem::Subscribe { servers, rooms }) if is_from_child => {
+                if let Some(downstream) = &mut self.nets[stream.net.0].downstream {
+                    downstream.handle_subscription(view, station, &servers, &rooms);
+                }
+                self.have_children_changed = true;
+                self.actions.push(Action::ReviewAll);
+            }
+            Statement::Item(NetItem::Subscribed { station: target, count }) if !is_from_child && target == own => {
+                self.nets[stream.net.0].upstream.iter_mut().for_each(|upstream| upstream.confirm_subscriptions(count));
+                self.actions.push(Action::ReviewAll);
+            }
+            Statement::Item(_) => {}
+        }
+    }
+
+    fn add_request(&mut self, request: ReceivedRequest) {
+        if let LogReference::Full(log, descriptor) = request.log {
+            self.actions.push(Action::AddLog(log, descriptor, 0));
+        }
+        self.received_requests.push(request);
+    }
+
+    /// Call it after the actions of [`Self::read_stream`]. A child answers a query only after `get_cycle_s` for each station
+    /// before it, since one copy is enough.
+    pub fn handle_requests(&mut self, view: &View, get_cycle_s: impl Fn(NetId) -> f64) {
+        for ReceivedRequest { stream, station, log, sequences, is_query } in std::mem::take(&mut self.received_requests)
+        {
+            for log in resolve_reference(view, log) {
+                let net = &mut self.nets[stream.net.0];
+                match (stream.direction, &mut net.upstream, &mut net.downstream) {
+                    (Direction::Up, _, Some(downstream)) => {
+                        downstream.outgoing.add_request(log, &sequences, 1 << station)
+                    }
+                    (Direction::Down, Some(upstream), _) if !is_query => {
+                        upstream.outgoing.add_request(log, &sequences, 0)
+                    }
+                    (Direction::Down, Some(upstream), _) if sequences.is_empty() => drop(upstream.queries.remove(&log)),
+                    (Direction::Down, Some(upstream), _) => {
+                        let delay_s = find_own_station(view, stream.net) as f64 * get_cycle_s(stream.net);
+                        upstream.queries.insert(log, (sequences.clone(), view.now.add_seconds(delay_s)));
+                    }
+                    _ => {}
+                }
+                let (log_id, descriptor) = (view.logs[log].id, view.logs[log].get_descriptor());
+                let end = Some(sequences.get_span().end).filter(|&end| end != OPEN_END && !is_query);
+                self.actions.extend(
+                    end.filter(|_| is_unambiguous(view, log)).map(|end| Action::AddLog(log_id, descriptor, end)),
+                );
+                self.actions.push(Action::Review(log));
+            }
+        }
+    }
+}
+
+fn resolve_reference(view: &View, reference: LogReference) -> Vec<LogIndex> {
+    match reference {
+        LogReference::Full(log, _) => Vec::from_iter(view.logs.find_log(log)),
+        LogReference::Short(origin, low_byte) => {
+            let logs = view.logs.list_origin_logs(origin).iter().copied();
+            logs.filter(|&log| view.logs[log].id.incarnation as u8 == low_byte).collect()
+        }
+    }
+}
+
+/// Returns whether a short reference can only have meant `log`.
+fn is_unambiguous(view: &View, log: LogIndex) -> bool {
+    let id = view.logs[log].id;
+    resolve_reference(view, LogReference::Short(id.origin, id.incarnation as u8)).len() == 1
+}

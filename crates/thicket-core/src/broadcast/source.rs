@@ -1,0 +1,41 @@
+//! Lets `net` take the bits of the outgoing streams.
+
+use super::Broadcaster;
+use super::downstream::Downstream;
+use crate::message::{NetId, Payload};
+use crate::net::{Backlog, StreamId, StreamSource};
+use crate::replication::View;
+use crate::room_set::RoomSet;
+use crate::wire::net_frame::Direction;
+
+pub struct BroadcastSource<'a> {
+    pub broadcaster: &'a mut Broadcaster,
+    pub view: View<'a>,
+}
+
+impl StreamSource for BroadcastSource<'_> {
+    fn is_feeding(&self, net: NetId) -> bool {
+        self.broadcaster.nets[net.0].downstream.as_ref().is_some_and(|downstream| downstream.children.has_subscribers())
+    }
+
+    fn get_backlog(&self, stream: StreamId) -> Backlog {
+        self.broadcaster.get_outgoing(stream).map(|outgoing| outgoing.get_backlog(&self.view)).unwrap_or_default()
+    }
+
+    fn take_bits(&mut self, stream: StreamId, min_bits: usize) -> Payload {
+        let (net, view) = (&mut self.broadcaster.nets[stream.net.0], &self.view);
+        match (stream.direction, &mut net.upstream, &mut net.downstream) {
+            (Direction::Up, Some(upstream), _) => {
+                upstream.outgoing.take_bits(view, &|_, _| RoomSet::get_universal().clone(), min_bits)
+            }
+            (Direction::Down, _, Some(Downstream { outgoing, children, .. })) => {
+                outgoing.take_bits(view, &|audience, log| children.find_requested_rooms(view, audience, log), min_bits)
+            }
+            _ => Payload::default(),
+        }
+    }
+
+    fn restart_stream(&mut self, stream: StreamId) -> Payload {
+        self.broadcaster.get_outgoing_mut(stream).map(|outgoing| outgoing.restart(&self.view)).unwrap_or_default()
+    }
+}

@@ -1,0 +1,25 @@
+//! The constants of what the streams of a net carry.
+
+/// A parent that lacks more of a log than this leaves it to its children to request, as catch-up.
+pub const MAX_LIVE_BACKLOG: u32 = 64;
+/// The most live messages that wait in memory for one stream.
+pub const MAX_QUEUE_LENGTH: usize = 2048;
+/// A run of filtered sequence numbers of this length is reported without waiting for the next message.
+pub const MAX_DEFERRED_LENGTH: usize = 128;
+/// How far back a new parent looks for the last message that its children need.
+pub const START_SEARCH_DEPTH: u32 = 256;
+/// The position of an overheard stream is continued only for this long.
+pub const MAX_INHERITED_AGE_S: f64 = 900.0;
+/// The most stored messages that are read at once.
+pub const SCAN_LENGTH: usize = 64;
+/// A longer message is sent in parts of this length, between which other messages can go.
+pub const PART_BITS: usize = 2048;
+/// While both wait, catch-up and long messages each get one bit for this many of live messages.
+pub const LIVE_BITS_PER_CATCH_UP_BIT: usize = 4;
+/// Catch-up sends this many messages of one log before it turns to the next.
+pub const CATCH_UP_RUN_LENGTH: usize = 8;
+/// The assumed lengths of an item without a message, and of the answer to one requested sequence number.
+pub const TYPICAL_ITEM_BITS: usize = 48;
+pub const TYPICAL_REQUESTED_BITS: usize = 64;
+/// A changed query is sent at most this often.
+pub const QUERY_INTERVAL_S: f64 = 30.0;

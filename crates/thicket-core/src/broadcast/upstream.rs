@@ -1,0 +1,134 @@
+//! A child's side of its session: what it subscribes to, what it may conclude from its parent's answers, and what it sends up.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use super::SentEnds;
+use super::incoming::Incoming;
+use super::outgoing::{Control, Outgoing};
+use crate::log::LogIndex;
+use crate::message::ServerId;
+use crate::range_set::RangeSet;
+use crate::replication::View;
+use crate::room_set::RoomSet;
+use crate::time::Instant;
+use crate::tree::Interest;
+use crate::wire::control::TreeRecord;
+use crate::wire::net_item::NetItem;
+
+/// A log with at most this many messages is new, so the parent is assumed to have none of it.
+const NEW_LOG_LENGTH: u32 = 4;
+
+pub struct Upstream {
+    pub parent: ServerId,
+    pub outgoing: Outgoing,
+    pub incoming: Incoming,
+    /// Empty while this station only listens.
+    interest: Interest,
+    /// The interest after each subscription from the last one that the parent has confirmed, with its rooms.
+    versions: VecDeque<(Interest, Arc<RoomSet>)>,
+    /// The number of subscriptions before the first of `versions`.
+    dropped_count: u32,
+    pub is_confirmed: bool,
+    /// The parent's queries, each with the time from which this station answers it.
+    pub queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
+}
+
+impl Upstream {
+    pub fn new(parent: ServerId) -> Self {
+        Self {
+            parent,
+            outgoing: Outgoing::default(),
+            incoming: Incoming::default(),
+            interest: Interest::default(),
+            versions: VecDeque::new(),
+            dropped_count: 0,
+            is_confirmed: false,
+            queries: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_subscribed(&self) -> bool {
+        self.interest.count_servers() > 0
+    }
+
+    /// Returns whether the messages of `origin` go up to the parent.
+    pub fn supplies_origin(&self, origin: ServerId) -> bool {
+        self.interest.contains_server(origin)
+    }
+
+    /// Returns whether the interest has changed.
+    pub fn set_interest(&mut self, view: &View, interest: &Interest) -> bool {
+        if !self.is_subscribed() && interest.count_servers() > 0 {
+            // The parent may have lost its disk.
+            let logs = view.logs.list_origin_logs(self.parent).iter().filter(|&&log| !view.logs[log].is_settled());
+            self.outgoing.control.extend(logs.map(|&log| Control::Extent(log)));
+        }
+        let version_count = self.versions.len();
+        while let Some(TreeRecord::Graft { servers, rooms }) = self.interest.build_graft(interest) {
+            self.interest.apply_graft(&servers, &rooms);
+            self.versions
+                .push_back((self.interest.clone(), Arc::new(self.interest.build_room_set(&view.config.federation))));
+            self.outgoing.control.push_back(Control::Item(NetItem::Subscribe { servers, rooms }));
+        }
+        self.versions.len() > version_count
+    }
+
+    pub fn confirm_subscriptions(&mut self, count: u32) {
+        let obsolete_count =
+            count.saturating_sub(self.dropped_count + 1).min(self.versions.len().saturating_sub(1) as u32);
+        self.versions.drain(..obsolete_count as usize);
+        self.dropped_count += obsolete_count;
+        self.is_confirmed = !self.versions.is_empty();
+    }
+
+    /// Returns the rooms for which an answer from the parent holds, whichever unconfirmed subscriptions it has seen. A
+    /// parent's live answers ignore the rooms of the child that supplies `origin`.
+    pub fn find_answered_rooms(&self, origin: ServerId, is_live: bool) -> Option<Arc<RoomSet>> {
+        let is_excluded = |(interest, _): &(Interest, _)| {
+            interest.count_servers() == 0 || is_live && interest.contains_server(origin)
+        };
+        if !self.is_confirmed || self.versions.iter().any(is_excluded) {
+            return None;
+        }
+        self.versions.iter().map(|(_, rooms)| rooms.clone()).reduce(|mut rooms, other| {
+            Arc::make_mut(&mut rooms).intersect_with(&other);
+            rooms
+        })
+    }
+
+    pub fn update_log(&mut self, view: &View, log: LogIndex, sent_ends: &SentEnds) {
+        let (state, is_own) = (&view.logs[log].state, view.logs[log].is_own);
+        if !self.supplies_origin(view.logs[log].id.origin) {
+            self.outgoing.stop_live(log);
+        } else if !self.outgoing.live.contains_key(&log)
+            && (view.logs[log].needs_announcement() || is_own && state.forwarded_end < state.known_end)
+        {
+            let first = if is_own {
+                state.forwarded_end
+            } else {
+                state.known_end * u32::from(state.known_end > NEW_LOG_LENGTH)
+            };
+            let start = first.max(sent_ends.get(&view.logs[log].id).copied().unwrap_or(0));
+            self.outgoing.start_live(view, log, start, true);
+            // Accepting a subscription requests the child's own messages that no neighbour has acknowledged.
+            if is_own && first < start {
+                self.outgoing.add_request(log, &(first..start).into(), 0);
+            }
+        }
+        self.outgoing.update_live(view, log, RoomSet::get_universal(), true);
+        self.outgoing.schedule_request(log);
+    }
+
+    /// Sends what this station has stored of each query whose time has come.
+    pub fn answer_queries(&mut self, view: &View) {
+        for (&log, (sequences, due_at)) in self.queries.iter_mut().filter(|(_, (_, due_at))| *due_at <= view.now) {
+            let known = sequences.get_intersection(&(0..view.logs[log].state.known_end).into());
+            let stored = known.get_difference(&view.find_unstored(log, &known));
+            if !stored.is_empty() {
+                self.outgoing.add_request(log, &stored, 0);
+            }
+            *due_at = Instant::NEVER;
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Connects the nets to the logs and the trees, and carries out the actions of `broadcast`.
+
+use super::Engine;
+use super::start::NetProgress;
+use crate::broadcast::{Action, BroadcastSource};
+use crate::log::LogIndex;
+use crate::message::{MessageId, MessageKind, NetId};
+use crate::net::NetEvent;
+use crate::room_set::RoomSet;
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// A datagram to offer to the modem of a net now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NetTransmit {
+    pub net: NetId,
+    pub datagram: Vec<u8>,
+    /// The text messages whose unrequested transmission starts in the datagram, for tracing.
+    pub messages: Vec<MessageId>,
+}
+
+impl Engine {
+    pub fn handle_net_datagram(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        net: NetId,
+        datagram: &[u8],
+    ) -> Option<Vec<MessageId>> {
+        self.nets.handle_datagram(now, net, datagram, &mut self.rng).then(|| self.handle_net_events(now, store))
+    }
+
+    /// Returns the text messages that have arrived, whether or not they were stored already.
+    fn handle_net_events(&mut self, now: Instant, store: &mut Store) -> Vec<MessageId> {
+        let mut arrivals = Vec::new();
+        for event in self.nets.take_events() {
+            let view = build_view!(self, now, store);
+            match event {
+                NetEvent::ParentChanged { net, parent } => self.broadcaster.set_parent(&view, net, parent),
+                NetEvent::ChildJoined { net, station } => self.broadcaster.add_child(&view, net, station),
+                NetEvent::ChildLeft { net, station } => self.broadcaster.remove_child(net, station),
+                NetEvent::Acknowledged { stream, symbols } => self.broadcaster.handle_acknowledgement(stream, symbols),
+                NetEvent::Received { stream, station, bytes } => {
+                    if let Err(error) = self.broadcaster.read_stream(&view, stream, station, bytes) {
+                        tracing::debug!(
+                            "server {}: malformed {stream:?} from station {station}: {error}",
+                            self.config.server.0
+                        );
+                        self.nets.end_session(now, stream, station, &mut self.rng);
+                    }
+                }
+            }
+            self.apply_broadcast_actions(now, store, &mut arrivals);
+            self.broadcaster.handle_requests(&build_view!(self, now, store), |net| self.nets.get_cycle_s(net));
+            self.apply_broadcast_actions(now, store, &mut arrivals);
+        }
+        arrivals
+    }
+
+    fn apply_broadcast_actions(&mut self, now: Instant, store: &mut Store, arrivals: &mut Vec<MessageId>) {
+        for action in self.broadcaster.take_actions() {
+            match action {
+                Action::AddLog(id, descriptor, end) => {
+                    let log = self.logs.find_or_add_log(id, descriptor);
+                    self.logs.raise_known_end(log, end);
+                    self.logs.mark_changed(log);
+                }
+                Action::Answer { log, sequences, message, rooms, is_live } => {
+                    let Some(log) = self.logs.find_log(log) else { continue };
+                    let mut new_message = None;
+                    if let Some(message) = message {
+                        arrivals.extend((message.kind == MessageKind::Text).then_some(message.id));
+                        new_message = self.store_message(store, log, &message).then_some(message);
+                    }
+                    rooms.iter().for_each(|rooms| self.logs.add_coverage(log, sequences.clone(), rooms));
+                    self.logs.mark_changed(log);
+                    if let Some(message) = new_message {
+                        self.start_recovery.history_count += u64::from(!is_live);
+                        self.publish_message(now, store, log, &message, is_live);
+                    }
+                }
+                Action::MarkUnavailable(log, sequences) => {
+                    self.logs
+                        .find_log(log)
+                        .into_iter()
+                        .for_each(|log| drop(self.logs.mark_unavailable(store, log, &sequences)));
+                }
+                Action::MarkForwarded(log, sequence) => self.record_forwarded(log, sequence..sequence + 1),
+                Action::CoverStored(log, stored) => {
+                    stored
+                        .iter()
+                        .for_each(|sequences| self.logs.add_coverage(log, sequences, RoomSet::get_universal()));
+                }
+                Action::Review(log) => self.logs.mark_changed(log),
+                Action::ReviewAll => (0..self.logs.count_logs()).for_each(|log| self.logs.mark_changed(log)),
+            }
+        }
+    }
+
+    /// Tells the trees of this server's parent and children on the nets.
+    pub(super) fn update_net_routes(&mut self, now: Instant, store: &mut Store) {
+        if self.config.nets.is_empty() {
+            return;
+        }
+        self.nets.apply_changes(now, self.forest.get_local_path(), &mut self.rng);
+        self.handle_net_events(now, store);
+        let uplink = self.nets.get_route().map(|(_, path)| path);
+        if uplink.is_some() != self.forest.has_uplink() {
+            self.broadcaster.reconsider_filtered();
+        }
+        self.forest.set_uplink(uplink);
+        if let Some(attached) = self.broadcaster.take_attached_interest() {
+            self.forest.set_attached(attached);
+        }
+    }
+
+    /// Call it after the trees are updated, and before the changed logs are taken.
+    pub(super) fn update_net_subscriptions(&mut self, now: Instant, store: &mut Store) {
+        if self.config.nets.is_empty() {
+            return;
+        }
+        let route = self.nets.get_route().map(|(net, _)| (net, self.forest.build_total_interest()));
+        self.broadcaster.set_interest(&build_view!(self, now, store), route.as_ref());
+        self.broadcaster.take_postponed_logs().into_iter().for_each(|log| self.logs.mark_changed(log));
+        self.apply_broadcast_actions(now, store, &mut Vec::new());
+    }
+
+    /// Queues what `changed_logs` have gained for the nets, and requests what they lack from the nets.
+    pub(super) fn review_net_logs(&mut self, now: Instant, store: &mut Store, changed_logs: &[LogIndex]) {
+        for &log in changed_logs.iter().filter(|_| !self.config.nets.is_empty()) {
+            let needs = self.broadcaster.update_log(&build_view!(self, now, store), log);
+            self.logs.set_relayed_needs(log, needs);
+            let view = build_view!(self, now, store);
+            self.broadcaster.request_needs(&view, log, || self.replicator.find_needs(&view, log));
+        }
+        self.apply_broadcast_actions(now, store, &mut Vec::new());
+    }
+
+    /// Passes searches between the links and the nets.
+    pub(super) fn exchange_net_queries(&mut self, now: Instant, store: &mut Store) {
+        if !self.config.nets.is_empty() {
+            let view = build_view!(self, now, store);
+            self.replicator.searches.set_origin_requests(now, self.broadcaster.list_origin_requests(&view));
+            let NetProgress { has_ready_peer, is_catching_up, .. } = self.start_recovery.nets;
+            self.replicator.searches.is_net_idle = has_ready_peer && !is_catching_up;
+            self.broadcaster.update_queries(&view, self.replicator.searches.list_missing());
+        }
+    }
+
+    pub(super) fn get_net_progress(&self, now: Instant) -> NetProgress {
+        let cycle_s = (0..self.config.nets.len()).map(|index| self.nets.get_cycle_s(NetId(index))).fold(0.0, f64::max);
+        let is_catching_up =
+            self.broadcaster.get_catch_up_time().is_some_and(|at| now.get_seconds_since(at) < 2.0 * cycle_s);
+        NetProgress { has_ready_peer: self.broadcaster.has_ready_peer(), is_catching_up, cycle_s }
+    }
+
+    pub fn poll_net_transmit(&mut self, now: Instant, store: &mut Store) -> Option<NetTransmit> {
+        let mut source = BroadcastSource { broadcaster: &mut self.broadcaster, view: build_view!(self, now, store) };
+        let (net, datagram) = self.nets.poll_transmit(now, &mut source, &mut self.rng)?;
+        Some(NetTransmit { net, datagram, messages: self.broadcaster.take_written_messages(net) })
+    }
+}

@@ -1,0 +1,233 @@
+//! Encrypts the frames of a net, and hands its key to the stations.
+//!
+//! Each coordinator draws a key for its *term*. A *grant* carries that key to one station, under a key that the two derive
+//! from their static keys. Stations share no counter that survives a restart, so the cipher uses a synthetic nonce: the tag
+//! is a keyed hash of the plaintext, and selects the key stream.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use crate::config::{Key, Station};
+use crate::link::compute_shared_secret;
+
+pub const TAG_BYTES: usize = 8;
+const SECRET_BYTES: usize = 16;
+pub const GRANT_BYTES: usize = TAG_BYTES + SECRET_BYTES + 6;
+/// Some modems drop shorter frames. A key request has this length.
+pub const MIN_DATAGRAM_BYTES: usize = 15;
+const MAX_TERMS: usize = 4;
+
+struct Cipher {
+    tag_key: [u8; 32],
+    stream_key: [u8; 32],
+}
+
+impl Cipher {
+    fn new(secret: &[u8]) -> Self {
+        Self {
+            tag_key: blake3::derive_key("thicket 2027-01 net tag", secret),
+            stream_key: blake3::derive_key("thicket 2027-01 net key stream", secret),
+        }
+    }
+
+    fn compute_tag(&self, plaintext: &[u8]) -> [u8; TAG_BYTES] {
+        *blake3::keyed_hash(&self.tag_key, plaintext).as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+
+    fn apply_key_stream(&self, tag: &[u8], input: &[u8]) -> Vec<u8> {
+        let mut output = vec![0; input.len()];
+        blake3::Hasher::new_keyed(&self.stream_key).update(tag).finalize_xof().fill(&mut output);
+        output.iter_mut().zip(input).for_each(|(byte, input_byte)| *byte ^= input_byte);
+        output
+    }
+
+    fn encrypt(&self, plaintext: &[u8]) -> Vec<u8> {
+        let tag = self.compute_tag(plaintext);
+        [&tag[..], &self.apply_key_stream(&tag, plaintext)].concat()
+    }
+
+    fn decrypt(&self, datagram: &[u8]) -> Option<Vec<u8>> {
+        let (tag, ciphertext) = datagram.split_first_chunk::<TAG_BYTES>()?;
+        let plaintext = self.apply_key_stream(tag, ciphertext);
+        // Comparing two words takes constant time.
+        (u64::from_ne_bytes(self.compute_tag(&plaintext)) == u64::from_ne_bytes(*tag)).then_some(plaintext)
+    }
+}
+
+/// One station's time as the coordinator.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Term {
+    secret: [u8; SECRET_BYTES],
+    pub coordinator: usize,
+    /// How fast the coordinator's other links and nets are.
+    pub capacity_class: u8,
+    /// The bit set of the stations that the coordinator knows to be retired. Nobody grants them the key.
+    excluded_stations: u32,
+}
+
+impl Term {
+    /// When two coordinators meet, the one with the greater rank stays.
+    pub fn get_rank(&self) -> (u8, Reverse<usize>) {
+        (self.capacity_class, Reverse(self.coordinator))
+    }
+
+    fn to_bytes(self) -> Vec<u8> {
+        let fields = [self.coordinator as u8, self.capacity_class];
+        [&self.secret[..], &fields, &self.excluded_stations.to_be_bytes()].concat()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (&secret, &[coordinator, capacity_class, ref excluded @ ..]) = bytes.split_first_chunk()? else {
+            return None;
+        };
+        let excluded_stations = u32::from_be_bytes(excluded.try_into().ok()?);
+        Some(Self { secret, coordinator: coordinator.into(), capacity_class, excluded_stations })
+    }
+}
+
+pub enum Opened {
+    Frame(Term, Vec<u8>),
+    /// Grants, whether or not one was for this station.
+    Grants,
+    KeyRequest(usize),
+    /// Noise, another network's frame, or a frame of a term that this station does not know.
+    Unreadable,
+}
+
+pub struct KeyRing {
+    /// For each station, a cipher for each of this server's private keys. There is none for a retired station.
+    pair_ciphers: Vec<Vec<Cipher>>,
+    key_requests: Vec<[u8; MIN_DATAGRAM_BYTES]>,
+    retired_stations: u32,
+    /// The most recently learned term is last.
+    terms: VecDeque<(Term, Cipher)>,
+    grant_count: usize,
+}
+
+impl KeyRing {
+    pub fn new(stations: &[Station], private_keys: &[Key]) -> Self {
+        // Stations with different lists would misread each other's indexes, so they share no key.
+        let list = Vec::from_iter(stations.iter().flat_map(|station| station.server.0.to_be_bytes()));
+        let make_ciphers = |station: &Station| {
+            let keys = private_keys.iter().filter(|_| !station.is_retired);
+            let secrets = keys.filter_map(|key| compute_shared_secret(key, &station.public_key));
+            secrets.map(|secret| Cipher::new(&[&secret[..], &list].concat())).collect()
+        };
+        let make_request = |index: usize| {
+            let hash = blake3::derive_key("thicket 2027-01 net key request", &[&[index as u8], &list[..]].concat());
+            *hash.first_chunk().expect("a hash has 32 bytes")
+        };
+        Self {
+            pair_ciphers: stations.iter().map(make_ciphers).collect(),
+            key_requests: (0..stations.len()).map(make_request).collect(),
+            retired_stations: stations.iter().rfold(0, |set, station| set << 1 | u32::from(station.is_retired)),
+            terms: VecDeque::new(),
+            grant_count: 0,
+        }
+    }
+
+    pub fn start_term(&mut self, secret: [u8; SECRET_BYTES], coordinator: usize, capacity_class: u8) -> Term {
+        let term = Term { secret, coordinator, capacity_class, excluded_stations: self.retired_stations };
+        self.add_term(term, None);
+        term
+    }
+
+    fn add_term(&mut self, term: Term, current: Option<Term>) {
+        if self.terms.iter().all(|(known, _)| *known != term) {
+            self.terms.push_back((term, Cipher::new(&term.secret)));
+        }
+        if self.terms.len() > MAX_TERMS {
+            self.terms.remove(usize::from(Some(self.terms[0].0) == current));
+        }
+    }
+
+    /// Returns whether `term` was learned after `other`.
+    pub fn is_newer(&self, term: Term, other: Term) -> bool {
+        let find_index = |term| self.terms.iter().position(|(known, _)| *known == term);
+        find_index(term) > find_index(other)
+    }
+
+    pub fn is_retired(&self, station: usize) -> bool {
+        self.retired_stations >> station & 1 == 1
+    }
+
+    pub fn get_key_request(&self, station: usize) -> Vec<u8> {
+        self.key_requests[station].to_vec()
+    }
+
+    /// Returns nothing for a retired station. During a key rotation, grants use this server's private keys in turn.
+    pub fn build_grant(&mut self, term: Term, station: usize) -> Vec<u8> {
+        let ciphers = &self.pair_ciphers[station];
+        if ciphers.is_empty() || term.excluded_stations >> station & 1 == 1 {
+            return Vec::new();
+        }
+        self.grant_count += 1;
+        ciphers[self.grant_count.count_ones() as usize % ciphers.len()].encrypt(&term.to_bytes())
+    }
+
+    pub fn encrypt_frame(&self, term: Term, plaintext: &[u8]) -> Vec<u8> {
+        let (_, cipher) =
+            self.terms.iter().find(|(known, _)| *known == term).expect("the current term is never evicted");
+        cipher.encrypt(plaintext)
+    }
+
+    /// Stores the term of a grant to this station, without evicting the `current` one.
+    pub fn open_datagram(&mut self, datagram: &[u8], current: Option<Term>) -> Opened {
+        let decrypt = |(term, cipher): &(Term, Cipher)| Some(Opened::Frame(*term, cipher.decrypt(datagram)?));
+        if let Some(frame) = self.terms.iter().rev().find_map(decrypt) {
+            return frame;
+        }
+        if let Some(station) = self.key_requests.iter().position(|request| request == datagram) {
+            return Opened::KeyRequest(station);
+        }
+        if datagram.is_empty() || !datagram.len().is_multiple_of(GRANT_BYTES) {
+            return Opened::Unreadable;
+        }
+        let open_grant = |grant| self.pair_ciphers.iter().flatten().find_map(|cipher| cipher.decrypt(grant));
+        let term = datagram.chunks(GRANT_BYTES).find_map(open_grant).and_then(|bytes| Term::from_bytes(&bytes));
+        if let Some(term) = term.filter(|term| term.coordinator < self.pair_ciphers.len()) {
+            self.add_term(term, current);
+        }
+        Opened::Grants
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::derive_public_key;
+    use crate::message::ServerId;
+
+    fn make_ring(own_index: u8, retired_index: Option<u8>) -> KeyRing {
+        let make_station = |index: u8| Station {
+            server: ServerId(index.into()),
+            public_key: derive_public_key(&[index + 1; 32]),
+            is_retired: Some(index) == retired_index,
+        };
+        KeyRing::new(&[0, 1, 2].map(make_station), &[[own_index + 1; 32]])
+    }
+
+    #[test]
+    fn opens_frame_only_after_own_grant_and_only_unchanged() {
+        let (mut coordinator, mut station) = (make_ring(0, None), make_ring(1, None));
+        let term = coordinator.start_term([7; 16], 0, 3);
+        let mut datagram = coordinator.encrypt_frame(term, b"evacuate");
+        assert!(!datagram.windows(8).any(|bytes| bytes == b"evacuate"));
+        station.open_datagram(&coordinator.build_grant(term, 2), None);
+        assert!(matches!(station.open_datagram(&datagram, None), Opened::Unreadable));
+        station.open_datagram(&[2, 1].map(|index| coordinator.build_grant(term, index)).concat(), None);
+        assert!(matches!(station.open_datagram(&datagram, None), Opened::Frame(_, text) if text == b"evacuate"));
+        datagram[10] ^= 1;
+        assert!(matches!(station.open_datagram(&datagram, None), Opened::Unreadable));
+    }
+
+    #[test]
+    fn grants_nothing_to_retired_station_even_from_station_with_outdated_roster() {
+        let (mut coordinator, mut outdated) = (make_ring(0, Some(2)), make_ring(1, None));
+        let term = coordinator.start_term([7; 16], 0, 3);
+        outdated.open_datagram(&coordinator.build_grant(term, 1), None);
+        assert!(coordinator.build_grant(term, 2).is_empty());
+        assert!(outdated.build_grant(outdated.terms[0].0, 2).is_empty());
+        assert_eq!(outdated.build_grant(outdated.terms[0].0, 0).len(), GRANT_BYTES);
+    }
+}

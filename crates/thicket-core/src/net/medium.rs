@@ -1,0 +1,109 @@
+//! The airtimes and intervals that follow from a net's nominal values. All stations compute the same ones.
+
+use super::keys::GRANT_BYTES;
+use super::tuning::*;
+use crate::config::NetConfig;
+use crate::wire::net_frame::{MAX_DEMAND_CLASS, SYMBOL_BITS};
+
+pub struct Medium {
+    pub config: NetConfig,
+    pub latency_s: f64,
+    /// The largest difference between a frame's delay and `latency_s`.
+    pub jitter_s: f64,
+    pub preamble_s: f64,
+    /// The longest datagram that the protocol builds.
+    pub max_datagram_bytes: usize,
+    base_slot_symbols: usize,
+}
+
+impl Medium {
+    pub fn new(config: &NetConfig) -> Self {
+        let scale = (config.bps / REFERENCE_BPS).powf(SIZE_POWER);
+        // A modem with fixed frames takes as long for a part of a block as for all of it.
+        let fill_block = |datagram_bytes: usize| {
+            let wire_bytes = (datagram_bytes + config.frame_overhead_bytes).next_multiple_of(config.block_bytes);
+            (wire_bytes - config.frame_overhead_bytes).min(config.mtu_bytes)
+        };
+        let min_bytes = crate::config::get_min_net_mtu_bytes(config.stations.len());
+        let max_datagram_bytes = fill_block(((MAX_FRAME_BITS * scale / 8.0) as usize).max(min_bytes));
+        let base_bytes = fill_block((TYPICAL_HEADER_BYTES + (BASE_SLOT_BITS * scale / 8.0) as usize).max(GRANT_BYTES));
+        Self {
+            config: config.clone(),
+            latency_s: config.latency.as_secs_f64(),
+            jitter_s: config.latency.as_secs_f64() * config.jitter,
+            preamble_s: config.preamble.as_secs_f64(),
+            max_datagram_bytes,
+            base_slot_symbols: count_symbols(base_bytes),
+        }
+    }
+
+    pub fn count_stations(&self) -> usize {
+        self.config.stations.len()
+    }
+
+    /// Returns the longest time from the end of a frame to its arrival.
+    pub fn get_transit_s(&self) -> f64 {
+        self.latency_s + self.jitter_s
+    }
+
+    pub fn get_wire_bytes(&self, datagram_bytes: usize) -> usize {
+        (datagram_bytes + self.config.frame_overhead_bytes).next_multiple_of(self.config.block_bytes)
+    }
+
+    /// Excludes the preamble.
+    pub fn get_airtime_s(&self, datagram_bytes: usize) -> f64 {
+        self.get_wire_bytes(datagram_bytes) as f64 * 8.0 / self.config.bps
+    }
+
+    /// Returns the length of the longest datagram whose wire size is at most `wire_bytes`.
+    pub fn fit_datagram_bytes(&self, wire_bytes: usize) -> usize {
+        let whole_blocks = wire_bytes - wire_bytes % self.config.block_bytes;
+        whole_blocks.saturating_sub(self.config.frame_overhead_bytes).min(self.max_datagram_bytes)
+    }
+
+    pub fn count_frame_symbols(&self) -> usize {
+        count_symbols(self.max_datagram_bytes)
+    }
+
+    /// Returns the time that one transmission of `symbol_count` symbols takes, with its preamble and headers.
+    pub fn estimate_transmission_s(&self, symbol_count: usize) -> f64 {
+        let full_count = symbol_count.saturating_sub(1) / self.count_frame_symbols();
+        let last_bytes = (symbol_count - full_count * self.count_frame_symbols()) * SYMBOL_BITS / 8;
+        self.preamble_s
+            + full_count as f64 * self.get_airtime_s(self.max_datagram_bytes)
+            + self.get_airtime_s(TYPICAL_HEADER_BYTES + last_bytes)
+    }
+
+    /// Returns about how many symbols back-to-back frames carry in `duration_s`.
+    pub fn estimate_symbol_count(&self, duration_s: f64) -> usize {
+        (duration_s / self.get_airtime_s(self.max_datagram_bytes) * self.count_frame_symbols() as f64) as usize
+    }
+
+    /// Returns the number of symbols that a slot of demand `class` holds. Each class adds about half to the previous one.
+    pub fn count_slot_symbols(&self, class: u8) -> usize {
+        self.base_slot_symbols + (0..class).fold(0, |extra, _| extra + extra / 2 + 6)
+    }
+
+    pub fn find_demand_class(&self, symbol_count: usize) -> u8 {
+        (0..MAX_DEMAND_CLASS).find(|&class| self.count_slot_symbols(class) >= symbol_count).unwrap_or(MAX_DEMAND_CLASS)
+    }
+
+    pub fn get_slot_s(&self, class: u8) -> f64 {
+        self.estimate_transmission_s(self.count_slot_symbols(class)) + 2.0 * MIN_GUARD_S
+    }
+
+    /// Returns the interval between the plans of an idle net.
+    pub fn get_beacon_interval_s(&self) -> f64 {
+        (self.estimate_transmission_s(0) / BEACON_SHARE).max(10.0)
+    }
+
+    /// Returns the interval between the reports of an idle station.
+    pub fn get_heartbeat_interval_s(&self) -> f64 {
+        let round_s = (self.count_stations() - 1) as f64 * self.estimate_transmission_s(0);
+        (round_s / HEARTBEAT_SHARE).max(REPORT_INTERVAL_S)
+    }
+}
+
+fn count_symbols(datagram_bytes: usize) -> usize {
+    (datagram_bytes - TYPICAL_HEADER_BYTES) * 8 / SYMBOL_BITS
+}

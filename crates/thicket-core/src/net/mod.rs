@@ -1,0 +1,201 @@
+//! Radio nets: frequencies that several stations share, on which one transmission reaches many of them.
+//!
+//! This module gets bits across. One station of each net, the *coordinator*, sets the time and divides it into turns
+//! (`election`, `planner`, `schedule`, `clock`). A server whose links do not connect it to the federation takes one station as
+//! its *parent* (`routing`). A parent has one reliable stream to all its children, and each child one to it (`sessions`,
+//! `stream`). `broadcast` decides what the streams carry.
+
+mod clock;
+mod election;
+mod grants;
+mod keys;
+mod medium;
+mod neighbors;
+mod outbound;
+mod planner;
+mod routing;
+mod schedule;
+mod sessions;
+mod station;
+mod stream;
+mod tuning;
+
+use std::ops::Range;
+
+use rand::Rng;
+use routing::Router;
+use station::NetStation;
+
+use crate::config::Config;
+use crate::message::{NetId, Payload};
+use crate::status::{NetStatus, StationStatus};
+use crate::time::Instant;
+use crate::wire::net_frame::{Direction, Path};
+
+/// Sessions and routes are reviewed at least this often.
+const REVIEW_INTERVAL_S: f64 = 5.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamId {
+    pub net: NetId,
+    pub direction: Direction,
+}
+
+/// An estimate of what waits for an outgoing stream.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    pub live_bits: usize,
+    pub catch_up_bits: usize,
+}
+
+/// Supplies the outgoing streams at the time of transmission.
+pub trait StreamSource {
+    /// Returns whether a child on `net` needs messages from this server.
+    fn is_feeding(&self, net: NetId) -> bool;
+
+    fn get_backlog(&self, stream: StreamId) -> Backlog;
+
+    /// Returns the stream's next bits. If there are fewer than `min_bits`, they end at the end of a symbol.
+    fn take_bits(&mut self, stream: StreamId, min_bits: usize) -> Payload;
+
+    /// Returns the bits up to the end of a symbol, after which a receiver needs nothing that came earlier.
+    fn restart_stream(&mut self, stream: StreamId) -> Payload;
+}
+
+/// Stations are named by their index in the net's station list.
+#[derive(Debug, PartialEq, Eq)]
+pub enum NetEvent {
+    /// Both streams between this station and its previous parent have ended. With a `parent`, new ones start.
+    ParentChanged {
+        net: NetId,
+        parent: Option<usize>,
+    },
+    /// The stream to the children starts with the first one, and ends with the last.
+    ChildJoined {
+        net: NetId,
+        station: usize,
+    },
+    ChildLeft {
+        net: NetId,
+        station: usize,
+    },
+    /// The next whole symbols of an incoming stream.
+    Received {
+        stream: StreamId,
+        station: usize,
+        bytes: Vec<u8>,
+    },
+    /// A receiver has stored these symbols, counted from the start of the outgoing stream.
+    Acknowledged {
+        stream: StreamId,
+        symbols: Range<u64>,
+    },
+}
+
+pub struct Nets {
+    stations: Vec<NetStation>,
+    router: Router,
+    /// The path that this server has without a parent of its own.
+    local_path: Path,
+    review_at: Instant,
+    events: Vec<NetEvent>,
+}
+
+impl Nets {
+    pub fn new(now: Instant, config: &Config, local_path: Path) -> Self {
+        Self {
+            stations: (0..config.nets.len()).map(|index| NetStation::new(now, config, NetId(index))).collect(),
+            router: Router::new(!config.links.is_empty()),
+            local_path,
+            review_at: if config.nets.is_empty() { Instant::NEVER } else { now },
+            events: Vec::new(),
+        }
+    }
+
+    /// Returns the net of this server's parent, and its path through that parent.
+    pub fn get_route(&self) -> Option<(NetId, Path)> {
+        self.router.route.map(|(parent, path)| (parent.net, path))
+    }
+
+    fn get_path(&self) -> Path {
+        self.get_route().map_or(self.local_path, |(_, path)| path)
+    }
+
+    /// Returns whether `datagram` was another station's authentic frame.
+    pub fn handle_datagram(&mut self, now: Instant, net: NetId, datagram: &[u8], rng: &mut impl Rng) -> bool {
+        let path = self.get_path();
+        self.review_at = now;
+        self.stations[net.0].handle_datagram(now, datagram, path, rng, &mut self.events)
+    }
+
+    /// Ends the session of the incoming `stream` from `station`, whose content was malformed.
+    pub fn end_session(&mut self, now: Instant, stream: StreamId, station: usize, rng: &mut impl Rng) {
+        let own = &mut self.stations[stream.net.0];
+        match stream.direction {
+            Direction::Up => own.children.remove_child(station, &mut self.events),
+            Direction::Down => own.set_parent(now, None, rng, &mut self.events),
+        }
+    }
+
+    /// Reviews the sessions and the route if that is due.
+    pub fn apply_changes(&mut self, now: Instant, local_path: Path, rng: &mut impl Rng) {
+        if self.stations.is_empty() || now < self.review_at && local_path == self.local_path {
+            return;
+        }
+        (self.local_path, self.review_at) = (local_path, now.add_seconds(REVIEW_INTERVAL_S));
+        self.stations.iter_mut().for_each(|station| station.remove_absent_children(now, &mut self.events));
+        self.router.update_route(now, &mut self.stations, local_path, rng, &mut self.events);
+    }
+
+    pub fn take_events(&mut self) -> Vec<NetEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        source: &mut dyn StreamSource,
+        rng: &mut impl Rng,
+    ) -> Option<(NetId, Vec<u8>)> {
+        let path = self.get_path();
+        let mut stations = self.stations.iter_mut().enumerate();
+        stations.find_map(|(index, station)| Some((NetId(index), station.poll_transmit(now, path, source, rng)?)))
+    }
+
+    /// Valid after [`Self::poll_transmit`] has returned `None`.
+    pub fn get_timeout(&self) -> Instant {
+        self.stations.iter().map(|station| station.poll_at).fold(self.review_at, Instant::min)
+    }
+
+    /// Returns the length of the current cycle of `net`, or 0 before the first plan.
+    pub fn get_cycle_s(&self, net: NetId) -> f64 {
+        self.stations[net.0].election.get_cycle_s()
+    }
+
+    pub fn get_status(&self, now: Instant, get_queue_delay_s: impl Fn(StreamId) -> f64) -> Vec<NetStatus> {
+        let describe_net = |(index, own): (usize, &NetStation)| {
+            let streams = [Direction::Up, Direction::Down].map(|direction| StreamId { net: NetId(index), direction });
+            let get_server = |station: usize| own.medium.config.stations[station].server;
+            let describe_station = |station| StationStatus {
+                server: get_server(station),
+                last_heard_s: own.neighbors.get(station).map(|neighbor| now.get_seconds_since(neighbor.heard_at)),
+                is_child: own.children.list_children().any(|child| child == station),
+            };
+            let others = (0..own.medium.count_stations()).filter(|&station| station != own.neighbors.own);
+            let term = own.election.term.filter(|_| !own.election.is_orphan(now, &own.medium));
+            NetStatus {
+                coordinator: term.map(|term| get_server(term.coordinator)),
+                parent: own
+                    .parent
+                    .as_ref()
+                    .filter(|session| session.is_joined())
+                    .map(|session| get_server(session.parent)),
+                cycle_s: own.election.get_cycle_s(),
+                queue_delay_s: streams.map(&get_queue_delay_s).into_iter().fold(0.0, f64::max),
+                stations: others.map(describe_station).collect(),
+                counters: own.counters,
+            }
+        };
+        self.stations.iter().enumerate().map(describe_net).collect()
+    }
+}

@@ -1,0 +1,124 @@
+//! What this station has heard from each other station of a net.
+
+use super::clock::TICKS_PER_S;
+use super::medium::Medium;
+use super::tuning::*;
+use crate::time::Instant;
+use crate::wire::net_frame::{NetFrame, Path, Report};
+
+/// One report relays the demands of at most this many stations, the highest first.
+const MAX_RELAYED_DEMANDS: usize = 3;
+
+/// The newest frame from a station.
+#[derive(Clone, Debug)]
+pub struct Neighbor {
+    pub heard_at: Instant,
+    time: u16,
+    pub path: Path,
+    pub is_feeding: bool,
+    /// The station's parent on this net.
+    pub parent: Option<usize>,
+    pub report: Option<Report>,
+}
+
+#[derive(Clone, Copy)]
+struct Demand {
+    class: u8,
+    reported_at: Instant,
+    /// The station that has passed it on, or that takes its plans from another station than the coordinator.
+    relay: Option<usize>,
+}
+
+pub struct Neighbors {
+    /// This station's index.
+    pub own: usize,
+    neighbors: Vec<Option<Neighbor>>,
+    demands: Vec<Option<Demand>>,
+}
+
+impl Neighbors {
+    pub fn new(own: usize, station_count: usize) -> Self {
+        Self { own, neighbors: vec![None; station_count], demands: vec![None; station_count] }
+    }
+
+    pub fn get(&self, station: usize) -> Option<&Neighbor> {
+        self.neighbors[station].as_ref()
+    }
+
+    /// Iterates over the stations that have not missed their heartbeats.
+    pub fn list_present(&self, now: Instant, medium: &Medium) -> impl Iterator<Item = (usize, &Neighbor)> {
+        let timeout_s = HEARTBEAT_TIMEOUT_COUNT * medium.get_heartbeat_interval_s();
+        let heard =
+            self.neighbors.iter().enumerate().filter_map(|(station, neighbor)| Some((station, neighbor.as_ref()?)));
+        heard.filter(move |(_, neighbor)| now.get_seconds_since(neighbor.heard_at) < timeout_s)
+    }
+
+    /// Returns `false`, and records nothing, if a later frame of the same station has overtaken `frame`.
+    pub fn record_frame(&mut self, now: Instant, medium: &Medium, frame: &NetFrame) -> bool {
+        let reordering_s = 2.0 * medium.jitter_s + 1.0;
+        let is_overtaken = self.get(frame.sender).is_some_and(|neighbor| {
+            let lead_s = f64::from(neighbor.time.wrapping_sub(frame.time)) / TICKS_PER_S;
+            lead_s <= reordering_s && now.get_seconds_since(neighbor.heard_at) <= reordering_s
+        });
+        if is_overtaken {
+            return false;
+        }
+        self.neighbors[frame.sender] = Some(Neighbor {
+            heard_at: now,
+            time: frame.time,
+            path: frame.path,
+            is_feeding: frame.is_feeding,
+            parent: frame.session.map(|(parent, _)| parent),
+            report: frame.report.clone(),
+        });
+        if let Some(report) = &frame.report {
+            let relay = report.source.map(|_| frame.sender);
+            self.demands[frame.sender] = Some(Demand { class: report.demand_class, reported_at: now, relay });
+            for &(station, class) in report.relayed_demands.iter().filter(|(station, _)| *station != self.own) {
+                self.demands[station] = Some(Demand { class, reported_at: now, relay: Some(frame.sender) });
+            }
+        }
+        true
+    }
+
+    /// Returns whether `station` takes its plans from this one.
+    fn is_follower(&self, station: usize) -> bool {
+        self.get(station).and_then(|neighbor| neighbor.report.as_ref()?.source) == Some(self.own)
+    }
+
+    pub fn has_followers(&self, now: Instant, medium: &Medium) -> bool {
+        self.list_present(now, medium).any(|(station, _)| self.is_follower(station))
+    }
+
+    /// Returns whether a station is known that takes its plans from another one than the coordinator.
+    pub fn has_relayed_stations(&self, now: Instant, medium: &Medium) -> bool {
+        self.list_relayed(now, medium).next().is_some()
+    }
+
+    fn list_relayed(&self, now: Instant, medium: &Medium) -> impl Iterator<Item = (usize, Demand, usize)> {
+        let timeout_s = HEARTBEAT_TIMEOUT_COUNT * medium.get_heartbeat_interval_s();
+        let demands = self.demands.iter().enumerate().filter_map(|(station, demand)| Some((station, (*demand)?)));
+        demands
+            .filter(move |(_, demand)| now.get_seconds_since(demand.reported_at) < timeout_s)
+            .filter_map(|(station, demand)| Some((station, demand, demand.relay?)))
+    }
+
+    /// Returns the demands that reach the coordinator only through this station.
+    pub fn list_relayed_demands(&self, now: Instant, medium: &Medium) -> Vec<(usize, u8)> {
+        let relayed = self.list_relayed(now, medium).filter(|&(_, _, relay)| self.is_follower(relay));
+        let mut demands = Vec::from_iter(relayed.map(|(station, demand, _)| (station, demand.class)));
+        demands.sort_by_key(|&(_, class)| std::cmp::Reverse(class));
+        demands.truncate(MAX_RELAYED_DEMANDS);
+        demands
+    }
+
+    /// Returns each station's demand class. A demand ends when its station has not repeated it in a few cycles.
+    pub fn list_demand_classes(&self, now: Instant, cycle_s: f64) -> Vec<u8> {
+        let is_current = |demand: &Demand| now.get_seconds_since(demand.reported_at) < 3.5 * cycle_s;
+        self.demands.iter().map(|demand| demand.filter(is_current).map_or(0, |demand| demand.class)).collect()
+    }
+
+    pub fn hears_predecessor(&self, station: usize) -> bool {
+        self.get(station).and_then(|neighbor| neighbor.report.as_ref()).is_some_and(|report| report.hears_predecessor)
+    }
+}

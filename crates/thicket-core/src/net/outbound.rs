@@ -1,0 +1,143 @@
+//! Divides a turn between repairs, new data and the parity that protects it, for one outgoing stream.
+
+use super::medium::Medium;
+use super::stream::{DECODING_MARGIN, StreamSender, SymbolCounts};
+use super::tuning::*;
+use super::{StreamId, StreamSource};
+use crate::time::Instant;
+use crate::wire::net_frame::{Direction, SYMBOL_BITS};
+
+/// How many symbols fit in the next frame, and in the rest of the turn, that frame included.
+#[derive(Clone, Copy)]
+pub struct Capacity {
+    pub frame: usize,
+    pub turn: usize,
+}
+
+pub struct Outbound {
+    pub id: StreamId,
+    pub sender: StreamSender,
+    /// The parity for which new data has to leave room in this turn, and that which is sent if time remains.
+    required_parity: f64,
+    optional_parity: f64,
+    /// Below 1 in a turn that cannot hold both its data and their parity. Repairs on request then use the channel better.
+    parity_scale: f64,
+    turn_source_count: usize,
+    /// The recent live traffic in symbols a second, as of `rate_at`.
+    rate: f64,
+    rate_at: Instant,
+}
+
+impl Outbound {
+    pub fn new(now: Instant, id: StreamId, start: u32) -> Self {
+        Self {
+            id,
+            sender: StreamSender::new(start),
+            required_parity: 0.0,
+            optional_parity: 0.0,
+            parity_scale: 1.0,
+            turn_source_count: 0,
+            rate: 0.0,
+            rate_at: now,
+        }
+    }
+
+    /// The turn holds `capacity` symbols.
+    pub fn start_turn(&mut self, medium: &Medium, source: &dyn StreamSource, capacity: usize) {
+        let live_count = self.sender.count_ready() + source.get_backlog(self.id).live_bits.div_ceil(SYMBOL_BITS);
+        let spare_count = capacity.saturating_sub(self.sender.count_owed() + live_count);
+        self.parity_scale =
+            (spare_count as f64 / (self.count_required_parity(medium, live_count) + 1.0)).clamp(MIN_PARITY_SCALE, 1.0);
+        let previous_count = std::mem::take(&mut self.turn_source_count) as f64;
+        self.required_parity = 0.0;
+        match self.id.direction {
+            Direction::Up => {
+                self.optional_parity = 0.0;
+                self.sender.assume_loss();
+            }
+            // A child that lost the whole previous burst does not know it.
+            Direction::Down => {
+                self.optional_parity = CARRIED_PARITY_SHARE * previous_count
+                    + if previous_count > 0.0 { DECODING_MARGIN as f64 } else { 0.0 }
+            }
+        }
+    }
+
+    fn get_rate(&self, now: Instant) -> f64 {
+        self.rate * (-now.get_seconds_since(self.rate_at) / TRAFFIC_MEMORY_S).exp()
+    }
+
+    /// Returns the parity that `source_count` symbols in one turn get in any case.
+    fn count_required_parity(&self, medium: &Medium, source_count: usize) -> f64 {
+        let (share, frame_count) = match self.id.direction {
+            Direction::Up => (UP_PARITY_SHARE, UP_PARITY_FRAMES),
+            Direction::Down => (DOWN_PARITY_SHARE, DOWN_PARITY_FRAMES),
+        };
+        let frame_count = frame_count * (medium.count_stations() as f64 / 12.0).powf(PARITY_STATION_POWER);
+        share * source_count as f64 + frame_count * source_count.min(medium.count_frame_symbols()) as f64
+    }
+
+    /// Returns the live and the catch-up symbols to plan for, with their parity, if data keeps arriving for `horizon_s`.
+    pub fn estimate_demand(
+        &self,
+        now: Instant,
+        medium: &Medium,
+        source: &dyn StreamSource,
+        horizon_s: f64,
+    ) -> (usize, usize) {
+        let backlog = source.get_backlog(self.id);
+        let arriving_count = (self.get_rate(now) * horizon_s) as usize;
+        let live_count = self.sender.count_ready() + backlog.live_bits.div_ceil(SYMBOL_BITS) + arriving_count;
+        let all_count = live_count + backlog.catch_up_bits.div_ceil(SYMBOL_BITS);
+        let add_parity = |count: usize| count + self.count_required_parity(medium, count) as usize;
+        (self.sender.count_owed() + add_parity(live_count), add_parity(all_count) - add_parity(live_count))
+    }
+
+    /// Takes data from `source`, and returns the contents of the next frame.
+    pub fn choose_counts(
+        &mut self,
+        now: Instant,
+        medium: &Medium,
+        source: &mut dyn StreamSource,
+        capacity: Capacity,
+    ) -> SymbolCounts {
+        self.sender.prefer_repetition();
+        if self.sender.count_unacknowledged() == 0 {
+            (self.required_parity, self.optional_parity) = (0.0, 0.0);
+        }
+        let owed_count = self.sender.count_owed().min(capacity.frame);
+        let reserved_count = owed_count + self.required_parity as usize;
+        let source_limit = (capacity.frame - owed_count).min(capacity.turn.saturating_sub(reserved_count));
+        let free_count = source_limit.saturating_sub(self.sender.count_ready()).min(self.sender.count_free());
+        if free_count > 0 {
+            let live_bits = source.get_backlog(self.id).live_bits;
+            let bits = source.take_bits(self.id, free_count * SYMBOL_BITS);
+            let live_count = bits.bit_count.min(live_bits) as f64 / SYMBOL_BITS as f64;
+            (self.rate, self.rate_at) = (self.get_rate(now) + live_count / TRAFFIC_MEMORY_S, now);
+            self.sender.append_bits(&bits);
+        }
+        let source_count = self.sender.count_ready().min(source_limit);
+        // Parity protects only the earlier frames, and a frame of it needs no more than they have.
+        let useful_count =
+            self.sender.count_unacknowledged().min(
+                self.turn_source_count.max(self.optional_parity as usize * usize::from(self.turn_source_count == 0)),
+            ) + DECODING_MARGIN;
+        let parity_count = (self.optional_parity.max(self.required_parity) as usize)
+            .min(capacity.frame - owed_count - source_count)
+            .min(useful_count);
+        self.record_frame(medium, source_count, parity_count);
+        SymbolCounts { source: source_count, repair: owed_count + parity_count }
+    }
+
+    fn record_frame(&mut self, medium: &Medium, source_count: usize, parity_count: usize) {
+        let previous_parity = self.count_required_parity(medium, self.turn_source_count);
+        self.turn_source_count += source_count;
+        let added_parity = self.count_required_parity(medium, self.turn_source_count) - previous_parity;
+        self.required_parity = (self.required_parity - parity_count as f64).max(0.0) + self.parity_scale * added_parity;
+        self.optional_parity = (self.optional_parity - parity_count as f64).max(0.0);
+        if source_count > 0 {
+            let copy_count = if self.id.direction == Direction::Up { UP_OPTIONAL_COPIES } else { DOWN_OPTIONAL_COPIES };
+            self.optional_parity += copy_count * (source_count + DECODING_MARGIN) as f64;
+        }
+    }
+}

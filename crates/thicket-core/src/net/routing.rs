@@ -1,0 +1,163 @@
+//! Chooses the one station, on any net, through which this server reaches the rest of the federation.
+//!
+//! Each frame advertises its sender's [`Path`]. A server takes a parent whose path is better than what its own links give it.
+//! A loop costs time and never a message, and ends when the depth of its paths overflows.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use rand::Rng;
+
+use super::NetEvent;
+use super::station::NetStation;
+use super::tuning::*;
+use crate::message::NetId;
+use crate::time::Instant;
+use crate::wire::net_frame::Path;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Parent {
+    pub net: NetId,
+    pub station: usize,
+}
+
+/// A greater preference is a better parent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Preference {
+    has_not_failed: bool,
+    /// The path that this server would have.
+    path: Path,
+    bps: u64,
+    is_coordinator: bool,
+}
+
+pub struct Router {
+    has_links: bool,
+    /// The parent, and the path through it.
+    pub route: Option<(Parent, Path)>,
+    /// The best other candidate, and since when there has been one that is better than the present route.
+    better_since: Instant,
+    /// The last path that was lost. Until the time, no neighbor's equal or longer one is believed, since it may depend on it.
+    lost_path: Option<(Path, Instant)>,
+    failed_joins: BTreeMap<Parent, Instant>,
+}
+
+impl Router {
+    pub fn new(has_links: bool) -> Self {
+        Self { has_links, route: None, better_since: Instant::NEVER, lost_path: None, failed_joins: BTreeMap::new() }
+    }
+
+    /// `local_path` is the path that this server has without a parent of its own.
+    pub fn update_route(
+        &mut self,
+        now: Instant,
+        stations: &mut [NetStation],
+        local_path: Path,
+        rng: &mut impl Rng,
+        events: &mut Vec<NetEvent>,
+    ) {
+        self.record_failed_joins(now, stations, rng, events);
+        let candidates = self.list_candidates(now, stations, local_path);
+        let current =
+            self.route.and_then(|(parent, _)| candidates.iter().find(|candidate| candidate.1 == parent).copied());
+        if let Some((parent, path)) =
+            self.route.filter(|(_, path)| current.is_none_or(|(current, _)| current.path < *path))
+        {
+            let hold_s = 1.5 * stations[parent.net.0].election.get_cycle_s();
+            self.lost_path = Some((path, now.add_seconds(hold_s)));
+        }
+        let is_credible = |&&(preference, parent): &&(Preference, Parent)| {
+            let heard_at = stations[parent.net.0].neighbors.get(parent.station).map(|neighbor| neighbor.heard_at);
+            self.lost_path.is_none_or(|(lost, until)| {
+                preference.path.backbone != lost.backbone || preference.path >= lost || heard_at > Some(until)
+            })
+        };
+        let best =
+            candidates.iter().filter(is_credible).max_by_key(|(preference, parent)| (*preference, Reverse(*parent)));
+        let better = best.copied().filter(|(best, _)| current.is_none_or(|(current, _)| *best > current));
+        self.better_since = if better.is_some() { self.better_since.min(now) } else { Instant::NEVER };
+        let delay_s = match (current, better) {
+            // The parent's net has a new coordinator, which only happens when nobody hears the old one.
+            (Some((_, parent)), Some((better, _)))
+                if better.is_coordinator && is_silent(now, stations, parent, 0.8) =>
+            {
+                0.0
+            }
+            (Some(_), _) => PARENT_CHANGE_DELAY_S,
+            (None, _) if self.has_links && self.route.is_none() => LINKED_ATTACH_DELAY_S,
+            (None, _) => 0.0,
+        };
+        let chosen = better.filter(|_| now.get_seconds_since(self.better_since) >= delay_s).or(current);
+        self.route = chosen.map(|(preference, parent)| (parent, preference.path));
+        if self.route.is_none() && candidates.iter().any(|candidate| !is_credible(&candidate)) {
+            // The neighbors answer a frame with a worse path than theirs.
+            stations.iter_mut().for_each(NetStation::request_report);
+        }
+        for (index, station) in stations.iter_mut().enumerate() {
+            let parent = self.route.filter(|(parent, _)| parent.net.0 == index).map(|(parent, _)| parent.station);
+            station.set_parent(now, parent.or_else(|| find_feeder(now, station)), rng, events);
+        }
+    }
+
+    fn record_failed_joins(
+        &mut self,
+        now: Instant,
+        stations: &mut [NetStation],
+        rng: &mut impl Rng,
+        events: &mut Vec<NetEvent>,
+    ) {
+        self.failed_joins.retain(|_, failed_at| now.get_seconds_since(*failed_at) < FAILED_JOIN_PENALTY_S);
+        for (index, station) in stations.iter_mut().enumerate() {
+            if let Some(parent) = station
+                .parent
+                .as_ref()
+                .filter(|session| session.join_count > MAX_JOIN_ATTEMPTS && !session.is_joined())
+                .map(|session| session.parent)
+            {
+                self.failed_joins.insert(Parent { net: NetId(index), station: parent }, now);
+                station.restart_session(now, Some(parent), rng, events);
+            }
+        }
+    }
+
+    fn list_candidates(&self, now: Instant, stations: &[NetStation], local_path: Path) -> Vec<(Preference, Parent)> {
+        let mut candidates = Vec::new();
+        for (index, station) in stations.iter().enumerate() {
+            let Some(term) = station.election.term else { continue };
+            for (other, neighbor) in station.neighbors.list_present(now, &station.medium) {
+                let parent = Parent { net: NetId(index), station: other };
+                // A parent or a coordinator sends regularly. One that has been replaced as the coordinator is given up sooner.
+                let is_expected = neighbor.report.is_none() || neighbor.is_feeding;
+                let timeout_count = if neighbor.report.is_none() && other != term.coordinator { 0.8 } else { 3.0 };
+                let is_lost = is_expected && is_silent(now, stations, parent, timeout_count);
+                let is_child = neighbor.parent == Some(station.neighbors.own) && neighbor.path.depth > 0;
+                let path = neighbor.path.add_hop().filter(|&path| path > local_path && !is_lost && !is_child);
+                let has_not_failed = !self.failed_joins.contains_key(&parent);
+                let (bps, is_coordinator) = (station.medium.config.bps as u64, other == term.coordinator);
+                candidates.extend(path.map(|path| (Preference { has_not_failed, path, bps, is_coordinator }, parent)));
+            }
+        }
+        candidates
+    }
+}
+
+fn is_silent(now: Instant, stations: &[NetStation], parent: Parent, timeout_count: f64) -> bool {
+    let station = &stations[parent.net.0];
+    let mut timeout_s = station.election.get_silence_timeout_s(&station.medium);
+    let Some(neighbor) = station.neighbors.get(parent.station) else { return true };
+    if neighbor.report.is_some() {
+        timeout_s = timeout_s
+            .max(ORPHAN_INTERVAL_COUNT * (station.election.get_cycle_s() + station.medium.get_beacon_interval_s()));
+    }
+    now.get_seconds_since(neighbor.heard_at) > timeout_count * timeout_s
+}
+
+/// Returns the station whose stream a station that needs no parent decodes anyway, so that it can continue that stream.
+fn find_feeder(now: Instant, station: &NetStation) -> Option<usize> {
+    let coordinator = station.election.term?.coordinator;
+    let is_feeding = station
+        .neighbors
+        .list_present(now, &station.medium)
+        .any(|(other, neighbor)| other == coordinator && neighbor.is_feeding);
+    (is_feeding && station.children.outbound.is_none()).then_some(coordinator)
+}

@@ -1,0 +1,93 @@
+//! Turns a plan into the times at which each station may transmit.
+//!
+//! A *cycle* is the coordinator's *burst*, then one *slot* for each other station in the order of the station list.
+
+use std::ops::Range;
+
+use super::medium::Medium;
+use super::tuning::*;
+use crate::wire::net_frame::{Plan, PlanRelay};
+
+/// The unit of the times in a plan.
+const UNITS_PER_S: f64 = 8.0;
+
+pub fn round_up_to_unit(time_s: f64) -> f64 {
+    (time_s * UNITS_PER_S).ceil() / UNITS_PER_S
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Layout {
+    /// A multiple of the plan's unit.
+    pub burst_s: f64,
+    pub classes: Vec<u8>,
+    pub overlaps: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    /// In net time, and a multiple of the plan's unit.
+    pub start_s: f64,
+    pub layout: Layout,
+    pub is_repeating: bool,
+    pub cycle_s: f64,
+    /// Each station's turn, from the start of the cycle.
+    turns: Vec<Range<f64>>,
+}
+
+impl Schedule {
+    pub fn new(medium: &Medium, coordinator: usize, start_s: f64, layout: Layout, is_repeating: bool) -> Self {
+        let mut end_s = layout.burst_s;
+        let overlap_s = OVERLAP_SHARE * medium.get_slot_s(0);
+        let build_turn = |(station, &class): (usize, &u8)| {
+            if station == coordinator {
+                return 0.0..layout.burst_s;
+            }
+            let start_s = end_s - if layout.overlaps >> station & 1 == 1 { overlap_s } else { 0.0 };
+            end_s = start_s + medium.get_slot_s(class);
+            start_s..end_s
+        };
+        let turns = layout.classes.iter().enumerate().map(build_turn).collect();
+        Self { start_s, layout, is_repeating, cycle_s: round_up_to_unit(end_s), turns }
+    }
+
+    /// Reads the plan of a frame that ended at `frame_time_s`.
+    pub fn from_plan(medium: &Medium, coordinator: usize, plan: &Plan, frame_time_s: f64) -> Self {
+        let start_s = ((frame_time_s * UNITS_PER_S).floor() - f64::from(plan.phase)) / UNITS_PER_S;
+        let burst_s = f64::from(plan.burst_length) / UNITS_PER_S;
+        let layout = Layout { burst_s, classes: plan.classes.clone(), overlaps: plan.overlaps };
+        Self::new(medium, coordinator, start_s, layout, plan.is_repeating)
+    }
+
+    /// Returns the plan for a frame that ends at `frame_time_s`, in the turn of the cycle that starts at `cycle_start_s`.
+    pub fn build_plan(&self, cycle_start_s: f64, frame_time_s: f64, relay: Option<PlanRelay>) -> Plan {
+        Plan {
+            relay,
+            phase: ((frame_time_s * UNITS_PER_S).floor() - cycle_start_s * UNITS_PER_S).round() as u32,
+            burst_length: (self.layout.burst_s * UNITS_PER_S) as u32,
+            is_repeating: self.is_repeating,
+            classes: self.layout.classes.clone(),
+            overlaps: self.layout.overlaps,
+        }
+    }
+
+    /// Returns the first turn of `station` that ends after `time_s`, as if the plan repeated.
+    pub fn find_turn(&self, station: usize, time_s: f64) -> Turn {
+        let Range { start, end } = self.turns[station];
+        let cycle_index = (((time_s - self.start_s - end) / self.cycle_s).floor() + 1.0).max(0.0);
+        let cycle_start_s = self.start_s + cycle_index * self.cycle_s;
+        Turn { cycle_start_s, start_s: cycle_start_s + start, end_s: cycle_start_s + end }
+    }
+}
+
+/// In net time.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Turn {
+    pub cycle_start_s: f64,
+    pub start_s: f64,
+    pub end_s: f64,
+}
+
+/// Returns the station whose slot precedes that of `station`.
+pub fn find_predecessor(station: usize, coordinator: usize) -> Option<usize> {
+    (0..station).rfind(|&other| other != coordinator)
+}

@@ -1,0 +1,248 @@
+//! The two ends of a session between a child and its parent.
+//!
+//! Each child has a stream of its own to the parent. All children of a parent share one stream from it, which a new child
+//! enters at a position that the parent names.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::medium::Medium;
+use super::outbound::Outbound;
+use super::stream::StreamReceiver;
+use super::tuning::*;
+use super::{NetEvent, StreamId, StreamSource};
+use crate::message::NetId;
+use crate::time::Instant;
+use crate::wire::net_frame::{Acknowledgement, Direction, MAX_WINDOW_SYMBOLS, NetFrame, Reply, SessionState};
+
+/// A child's end.
+pub struct ParentSession {
+    pub parent: usize,
+    start: u32,
+    pub outbound: Outbound,
+    /// `None` until the parent has accepted the session.
+    inbound: Option<StreamReceiver>,
+    /// The number of turns in which this station has asked to join.
+    pub join_count: u32,
+    reported: Option<(Instant, Acknowledgement)>,
+}
+
+impl ParentSession {
+    pub fn new(now: Instant, net: NetId, parent: usize, start: u32) -> Self {
+        let mut outbound = Outbound::new(now, StreamId { net, direction: Direction::Up }, start);
+        outbound.sender.add_receiver(parent);
+        Self { parent, start, outbound, inbound: None, join_count: 0, reported: None }
+    }
+
+    pub fn is_joined(&self) -> bool {
+        self.inbound.is_some()
+    }
+
+    pub fn get_state(&self) -> SessionState {
+        let acknowledgement = self.inbound.as_ref().map(StreamReceiver::get_acknowledgement);
+        acknowledgement.map_or(SessionState::Joining(self.start), SessionState::Joined)
+    }
+
+    pub fn is_report_due(&self, now: Instant) -> bool {
+        let (SessionState::Joined(current), Some((reported_at, reported))) = (self.get_state(), self.reported) else {
+            return true;
+        };
+        let unreported_count = current.next.wrapping_sub(reported.next) as usize;
+        current.deficit > 0
+            || unreported_count > MAX_WINDOW_SYMBOLS / 4
+            || unreported_count > 0 && now.get_seconds_since(reported_at) >= REPORT_INTERVAL_S
+    }
+
+    pub fn record_report(&mut self, now: Instant) {
+        if let SessionState::Joined(acknowledgement) = self.get_state() {
+            self.reported = Some((now, acknowledgement));
+        }
+    }
+
+    /// Handles the answer to station `own` in the parent's newest `frame`. Returns `false` if the parent has ended the session.
+    pub fn handle_replies(
+        &mut self,
+        own: usize,
+        frame: &NetFrame,
+        settled_at: Instant,
+        events: &mut Vec<NetEvent>,
+    ) -> bool {
+        let Some(&(_, reply)) = frame.replies.iter().find(|(station, _)| *station == own) else { return true };
+        let (acknowledgement, start) = match reply {
+            Reply::Reject => return !self.is_joined(),
+            Reply::Acknowledge(acknowledgement) => (acknowledgement, None),
+            Reply::Accept(acknowledgement, start) => (acknowledgement, Some(start)),
+        };
+        if let Some(symbols) = self.outbound.sender.handle_acknowledgement(self.parent, acknowledgement, settled_at) {
+            events.push(NetEvent::Acknowledged { stream: self.outbound.id, symbols });
+            match start {
+                Some(start) if self.inbound.is_none() => self.inbound = Some(StreamReceiver::new(start)),
+                // The parent has not heard that its answer arrived.
+                Some(_) => self.reported = None,
+                None => {}
+            }
+        }
+        true
+    }
+
+    /// Returns `false` if `frame` shows that the parent has started another stream.
+    pub fn handle_segment(&mut self, frame: &NetFrame, events: &mut Vec<NetEvent>) -> bool {
+        let (Some(inbound), Some((Direction::Down, segment))) = (&mut self.inbound, &frame.segment) else {
+            return true;
+        };
+        let Some(bytes) = inbound.handle_segment(frame.time, segment) else { return false };
+        let stream = StreamId { direction: Direction::Down, ..self.outbound.id };
+        events.extend((!bytes.is_empty()).then_some(NetEvent::Received { stream, station: self.parent, bytes }));
+        true
+    }
+}
+
+struct Child {
+    start: u32,
+    inbound: StreamReceiver,
+    /// Where the child enters the shared stream; `None` until the parent's next frame.
+    entry: Option<u32>,
+    has_confirmed: bool,
+    /// In how many more frames the child is answered.
+    reply_count: u8,
+    heard_at: Instant,
+    /// Since when the child has had symbols to acknowledge without being heard.
+    awaited_since: Instant,
+}
+
+/// A parent's end of the sessions with all its children on one net.
+pub struct ChildSessions {
+    net: NetId,
+    /// Exists while there are children.
+    pub outbound: Option<Outbound>,
+    children: BTreeMap<usize, Child>,
+    rejected: BTreeSet<usize>,
+}
+
+impl ChildSessions {
+    pub fn new(net: NetId) -> Self {
+        Self { net, outbound: None, children: BTreeMap::new(), rejected: BTreeSet::new() }
+    }
+
+    pub fn list_children(&self) -> impl Iterator<Item = usize> {
+        self.children.keys().copied()
+    }
+
+    pub fn remove_child(&mut self, station: usize, events: &mut Vec<NetEvent>) {
+        if self.children.remove(&station).is_some() {
+            events.push(NetEvent::ChildLeft { net: self.net, station });
+            self.outbound.iter_mut().for_each(|outbound| outbound.sender.remove_receiver(station));
+            self.outbound.take_if(|_| self.children.is_empty());
+        }
+    }
+
+    /// Handles the newest frame of `station`, whose session with this one is in `state`. `draw_start` places a new stream.
+    pub fn handle_state(
+        &mut self,
+        (now, settled_at): (Instant, Instant),
+        station: usize,
+        state: SessionState,
+        draw_start: impl FnOnce() -> u32,
+        events: &mut Vec<NetEvent>,
+    ) {
+        if let SessionState::Joining(start) = state
+            && self.children.get(&station).is_none_or(|child| child.start != start)
+        {
+            self.remove_child(station, events);
+            self.rejected.remove(&station);
+            let id = StreamId { net: self.net, direction: Direction::Down };
+            self.outbound.get_or_insert_with(|| Outbound::new(now, id, draw_start()));
+            let inbound = StreamReceiver::new(start);
+            let child = Child {
+                start,
+                inbound,
+                entry: None,
+                has_confirmed: false,
+                reply_count: 0,
+                heard_at: now,
+                awaited_since: now,
+            };
+            self.children.insert(station, child);
+            events.push(NetEvent::ChildJoined { net: self.net, station });
+        }
+        let (Some(child), Some(outbound)) = (self.children.get_mut(&station), &mut self.outbound) else {
+            self.rejected.insert(station);
+            return;
+        };
+        (child.heard_at, child.awaited_since) = (now, Instant::NEVER);
+        match state {
+            SessionState::Joining(_) => child.reply_count = REPLY_REPEAT_COUNT,
+            SessionState::Joined(acknowledgement) => {
+                if let Some(symbols) = outbound.sender.handle_acknowledgement(station, acknowledgement, settled_at) {
+                    child.has_confirmed = true;
+                    events.push(NetEvent::Acknowledged { stream: outbound.id, symbols });
+                }
+            }
+        }
+    }
+
+    pub fn handle_segment(&mut self, frame: &NetFrame, events: &mut Vec<NetEvent>) {
+        if let (Some(child), Some((Direction::Up, segment))) = (self.children.get_mut(&frame.sender), &frame.segment)
+            && let Some(bytes) = child.inbound.handle_segment(frame.time, segment)
+        {
+            child.reply_count = REPLY_REPEAT_COUNT;
+            let stream = StreamId { net: self.net, direction: Direction::Up };
+            events.extend((!bytes.is_empty()).then_some(NetEvent::Received { stream, station: frame.sender, bytes }));
+        }
+    }
+
+    /// Gives the new children a position from which they can decode the shared stream.
+    pub fn admit_children(&mut self, source: &mut dyn StreamSource) {
+        let mut entering = self.children.iter_mut().filter(|(_, child)| child.entry.is_none()).peekable();
+        let Some(outbound) = self.outbound.as_mut().filter(|_| entering.peek().is_some()) else { return };
+        outbound.sender.append_bits(&source.restart_stream(outbound.id));
+        entering.for_each(|(&station, child)| child.entry = Some(outbound.sender.add_receiver(station)));
+    }
+
+    /// Returns whether an answer waits that has not been sent at all.
+    pub fn has_new_replies(&self) -> bool {
+        !self.rejected.is_empty() || self.children.values().any(|child| child.reply_count == REPLY_REPEAT_COUNT)
+    }
+
+    /// Returns up to `limit` answers, the least repeated first.
+    pub fn list_replies(&self, limit: usize) -> Vec<(usize, Reply)> {
+        let mut waiting = Vec::from_iter(self.children.iter().filter(|(_, child)| child.reply_count > 0));
+        waiting.sort_by_key(|(_, child)| std::cmp::Reverse(child.reply_count));
+        let build_reply = |(&station, child): (&usize, &Child)| {
+            let acknowledgement = child.inbound.get_acknowledgement();
+            let entry = child.entry.filter(|_| !child.has_confirmed);
+            (station, entry.map_or(Reply::Acknowledge(acknowledgement), |entry| Reply::Accept(acknowledgement, entry)))
+        };
+        let rejections = self.rejected.iter().map(|&station| (station, Reply::Reject));
+        rejections.chain(waiting.into_iter().map(build_reply)).take(limit).collect()
+    }
+
+    pub fn record_replies(&mut self, replies: &[(usize, Reply)]) {
+        for (station, _) in replies {
+            self.rejected.remove(station);
+            self.children
+                .get_mut(station)
+                .into_iter()
+                .for_each(|child| child.reply_count = child.reply_count.saturating_sub(1));
+        }
+    }
+
+    /// Ends the sessions of the children that have stopped answering, or that alone keep the window full.
+    pub fn remove_absent_children(&mut self, now: Instant, medium: &Medium, cycle_s: f64, events: &mut Vec<NetEvent>) {
+        let Some(Outbound { sender, .. }) = &self.outbound else { return };
+        let least_outstanding =
+            self.list_children().map(|station| sender.count_outstanding(station)).min().unwrap_or(0);
+        let mut absent = Vec::new();
+        for (&station, child) in &mut self.children {
+            let outstanding = sender.count_outstanding(station);
+            child.awaited_since = if outstanding > 0 { child.awaited_since.min(now) } else { Instant::NEVER };
+            if now.get_seconds_since(child.awaited_since) > 3.0 * (REPORT_INTERVAL_S + cycle_s)
+                || now.get_seconds_since(child.heard_at)
+                    > HEARTBEAT_TIMEOUT_COUNT * (medium.get_heartbeat_interval_s() + cycle_s)
+                || outstanding - least_outstanding > MAX_WINDOW_SYMBOLS * 3 / 4
+            {
+                absent.push(station);
+            }
+        }
+        absent.into_iter().for_each(|station| self.remove_child(station, events));
+    }
+}

@@ -1,0 +1,123 @@
+//! This server's station on one net.
+
+mod receiving;
+mod sending;
+
+use rand::{Rng, RngExt};
+
+use super::NetEvent;
+use super::election::Election;
+use super::grants::Grants;
+use super::keys::KeyRing;
+use super::medium::Medium;
+use super::neighbors::Neighbors;
+use super::planner::Planner;
+use super::sessions::{ChildSessions, ParentSession};
+use crate::config::{Config, MIN_MTU_BYTES};
+use crate::link::Pacer;
+use crate::message::NetId;
+use crate::status::NetCounters;
+use crate::time::Instant;
+use crate::wire::net_frame::{Path, Report};
+
+/// What the last frame said, so that a change is reported.
+#[derive(Clone, PartialEq)]
+struct Announcement {
+    path: Path,
+    is_feeding: bool,
+    parent: Option<usize>,
+    report: Option<Report>,
+}
+
+pub struct NetStation {
+    id: NetId,
+    pub medium: Medium,
+    keys: KeyRing,
+    grants: Grants,
+    pub neighbors: Neighbors,
+    pub election: Election,
+    planner: Planner,
+    pub parent: Option<ParentSession>,
+    pub children: ChildSessions,
+    pacer: Pacer,
+    /// When the modem is expected to finish the frames that it has, and when it can take the next one.
+    busy_until: Instant,
+    ready_at: Instant,
+    /// The start of the cycle of the current or the last turn, in net time, and the frames sent in that turn.
+    turn_cycle_start_s: f64,
+    turn_frame_count: usize,
+    announced: Option<Announcement>,
+    announced_at: Instant,
+    /// In how many more turns this station sends a frame even without news, and a plan although it is not the coordinator.
+    owed_report_count: u8,
+    owed_plan_count: u8,
+    plan_sent_at: Instant,
+    pub poll_at: Instant,
+    pub counters: NetCounters,
+}
+
+impl NetStation {
+    pub fn new(now: Instant, config: &Config, id: NetId) -> Self {
+        let net = &config.nets[id.0];
+        let own = net.stations.iter().take_while(|station| station.server != config.server).count();
+        let medium = Medium::new(net);
+        let wire_bytes = [MIN_MTU_BYTES, medium.max_datagram_bytes].map(|bytes| medium.get_wire_bytes(bytes));
+        Self {
+            id,
+            keys: KeyRing::new(&net.stations, &config.list_private_keys()),
+            grants: Grants::new(),
+            neighbors: Neighbors::new(own, net.stations.len()),
+            election: Election::new(now, own, compute_capacity_class(config, id)),
+            planner: Planner::default(),
+            parent: None,
+            children: ChildSessions::new(id),
+            pacer: Pacer::new(now, net.bps, net.budget, wire_bytes[0], wire_bytes[1]),
+            medium,
+            busy_until: now,
+            ready_at: now,
+            turn_cycle_start_s: f64::NEG_INFINITY,
+            turn_frame_count: 0,
+            announced: None,
+            announced_at: now,
+            owed_report_count: 0,
+            owed_plan_count: 0,
+            plan_sent_at: now,
+            poll_at: now,
+            counters: NetCounters::default(),
+        }
+    }
+
+    /// Starts a session with `parent`, unless there is one, and ends any other.
+    pub fn set_parent(&mut self, now: Instant, parent: Option<usize>, rng: &mut impl Rng, events: &mut Vec<NetEvent>) {
+        if self.parent.as_ref().map(|session| session.parent) != parent {
+            self.restart_session(now, parent, rng, events);
+        }
+    }
+
+    pub fn restart_session(
+        &mut self,
+        now: Instant,
+        parent: Option<usize>,
+        rng: &mut impl Rng,
+        events: &mut Vec<NetEvent>,
+    ) {
+        self.parent = parent.map(|parent| ParentSession::new(now, self.id, parent, rng.random()));
+        self.counters.session_count += u64::from(parent.is_some());
+        events.push(NetEvent::ParentChanged { net: self.id, parent });
+    }
+
+    /// Makes this station send a frame in its next turn.
+    pub fn request_report(&mut self) {
+        self.owed_report_count = self.owed_report_count.max(1);
+    }
+
+    pub fn remove_absent_children(&mut self, now: Instant, events: &mut Vec<NetEvent>) {
+        self.children.remove_absent_children(now, &self.medium, self.election.get_cycle_s(), events);
+    }
+}
+
+/// Returns the binary logarithm of the rate of this server's links and of its nets that are faster than net `id`.
+fn compute_capacity_class(config: &Config, id: NetId) -> u8 {
+    let faster_nets = config.nets.iter().map(|net| net.bps).filter(|&bps| bps > config.nets[id.0].bps);
+    (config.links.iter().map(|link| link.bps).chain(faster_nets).sum::<f64>() + 1.0).log2() as u8
+}

@@ -1,0 +1,119 @@
+//! Passes each part of a datagram from a net to the state that it concerns.
+
+use rand::{Rng, RngExt};
+
+use super::NetStation;
+use crate::message::Payload;
+use crate::net::NetEvent;
+use crate::net::keys::{Opened, Term};
+use crate::net::tuning::*;
+use crate::time::Instant;
+use crate::wire::bits::BitReader;
+use crate::wire::net_frame::{NetFrame, Path};
+
+/// A station that needs plans from this one gets them in this many turns, until it names this one as its source.
+const OWED_PLAN_COUNT: u8 = 3;
+
+impl NetStation {
+    /// Returns whether `datagram` was another station's authentic frame. `own_path` is the path that this server advertises.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        datagram: &[u8],
+        own_path: Path,
+        rng: &mut impl Rng,
+        events: &mut Vec<NetEvent>,
+    ) -> bool {
+        let has_plans = self.election.term.is_some() && !self.election.is_orphan(now, &self.medium);
+        let (term, plaintext) = match self.keys.open_datagram(datagram, self.election.term) {
+            Opened::Frame(term, plaintext) => (term, Payload::from(plaintext)),
+            Opened::KeyRequest(station) => {
+                let is_coordinator = self.election.is_coordinator();
+                if has_plans && station != self.neighbors.own && self.grants.handle_request(station, is_coordinator) {
+                    self.owed_plan_count = OWED_PLAN_COUNT;
+                }
+                return false;
+            }
+            Opened::Grants => {
+                self.election.record_activity(now);
+                return false;
+            }
+            Opened::Unreadable => {
+                self.counters.unreadable_frames += 1;
+                self.election.record_activity(now);
+                self.grants.handle_unreadable(now, &self.medium, has_plans, rng);
+                return false;
+            }
+        };
+        let Ok(frame) = NetFrame::decode(&mut BitReader::new(&plaintext), self.medium.count_stations()) else {
+            self.counters.unreadable_frames += 1;
+            return false;
+        };
+        // Some modems return this station's own frames.
+        if frame.sender == self.neighbors.own || self.keys.is_retired(frame.sender) {
+            return false;
+        }
+        self.counters.received_frames += 1;
+        let is_newest = self.neighbors.record_frame(now, &self.medium, &frame);
+        if is_newest {
+            self.handle_access(now, term, &frame, has_plans);
+            if own_path.add_hop().is_some_and(|path| path > frame.path) {
+                self.request_report();
+            }
+        } else {
+            self.election.handle_overtaken_frame(now, &self.medium, term, &frame);
+        }
+        self.handle_sessions(now, &frame, is_newest, datagram.len(), rng, events);
+        true
+    }
+
+    fn handle_access(&mut self, now: Instant, term: Term, frame: &NetFrame, has_plans: bool) {
+        let previous_term = self.election.term;
+        let mut is_inferior = previous_term != Some(term) && self.election.is_coordinator();
+        if let Some(plan) = &frame.plan {
+            let is_newer = previous_term.is_some_and(|current| self.keys.is_newer(term, current));
+            is_inferior = !self.election.handle_plan(now, &self.medium, (term, is_newer), frame, plan);
+        }
+        if self.election.term != previous_term {
+            self.grants.cancel_request();
+            (self.grants.owed_stations, self.announced) = (0, None);
+        } else if has_plans && (is_inferior || frame.report.as_ref().is_some_and(|report| report.is_orphan)) {
+            self.grants.owed_stations |= 1 << frame.sender;
+            self.owed_plan_count = self.owed_plan_count.max(if is_inferior { OWED_PLAN_COUNT } else { 1 });
+        }
+        if self.election.term == Some(term) {
+            self.grants.record_key_holder(frame.sender);
+        }
+    }
+
+    fn handle_sessions(
+        &mut self,
+        now: Instant,
+        frame: &NetFrame,
+        is_newest: bool,
+        datagram_bytes: usize,
+        rng: &mut impl Rng,
+        events: &mut Vec<NetEvent>,
+    ) {
+        let age_s = self.medium.latency_s + self.medium.preamble_s + self.medium.get_airtime_s(datagram_bytes);
+        let settled_s = now.as_seconds() - age_s - self.medium.latency_s - SETTLING_JITTER_SHARE * self.medium.jitter_s;
+        let (own, settled_at) = (self.neighbors.own, Instant::default().add_seconds(settled_s.max(0.0)));
+        if let Some(session) = self.parent.as_mut().filter(|session| session.parent == frame.sender) {
+            let is_accepted = !is_newest || session.handle_replies(own, frame, settled_at, events);
+            let is_same_stream = session.handle_segment(frame, events);
+            if is_newest && !(is_accepted && is_same_stream) {
+                self.restart_session(now, Some(frame.sender), rng, events);
+            }
+        }
+        match frame.session.filter(|(parent, _)| *parent == own) {
+            Some((_, state)) => {
+                if is_newest {
+                    self.children.handle_state((now, settled_at), frame.sender, state, || rng.random(), events);
+                }
+                self.children.handle_segment(frame, events);
+            }
+            None if is_newest => self.children.remove_child(frame.sender, events),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The constants of a net's policy. `journal/radio-nets.md` has the measurements behind them.
+
+/// The rate for which the sizes below are given. They scale with the fourth root of a net's rate.
+pub const REFERENCE_BPS: f64 = 1200.0;
+/// A longer frame spends less on headers, but is lost to bit errors more often and delays urgent messages.
+pub const MAX_FRAME_BITS: f64 = 1968.0;
+/// What a slot holds besides a header when its station has reported no demand.
+pub const BASE_SLOT_BITS: f64 = 400.0;
+/// The usual length of the tag and the header of a frame.
+pub const TYPICAL_HEADER_BYTES: usize = 22;
+/// The least time that stays free at each end of a slot.
+pub const MIN_GUARD_S: f64 = 0.05;
+/// The next frame is offered at most this long before the previous one ends, so that the modem stays keyed.
+pub const MAX_LEAD_S: f64 = 0.4;
+
+/// The share of an idle channel that the coordinator's plans take, and that all other stations' reports take together.
+pub const BEACON_SHARE: f64 = 0.04;
+pub const HEARTBEAT_SHARE: f64 = 0.03;
+/// A station that stays silent for this many heartbeat intervals is taken to be gone.
+pub const HEARTBEAT_TIMEOUT_COUNT: f64 = 3.5;
+/// A child acknowledges what it has received at least this often.
+pub const REPORT_INTERVAL_S: f64 = 60.0;
+/// A parent repeats each acknowledgement in this many frames.
+pub const REPLY_REPEAT_COUNT: u8 = 3;
+
+/// The longest burst, and the longest time that all slots together are extended by.
+pub const MAX_BURST_S: f64 = 30.0;
+/// The longest that catch-up extends a burst by.
+pub const MAX_CATCH_UP_S: f64 = 12.0;
+/// The time constant of the average traffic of a stream.
+pub const TRAFFIC_MEMORY_S: f64 = 200.0;
+/// While a station takes its plans from another one than the coordinator, a plan lasts this many cycles.
+pub const RELAYED_PLAN_CYCLES: u32 = 6;
+/// A new coordinator repeats its grants and fills its bursts with short frames, for the clocks, in this many cycles.
+pub const STARTUP_CYCLES: u32 = 3;
+
+/// A station stops waiting for plans after this many of their expected intervals, and at least this time.
+pub const ORPHAN_INTERVAL_COUNT: f64 = 2.2;
+pub const MIN_ORPHAN_TIMEOUT_S: f64 = 40.0;
+/// A station replaces a working coordinator whose capacity class, a binary logarithm, is lower by this much.
+pub const PREEMPTION_CLASS_COUNT: u8 = 3;
+
+/// A better parent replaces a working one after it has been better for this long.
+pub const PARENT_CHANGE_DELAY_S: f64 = 60.0;
+/// A server with links takes a parent on a net only after this long, since its trees are probably just being repaired.
+pub const LINKED_ATTACH_DELAY_S: f64 = 120.0;
+/// A join that is unanswered in this many turns makes the station prefer other parents for the time below.
+pub const MAX_JOIN_ATTEMPTS: u32 = 8;
+pub const FAILED_JOIN_PENALTY_S: f64 = 900.0;
+
+/// The share of an empty slot by which the next one may start early.
+pub const OVERLAP_SHARE: f64 = 0.0;
+/// On a slow net the longest burst has this many frames.
+pub const MAX_BURST_FRAMES: f64 = 5.0;
+/// The first slot starts only after this many frames of the burst can have arrived, and this time more.
+pub const PLAN_FRAMES: f64 = 1.5;
+pub const PLAN_MARGIN_S: f64 = 0.5;
+/// A parent's turn ends with parity for this share of its data, and for this many frames more.
+pub const DOWN_PARITY_SHARE: f64 = 0.2;
+pub const DOWN_PARITY_FRAMES: f64 = 1.0;
+/// Those frames are for a net of 12 stations, and scale with this power of their number.
+pub const PARITY_STATION_POWER: f64 = 1.0;
+/// The same for a child's turn.
+pub const UP_PARITY_SHARE: f64 = 0.1;
+pub const UP_PARITY_FRAMES: f64 = 0.0;
+/// Spare time in a turn is filled with parity, up to this multiple of its data.
+pub const DOWN_OPTIONAL_COPIES: f64 = 2.0;
+pub const UP_OPTIONAL_COPIES: f64 = 1.0;
+/// Spare time in a parent's turn also carries parity for this share of its previous turn.
+pub const CARRIED_PARITY_SHARE: f64 = 1.0;
+/// A burst is planned for the data that arrives during this share of the previous one.
+pub const BURST_HORIZON: f64 = 0.8;
+/// A slot is requested for the data that arrives in this many cycles.
+pub const SLOT_HORIZON_CYCLES: f64 = 2.0;
+/// A frame is taken to have arrived or been lost after the latency and this share of the jitter.
+pub const SETTLING_JITTER_SHARE: f64 = 0.5;
+pub const SIZE_POWER: f64 = 0.25;
+pub const OVERLAP_CHAIN: f64 = 0.0;
+pub const OVERLAP_CLASS: f64 = 0.0;
+pub const MIN_PARITY_SCALE: f64 = 0.0;

@@ -1,0 +1,401 @@
+//! The plaintext of a frame on a net. Stations are named by their index in the net's station list.
+
+use std::cmp::{Ordering, Reverse};
+use std::fmt;
+
+use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
+use super::fields::{read_server, write_server};
+use crate::message::ServerId;
+
+pub const SYMBOL_BITS: usize = 32;
+/// The most symbols that a stream may have unacknowledged.
+pub const MAX_WINDOW_SYMBOLS: usize = 8191;
+pub const MAX_DEMAND_CLASS: u8 = 14;
+pub const MAX_PATH_DEPTH: u8 = 15;
+const MAX_LIST_LENGTH: usize = 64;
+
+/// The group of servers, joined by links, from which a chain of nets descends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Backbone {
+    /// Named by the root of its first tree.
+    Minority {
+        capacity_class: u8,
+        root: Reverse<ServerId>,
+    },
+    Majority,
+}
+
+/// A server's route over nets to a backbone. A greater path is a better one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Path {
+    pub backbone: Backbone,
+    /// The number of net hops to the backbone.
+    pub depth: u8,
+}
+
+impl Ord for Path {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.backbone.cmp(&other.backbone).then(other.depth.cmp(&self.depth))
+    }
+}
+
+impl PartialOrd for Path {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Path {
+    /// Returns the path of a child of the server with this path.
+    pub fn add_hop(self) -> Option<Self> {
+        (self.depth < MAX_PATH_DEPTH).then_some(Self { depth: self.depth + 1, ..self })
+    }
+
+    pub fn encode(self, writer: &mut BitWriter) {
+        writer.write_flag(self.backbone == Backbone::Majority);
+        if let Backbone::Minority { capacity_class, root } = self.backbone {
+            writer.write_bits(capacity_class, 5);
+            write_server(root.0, writer);
+        }
+        writer.write_golomb(self.depth.into(), 0);
+    }
+
+    pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+        let backbone = match reader.read_flag()? {
+            true => Backbone::Majority,
+            false => {
+                Backbone::Minority { capacity_class: reader.read_bits(5)? as u8, root: Reverse(read_server(reader)?) }
+            }
+        };
+        let depth = check_below("path depth", reader.read_golomb(0)?, usize::from(MAX_PATH_DEPTH) + 1)? as u8;
+        Ok(Self { backbone, depth })
+    }
+}
+
+/// The schedule of the cycle in which the frame ends. Times are in eighths of a second.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// `None` from the coordinator.
+    pub relay: Option<PlanRelay>,
+    /// The time from the start of the cycle to the frame's timestamp.
+    pub phase: u32,
+    pub burst_length: u32,
+    /// The later cycles are the same until another plan is heard.
+    pub is_repeating: bool,
+    /// The demand class that each station's slot is sized for.
+    pub classes: Vec<u8>,
+    /// The stations whose slot starts before the previous one has ended.
+    pub overlaps: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlanRelay {
+    /// The number of stations that have repeated the plan, at least 1.
+    pub hop_count: u32,
+    /// The time since the coordinator sent it.
+    pub age_s: u32,
+}
+
+/// What a station other than the coordinator says about its access to the channel.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// The sender has stopped receiving plans.
+    pub is_orphan: bool,
+    /// The station from which the sender takes time and plans, unless that is the coordinator.
+    pub source: Option<usize>,
+    pub demand_class: u8,
+    /// Whether the sender hears the station before it in the order of slots.
+    pub hears_predecessor: bool,
+    /// The demand classes of stations that take their plans from the sender.
+    pub relayed_demands: Vec<(usize, u8)>,
+}
+
+/// A receiver's state. Positions count symbols, modulo 2^32.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Acknowledgement {
+    /// The first position that is not decoded.
+    pub next: u32,
+    /// The number of positions from `next` to the highest one that a frame has mentioned.
+    pub span: u32,
+    /// The number of further symbols needed to decode the span.
+    pub deficit: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SessionState {
+    /// The sender's stream starts at this position, and the parent has not accepted it yet.
+    Joining(u32),
+    Joined(Acknowledgement),
+}
+
+/// A parent's answer to a child.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Acknowledge(Acknowledgement),
+    /// Also gives the position in the parent's stream at which the child starts to decode.
+    Accept(Acknowledgement, u32),
+    /// The parent has no session with the child.
+    Reject,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Direction {
+    /// From a child to its parent.
+    Up,
+    /// From a parent to all its children.
+    Down,
+}
+
+/// A part of a stream.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Segment {
+    /// The position after the last symbol that was ever sent.
+    pub end: u32,
+    /// The number of positions between the last of `source` and `end`.
+    pub source_offset: u32,
+    pub source: Vec<u32>,
+    /// Each of `repairs` combines symbols among this many before `end`.
+    pub window_length: u32,
+    pub repairs: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NetFrame {
+    pub sender: usize,
+    /// The net's time at the frame's last bit, in 128ths of a second, modulo 2^16.
+    pub time: u16,
+    pub path: Path,
+    /// The sender is the parent of a station that needs messages.
+    pub is_feeding: bool,
+    pub plan: Option<Plan>,
+    pub report: Option<Report>,
+    /// The sender's parent on this net.
+    pub session: Option<(usize, SessionState)>,
+    pub replies: Vec<(usize, Reply)>,
+    pub segment: Option<(Direction, Segment)>,
+}
+
+fn write_option<T>(value: Option<T>, writer: &mut BitWriter, write: impl FnOnce(T, &mut BitWriter)) {
+    writer.write_flag(value.is_some());
+    if let Some(value) = value {
+        write(value, writer);
+    }
+}
+
+fn read_option<T>(
+    reader: &mut BitReader,
+    read: impl FnOnce(&mut BitReader) -> DecodeResult<T>,
+) -> DecodeResult<Option<T>> {
+    reader.read_flag()?.then(|| read(reader)).transpose()
+}
+
+fn read_list<T>(
+    reader: &mut BitReader,
+    mut read: impl FnMut(&mut BitReader) -> DecodeResult<T>,
+) -> DecodeResult<Vec<T>> {
+    (0..check_below("list length", reader.read_golomb(0)?, MAX_LIST_LENGTH)?).map(|_| read(reader)).collect()
+}
+
+fn read_class(reader: &mut BitReader) -> DecodeResult<u8> {
+    Ok(check_below("demand class", reader.read_golomb(0)?, usize::from(MAX_DEMAND_CLASS) + 1)? as u8)
+}
+
+fn read_symbol_count(reader: &mut BitReader, order: u32) -> DecodeResult<u32> {
+    check_below("symbol count", reader.read_golomb(order)?, 2 * MAX_WINDOW_SYMBOLS)
+}
+
+impl Acknowledgement {
+    fn encode(self, writer: &mut BitWriter) {
+        writer.write_bits(self.next, 32);
+        if writer.write_flag(self.span > 0) {
+            writer.write_golomb(self.span, 6);
+            writer.write_golomb(self.deficit, 5);
+        }
+    }
+
+    fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+        let next = reader.read_bits(32)?;
+        let counts = read_option(reader, |reader| Ok((read_symbol_count(reader, 6)?, read_symbol_count(reader, 5)?)))?;
+        let (span, deficit) = counts.unwrap_or_default();
+        Ok(Self { next, span, deficit })
+    }
+}
+
+impl Plan {
+    fn encode(&self, writer: &mut BitWriter) {
+        write_option(self.relay, writer, |relay, writer| {
+            writer.write_golomb(relay.hop_count - 1, 0);
+            writer.write_golomb(relay.age_s, 5);
+        });
+        writer.write_golomb(self.phase, 6);
+        writer.write_golomb(self.burst_length, 7);
+        writer.write_flag(self.is_repeating);
+        self.classes.iter().for_each(|&class| writer.write_golomb(class.into(), 0));
+        write_option(Some(self.overlaps).filter(|&overlaps| overlaps != 0), writer, |overlaps, writer| {
+            writer.write_bits(overlaps, self.classes.len() as u32)
+        });
+    }
+
+    fn decode(reader: &mut BitReader, station_count: u32) -> DecodeResult<Self> {
+        let read_relay = |reader: &mut BitReader| {
+            let hop_count = check_below("hop count", reader.read_golomb(0)?, MAX_LIST_LENGTH)? + 1;
+            Ok(PlanRelay { hop_count, age_s: reader.read_golomb(5)? })
+        };
+        Ok(Self {
+            relay: read_option(reader, read_relay)?,
+            phase: reader.read_golomb(6)?,
+            burst_length: reader.read_golomb(7)?,
+            is_repeating: reader.read_flag()?,
+            classes: (0..station_count).map(|_| read_class(reader)).collect::<DecodeResult<_>>()?,
+            overlaps: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
+        })
+    }
+}
+
+impl Report {
+    fn encode(&self, writer: &mut BitWriter, station_count: u32) {
+        writer.write_flag(self.is_orphan);
+        write_option(self.source, writer, |source, writer| writer.write_bounded(source as u32, station_count));
+        writer.write_golomb(self.demand_class.into(), 0);
+        writer.write_flag(self.hears_predecessor);
+        writer.write_golomb(self.relayed_demands.len() as u32, 0);
+        for &(station, class) in &self.relayed_demands {
+            writer.write_bounded(station as u32, station_count);
+            writer.write_golomb(class.into(), 0);
+        }
+    }
+
+    fn decode(reader: &mut BitReader, station_count: u32) -> DecodeResult<Self> {
+        let read_station = |reader: &mut BitReader| Ok(reader.read_bounded(station_count)? as usize);
+        Ok(Self {
+            is_orphan: reader.read_flag()?,
+            source: read_option(reader, read_station)?,
+            demand_class: read_class(reader)?,
+            hears_predecessor: reader.read_flag()?,
+            relayed_demands: read_list(reader, |reader| Ok((read_station(reader)?, read_class(reader)?)))?,
+        })
+    }
+}
+
+impl Reply {
+    fn encode(self, writer: &mut BitWriter) {
+        match self {
+            Self::Acknowledge(acknowledgement) => {
+                writer.write_unary(0);
+                acknowledgement.encode(writer);
+            }
+            Self::Accept(acknowledgement, start) => {
+                writer.write_unary(1);
+                acknowledgement.encode(writer);
+                writer.write_bits(start, 32);
+            }
+            Self::Reject => writer.write_unary(2),
+        }
+    }
+
+    fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+        Ok(match reader.read_unary(3)? {
+            0 => Self::Acknowledge(Acknowledgement::decode(reader)?),
+            1 => Self::Accept(Acknowledgement::decode(reader)?, reader.read_bits(32)?),
+            _ => Self::Reject,
+        })
+    }
+}
+
+/// Leaves out the symbols, which hold users' text.
+impl fmt::Debug for Segment {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { end, source_offset, source, window_length, repairs } = self;
+        let (source_count, repair_count) = (source.len(), repairs.len());
+        write!(
+            formatter,
+            "end={end} source={source_count} offset={source_offset} repairs={repair_count}/{window_length}"
+        )
+    }
+}
+
+impl Segment {
+    /// An upper bound on the length of a segment without its symbols, in a frame of any size.
+    pub const MAX_HEADER_BITS: usize = 33 + 2 * 19 + 2 * 21;
+
+    fn encode(&self, writer: &mut BitWriter) {
+        writer.write_bits(self.end, 32);
+        writer.write_golomb(self.source.len() as u32, 3);
+        write_option(Some(self.source_offset).filter(|&offset| offset > 0), writer, |offset, writer| {
+            writer.write_golomb(offset, 6)
+        });
+        write_option(Some(self.repairs.len()).filter(|&count| count > 0), writer, |count, writer| {
+            writer.write_golomb(count as u32, 4);
+            writer.write_golomb(self.window_length, 8);
+        });
+        self.source.iter().chain(&self.repairs).for_each(|&symbol| writer.write_bits(symbol, 32));
+    }
+
+    fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+        let (end, source_count) = (reader.read_bits(32)?, read_symbol_count(reader, 3)?);
+        let source_offset = read_option(reader, |reader| read_symbol_count(reader, 6))?.unwrap_or(0);
+        let counts = read_option(reader, |reader| Ok((read_symbol_count(reader, 4)?, read_symbol_count(reader, 8)?)))?;
+        let (repair_count, window_length) = counts.unwrap_or_default();
+        let mut read_symbols = |count| (0..count).map(|_| reader.read_bits(32)).collect::<DecodeResult<Vec<_>>>();
+        Ok(Self {
+            end,
+            source_offset,
+            source: read_symbols(source_count)?,
+            window_length,
+            repairs: read_symbols(repair_count)?,
+        })
+    }
+}
+
+impl NetFrame {
+    pub fn encode(&self, station_count: usize) -> BitWriter {
+        let (mut writer, station_count) = (BitWriter::default(), station_count as u32);
+        writer.write_bounded(self.sender as u32, station_count);
+        writer.write_bits(self.time, 16);
+        self.path.encode(&mut writer);
+        writer.write_flag(self.is_feeding);
+        write_option(self.plan.as_ref(), &mut writer, Plan::encode);
+        write_option(self.report.as_ref(), &mut writer, |report, writer| report.encode(writer, station_count));
+        write_option(self.session, &mut writer, |(parent, state), writer| {
+            writer.write_bounded(parent as u32, station_count);
+            writer.write_flag(matches!(state, SessionState::Joining(_)));
+            match state {
+                SessionState::Joining(start) => writer.write_bits(start, 32),
+                SessionState::Joined(acknowledgement) => acknowledgement.encode(writer),
+            }
+        });
+        writer.write_golomb(self.replies.len() as u32, 0);
+        for &(child, reply) in &self.replies {
+            writer.write_bounded(child as u32, station_count);
+            reply.encode(&mut writer);
+        }
+        write_option(self.segment.as_ref(), &mut writer, |(direction, segment), writer| {
+            writer.write_flag(*direction == Direction::Up);
+            segment.encode(writer);
+        });
+        writer
+    }
+
+    /// Ignores the bits after the frame, which later versions may use.
+    pub fn decode(reader: &mut BitReader, station_count: usize) -> DecodeResult<Self> {
+        let station_count = station_count as u32;
+        let read_station = |reader: &mut BitReader| Ok(reader.read_bounded(station_count)? as usize);
+        let read_state = |reader: &mut BitReader| match reader.read_flag()? {
+            true => Ok(SessionState::Joining(reader.read_bits(32)?)),
+            false => Ok(SessionState::Joined(Acknowledgement::decode(reader)?)),
+        };
+        let read_direction =
+            |reader: &mut BitReader| Ok(if reader.read_flag()? { Direction::Up } else { Direction::Down });
+        Ok(Self {
+            sender: read_station(reader)?,
+            time: reader.read_bits(16)? as u16,
+            path: Path::decode(reader)?,
+            is_feeding: reader.read_flag()?,
+            plan: read_option(reader, |reader| Plan::decode(reader, station_count))?,
+            report: read_option(reader, |reader| Report::decode(reader, station_count))?,
+            session: read_option(reader, |reader| Ok((read_station(reader)?, read_state(reader)?)))?,
+            replies: read_list(reader, |reader| Ok((read_station(reader)?, Reply::decode(reader)?)))?,
+            segment: read_option(reader, |reader| Ok((read_direction(reader)?, Segment::decode(reader)?)))?,
+        })
+    }
+}

@@ -1,0 +1,119 @@
+//! Servers that share radio frequencies.
+
+use thicket_core::{NetStatus, ServerId};
+use thicket_sim::scenario::{Fade, Net, NodeFault, Priority, Scenario};
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+fn list_pairs(stations: &[usize]) -> Vec<(usize, usize)> {
+    stations.iter().enumerate().flat_map(|(index, &a)| stations[index + 1..].iter().map(move |&b| (a, b))).collect()
+}
+
+/// Returns a lossy, fading net of 1,200 bps for each list of `audible_pairs`, and ordinary `links`.
+fn build_nets(audible_pairs: &[Vec<(usize, usize)>], links: &[(usize, usize)]) -> Scenario {
+    let mut scenario = build_network(1200, audible_pairs.iter().flatten().chain(links).copied());
+    let net_indexes = audible_pairs.iter().enumerate().flat_map(|(index, pairs)| pairs.iter().map(move |_| index));
+    for (link, net) in scenario.links.iter_mut().zip(net_indexes) {
+        (link.net, link.preamble_ms, link.loss) = (Some(format!("net{net}")), 600, 0.03);
+        link.fade = Some(Fade { mean_interval_s: 300.0, mean_duration_s: 8.0 });
+    }
+    scenario.nets = (0..audible_pairs.len()).map(|index| Net::new(format!("net{index}"))).collect();
+    scenario
+}
+
+/// Servers 0 and 1 have links to server 2, and share a net with servers 3 to 7.
+fn build_fed_net() -> Scenario {
+    build_nets(&[list_pairs(&[0, 1, 3, 4, 5, 6, 7])], &[(0, 2), (1, 2), (0, 1)])
+}
+
+fn get_net_status(simulator: &Simulator, node: usize) -> NetStatus {
+    simulator.get_status(node).unwrap().nets.remove(0)
+}
+
+#[test]
+fn transmits_each_message_once_for_all_stations() {
+    let mut scenario = build_fed_net();
+    (0..100).for_each(|index| scenario.add_message(START_S + 4.0 * f64::from(index), 2, &format!("{index:040}")));
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 600.0);
+    let feeder = get_net_status(&simulator, 3).parent.unwrap();
+    assert!(feeder < ServerId(2));
+    let sent_bytes = 4 * get_net_status(&simulator, feeder.0.into()).counters.source_symbols;
+    assert!((4000..6000).contains(&sent_bytes), "sent_bytes is {sent_bytes}");
+    assert_at_most(assert_convergence(simulator).latency.all.p99, 60.0);
+}
+
+#[test]
+fn idle_net_takes_at_most_a_tenth_of_the_channel() {
+    let scenario = build_nets(&[list_pairs(&Vec::from_iter(0..12))], &[]);
+    let mut simulator = start_simulator(&scenario);
+    let mut measure_airtime_s = |time_s| {
+        run_until_second(&mut simulator, time_s);
+        let counters = (0..12).map(|node| get_net_status(&simulator, node).counters);
+        counters.map(|counters| counters.sent_bytes as f64 / 150.0 + 0.6 * counters.sent_frames as f64).sum::<f64>()
+    };
+    let initial_s = measure_airtime_s(START_S);
+    assert_at_most((measure_airtime_s(START_S + 3600.0) - initial_s) / 3600.0, 0.1);
+}
+
+#[test]
+fn standby_continues_stream_of_dead_feeder() {
+    let mut scenario = build_fed_net();
+    scenario.add_load(START_S..START_S + 900.0, 3.0, 2..8);
+    scenario.add_node_fault(START_S + 300.0, Some(1200.0), 0, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 299.0);
+    assert_eq!(get_net_status(&simulator, 3).parent, Some(ServerId(0)));
+    run_until_second(&mut simulator, START_S + 500.0);
+    assert_eq!(get_net_status(&simulator, 3).coordinator, Some(ServerId(1)));
+    assert_at_most(assert_convergence(simulator).latency.bystander.p99, 240.0);
+}
+
+#[test]
+fn stations_relay_along_chain_of_hidden_stations() {
+    let mut scenario = build_nets(&[vec![(0, 1), (1, 2), (2, 3), (3, 4)]], &[]);
+    scenario.add_load(START_S..START_S + 600.0, 20.0, 0..5);
+    assert_at_most(run_scenario(&scenario).0.latency.all.max, 600.0);
+}
+
+#[test]
+fn nets_join_groups_of_linked_servers() {
+    let mut scenario = build_nets(&[list_pairs(&[2, 3, 4]), list_pairs(&[5, 6, 7])], &[(0, 1), (1, 2), (4, 5), (7, 8)]);
+    scenario.add_load(START_S..START_S + 600.0, 10.0, 0..9);
+    assert_at_most(run_scenario(&scenario).0.latency.all.max, 400.0);
+}
+
+#[test]
+fn wiped_station_gets_its_own_messages_back_without_gap() {
+    for node in [0, 2] {
+        let mut scenario = build_nets(&[list_pairs(&[0, 1, 2, 3])], &[]);
+        scenario.add_load(START_S..START_S + 200.0, 5.0, 0..4);
+        scenario.add_node_fault(START_S + 500.0, Some(5.0), node, NodeFault::Wipe);
+        scenario.add_message(START_S + 510.0, node, "after the wipe");
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S + 3000.0);
+        assert_eq!(list_gaps(&simulator, node), []);
+        assert_eq!(assert_convergence(simulator).recovered_out_of_order, 0);
+    }
+}
+
+#[test]
+fn urgent_message_overtakes_long_one() {
+    let mut scenario = build_fed_net();
+    scenario.add_message(START_S, 2, &"x".repeat(8000));
+    scenario.add_room_message(START_S + 90.0, 1, ALL_NODES_ROOM, Priority::Urgent, "evacuate");
+    let (_, events) = run_scenario(&scenario);
+    assert!(events.find_shown_time_s(5, "evacuate").unwrap() < events.find_shown_time_s(5, &"x".repeat(8000)).unwrap());
+}
+
+#[test]
+fn delivers_over_modems_with_fixed_frames_and_no_carrier_sense() {
+    let mut scenario = build_nets(&[list_pairs(&[0, 1, 2, 3])], &[]);
+    scenario.nets[0].carrier_detect_ms = 1_000_000;
+    for link in &mut scenario.links {
+        (link.bps, link.mtu_bytes, link.frame_overhead_bytes, link.block_bytes) = (316, 123, 3, 126);
+    }
+    scenario.add_load(START_S..START_S + 900.0, 15.0, 0..4);
+    assert_at_most(run_scenario(&scenario).0.latency.all.p95, 150.0);
+}
