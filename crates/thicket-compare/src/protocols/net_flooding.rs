@@ -1,7 +1,8 @@
 //! Broadcast flooding with duplicate suppression, on nets with their real carrier sense and collisions.
 //!
 //! A message follows its room's overlay, and enters only the nets that the overlay uses. A station that receives it on a
-//! net repeats it after a random delay, unless it has heard `copy_limit` copies by then. Nothing is acknowledged.
+//! net repeats it after a random delay, unless it has heard or sent `copy_limit` copies by then. So does the station that
+//! sent it, which repairs a frame that nobody received. Nothing is acknowledged.
 
 use std::collections::VecDeque;
 
@@ -24,6 +25,8 @@ type StationId = (usize, usize);
 #[derive(Default)]
 struct Station {
     queue: VecDeque<usize>,
+    /// They return to `queue` at the next wakeup.
+    sent_messages: Vec<usize>,
     /// When the station next offers its queue to the modem.
     wakeup_us: Option<u64>,
     /// The frames in the modem's buffer. The station learns at no cost when they have left.
@@ -132,6 +135,11 @@ impl NetFlooding {
             station.buffered_frame_count += usize::from(outcome.drop_reason.is_none());
             self.frame_batches.push(self.batches.len());
         }
+        for &message in &messages {
+            *self.copy_counts.entry((net, node, message)).or_default() += 1;
+        }
+        self.stations.entry(id).or_default().sent_messages.extend(&messages);
+        self.schedule_wakeup(network, id, MAX_REPEAT_DELAY_US);
         let frame_count = batch_bytes.div_ceil(mtu_bytes);
         self.batches.push(Batch { messages, frame_count, received_counts: FxHashMap::default() });
     }
@@ -188,6 +196,8 @@ impl Protocol for NetFlooding {
         if let Timer::Wakeup(id) = timer
             && self.stations.entry(id).or_default().wakeup_us.take_if(|time_us| *time_us == network.now_us).is_some()
         {
+            let station = self.stations.entry(id).or_default();
+            station.queue.extend(station.sent_messages.drain(..));
             self.offer_batch(network, id);
         }
         self.advance_model(network);

@@ -18,7 +18,9 @@ const IGNORED_COLUMNS: [&str; 4] = ["note", "notes", "comment", "comments"];
 /// These are never numbers, even if a cell looks like one.
 const TEXT_FIELDS: [&str; 9] =
     ["name", "a", "b", "modem", "hours", "public_key", "callsign", "peer_callsign", "serial"];
-const INTEGER_SUFFIXES: [&str; 4] = ["bps", "_ms", "bytes", "staff"];
+/// In these fields, three digits after a point or comma are not a fraction.
+const INTEGER_SUFFIXES: [&str; 6] = ["bps", "_ms", "bytes", "staff", "window_s", "interval_s"];
+const FRACTIONAL_SUFFIXES: [&str; 6] = ["latitude", "longitude", "jitter", "loss", "bit_error_rate", "duration_s"];
 const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '_'];
 
 /// The header is the first row that has all of `key_columns`.
@@ -94,6 +96,9 @@ fn parse_cell(field: &str, cell: &str, delimiter: u8) -> Result<Value> {
         _ => match parse_number(cell, is_integer, delimiter)? {
             Some(number) if number.fract() == 0.0 && number.abs() < 1e15 => (number as i64).into(),
             Some(number) => number.into(),
+            None if is_integer || FRACTIONAL_SUFFIXES.iter().any(|suffix| field.ends_with(suffix)) => {
+                bail!("expected a number without a unit")
+            }
             None => cell.into(),
         },
     })
@@ -153,6 +158,7 @@ mod tests {
             ("from,to\nx,y", "header with the columns"),
             ("a,b,bps\nx,y,300\nx,z,600.000", "line 3: bps is \"600.000\": '.' may be a decimal mark"),
             ("a,b\nx,y,300", "line 2: \"300\" is in column 3, which has no heading"),
+            ("a,b,loss\nx,y,n/a", "line 2: loss is \"n/a\": expected a number"),
             ("a,b,bps,bps\nx,y,1,2", "two columns bps"),
         ] {
             let error = format!("{:#}", parse_links(text).unwrap_err());

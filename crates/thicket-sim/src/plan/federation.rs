@@ -21,6 +21,7 @@ const DEFAULT_STAFF_COUNT: u32 = 40;
 const DEFAULT_MESSAGES_PER_STAFF_S: f64 = 1.0 / 2400.0;
 const HOUR_S: f64 = 3600.0;
 const DAY_S: f64 = SECONDS_PER_DAY as f64;
+const MIN_IDLE_SAMPLE_S: f64 = 6.0 * HOUR_S;
 /// Software modems queue about a hundred frames.
 const NET_BUFFER_FRAMES: u32 = 100;
 /// A modem without carrier sense never hears a carrier in time.
@@ -70,9 +71,10 @@ impl FederationModel {
         Ok(scenario)
     }
 
-    /// Returns a scenario without traffic whose second half is one period.
+    /// Returns a scenario without traffic whose second half has whole periods, and hundreds of keep-alives.
     pub(super) fn build_idle_scenario(&self) -> Scenario {
-        let mut scenario = Scenario { duration_s: 2.0 * self.get_period_s(), ..self.topology.clone() };
+        let mut scenario =
+            Scenario { duration_s: 2.0 * self.get_period_s().max(MIN_IDLE_SAMPLE_S), ..self.topology.clone() };
         self.apply_schedules(&mut scenario);
         scenario
     }
