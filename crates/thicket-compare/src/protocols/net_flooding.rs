@@ -14,8 +14,9 @@ use thicket_sim::baseline::{Hop, Network, Overlays, Protocol};
 use thicket_sim::link_model::{LinkModel, Output};
 use thicket_sim::scenario::{Medium, Scenario};
 
-/// The longest delay of a repeat. A long one lets the station hear the repeats of others first.
-const MAX_REPEAT_DELAY_US: u64 = 60_000_000;
+/// The longest delay of a repeat. A long one lets the station hear the repeats of others first; see
+/// `journal/net-baselines.md`.
+const MAX_REPEAT_DELAY_US: u64 = 100_000_000;
 /// The longest delay of a message that the station is the first to put on the net, which batches it with others.
 const MAX_ENTRY_DELAY_US: u64 = 10_000_000;
 
