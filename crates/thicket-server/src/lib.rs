@@ -12,6 +12,7 @@ mod matrix;
 pub mod operator;
 pub mod problems;
 pub mod provision;
+mod repair;
 mod retention;
 pub mod roster;
 mod server;

@@ -1,11 +1,12 @@
 //! Decides which text to delete, by age and by database size.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use thicket_core::StorageError;
 use thicket_store::retention::{
-    find_last_old_row, find_text_batch, get_used_bytes, prune_checkpoints, record_checkpoint,
+    find_last_old_row, find_old_archives, find_text_batch, get_used_bytes, prune_checkpoints, record_checkpoint,
 };
 
 use crate::config::RetentionConfig;
@@ -18,12 +19,16 @@ const PASSES_PER_TRUNCATION: usize = 6;
 const BATCH_MESSAGE_COUNT: u32 = 250;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
-pub(crate) async fn enforce_retention(node: NodeHandle, config: RetentionConfig) -> Result<()> {
+pub(crate) async fn enforce_retention(
+    node: NodeHandle,
+    config: RetentionConfig,
+    data_directory: PathBuf,
+) -> Result<()> {
     let interval = node.get_clock().convert_to_real(Duration::from_secs(CHECKPOINT_INTERVAL_S.into()));
     loop {
         for _ in 0..PASSES_PER_TRUNCATION {
             tokio::time::sleep(interval).await;
-            if let Err(error) = delete_old_text(&node, config).await {
+            if let Err(error) = delete_old_text(&node, config, data_directory.clone()).await {
                 tracing::warn!(%error, "cannot delete old messages");
             }
         }
@@ -31,19 +36,20 @@ pub(crate) async fn enforce_retention(node: NodeHandle, config: RetentionConfig)
     }
 }
 
-async fn delete_old_text(node: &NodeHandle, config: RetentionConfig) -> Result<()> {
+async fn delete_old_text(node: &NodeHandle, config: RetentionConfig, data_directory: PathBuf) -> Result<()> {
     let checkpoint = node.call(move |node, _| {
         node.get_storage_mut().write(|connection| {
             record_checkpoint(connection, CHECKPOINT_INTERVAL_S)?;
-            prune_checkpoints(connection, convert_days_to_seconds(config.days))
+            prune_checkpoints(connection, convert_days_to_seconds(config.days))?;
+            find_old_archives(connection, &data_directory, convert_days_to_seconds(config.days))
         })
     });
-    checkpoint.await??;
+    let old_archives = checkpoint.await??;
     let mut first_row = 0;
     while let Some(last_row) = node.call(move |node, _| expire_batch(node, config, first_row)).await?? {
         first_row = last_row + 1;
     }
-    Ok(())
+    Ok(tokio::task::spawn_blocking(|| old_archives.into_iter().try_for_each(std::fs::remove_dir_all)).await??)
 }
 
 /// Expires one batch of text from row ID `first_row` on. Returns its last row ID, or `None` if nothing is old enough.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use thicket_core::ServerId;
+use thicket_core::{ServerId, StorageError};
 use thicket_store::{LogFormat, ReaderPool, SqliteStorage, set_log_format};
 use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::{LoadedFiles, ResolvedConfig, ServerConfig};
@@ -16,6 +17,7 @@ use crate::driver::{Driver, NodeHandle};
 use crate::http::start_client_apis;
 use crate::links::Adapters;
 use crate::operator::{log_status_changes, start_operator_listener};
+use crate::repair::{PreparedRepair, REPAIR_INTERVAL, is_damage, scan_database, wait_for_repair};
 use crate::retention::enforce_retention;
 use crate::text::TextCodec;
 
@@ -46,8 +48,21 @@ pub struct Server {
 }
 
 impl Server {
-    /// Opens the data directory, binds every socket and starts the node.
+    /// Opens the data directory, binds every socket and starts the node. First repairs a database that is too damaged
+    /// for that.
     pub async fn start(config: ServerConfig) -> Result<Self> {
+        match Self::start_parts(config.clone()).await {
+            Err(error) if is_damage(&error) => {
+                tracing::error!(%error, "cannot start; copying what is readable");
+                let repair = PreparedRepair::prepare(config.data_directory.clone(), Default::default()).await;
+                repair.with_context(|| error.to_string())?.finish().await?;
+                Self::start_parts(config).await
+            }
+            result => result,
+        }
+    }
+
+    async fn start_parts(config: ServerConfig) -> Result<Self> {
         let files = LoadedFiles::load(config)?;
         let (config, codec) = (files.config.clone(), files.codec.clone());
         let log_format = if config.standard_log { LogFormat::Standard } else { LogFormat::Compact };
@@ -77,10 +92,19 @@ impl Server {
         let (listener_tasks, background_tasks) = Default::default();
         let mut server = Self { context, client_address, driver, listener_tasks, background_tasks };
         server.listener_tasks.spawn(start_operator_listener(server.context.clone()).await?);
-        server.background_tasks.spawn(enforce_retention(server.context.node.clone(), server.context.config.retention));
+        let (node, config) = (server.context.node.clone(), &server.context.config);
+        server.background_tasks.spawn(enforce_retention(node, config.retention, config.data_directory.clone()));
         server.background_tasks.spawn(log_status_changes(server.context.node.clone()));
-        server.listener_tasks.spawn(start_client_apis(server.context.clone(), listener).await?);
         server.background_tasks.spawn(adapters.udp_sockets.maintain_links(server.context.node.clone()));
+        server.background_tasks.spawn(scan_database(server.context.clone()));
+        match start_client_apis(server.context.clone(), listener).await {
+            Ok(serve_clients) => drop(server.listener_tasks.spawn(serve_clients)),
+            Err(error) => {
+                let damage = server.context.readers.find_damage().map(|cause| StorageError::Damaged(cause.to_owned()));
+                server.stop().await?;
+                return Err(damage.map_or(error, Into::into));
+            }
+        }
         adapters.tncs.spawn_tasks(&server.context.node, &mut server.background_tasks);
         tracing::info!(name = server.context.config.name, listen = %client_address, "server started");
         Ok(server)
@@ -95,16 +119,30 @@ impl Server {
         self.client_address
     }
 
-    /// Runs until `stop_signal` completes or a part of the server fails, and then shuts down.
+    /// Runs until `stop_signal` completes or a part of the server fails, and then shuts down. Restarts the server to
+    /// install a repaired database.
     pub async fn run_until(mut self, stop_signal: impl Future<Output = ()>) -> Result<()> {
-        let task_result = tokio::select! {
-            () = stop_signal => Ok(Ok(())),
-            () = self.context.shutdown.cancelled() => Ok(Ok(())),
-            Some(result) = self.listener_tasks.join_next() => result,
-            Some(result) = self.background_tasks.join_next() => result,
-        };
-        self.stop().await?;
-        task_result?
+        let (mut stop_signal, mut earliest_repair) = (std::pin::pin!(stop_signal), Instant::now());
+        loop {
+            let outcome = tokio::select! {
+                () = &mut stop_signal => Err(Ok(Ok(()))),
+                () = self.context.shutdown.cancelled() => Err(Ok(Ok(()))),
+                Some(result) = self.listener_tasks.join_next() => Err(result),
+                Some(result) = self.background_tasks.join_next() => Err(result),
+                repair = wait_for_repair(&self.context, earliest_repair) => Ok(repair),
+            };
+            let config = ServerConfig { listen: self.client_address, ..ServerConfig::clone(&self.context.config) };
+            self.stop().await?;
+            let repair = match outcome {
+                Ok(repair) => repair,
+                Err(task_result) => return task_result?,
+            };
+            if let Err(error) = repair.finish().await {
+                tracing::error!(error = format!("{error:#}"), "cannot repair the database");
+            }
+            self = Self::start(config).await?;
+            earliest_repair = Instant::now() + self.context.node.get_clock().convert_to_real(REPAIR_INTERVAL);
+        }
     }
 
     /// Finishes the requests in progress, commits, and releases the sockets and the data directory.

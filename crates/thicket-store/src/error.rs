@@ -1,6 +1,7 @@
 //! Why a database cannot be opened.
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use rusqlite::ErrorCode;
 use thicket_core::StorageError;
@@ -12,10 +13,7 @@ use crate::SCHEMA_VERSION;
 pub enum OpenError {
     #[error("data_directory {path} is in use by another process")]
     Locked { path: PathBuf },
-    #[error(
-        "database {path} is damaged: {cause}. It was not modified. Restore a backup with `thicket restore`, or move \
-         the data directory away to fetch the history from other servers"
-    )]
+    #[error("database {path} is damaged: {cause}. It was not modified. `thicket serve` repairs a server's database")]
     Damaged { path: PathBuf, cause: String },
     #[error(
         "database {path} belongs to {owner}, but the configuration is that of {expected}. Use this server's own \
@@ -57,11 +55,33 @@ impl OpenError {
     }
 }
 
-pub(crate) fn convert_error(cause: rusqlite::Error) -> StorageError {
+fn convert_error(cause: rusqlite::Error) -> StorageError {
     let description = cause.to_string();
     match cause.sqlite_error_code() {
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => StorageError::Damaged(description),
         Some(ErrorCode::DiskFull) => StorageError::Full(description),
         _ => StorageError::Other(description),
+    }
+}
+
+pub(crate) fn create_damage_error(description: String) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_CORRUPT), Some(description))
+}
+
+/// The first damage that any connection of one server has found.
+#[derive(Clone, Default)]
+pub(crate) struct DamageLatch(Arc<OnceLock<String>>);
+
+impl DamageLatch {
+    pub fn convert_error(&self, cause: rusqlite::Error) -> StorageError {
+        let error = convert_error(cause);
+        if let StorageError::Damaged(description) = &error {
+            self.0.get_or_init(|| description.clone());
+        }
+        error
+    }
+
+    pub fn get_description(&self) -> Option<&str> {
+        self.0.get().map(String::as_str)
     }
 }

@@ -13,6 +13,7 @@ mod identity;
 mod integrity;
 mod reader;
 pub mod recovery;
+pub mod repair;
 mod replacement;
 mod restore;
 pub mod retention;

@@ -7,7 +7,7 @@ use rusqlite::{Connection, OpenFlags};
 use thicket_core::StorageError;
 
 use crate::DATABASE_FILE_NAME;
-use crate::error::convert_error;
+use crate::error::DamageLatch;
 use crate::integrity::open_connection;
 
 /// Opens one connection for each concurrent reader and reuses it. Readers never wait for the writer.
@@ -15,16 +15,32 @@ use crate::integrity::open_connection;
 pub struct ReaderPool {
     path: PathBuf,
     idle_connections: Arc<Mutex<Vec<Connection>>>,
+    damage: DamageLatch,
 }
 
 impl ReaderPool {
     /// Reads the database in `data_directory`, which another process may be writing.
     pub fn new(data_directory: &Path) -> Self {
-        Self { path: data_directory.join(DATABASE_FILE_NAME), idle_connections: Arc::default() }
+        Self::with_latch(data_directory, DamageLatch::default())
+    }
+
+    pub(crate) fn with_latch(data_directory: &Path, damage: DamageLatch) -> Self {
+        Self { path: data_directory.join(DATABASE_FILE_NAME), idle_connections: Arc::default(), damage }
+    }
+
+    /// Describes the first damage that this pool or its writer has found.
+    pub fn find_damage(&self) -> Option<&str> {
+        self.damage.get_description()
+    }
+
+    /// For an error that a query handles itself, so that [`Self::find_damage`] still learns of it.
+    pub fn convert_error(&self, cause: rusqlite::Error) -> StorageError {
+        self.damage.convert_error(cause)
     }
 
     /// Runs `query` on one snapshot of the committed data. Blocks the calling thread.
     pub fn read<T>(&self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Result<T, StorageError> {
+        let convert_error = |cause| self.convert_error(cause);
         let lock_pool = || self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner);
         let idle_connection = lock_pool().pop();
         let mut connection = idle_connection.map_or_else(|| open_read_only(&self.path), Ok).map_err(convert_error)?;

@@ -4,6 +4,7 @@ use rusqlite::{Connection, Result};
 
 use crate::client::accounts::{advance_access_version, get_access_version};
 use crate::list_roster_payloads;
+use crate::repair::RepairReport;
 use crate::table_copy::TableCopy;
 
 /// The tables whose rows in a replaced database supersede all those of the backup.
@@ -46,12 +47,33 @@ pub(crate) fn revoke_all_tokens(connection: &Connection) -> Result<usize> {
     connection.execute("DELETE FROM tokens", [])
 }
 
+pub(crate) fn keep_roster_updates(connection: &Connection, payloads: Vec<Vec<u8>>) -> Result<()> {
+    let mut insertion = connection.prepare("INSERT OR IGNORE INTO restored_roster_updates VALUES (?)")?;
+    payloads.into_iter().try_for_each(|payload| insertion.execute([payload]).map(drop))
+}
+
+/// Makes the tables of a repaired database agree with each other.
+pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairReport) -> Result<()> {
+    // A new account must not inherit from a lost one with its name.
+    for table in
+        ["tokens", "room_members", "account_data"].iter().filter(|_| report.incomplete_tables.contains("users"))
+    {
+        connection.execute(&format!("DELETE FROM {table} WHERE user NOT IN (SELECT name FROM users)"), [])?;
+    }
+    if report.is_rolled_back {
+        revoke_all_tokens(connection)?;
+    }
+    // The protocol must not vouch for a message that is gone. Without its state, it starts as on an empty disk.
+    if report.lost_message_count.is_none() || report.incomplete_tables.contains("state") {
+        connection.execute("DELETE FROM state", [])?;
+    }
+    begin_recovery(connection)
+}
+
 /// Copies the accounts, tokens, memberships, idempotency keys and roster updates of `replaced` to `restored`. Returns
 /// `false`, and copies only the roster updates, unless `replaced` is a later state of the same database.
 pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection) -> Result<bool> {
-    for payload in list_roster_payloads(replaced)? {
-        restored.execute("INSERT OR IGNORE INTO restored_roster_updates VALUES (?)", [payload])?;
-    }
+    keep_roster_updates(restored, list_roster_payloads(replaced)?)?;
     let get_id = |connection: &Connection| -> Result<i64> {
         connection.query_row("SELECT database_id FROM recovery", [], |row| row.get(0))
     };

@@ -13,6 +13,32 @@ use crate::directory::{enable_write_ahead_log, list_database_files, persist_file
 use crate::{DATABASE_FILE_NAME, OpenError};
 
 const REPLACEMENT_FILE_NAME: &str = "replacement.db";
+/// A fixed name, so that an interrupted restore or repair leaves no text behind.
+const COPY_FILE_NAME: &str = "copy.tmp";
+/// The names of archive directories start with one of these.
+pub(crate) const REPLACED_PREFIX: &str = "replaced-";
+pub(crate) const DAMAGED_PREFIX: &str = "damaged-";
+
+/// Creates the empty file in which the next database is built.
+pub(crate) fn create_copy_file(data_directory: &Path) -> Result<NamedTempFile, OpenError> {
+    remove_unfinished_copy(data_directory);
+    let file = tempfile::Builder::new().prefix(COPY_FILE_NAME).rand_bytes(0).tempfile_in(data_directory);
+    file.map_err(|cause| OpenError::from_io(data_directory, cause))
+}
+
+pub(crate) fn remove_unfinished_copy(data_directory: &Path) {
+    for suffix in ["", "-journal", "-wal", "-shm"] {
+        // The file is usually absent. One that cannot be removed fails the next copy.
+        fs::remove_file(data_directory.join(format!("{COPY_FILE_NAME}{suffix}"))).ok();
+    }
+}
+
+pub(crate) fn list_archive_directories(data_directory: &Path, prefixes: &[&str]) -> Vec<PathBuf> {
+    let entries = fs::read_dir(data_directory).into_iter().flatten().flatten();
+    let has_prefix =
+        |entry: &fs::DirEntry| prefixes.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix));
+    entries.filter(has_prefix).map(|entry| entry.path()).collect()
+}
 
 /// Creates the subdirectory for [`replace_database`], with a name that starts with `prefix`.
 pub(crate) fn create_archive_directory(data_directory: &Path, prefix: &str) -> io::Result<PathBuf> {

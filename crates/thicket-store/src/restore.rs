@@ -7,12 +7,12 @@ use rusqlite::{Connection, OpenFlags};
 use thicket_core::{LogId, MessageKind, ServerId};
 
 use crate::backup::copy_database;
-use crate::directory::{
-    DATABASE_FILE_NAME, create_temporary_file, has_database, lock_directory, lock_opening, open_existing_database,
-};
+use crate::directory::{DATABASE_FILE_NAME, has_database, lock_directory, lock_opening, open_existing_database};
 use crate::identity::claim_database;
 use crate::integrity::open_connection;
-use crate::replacement::{complete_replacement, create_archive_directory, replace_database};
+use crate::replacement::{
+    REPLACED_PREFIX, complete_replacement, create_archive_directory, create_copy_file, replace_database,
+};
 use crate::rows::{encode_kind, encode_log};
 use crate::{OpenError, ServerIdentity, recovery, schema};
 
@@ -46,7 +46,7 @@ pub fn restore_backup(
     let _locks = (lock_opening(data_directory)?, lock_directory(data_directory)?);
     complete_replacement(data_directory)?;
     let path = data_directory.join(DATABASE_FILE_NAME);
-    let copy = create_temporary_file(&path)?;
+    let copy = create_copy_file(data_directory)?;
     let message_count = copy_database(backup_path, copy.path())?;
     let convert_error = |cause| OpenError::from_sqlite(backup_path, cause);
     let mut restored = open_connection(copy.path(), OpenFlags::SQLITE_OPEN_READ_WRITE).map_err(convert_error)?;
@@ -73,7 +73,7 @@ pub fn restore_backup(
     drop(restored);
 
     let archive_directory =
-        create_archive_directory(data_directory, "replaced-").map_err(|cause| OpenError::from_io(&path, cause))?;
+        create_archive_directory(data_directory, REPLACED_PREFIX).map_err(|cause| OpenError::from_io(&path, cause))?;
     replace_database(data_directory, &archive_directory, copy)?;
     let replaced_directory = fs::remove_dir(&archive_directory).is_err().then_some(archive_directory);
     Ok(RestoreSummary { message_count, replaced_directory, has_current_accounts })

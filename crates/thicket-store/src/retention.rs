@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OptionalExtension};
 use thicket_core::LogId;
 
+use crate::replacement::{DAMAGED_PREFIX, REPLACED_PREFIX, list_archive_directories};
 use crate::rows::decode_log;
 
 /// Advances the running time by `elapsed_s`, which is positive, and records which messages are stored by then.
@@ -28,6 +30,21 @@ pub fn prune_checkpoints(connection: &Connection, max_age_s: u32) -> rusqlite::R
     let sql = "DELETE FROM age_checkpoints WHERE running_s < (SELECT max(running_s) FROM age_checkpoints
                WHERE running_s <= (SELECT max(running_s) FROM age_checkpoints) - ?)";
     connection.execute(sql, [max_age_s]).map(drop)
+}
+
+/// Returns the directories of replaced or damaged databases that are at least `age_s` old, as all their text then is.
+pub fn find_old_archives(connection: &Connection, data_directory: &Path, age_s: u32) -> rusqlite::Result<Vec<PathBuf>> {
+    let mut old_paths = Vec::new();
+    for path in list_archive_directories(data_directory, &[REPLACED_PREFIX, DAMAGED_PREFIX]) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        connection.execute("INSERT OR IGNORE INTO archives SELECT ?, max(running_s) FROM age_checkpoints", [&name])?;
+        let sql =
+            "SELECT 1 FROM archives WHERE name = ? AND running_s <= (SELECT max(running_s) FROM age_checkpoints) - ?";
+        if connection.prepare(sql)?.exists((&name, age_s))? {
+            old_paths.push(path);
+        }
+    }
+    Ok(old_paths)
 }
 
 /// The first text messages within a range of row IDs.

@@ -1,7 +1,9 @@
 //! Converts between the core's types and column values.
 
-use rusqlite::{Connection, Row, ffi};
+use rusqlite::{Connection, Row};
 use thicket_core::{Addressing, Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
+
+use crate::error::create_damage_error;
 
 /// The columns that [`decode_message`] expects at the start of a row.
 pub const MESSAGE_COLUMNS: &str = "messages.log, messages.sequence, messages.room, messages.kind, messages.is_urgent, \
@@ -98,7 +100,7 @@ fn decode_row(row: &Row<'_>) -> rusqlite::Result<(Message, Ciphertext)> {
     };
     if compute_checksum(&message, addressing_bytes.as_deref()) != row.get::<_, u32>(10)? {
         let description = format!("stored message {} does not match its checksum", message.id);
-        return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(description)));
+        return Err(create_damage_error(description));
     }
     Ok((message, ciphertext))
 }

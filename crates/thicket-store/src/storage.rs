@@ -10,9 +10,11 @@ use rusqlite::{Connection, params};
 use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage, StorageError};
 
 use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database};
-use crate::error::convert_error;
+use crate::error::DamageLatch;
 use crate::history::get_last_rank;
 use crate::identity::claim_database;
+use crate::repair::{ChangedRows, lost_messages};
+use crate::replacement::remove_unfinished_copy;
 use crate::rows::{
     MESSAGE_COLUMNS, compute_checksum, decode_wire_message, encode_addressing, encode_delivery, encode_kind, encode_log,
 };
@@ -28,6 +30,8 @@ pub struct SqliteStorage {
     data_directory: PathBuf,
     /// The first failed write of the open transaction, which can then only be rolled back.
     write_error: Option<StorageError>,
+    damage: DamageLatch,
+    has_found_damage: bool,
     rollback_count: u64,
     is_truncation_requested: bool,
     unix_time_ms: u64,
@@ -42,11 +46,14 @@ impl SqliteStorage {
         let _opening_lock = lock_opening(data_directory)?;
         let directory_lock = lock_directory(data_directory)?;
         let connection = open_database(data_directory, Some(&directory_lock))?;
+        remove_unfinished_copy(data_directory);
         let epoch_tag = getrandom::u64().expect("the operating system has a random number generator") as i64;
         Ok(Self {
             connection,
             data_directory: data_directory.to_owned(),
             write_error: None,
+            damage: DamageLatch::default(),
+            has_found_damage: false,
             rollback_count: 0,
             is_truncation_requested: false,
             unix_time_ms: 0,
@@ -86,8 +93,28 @@ impl SqliteStorage {
         }
     }
 
+    pub fn find_damage(&self) -> Option<&str> {
+        self.damage.get_description()
+    }
+
     pub fn create_reader_pool(&self) -> ReaderPool {
-        ReaderPool::new(&self.data_directory)
+        ReaderPool::with_latch(&self.data_directory, self.damage.clone())
+    }
+
+    /// Returns whether this connection itself has failed on damaged data, as it will whenever it needs that data.
+    pub fn has_found_damage(&self) -> bool {
+        self.has_found_damage
+    }
+
+    fn convert_error(&mut self, cause: rusqlite::Error) -> StorageError {
+        let error = self.damage.convert_error(cause);
+        self.has_found_damage |= matches!(error, StorageError::Damaged(_));
+        error
+    }
+
+    /// Records the rows that change from now on, for as long as the result exists.
+    pub fn track_changes(&mut self) -> Result<ChangedRows, StorageError> {
+        ChangedRows::track(&mut self.connection).map_err(|cause| self.convert_error(cause))
     }
 
     /// Runs `statements` in the open transaction, opening one if necessary.
@@ -100,7 +127,8 @@ impl SqliteStorage {
         }
         let begin_result =
             if self.connection.is_autocommit() { self.execute_cached("BEGIN IMMEDIATE") } else { Ok(()) };
-        let result = begin_result.and_then(|()| statements(&self.connection)).map_err(convert_error);
+        let result =
+            begin_result.and_then(|()| statements(&self.connection)).map_err(|cause| self.convert_error(cause));
         self.write_error = result.as_ref().err().cloned();
         result
     }
@@ -108,7 +136,7 @@ impl SqliteStorage {
     /// Runs `query`, which sees the writes of the open transaction and must not write.
     pub fn read<T>(&mut self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Result<T, StorageError> {
         let had_transaction = !self.connection.is_autocommit();
-        let result = query(&self.connection).map_err(convert_error);
+        let result = query(&self.connection).map_err(|cause| self.convert_error(cause));
         // SQLite may roll back by itself after an I/O error, even in a read.
         if had_transaction && self.connection.is_autocommit() {
             self.write_error
@@ -248,6 +276,14 @@ impl Storage for SqliteStorage {
             if message.addressing.is_encrypted() {
                 store_plaintext(connection, row_id, message)?;
             }
+            let set_position = |position| {
+                connection
+                    .prepare_cached("UPDATE messages SET timeline_position = ? WHERE id = ?")?
+                    .execute([position, row_id])
+            };
+            if let Some(position) = lost_messages::fill_gap(connection, message.id, row_id)? {
+                return set_position(position).map(|_| false);
+            }
             let preview_position = find_preview_position(connection, message.id)?.map(|position| position as i64);
             if let Some(position) = preview_position {
                 connection.prepare_cached("DELETE FROM timeline WHERE position = ?")?.execute([position])?;
@@ -259,9 +295,7 @@ impl Storage for SqliteStorage {
                      VALUES (?, ?, ?, ?, ?, ?)",
                 )?
                 .insert(params![room, unix_time_ms, row_id, encode_delivery(delivery), is_urgent, preview_position])?;
-            connection
-                .prepare_cached("UPDATE messages SET timeline_position = ? WHERE id = ?")?
-                .execute([position, row_id])?;
+            set_position(position)?;
             record_epoch(connection, position, epoch_tag)?;
             Ok(true)
         })
@@ -278,6 +312,9 @@ impl Storage for SqliteStorage {
     fn show_gap(&mut self, gap: Gap) -> Result<(), StorageError> {
         let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
         self.write(|connection| {
+            if lost_messages::is_reported_gap(connection, gap)? {
+                return Ok(());
+            }
             let sql = "INSERT INTO timeline (room, shown_at_ms, gap_log, gap_start, gap_end) VALUES (?, ?, ?, ?, ?)";
             let parameters = params![GAP_ROOM.0 as i64, unix_time_ms, encode_log(gap.log), gap.start, gap.end];
             record_epoch(connection, connection.prepare_cached(sql)?.insert(parameters)?, epoch_tag)
@@ -291,6 +328,7 @@ impl Storage for SqliteStorage {
             "DELETE FROM messages WHERE log = ? AND sequence < ? AND is_expiring",
         ];
         self.write(|connection| {
+            lost_messages::delete_gaps(connection, log, end)?;
             let parameters = params![encode_log(log), end];
             statements.iter().try_for_each(|sql| connection.prepare_cached(sql)?.execute(parameters).map(drop))
         })
@@ -298,7 +336,7 @@ impl Storage for SqliteStorage {
 
     fn commit(&mut self) -> Result<(), StorageError> {
         if self.write_error.is_none() && !self.connection.is_autocommit() {
-            self.write_error = self.execute_cached("COMMIT").err().map(convert_error);
+            self.write_error = self.execute_cached("COMMIT").err().map(|cause| self.convert_error(cause));
         }
         if self.write_error.is_none() && std::mem::take(&mut self.is_truncation_requested) {
             // A reader may block it. The next request or the next full log then truncates.
@@ -313,7 +351,7 @@ impl Storage for SqliteStorage {
             self.rollback_count += 1;
         }
         if has_transaction {
-            self.write_error = self.execute_cached("ROLLBACK").err().map(convert_error);
+            self.write_error = self.execute_cached("ROLLBACK").err().map(|cause| self.convert_error(cause));
         }
     }
 }

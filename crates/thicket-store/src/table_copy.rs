@@ -1,12 +1,21 @@
 //! Copies the rows of a table between two databases of the same schema version.
 
-use rusqlite::{Connection, Result, Row, Statement};
+use rusqlite::{Connection, Error, Params, Result, Statement};
 
 pub(crate) struct TableCopy<'a> {
     source: &'a Connection,
     /// Selects the stored columns of every row. It reads no index, which may be damaged.
     query: String,
     insertion: Statement<'a>,
+}
+
+/// How far a copy has read its source.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The first column of the last copied row, if it is an integer.
+    pub last_key: Option<i64>,
+    /// The error that ended the reading.
+    pub source_error: Option<Error>,
 }
 
 impl<'a> TableCopy<'a> {
@@ -18,14 +27,24 @@ impl<'a> TableCopy<'a> {
     }
 
     pub fn copy_all_rows(&mut self) -> Result<()> {
-        let mut statement = self.source.prepare(&self.query)?;
-        statement.query_map([], |row| self.insert_row(row))?.collect()
+        self.copy_rows("", [])?.source_error.map_or(Ok(()), Err)
     }
 
-    fn insert_row(&mut self, row: &Row<'_>) -> Result<()> {
-        for index in 0..self.insertion.parameter_count() {
-            self.insertion.raw_bind_parameter(index + 1, row.get_ref(index)?)?;
+    /// Copies the rows that the SQL in `clauses` selects. Fails only if the target does.
+    pub fn copy_rows(&mut self, clauses: &str, parameters: impl Params) -> Result<Progress> {
+        let mut progress = Progress::default();
+        let mut statement = match self.source.prepare_cached(&format!("{} {clauses}", self.query)) {
+            Ok(statement) => statement,
+            Err(error) => return Ok(Progress { source_error: Some(error), ..progress }),
+        };
+        let mut rows = statement.query(parameters)?;
+        while let Some(row) = rows.next().unwrap_or_else(|error| progress.source_error.replace(error).and(None)) {
+            for index in 0..self.insertion.parameter_count() {
+                self.insertion.raw_bind_parameter(index + 1, row.get_ref(index)?)?;
+            }
+            self.insertion.raw_execute()?;
+            progress.last_key = row.get(0).ok();
         }
-        self.insertion.raw_execute().map(drop)
+        Ok(progress)
     }
 }

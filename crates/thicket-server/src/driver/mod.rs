@@ -5,6 +5,7 @@
 mod clock;
 mod handle;
 mod inputs;
+mod recovery;
 mod roster;
 mod status;
 mod udp;
@@ -52,6 +53,11 @@ pub(crate) struct Driver {
     is_roster_stale: bool,
     /// When the links may next be searched for the sender of a datagram from an unknown address.
     next_search_at: std::time::Instant,
+    /// Set until `node` knows which messages a repair has lost. It must not answer a neighbour before that.
+    has_unreported_losses: bool,
+    /// Set from [`Event::RolledBack`] until its revocations are durable.
+    has_unhandled_rollback: bool,
+    was_rolled_back: bool,
     trace: Option<TraceWriter>,
     faults: InjectedFaults,
 }
@@ -81,6 +87,9 @@ impl Driver {
             last_conflict_id: None,
             is_roster_stale: true,
             next_search_at: std::time::Instant::now(),
+            has_unreported_losses: true,
+            has_unhandled_rollback: false,
+            was_rolled_back: false,
             trace: trace.context("cannot open testing.trace_file")?,
             faults: InjectedFaults::default(),
         })
@@ -103,6 +112,9 @@ impl Driver {
                 }
                 return Ok(());
             }
+            if self.has_unhandled_rollback {
+                self.handle_rollback();
+            }
             if self.is_roster_stale {
                 self.refresh_roster()?;
             }
@@ -115,11 +127,15 @@ impl Driver {
     fn process_batch(&mut self, batch: impl Iterator<Item = Input>) -> bool {
         self.apply_injected_faults();
         self.update_wall_clock();
+        if self.has_unreported_losses {
+            self.report_lost_messages();
+        }
         let mut completions = Vec::new();
         let mut is_stopping = false;
         for input in batch {
             let now = self.clock.get_now();
             match input {
+                Input::Datagram { .. } | Input::UdpDatagram { .. } if self.is_isolated() => {}
                 Input::Datagram { link_index, datagram } => _ = self.handle_datagram(now, link_index, &datagram),
                 Input::UdpDatagram { socket, source, datagram } => {
                     self.handle_udp_datagram(now, &socket, source, &datagram)
@@ -211,6 +227,7 @@ impl Driver {
                 tracing::warn!(message_id = %id, "received a message that differs from the stored one with its ID");
                 (self.conflict_count, self.last_conflict_id) = (self.conflict_count + 1, Some(id));
             }
+            self.has_unhandled_rollback |= event == Event::RolledBack;
             if let Event::GapDeclared(gap) = event {
                 let (first_id, count) = (MessageId { log: gap.log, sequence: gap.start }, gap.end - gap.start);
                 tracing::warn!(%first_id, count, "no reachable server has these messages; declared them lost");

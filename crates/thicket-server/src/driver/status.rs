@@ -27,6 +27,7 @@ impl Driver {
         let mut warnings = self.files.find_roster_conflicts(&roster).into_messages();
         warnings.extend(self.files.certificate_periods.check_time((self.clock.get_unix_time_ms() / 1000) as i64));
         warnings.extend(self.list_resolution_errors());
+        warnings.extend(self.list_recovery_warnings());
         warnings.extend(database_bytes.and_then(|bytes| check_size_limit(config.retention, bytes)));
         warnings.extend(self.unknown_text_model.map(|model| {
             format!("messages arrive in text model {model:08x}; add its file to text.additional_models to read them")

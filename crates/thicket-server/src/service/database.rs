@@ -81,7 +81,7 @@ impl Database {
             tokio::spawn(self.clone().drain_lookups());
         }
         let result = receiver.await.map_err(|_| Error::Unavailable("cannot read the database".to_owned()))?;
-        result.map_err(|error| Error::Unavailable(format!("cannot read the database: {error}")))
+        Ok(result.map_err(|cause| self.readers.convert_error(cause))?)
     }
 
     async fn drain_lookups(self: Arc<Self>) {

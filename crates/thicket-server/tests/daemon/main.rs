@@ -4,6 +4,7 @@ mod accounts;
 mod client;
 mod configuration;
 mod counters;
+mod damage;
 mod delivery;
 mod federation;
 mod fixture;

@@ -117,3 +117,17 @@ async fn send_waits_for_slow_transaction_of_another_process() {
     };
     tokio::join!(send_text(&server, "saved"), finish_transaction).0.unwrap();
 }
+
+#[tokio::test]
+async fn replaced_database_is_deleted_after_retention_period() {
+    let (deployment, server) =
+        start_single_server(|config| (config.retention.days, config.testing.time_scale) = (0.1, 20_000.0)).await;
+    let (config, backup_path) = (ServerConfig::clone(&server.get_context().config), deployment.get_path("backup.db"));
+    server.stop().await.unwrap();
+    thicket_store::create_backup(&config.data_directory, &backup_path).unwrap();
+    let identity = deployment.load_identity("hq");
+    let summary = thicket_store::restore_backup(&backup_path, &config.data_directory, &identity, UnsentPolicy::Protect);
+    let (directory, server) = (summary.unwrap().replaced_directory.unwrap(), Server::start(config).await.unwrap());
+    wait_until("the deletion", async || !directory.exists()).await;
+    assert!(get_report(&server).await.uptime_s >= 0.1 * 86_400.0);
+}

@@ -21,6 +21,14 @@ const DATABASE_HEADER_BYTES: usize = 100;
 /// The offset of a field of the database header.
 const RESERVED_BYTES_OFFSET: usize = 20;
 
+/// Calls `$method` of the default VFS's file within `$file`.
+macro_rules! call_inner {
+    ($file:expr, $method:ident $(, $argument:expr)*) => {{
+        let inner = get_inner_file($file);
+        (*(*inner).pMethods).$method.expect("the default VFS has every method of version 2")(inner $(, $argument)*)
+    }};
+}
+
 /// Opens the existing file `path` through this VFS. `access` is `SQLITE_OPEN_READ_ONLY` or `SQLITE_OPEN_READ_WRITE`.
 pub fn open_connection(path: &Path, access: OpenFlags) -> rusqlite::Result<Connection> {
     static REGISTRATION_CODE: LazyLock<c_int> = LazyLock::new(register_vfs);
@@ -37,6 +45,25 @@ pub fn reserve_page_trailer(connection: &Connection) -> rusqlite::Result<()> {
     check_code(unsafe {
         ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), ffi::SQLITE_FCNTL_RESERVE_BYTES, argument)
     })
+}
+
+/// Returns whether the page at `index` of the database file matches its checksum, or lies beyond the end of the file.
+///
+/// This uses SQLite's descriptor, because closing another one would release the process's locks on the file.
+pub fn is_page_readable(connection: &Connection, index: u32) -> rusqlite::Result<bool> {
+    let (mut file, mut length, mut page) = (ptr::null_mut::<sqlite3_file>(), 0, [0u8; PAGE_BYTES]);
+    let (operation, offset) = (ffi::SQLITE_FCNTL_FILE_POINTER, i64::from(index) * PAGE_BYTES as i64);
+    // SAFETY: The connection is open through this VFS, and the operation takes a pointer to a file pointer.
+    unsafe {
+        check_code(ffi::sqlite3_file_control(
+            connection.handle(),
+            c"main".as_ptr(),
+            operation,
+            (&raw mut file).cast(),
+        ))?;
+        check_code(call_inner!(file, xFileSize, &raw mut length))?;
+        Ok(offset >= length || read_file(file, page.as_mut_ptr().cast(), PAGE_BYTES as c_int, offset) == ffi::SQLITE_OK)
+    }
 }
 
 fn check_code(code: c_int) -> rusqlite::Result<()> {
@@ -90,14 +117,6 @@ fn get_inner_file(file: *mut sqlite3_file) -> *mut sqlite3_file {
 
 unsafe fn get_kind(file: *mut sqlite3_file) -> FileKind {
     unsafe { (*file.cast::<ChecksumFile>()).kind }
-}
-
-/// Calls `$method` of the default VFS's file within `$file`.
-macro_rules! call_inner {
-    ($file:expr, $method:ident $(, $argument:expr)*) => {{
-        let inner = get_inner_file($file);
-        (*(*inner).pMethods).$method.expect("the default VFS has every method of version 2")(inner $(, $argument)*)
-    }};
 }
 
 /// Expands to an implementation of `$method` that only calls the default VFS.

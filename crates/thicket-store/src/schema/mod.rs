@@ -22,6 +22,7 @@ const MIGRATIONS: [&[&str]; 2] = [
         include_str!("version_3/relations.sql"),
         include_str!("version_3/reading.sql"),
         include_str!("version_3/recovery.sql"),
+        include_str!("version_3/lost_messages.sql"),
         include_str!("version_3/addressing.sql"),
     ],
 ];
@@ -55,11 +56,16 @@ pub(crate) fn upgrade_schema(connection: &Connection, version: u32) -> rusqlite:
 
 /// Runs the scripts of the versions after `version` in the caller's transaction.
 pub(crate) fn apply_migrations(connection: &Connection, version: u32) -> rusqlite::Result<()> {
-    if version == SCHEMA_VERSION {
+    migrate_schema(connection, version, SCHEMA_VERSION)
+}
+
+pub(crate) fn migrate_schema(connection: &Connection, from_version: u32, to_version: u32) -> rusqlite::Result<()> {
+    if from_version == to_version {
         return Ok(());
     }
-    let applied_count = (version + 1).saturating_sub(FIRST_SCHEMA_VERSION) as usize;
-    MIGRATIONS[applied_count..].concat().into_iter().try_for_each(|script| connection.execute_batch(script))?;
+    let [start, end] =
+        [from_version, to_version].map(|version| (version + 1).saturating_sub(FIRST_SCHEMA_VERSION) as usize);
+    MIGRATIONS[start..end].concat().into_iter().try_for_each(|script| connection.execute_batch(script))?;
     connection.pragma_update(None, "application_id", APPLICATION_ID)?;
-    connection.pragma_update(None, "user_version", SCHEMA_VERSION)
+    connection.pragma_update(None, "user_version", to_version)
 }

@@ -7,6 +7,7 @@ mod failures;
 mod identity;
 mod integrity;
 mod recovery;
+mod repair;
 mod timeline;
 mod upgrade;
 

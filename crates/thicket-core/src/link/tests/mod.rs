@@ -162,3 +162,14 @@ fn idle_session_uses_under_one_percent_of_slow_link() {
     pair.run_for(36_000.0);
     assert!(pair.ends.iter().all(|end| end.link.counters.sent_bits.get_total() < 36_000));
 }
+
+#[test]
+fn idle_link_sends_frame_within_each_keep_alive_interval() {
+    let count_frames = |keep_alive| {
+        let mut pair = Pair::connect(LinkConfig { keep_alive, ..make_config(1200.0, 1) });
+        pair.run_for(3600.0);
+        pair.ends[0].link.counters.sent_frames
+    };
+    // An interval starts when the answer to the previous probe arrives, up to 5 s later.
+    assert!(count_frames(Some(Duration::from_secs(25))) >= 3600 / 30 && count_frames(None) < 3600 / 60);
+}

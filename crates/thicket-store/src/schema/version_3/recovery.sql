@@ -14,3 +14,6 @@ CREATE TRIGGER user_changed AFTER UPDATE ON users BEGIN UPDATE access_version SE
 
 -- The roster updates of a replaced database. They apply at once, so that a retired server is never accepted again.
 CREATE TABLE restored_roster_updates (payload BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+
+-- The directories that keep a replaced or damaged database, each with the running time at which it was first seen.
+CREATE TABLE archives (name TEXT PRIMARY KEY, running_s INTEGER NOT NULL) STRICT, WITHOUT ROWID;

@@ -1,0 +1,112 @@
+//! The messages that a repair could not read. Each is a gap in its room until it returns to the same position.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rusqlite::{Connection, OptionalExtension, Result, params};
+use thicket_core::{Gap, LogId, MessageId};
+
+use super::salvage::KeyRanges;
+use crate::rows::{MESSAGE_COLUMNS, decode_log, decode_message, encode_log};
+use crate::timeline::PREVIEW_DELIVERY;
+
+/// The log and the sequence number of each lost message, by row ID.
+type LostIds = BTreeMap<i64, (i64, u32)>;
+
+/// Records the messages that `source` has within `unreadable`, and those in `target` that fail their checksum. Returns
+/// their number, or `None` if the index that names them is damaged too.
+pub(super) fn record_losses(source: &Connection, target: &Connection, unreadable: &KeyRanges) -> Result<Option<usize>> {
+    let mut lost = delete_invalid_messages(target)?;
+    let is_known = unreadable.is_empty() || find_unreadable_ids(source, unreadable, &mut lost).is_ok();
+    let mut insertion = target.prepare("INSERT OR IGNORE INTO lost_messages (log, sequence) VALUES (?, ?)")?;
+    lost.values().try_for_each(|&id| insertion.execute(id).map(drop))?;
+    if is_known && lost.is_empty() {
+        return Ok(Some(0));
+    }
+    // A preview is written again when its message returns.
+    let sql = "DELETE FROM timeline WHERE delivery = ? AND NOT EXISTS (SELECT 1 FROM messages WHERE id = message)";
+    target.execute(sql, [PREVIEW_DELIVERY])?;
+    let sql = "SELECT position, message FROM timeline
+               WHERE gap_log IS NULL AND NOT EXISTS (SELECT 1 FROM messages WHERE id = message)";
+    let rows: Vec<(i64, i64)> = target.prepare(sql)?.query_map([], |row| row.try_into())?.collect::<Result<_>>()?;
+    for (position, row_id) in rows {
+        let Some(&(log, sequence)) = lost.get(&row_id) else {
+            target.execute("DELETE FROM timeline WHERE position = ?", [position])?;
+            continue;
+        };
+        let parameters = params![log, sequence, position];
+        let sql = "UPDATE timeline SET (gap_log, gap_start, gap_end) = (?1, ?2, ?2 + 1) WHERE position = ?3";
+        target.prepare_cached(sql)?.execute(parameters)?;
+        target
+            .prepare_cached("UPDATE lost_messages SET position = ?3 WHERE log = ?1 AND sequence = ?2")?
+            .execute(parameters)?;
+    }
+    Ok(is_known.then_some(lost.len()))
+}
+
+fn delete_invalid_messages(connection: &Connection) -> Result<LostIds> {
+    let mut statement = connection.prepare(&format!("SELECT {MESSAGE_COLUMNS}, id FROM messages"))?;
+    let rows = statement.query_map([], |row| match decode_message(row) {
+        Ok(_) => Ok(None),
+        Err(_) => Ok(Some((row.get("id")?, (row.get(0)?, row.get::<_, i64>(1)? as u32)))),
+    });
+    let invalid: LostIds = rows?.filter_map(Result::transpose).collect::<Result<_>>()?;
+    invalid.keys().try_for_each(|id| connection.execute("DELETE FROM messages WHERE id = ?", [id]).map(drop))?;
+    Ok(invalid)
+}
+
+fn find_unreadable_ids(source: &Connection, unreadable: &KeyRanges, lost: &mut LostIds) -> Result<()> {
+    let mut statement = source.prepare("SELECT id, log, sequence FROM messages INDEXED BY messages_by_log")?;
+    for row in statement.query_map([], |row| row.try_into())? {
+        let (row_id, log, sequence) = row?;
+        let index = unreadable.partition_point(|range| *range.end() < row_id);
+        if unreadable.get(index).is_some_and(|range| range.contains(&row_id)) {
+            lost.insert(row_id, (log, sequence));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the lost messages that the protocol has not been told of.
+pub fn list_unreported_losses(connection: &Connection) -> Result<Vec<(LogId, Range<u32>)>> {
+    let mut statement =
+        connection.prepare("SELECT log, sequence FROM lost_messages WHERE NOT is_reported ORDER BY log, sequence")?;
+    let ids: Vec<(i64, u32)> = statement.query_map([], |row| row.try_into())?.collect::<Result<_>>()?;
+    let runs = ids.chunk_by(|first, second| *second == (first.0, first.1.wrapping_add(1)));
+    Ok(runs.map(|run| (decode_log(run[0].0), run[0].1..run[0].1 + run.len() as u32)).collect())
+}
+
+pub fn mark_losses_reported(connection: &Connection) -> Result<()> {
+    connection.execute("UPDATE lost_messages SET is_reported = 1", []).map(drop)
+}
+
+/// Returns whether `gap` is the protocol's answer to the report of a loss. Those messages have a gap each, in their rooms.
+pub(crate) fn is_reported_gap(connection: &Connection, gap: Gap) -> Result<bool> {
+    let sql = "SELECT count(*) FROM lost_messages WHERE log = ? AND sequence >= ? AND sequence < ? AND NOT is_reported";
+    let count: u32 = connection
+        .prepare_cached(sql)?
+        .query_row(params![encode_log(gap.log), gap.start, gap.end], |row| row.get(0))?;
+    Ok(count == gap.end - gap.start)
+}
+
+/// Replaces the gap of the lost message `id` by its new row `row_id`. Returns its position, or `None` if it has no gap.
+pub(crate) fn fill_gap(connection: &Connection, id: MessageId, row_id: i64) -> Result<Option<i64>> {
+    let key = params![encode_log(id.log), id.sequence];
+    let mut lookup = connection.prepare_cached("SELECT position FROM lost_messages WHERE log = ? AND sequence = ?")?;
+    let Some(position) = lookup.query_row(key, |row| row.get::<_, Option<i64>>(0)).optional()? else { return Ok(None) };
+    connection.prepare_cached("DELETE FROM lost_messages WHERE log = ? AND sequence = ?")?.execute(key)?;
+    let sql = "UPDATE timeline SET (message, gap_log, gap_start, gap_end) = (?, NULL, NULL, NULL) WHERE position = ?";
+    let row_count = connection.prepare_cached(sql)?.execute(params![row_id, position])?;
+    Ok(position.filter(|_| row_count == 1))
+}
+
+/// Deletes the gaps of the lost messages of `log` below sequence number `end`, which have expired.
+pub(crate) fn delete_gaps(connection: &Connection, log: LogId, end: u32) -> Result<()> {
+    let statements = [
+        "DELETE FROM timeline WHERE position IN (SELECT position FROM lost_messages WHERE log = ? AND sequence < ?)",
+        "DELETE FROM lost_messages WHERE log = ? AND sequence < ?",
+    ];
+    statements
+        .iter()
+        .try_for_each(|sql| connection.prepare_cached(sql)?.execute(params![encode_log(log), end]).map(drop))
+}

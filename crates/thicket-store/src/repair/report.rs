@@ -1,0 +1,43 @@
+//! What a repair lost. The report stays beside the damaged database until the operator or retention deletes both.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
+
+use crate::replacement::{DAMAGED_PREFIX, list_archive_directories};
+
+pub(super) const REPORT_FILE_NAME: &str = "report.txt";
+
+#[derive(Debug, Default)]
+pub struct RepairReport {
+    /// The tables of which some rows could not be read.
+    pub incomplete_tables: BTreeSet<String>,
+    /// `None` if the lost messages could not be identified.
+    pub lost_message_count: Option<usize>,
+    /// Whether the last transactions were lost with the write-ahead log.
+    pub is_rolled_back: bool,
+}
+
+impl fmt::Display for RepairReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match Vec::from_iter(self.incomplete_tables.iter().map(String::as_str)).join(", ").as_str() {
+            "" => write!(formatter, "every row was readable")?,
+            tables => write!(formatter, "these tables lost rows: {tables}")?,
+        }
+        match self.lost_message_count {
+            Some(0) => {}
+            Some(count) => write!(formatter, "; {count} messages are fetched again")?,
+            None => write!(formatter, "; all messages are fetched again")?,
+        }
+        if self.is_rolled_back {
+            write!(formatter, "; the last transactions were lost, so every token is revoked")?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns each directory that keeps a damaged database, with the text of its report.
+pub fn list_reports(data_directory: &Path) -> Vec<(PathBuf, String)> {
+    let paths = list_archive_directories(data_directory, &[DAMAGED_PREFIX]).into_iter();
+    paths.map(|path| (path.clone(), fs::read_to_string(path.join(REPORT_FILE_NAME)).unwrap_or_default())).collect()
+}

@@ -1,0 +1,119 @@
+//! The repair of a damaged database.
+
+use std::fs;
+use std::path::Path;
+
+use thicket_store::client::accounts::{find_token, insert_token};
+use thicket_store::repair::{PageScan, Repair, list_reports, list_unreported_losses};
+use thicket_store::timeline::TimelineItem;
+use thicket_store::{DATABASE_FILE_NAME, create_backup};
+
+use super::*;
+
+const MESSAGE_COUNT: u32 = 2000;
+
+/// Zeroes the pages that hold the messages `sequences`.
+fn create_damaged_database(sequences: &[u32]) -> (tempfile::TempDir, Vec<TimelineRow>) {
+    let (directory, mut storage) = create_storage();
+    commit_messages(&mut storage, 0..MESSAGE_COUNT);
+    let timeline = read_committed_timeline(&storage);
+    storage.close().unwrap();
+    let path = directory.path().join(DATABASE_FILE_NAME);
+    let mut bytes = fs::read(&path).unwrap();
+    for page in bytes.chunks_mut(4096) {
+        if sequences.iter().any(|sequence| String::from_utf8_lossy(page).contains(&format!("payload {sequence}"))) {
+            page.fill(0);
+        }
+    }
+    fs::write(path, bytes).unwrap();
+    (directory, timeline)
+}
+
+fn open_verified_storage(directory: &Path) -> SqliteStorage {
+    create_backup(directory, &directory.join("backup.db")).unwrap();
+    SqliteStorage::open(directory).unwrap()
+}
+
+#[test]
+fn lost_messages_are_gaps_until_they_return_to_their_positions() {
+    let (directory, expected) = create_damaged_database(&[500, 1500, 1999]);
+    let report = Repair::begin(directory.path()).unwrap().finish(Default::default()).unwrap();
+    assert!(list_reports(directory.path())[0].1.contains("these tables lost rows: messages;"));
+    let mut storage = open_verified_storage(directory.path());
+    let losses = storage.read(list_unreported_losses).unwrap();
+    let lost: Vec<u32> = losses.iter().flat_map(|(_, sequences)| sequences.clone()).collect();
+    assert!(losses.len() == 3 && lost.len() < 300 && report.lost_message_count == Some(lost.len()), "{losses:?}");
+    let gaps = read_committed_timeline(&storage).into_iter().filter_map(|row| match row.item {
+        TimelineItem::Gap(gap) => Some(gap.start),
+        _ => None,
+    });
+    assert_eq!(gaps.collect::<Vec<_>>(), lost);
+
+    for message in lost.into_iter().map(create_message) {
+        assert!(storage.insert_message(&message).unwrap());
+        assert!(!storage.show_message(&message, Delivery::Recovered).unwrap());
+    }
+    storage.commit().unwrap();
+    assert_eq!(read_committed_timeline(&storage), expected);
+}
+
+#[test]
+fn writes_during_copy_are_kept() {
+    let (directory, _) = create_damaged_database(&[1000]);
+    let mut storage = SqliteStorage::open(directory.path()).unwrap();
+    let held = create_message(MESSAGE_COUNT);
+    storage.insert_message(&held).unwrap();
+    storage.commit().unwrap();
+    let (changes, repair) = (storage.track_changes().unwrap(), Repair::begin(directory.path()).unwrap());
+    storage.show_message(&held, Delivery::InOrder).unwrap();
+    storage.delete_text(LOG, 100).unwrap();
+    storage.put_state(b"key", b"value").unwrap();
+    commit_messages(&mut storage, MESSAGE_COUNT + 1..MESSAGE_COUNT + 50);
+    insert_token(&open_writer(directory.path()), b"hash", "amina", "phone").unwrap();
+    storage.close().unwrap();
+    repair.finish(changes).unwrap();
+
+    let mut storage = open_verified_storage(directory.path());
+    let positions: Vec<_> = read_committed_timeline(&storage).iter().map(|row| row.position).collect();
+    assert_eq!(positions, Vec::from_iter(101..=u64::from(MESSAGE_COUNT) + 50));
+    assert!(!storage.show_message(&held, Delivery::InOrder).unwrap());
+    assert_eq!(storage.load_state().unwrap(), [(b"key".to_vec(), b"value".to_vec())]);
+    assert!(storage.read(|connection| find_token(connection, b"hash")).unwrap().is_some());
+}
+
+#[test]
+fn message_that_fails_its_checksum_in_valid_page_is_lost_too() {
+    let (directory, _) = create_damaged_database(&[]);
+    open_writer(directory.path()).execute("UPDATE messages SET user = 'omar' WHERE sequence = 42", []).unwrap();
+    Repair::begin(directory.path()).unwrap().finish(Default::default()).unwrap();
+    assert_eq!(open_verified_storage(directory.path()).read(list_unreported_losses).unwrap(), [(LOG, 42..43)]);
+}
+
+#[test]
+fn one_pass_of_scan_finds_damage_that_no_query_has_read() {
+    for (sequences, expected) in [(&[][..], false), (&[1000], true)] {
+        let (directory, _) = create_damaged_database(sequences);
+        let (storage, mut scan) = (SqliteStorage::open(directory.path()).unwrap(), PageScan::default());
+        while storage.create_reader_pool().read(|connection| scan.scan_pages(connection, 7)) == Ok(false) {}
+        assert_eq!(storage.find_damage().is_some(), expected);
+    }
+}
+
+#[test]
+fn database_of_first_release_is_repaired_and_upgraded() {
+    let mut bytes = include_bytes!("../../../thicket-server/tests/fixtures/schema-2/thicket.db").to_vec();
+    let (source, directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    fs::write(source.path().join(DATABASE_FILE_NAME), &bytes).unwrap();
+    let sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'timeline'";
+    let connection = Connection::open(source.path().join(DATABASE_FILE_NAME)).unwrap();
+    let page_number: u32 = connection.query_row(sql, [], |row| row.get(0)).unwrap();
+    bytes[page_number as usize * 4096 - 100] ^= 1;
+    fs::write(directory.path().join(DATABASE_FILE_NAME), bytes).unwrap();
+    Repair::begin(directory.path()).unwrap().finish(Default::default()).unwrap();
+    let [expected, actual] = [source, directory].map(|directory| {
+        Vec::from_iter(
+            read_committed_timeline(&open_verified_storage(directory.path())).into_iter().map(|row| row.item),
+        )
+    });
+    assert_eq!(actual, expected);
+}
