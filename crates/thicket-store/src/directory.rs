@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
 use rusqlite::{Connection, OpenFlags};
+use rustix::fs::FallocateFlags;
 use tempfile::NamedTempFile;
 
-use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
+use crate::integrity::{check_write_ahead_log, open_connection, reserve_log_index, reserve_page_trailer};
 use crate::replacement::{complete_replacement, find_replacement};
 use crate::{OpenError, compact_log, recovery, schema};
 
@@ -21,6 +22,9 @@ const WRITER_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = F
     PRAGMA journal_size_limit = 8388608; PRAGMA secure_delete = ON";
 /// Outlasts any transaction of a command, even on a stalled disk.
 pub(crate) const WRITE_LOCK_TIMEOUT: Duration = Duration::from_secs(120);
+const RESERVE_FILE_NAME: &str = "reserve";
+/// Twice the index of the write-ahead log.
+const RESERVE_BYTES: u64 = 1 << 19;
 const OPENING_LOCK_FILE_NAME: &str = "opening.lock";
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
@@ -78,6 +82,16 @@ pub(crate) fn has_database(data_directory: &Path) -> io::Result<bool> {
     Ok(!list_database_files(data_directory)?.iter().all(is_empty_log))
 }
 
+/// Runs `open` with the space of a reserve file, so that a server can start on a full disk and serve its history.
+pub(crate) fn use_reserved_space<T>(data_directory: &Path, open: impl FnOnce() -> T) -> T {
+    let path = data_directory.join(RESERVE_FILE_NAME);
+    // The reserve is optional, so neither of its errors matters.
+    fs::remove_file(&path).ok();
+    let value = open();
+    File::create(path).map(|file| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, RESERVE_BYTES)).ok();
+    value
+}
+
 /// Opens the database for writing. Creates it only if `data_directory` holds no part of an earlier one.
 ///
 /// Creating or upgrading the database needs the directory's lock, which this takes unless `directory_lock` is given.
@@ -106,6 +120,8 @@ pub(crate) fn open_database(data_directory: &Path, directory_lock: Option<&File>
             .pragma_update(None, "wal_autocheckpoint", compact_log::CHECKPOINT_FRAME_COUNT)
             .map_err(convert_error)?;
     }
+    // A database on a full disk is still readable.
+    reserve_log_index(&connection, compact_log::CHECKPOINT_FRAME_COUNT).ok();
     connection.set_prepared_statement_cache_capacity(64);
     Ok(connection)
 }

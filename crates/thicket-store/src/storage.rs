@@ -9,7 +9,7 @@ use std::time::Duration;
 use rusqlite::{Connection, params};
 use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage, StorageError};
 
-use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database};
+use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space};
 use crate::error::DamageLatch;
 use crate::history::get_last_rank;
 use crate::identity::claim_database;
@@ -45,7 +45,7 @@ impl SqliteStorage {
     pub fn open(data_directory: &Path) -> Result<Self, OpenError> {
         let _opening_lock = lock_opening(data_directory)?;
         let directory_lock = lock_directory(data_directory)?;
-        let connection = open_database(data_directory, Some(&directory_lock))?;
+        let connection = use_reserved_space(data_directory, || open_database(data_directory, Some(&directory_lock)))?;
         remove_unfinished_copy(data_directory);
         let epoch_tag = getrandom::u64().expect("the operating system has a random number generator") as i64;
         Ok(Self {

@@ -51,19 +51,33 @@ pub fn reserve_page_trailer(connection: &Connection) -> rusqlite::Result<()> {
 ///
 /// This uses SQLite's descriptor, because closing another one would release the process's locks on the file.
 pub fn is_page_readable(connection: &Connection, index: u32) -> rusqlite::Result<bool> {
-    let (mut file, mut length, mut page) = (ptr::null_mut::<sqlite3_file>(), 0, [0u8; PAGE_BYTES]);
-    let (operation, offset) = (ffi::SQLITE_FCNTL_FILE_POINTER, i64::from(index) * PAGE_BYTES as i64);
-    // SAFETY: The connection is open through this VFS, and the operation takes a pointer to a file pointer.
+    let (file, mut length, mut page) = (get_database_file(connection)?, 0, [0u8; PAGE_BYTES]);
+    let offset = i64::from(index) * PAGE_BYTES as i64;
+    // SAFETY: `file` is open through this VFS for as long as `connection`.
     unsafe {
-        check_code(ffi::sqlite3_file_control(
-            connection.handle(),
-            c"main".as_ptr(),
-            operation,
-            (&raw mut file).cast(),
-        ))?;
         check_code(call_inner!(file, xFileSize, &raw mut length))?;
         Ok(offset >= length || read_file(file, page.as_mut_ptr().cast(), PAGE_BYTES as c_int, offset) == ffi::SQLITE_OK)
     }
+}
+
+/// Allocates the index of the open write-ahead log for `frame_count` frames. SQLite extends it only after a transaction
+/// is durable, so on a full disk it would report a failure for a transaction that a restart then recovers.
+pub fn reserve_log_index(connection: &Connection, frame_count: u32) -> rusqlite::Result<()> {
+    const REGION_BYTES: c_int = 32_768;
+    const REGION_FRAME_COUNT: u32 = 4096;
+    let (file, last_region) = (get_database_file(connection)?, (frame_count / REGION_FRAME_COUNT) as c_int);
+    let mut address = ptr::null_mut();
+    // SAFETY: `file` is open through this VFS for as long as `connection`, which unmaps the regions.
+    check_code(unsafe { call_inner!(file, xShmMap, last_region, REGION_BYTES, 1, &raw mut address) })
+}
+
+fn get_database_file(connection: &Connection) -> rusqlite::Result<*mut sqlite3_file> {
+    let (mut file, operation) = (ptr::null_mut::<sqlite3_file>(), ffi::SQLITE_FCNTL_FILE_POINTER);
+    // SAFETY: The connection is open, and this operation takes a pointer to a file pointer.
+    check_code(unsafe {
+        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), operation, (&raw mut file).cast())
+    })?;
+    Ok(file)
 }
 
 fn check_code(code: c_int) -> rusqlite::Result<()> {
