@@ -96,6 +96,8 @@ async fn assert_recovery(deployment: &Deployment, expected: &History, databases:
     let [hq_client, client] = [&hq, &field].map(|server| Client::new(server, SERVICE_TOKEN));
     let check_server = async {
         wait_until(&format!("the repair of {description}"), async || {
+            // Each attempt decodes the history and copies the database.
+            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
             let Some(history) = read_history(&client).await else { return false };
             assert!(history.iter().all(|(id, body)| expected.get(id) == Some(body)), "{description}: {history:?}");
             history.len() == expected.len()

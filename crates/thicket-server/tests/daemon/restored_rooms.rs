@@ -59,8 +59,10 @@ async fn assert_last_change_holds(access: &str, [saved, lost, isolated]: [&[&str
         field.stop().await.unwrap();
         field = deployment.start_server("field").await;
     }
-    let (_relay, jean) = (deployment.start_server("relay").await, Client::new(&field, &token));
-    jean.wait_for_reply("/v1/status", |status| status["connected"] == true && status["catching_up"] == false).await;
+    let _relay = deployment.start_server("relay").await;
+    wait_until("the catch-up", async || !get_report(&field).await.node.is_catching_up).await;
+    // The server has revoked every token on learning that its disk went back.
+    let jean = Client::new(&field, &open_accounts(&field).create_token("jean").unwrap().token);
     synchronize_servers(&amina, &jean).await;
     synchronize_servers(&jean, &amina).await;
 
