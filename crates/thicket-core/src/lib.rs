@@ -38,7 +38,7 @@ pub use link::derive_public_key;
 pub use message::*;
 pub use node::Node;
 pub use status::*;
-pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry};
+pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry, is_log_state_key};
 pub use time::Instant;
 pub use wire::descriptor::Placement;
 pub use wire::payload_length::count_payload_length_bits;

@@ -63,10 +63,6 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
     if report.is_rolled_back {
         revoke_all_tokens(connection)?;
     }
-    // The protocol must not vouch for a message that is gone. Without its state, it starts as on an empty disk.
-    if report.lost_message_count.is_none() || report.incomplete_tables.contains("state") {
-        connection.execute("DELETE FROM state", [])?;
-    }
     begin_recovery(connection)
 }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 pub(crate) use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
+pub use state::is_log_state_key;
 pub(crate) use state::{StateKey, StoredState, describe_damage};
 
 use crate::message::{Delivery, Gap, LogId, Message};

@@ -32,6 +32,12 @@ pub(crate) enum StateKey {
     LogExtension(LogId),
 }
 
+/// Returns whether `key` holds the progress of one log. A node that has lost only such keys fetches those logs again,
+/// and can go on using the rest of its state.
+pub fn is_log_state_key(key: &[u8]) -> bool {
+    matches!(postcard::from_bytes(key), Ok(StateKey::Log(_)))
+}
+
 /// The stored values at a node's start.
 pub(crate) struct StoredState(BTreeMap<StateKey, Vec<u8>>);
 

@@ -6,11 +6,12 @@ use std::path::Path;
 
 use futures_util::{StreamExt, stream};
 use serde_json::json;
+use thicket_core::{Storage, is_log_state_key};
 use thicket_server::Server;
 use thicket_server::config::{ServerConfig, UdpConfig};
 use thicket_server::files::create_private_file;
 use thicket_store::repair::list_reports;
-use thicket_store::{DATABASE_FILE_NAME, create_backup};
+use thicket_store::{DATABASE_FILE_NAME, SqliteStorage, create_backup};
 
 use crate::client::*;
 use crate::support::*;
@@ -20,6 +21,8 @@ const PAGE_BYTES: usize = 4096;
 /// It works even if the accounts are lost.
 const SERVICE_TOKEN: &str = "a-service-token-of-more-than-32-bytes";
 
+/// A description, and the change to a page.
+type Damage = (&'static str, fn(&mut [u8]));
 /// Message bodies by ID.
 type History = BTreeMap<String, String>;
 
@@ -109,6 +112,9 @@ async fn assert_recovery(deployment: &Deployment, expected: &History, databases:
         assert!(!expected.contains_key(&id), "{description}: message ID {id} is reused");
         let has_message = async || read_history(&hq_client).await.is_some_and(|history| history.contains_key(&id));
         wait_until(&format!("a send after {description}"), has_message).await;
+        let id = send_body(&hq_client, "reply").await;
+        let has_reply = async || read_history(&client).await.is_some_and(|history| history.contains_key(&id));
+        wait_until(&format!("a reply after {description}"), has_reply).await;
     };
     field.run_until(check_server).await.unwrap();
     assert!(list_reports(&data_directory).len() <= 1, "{description} needed several repairs");
@@ -119,16 +125,33 @@ async fn assert_recovery(deployment: &Deployment, expected: &History, databases:
 async fn every_page_recovers_from_flipped_bit_and_from_zeroing() {
     let deployment = create_deployment();
     let (expected, [hq_database, field_database]) = create_databases(&deployment).await;
-    let damages: [(&str, fn(&mut [u8])); 2] =
-        [("a flipped bit", |page| page[4000] ^= 4), ("zeroing", |page| page.fill(0))];
+    let damages: [Damage; 2] = [("a flipped bit", |page| page[4000] ^= 4), ("zeroing", |page| page.fill(0))];
     let cases = (0..field_database.len() / PAGE_BYTES).flat_map(|index| damages.map(|damage| (index, damage)));
-    let run_case = async |(index, (name, damage_page)): (usize, (&str, fn(&mut [u8])))| {
+    let run_case = async |(index, (name, damage_page)): (usize, Damage)| {
         let mut database = field_database.clone();
         damage_page(&mut database[index * PAGE_BYTES..][..PAGE_BYTES]);
         assert_recovery(&deployment, &expected, [&hq_database, &database], format!("{name} in page {}", index + 1))
             .await;
     };
     stream::iter(cases).for_each_concurrent(12, |case| run_case(case)).await;
+}
+
+#[tokio::test]
+async fn server_continues_without_state_of_either_log() {
+    let deployment = create_deployment();
+    let (expected, [hq_database, field_database]) = create_databases(&deployment).await;
+    for index in 0..2 {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(DATABASE_FILE_NAME);
+        fs::write(&path, &field_database).unwrap();
+        let mut storage = SqliteStorage::open(directory.path()).unwrap();
+        let keys = storage.load_state().unwrap().into_iter().map(|(key, _)| key);
+        let key = keys.filter(|key| is_log_state_key(key)).nth(index).unwrap();
+        storage.write(|connection| connection.execute("DELETE FROM state WHERE key = ?", [key])).unwrap();
+        storage.commit().unwrap();
+        storage.close().unwrap();
+        assert_recovery(&deployment, &expected, [&hq_database, &fs::read(path).unwrap()], format!("log {index}")).await;
+    }
 }
 
 #[tokio::test]

@@ -20,6 +20,7 @@ use rusqlite::{Connection, OpenFlags, Result};
 use salvage::{KeyRanges, salvage_key_range, salvage_table};
 pub use scan::PageScan;
 use tempfile::NamedTempFile;
+use thicket_core::is_log_state_key;
 
 use crate::directory::{lock_directory, lock_opening};
 use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
@@ -113,6 +114,13 @@ impl Repair {
         })?;
         // These are read from an index, so they outlive their messages.
         recovery::keep_roster_updates(&self.target, list_roster_payloads(&source).unwrap_or_default())?;
+        // The protocol must not vouch for a message that is gone. Without its state, it starts as on an empty disk.
+        if self.report.incomplete_tables.contains("state") && !has_lost_only_log_states(&source) {
+            self.report.lost_message_count = None;
+        }
+        if self.report.lost_message_count.is_none() {
+            self.target.execute("DELETE FROM state", [])?;
+        }
         recovery::secure_repaired_database(&self.target, &self.report)?;
         self.target.execute_batch("COMMIT")
     }
@@ -177,6 +185,17 @@ fn open_source(path: &Path) -> Result<(Connection, u32), OpenError> {
         Err(OpenError::Damaged { .. }) => Ok((Connection::open_in_memory().map_err(convert_error)?, SCHEMA_VERSION)),
         result => result,
     }
+}
+
+/// Returns whether the readable keys on both sides of the damage in the table `state` are those of logs.
+fn has_lost_only_log_states(source: &Connection) -> bool {
+    ["ASC", "DESC"].into_iter().all(|order| {
+        let Ok(mut statement) = source.prepare(&format!("SELECT key, value FROM state ORDER BY key {order}")) else {
+            return false;
+        };
+        let rows = statement.query_map([], |row| row.get::<_, Vec<u8>>(0));
+        rows.into_iter().flatten().map_while(Result::ok).last().is_some_and(|key| is_log_state_key(&key))
+    })
 }
 
 /// Gives each shown message its timeline row again, with the time at which it was sent and the rank of the row before it.

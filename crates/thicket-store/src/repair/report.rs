@@ -12,7 +12,7 @@ pub(super) const REPORT_FILE_NAME: &str = "report.txt";
 pub struct RepairReport {
     /// The tables of which some rows could not be read.
     pub incomplete_tables: BTreeSet<String>,
-    /// `None` if the lost messages could not be identified.
+    /// `None` if the lost messages or the protocol's state are unknown, so that all messages are fetched again.
     pub lost_message_count: Option<usize>,
     /// Whether the last transactions were lost with the write-ahead log.
     pub is_rolled_back: bool,

@@ -18,15 +18,20 @@ fn create_damaged_database(sequences: &[u32]) -> (tempfile::TempDir, Vec<Timelin
     commit_messages(&mut storage, 0..MESSAGE_COUNT);
     let timeline = read_committed_timeline(&storage);
     storage.close().unwrap();
-    let path = directory.path().join(DATABASE_FILE_NAME);
+    zero_pages(directory.path(), &sequences.iter().map(|sequence| format!("payload {sequence}")).collect::<Vec<_>>());
+    (directory, timeline)
+}
+
+/// Zeroes the pages that contain any of `texts`.
+fn zero_pages(directory: &Path, texts: &[String]) {
+    let path = directory.join(DATABASE_FILE_NAME);
     let mut bytes = fs::read(&path).unwrap();
-    for page in bytes.chunks_mut(4096) {
-        if sequences.iter().any(|sequence| String::from_utf8_lossy(page).contains(&format!("payload {sequence}"))) {
-            page.fill(0);
-        }
+    for page in
+        bytes.chunks_mut(4096).filter(|page| texts.iter().any(|text| String::from_utf8_lossy(page).contains(text)))
+    {
+        page.fill(0);
     }
     fs::write(path, bytes).unwrap();
-    (directory, timeline)
 }
 
 fn open_verified_storage(directory: &Path) -> SqliteStorage {
@@ -116,4 +121,23 @@ fn database_of_first_release_is_repaired_and_upgraded() {
         )
     });
     assert_eq!(actual, expected);
+}
+
+#[test]
+fn rest_of_protocol_state_is_kept_only_if_damage_is_among_logs() {
+    for (damaged_value, keeps_state) in [("state 128", true), ("state 000", false)] {
+        let (directory, mut storage) = create_storage();
+        for index in 0..=255 {
+            // The variant of the key, the origin as a varint, and the incarnation.
+            let key = [2, index / 128, index % 128];
+            assert!(thicket_core::is_log_state_key(&key));
+            storage.put_state(&key, format!("state {index:03}").repeat(10).as_bytes()).unwrap();
+        }
+        storage.commit().unwrap();
+        storage.close().unwrap();
+        zero_pages(directory.path(), &[damaged_value.to_owned()]);
+        Repair::begin(directory.path()).unwrap().finish(Default::default()).unwrap();
+        let key_count = open_verified_storage(directory.path()).load_state().unwrap().len();
+        assert!(if keeps_state { (200..256).contains(&key_count) } else { key_count == 0 }, "key_count={key_count}");
+    }
 }
