@@ -60,6 +60,8 @@ pub const RETAINED_RECORD_CAPACITY: usize = 32;
 
 // Loss recovery
 
+/// Content that follows a pause of this length requests an acknowledgement.
+pub const CONTENT_PAUSE_S: f64 = 90.0;
 /// While the list of losses is longer, frames carry no content and request the acknowledgement that shortens it.
 pub const MAX_LOSS_LIST_BITS: usize = 100;
 /// Above this loss a second probe follows the first.
@@ -272,9 +274,8 @@ pub const MIN_RATE_SHARE: f64 = 1.0 / 24.0;
 /// Probes of an unresponsive peer fit into this share of the configured rate, or into this rate if that is higher.
 pub const SLOWEST_RATE_SHARE: f64 = 1.0 / 20.0;
 pub const SLOWEST_BPS: f64 = 75.0;
-/// Content requests a report of its arrival when the last one is this old.
-pub const RATE_SAMPLE_INTERVAL_S: f64 = 90.0;
-/// For this long after a reduction it does so in every round trip, and one late frame suffices for another reduction.
+/// For this long after a reduction, content requests a report in every round trip, and one late frame suffices for
+/// another reduction.
 pub const RATE_REDUCTION_MEMORY_S: f64 = 300.0;
 pub const MAX_RATE_FRAMES: usize = 128;
 /// The highest relative drift between the clocks of the two ends.

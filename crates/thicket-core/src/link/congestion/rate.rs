@@ -108,8 +108,7 @@ impl RateEstimator {
 
     /// Returns whether the next frame with content should request an acknowledgement, for the report in it.
     pub fn needs_feedback(&self, now: Instant) -> bool {
-        self.was_recently_reduced(now)
-            || self.sampled_at.is_none_or(|time| now.get_seconds_since(time) > RATE_SAMPLE_INTERVAL_S)
+        self.was_recently_reduced(now) || self.sampled_at.is_none() && self.frames.len() < MAX_RATE_FRAMES / 8
     }
 
     fn was_recently_reduced(&self, now: Instant) -> bool {

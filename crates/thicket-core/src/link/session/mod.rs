@@ -51,7 +51,7 @@ pub struct Session {
     needs_parity: bool,
     /// Whether the next frame with content requests an acknowledgement.
     needs_request: bool,
-    /// Under an allowance, when the last frame with content started.
+    /// When the last frame with content started.
     content_at: Instant,
     tail_probe: Option<TailProbe>,
     /// The number of frames below [`PADDED_FRAME_BYTES`] that were sent, or `None` once one has arrived.

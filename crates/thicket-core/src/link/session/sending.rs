@@ -160,13 +160,13 @@ impl Session {
         let earliest_start = self.sent.get_earliest_start(path, starts_at);
         let earliest_end = self.sent.compute_frame_end(path, earliest_start, min_datagram_bytes);
         header.reorder_count = self.sent.count_reorderable(path, earliest_end, is_protected);
-        // An isolated message costs the least with a request of its own, in place of a tail probe and a later request.
-        let is_metered_burst = has_content
-            && path.has_allowance()
-            && starts_at.get_seconds_since(std::mem::replace(&mut self.content_at, starts_at))
-                > path.get_acknowledgement_delay_s() / 2.0;
+        // After a pause, a request shows a cut soonest. Under an allowance it also replaces the tail probe.
+        let pause_s = starts_at.get_seconds_since(self.content_at);
+        self.content_at = if has_content { starts_at } else { self.content_at };
+        let is_metered_burst = path.has_allowance() && pause_s > path.get_acknowledgement_delay_s() / 2.0;
+        let is_after_pause = is_metered_burst || pause_s > CONTENT_PAUSE_S;
         let is_request = is_request
-            || is_metered_burst && !self.liveness.is_waiting()
+            || is_time_critical && is_after_pause && !self.liveness.is_waiting()
             || self.should_request_early(path, starts_at, has_content);
         header.requests_acknowledgement = is_request
             || has_content && std::mem::take(&mut self.needs_request)

@@ -41,6 +41,17 @@ fn session_survives_fade_and_resumes_within_seconds() {
 }
 
 #[test]
+fn cut_of_idle_link_is_noticed_within_minute_of_send() {
+    for config in [make_config(2000.0, 1), LinkConfig { frame_overhead_bytes: 28, ..make_config(100.0, 4) }] {
+        let mut pair = run_traffic(config, 0.0, f64::INFINITY);
+        pair.loss = 1.0;
+        pair.ends[0].unsent.push_back(pair.now);
+        pair.run_for(60.0);
+        assert!(pair.ends[0].link.get_silence_s(pair.now) > 0.0);
+    }
+}
+
+#[test]
 fn fades_are_measured_and_leave_other_estimates_unchanged() {
     let mut pair = run_traffic(make_config(600.0, 2), 0.0, 1.0);
     pair.ends[1].interval_s = 10.0;
