@@ -130,7 +130,7 @@ impl<'a> Placeholders<'a> {
                 *self.in_flight_counts.entry((link, from)).or_default() += 1;
                 return None;
             }
-            Event::Arrive { link, to, is_accepted: true, .. } => (link, self.scenario.links[link].get_peer(to)),
+            Event::Arrive { link, to, .. } => (link, self.scenario.links[link].get_peer(to)),
             _ => return None,
         };
         if let Some(count @ 1..) = self.in_flight_counts.get_mut(&(link, from)) {
