@@ -228,9 +228,7 @@ impl Engine {
                 let (byte_count, messages, state) = (transmit.datagram.len(), &transmit.messages, &self.links[link]);
                 let description = format_args!("sent bytes={byte_count} messages={} {state}", messages.len());
                 trace_link_event(now, &self.config, link, description);
-                if !self.links.is_responsive(link) {
-                    self.forest.set_responsive(now, link, false);
-                }
+                self.report_silence(now, link);
                 return Some(transmit);
             }
         }

@@ -52,8 +52,8 @@ impl Engine {
         arrivals: &mut Vec<MessageId>,
     ) -> DecodeResult<()> {
         let summary = self.links[link].read_frame(now, number, plaintext)?;
+        self.report_silence(now, link);
         if !summary.outcomes.is_empty() {
-            self.forest.set_responsive(now, link, true);
             self.forest.record_acknowledgement(link, number, self.links.get_acknowledged_position(link));
             self.call_replicator(now, store, |replicator, view| {
                 replicator.handle_outcomes(view, link, &summary.outcomes)
@@ -113,6 +113,7 @@ impl Engine {
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),
             (Record::Spending(record), _) => self.links.handle_spending(now, link, record, store),
             (Record::Release, _) => self.links.handle_release(link),
+            (Record::Stall { trees, level }, _) => self.forest.handle_stall(link, trees, level),
             (Record::Load(load), _) => self.forest.handle_load(link, load),
             (Record::Tree(tree, record), _) => {
                 let is_graft = matches!(record, TreeRecord::Graft { .. });

@@ -23,8 +23,15 @@ impl Engine {
             is_half_duplex: path.is_half_duplex(),
             modem: path.get_config().modem.and_then(build_modem_profile),
             peer_modem: path.peer_modem,
+            outage_share: path.outages.get_share(now),
+            mean_outage_s: path.outages.get_mean_s(),
+            drain_s: self.replicator.estimate_drain_s(&self.links, link),
             queue_delay_s: self.replicator.get_queue_delay_s(now, link),
         }
+    }
+
+    pub(super) fn report_silence(&mut self, now: Instant, link: LinkId) {
+        self.forest.set_silence(now, link, self.links[link].get_silence_s(now), !self.links.is_responsive(link));
     }
 
     /// Lets the trees revise their estimates and move to cheaper parents.

@@ -62,7 +62,7 @@ impl Forest {
         for link in outdated {
             let summary = summary.map(|summary| self.adapt_summary(summary, index, link));
             self.neighbors.entry(link).and_modify(|neighbor| {
-                neighbor.advertised_routes[index] = Route { root, summary, rank, requested_rank: 0 }
+                neighbor.advertised_routes[index] = Route { root, summary, rank, ..Route::default() }
             });
             let root_record = TreeRecord::Root(root.map(|root| (root, rank)));
             for record in std::iter::once(root_record).chain(summary.map(TreeRecord::Summary)) {
@@ -90,8 +90,10 @@ impl Forest {
             (0..self.trees.len()).map(|index| self.build_summary(index, estimates[index])).collect();
         // Without traffic the costs still drift, and nobody moves because of them.
         let is_active = (0..self.trees.len()).any(|index| self.is_active(now, index));
-        let due =
-            self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_responsive && neighbor.next_summary_at <= now);
+        let due = self
+            .neighbors
+            .iter()
+            .filter(|(_, neighbor)| neighbor.silent_since.is_none() && neighbor.next_summary_at <= now);
         for link in due.map(|(&link, _)| link).collect::<LinkList>() {
             let load = self.build_load(loads, link);
             let summaries: Vec<_> = summaries

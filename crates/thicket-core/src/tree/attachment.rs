@@ -98,6 +98,7 @@ impl Forest {
     pub(super) fn may_move(&self, now: Instant, index: usize) -> bool {
         let tree = &self.trees[index];
         tree.previous_parent.is_none()
+            && tree.parent.is_none_or(|parent| self.neighbors[&parent].silent_since.is_none())
             && tree.attachment.in_own_subtree_since.is_none()
             && tree.attachment.idle_moves != (self.get_traffic_time(), MAX_IDLE_MOVES)
             && self.is_active(now, index)
@@ -116,7 +117,7 @@ impl Forest {
         self.neighbors.iter().filter_map(move |(&link, neighbor)| {
             let (root, summary) = (neighbor.routes[index].root?, neighbor.routes[index].summary?);
             let is_outside = root.server != self.server && !tree.interest.contains_server(neighbor.server);
-            (neighbor.is_responsive && is_outside && tree.parent != Some(link)).then_some(Candidate {
+            (neighbor.silent_since.is_none() && is_outside && tree.parent != Some(link)).then_some(Candidate {
                 link,
                 root,
                 depth: summary.depth,

@@ -1,5 +1,8 @@
 //! Moves to a cheaper parent when the gain is worth the bytes that a move costs.
 
+use smallvec::SmallVec;
+
+use super::attachment::Candidate;
 use super::cost::ParentEstimate;
 use super::loads::Loads;
 use super::metric::{DELAY_SCALE, INTERVAL_SCALE, RATE_SCALE, UTILIZATION_SCALE};
@@ -19,6 +22,8 @@ impl Forest {
         }
         for (&link, neighbor) in self.neighbors.iter_mut() {
             let is_congested = !self.federation.ignores_load
+                && neighbor.silent_since.is_none()
+                && now.get_seconds_since(neighbor.heard_again_at) > OUTAGE_DRAIN_S
                 && self.links[&link].queue_delay_s - INTERVAL_SCALE.decode(neighbor.load.frame_interval)
                     > CONGESTED_QUEUE_S + FULL_FRAME_BITS / self.links[&link].sustained_bps;
             let min_share = if self.links[&link].is_half_duplex { MIN_RADIO_RATE_SHARE } else { MIN_RATE_SHARE };
@@ -36,6 +41,7 @@ impl Forest {
         }
         self.advertise_metrics(now, &loads, &estimates);
         self.make_best_move(now, &loads, &estimates);
+        self.next_check_at = now;
     }
 
     /// Starts the most useful move whose target is feasible, and asks the other trees' targets to become feasible.
@@ -44,8 +50,9 @@ impl Forest {
         for (index, estimate) in estimates.iter().enumerate() {
             let hold_until = self.trees[index].hold_until;
             let is_due = now.add_seconds(RANK_REQUEST_LEAD_S) >= hold_until && self.may_move(now, index);
-            let Some(ParentEstimate { cost, .. }) = estimate.filter(|_| is_due) else { continue };
-            let Some((gain, link)) = self.find_best_move(loads, index, cost) else { continue };
+            let Some(current) = estimate.filter(|_| is_due) else { continue };
+            let relative_gain = MIN_RELATIVE_GAIN + OVERLOAD_GAIN * self.delayed_share;
+            let Some(&(gain, link)) = self.list_moves(loads, index, &current, relative_gain).first() else { continue };
             if !self.is_feasible(index, link) {
                 self.request_feasibility(index, link);
             } else if gain > best_gain && now >= hold_until {
@@ -71,29 +78,46 @@ impl Forest {
         }
     }
 
-    /// Returns the most useful move in tree `index` and its gain. `cost` is that of the present parent.
-    fn find_best_move(&self, loads: &Loads, index: usize, cost: f64) -> Option<(f64, LinkId)> {
-        self.list_candidates(index)
-            .filter(|candidate| Some(candidate.root) == self.trees[index].root)
-            .map(|candidate| (self.compute_move_gain(loads, index, cost, candidate.link), candidate.link))
-            .filter(|&(gain, _)| gain > 0.0)
-            .min_by(|left, right| right.0.total_cmp(&left.0))
+    /// Returns the useful moves in tree `index`, the best first, each with what it saves beyond the required gain.
+    /// `relative_gain` is the share of the `current` cost that a move onto a full-duplex link must save.
+    pub(super) fn list_moves(
+        &self,
+        loads: &Loads,
+        index: usize,
+        current: &ParentEstimate,
+        relative_gain: f64,
+    ) -> SmallVec<[(f64, LinkId); 2]> {
+        let candidates = self.list_candidates(index).filter(|candidate| Some(candidate.root) == self.trees[index].root);
+        let mut moves: SmallVec<_> = candidates
+            .filter_map(|Candidate { link, .. }| {
+                Some((self.compute_move_gain(loads, index, current, relative_gain, link)?, link))
+            })
+            .collect();
+        moves.sort_by(|left: &(f64, LinkId), right| right.0.total_cmp(&left.0));
+        moves
     }
 
-    /// Returns what a move to `link` saves beyond the required gain. `cost` is that of the present parent.
-    fn compute_move_gain(&self, loads: &Loads, index: usize, cost: f64, link: LinkId) -> f64 {
+    fn compute_move_gain(
+        &self,
+        loads: &Loads,
+        index: usize,
+        current: &ParentEstimate,
+        relative_gain: f64,
+        link: LinkId,
+    ) -> Option<f64> {
         let move_bits = MOVE_BITS_PER_LOG
             * self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64;
-        let (min_gain, overload_gain) = if self.links[&link].is_half_duplex {
-            (MIN_RADIO_GAIN, RADIO_OVERLOAD_GAIN)
+        let relative_gain = if self.links[&link].is_half_duplex {
+            MIN_RADIO_GAIN + RADIO_OVERLOAD_GAIN * self.delayed_share
         } else {
-            (MIN_RELATIVE_GAIN, OVERLOAD_GAIN)
+            relative_gain
         };
-        let move_cost =
-            (min_gain + overload_gain * self.delayed_share) * cost + move_bits / self.links[&link].sustained_bps;
-        let max_cost = cost - move_cost * (1.0 + self.trees[index].move_penalty);
+        let move_cost = relative_gain * current.cost + move_bits / self.links[&link].sustained_bps;
+        let max_cost = current.cost - move_cost * (1.0 + self.trees[index].move_penalty);
         let min_cost = loads.trees[index].weight * DELAY_SCALE.decode(self.get_summary(index, link).delay);
-        if min_cost < max_cost { max_cost - self.estimate_parent(loads, index, link).cost } else { 0.0 }
+        let estimate = (min_cost < max_cost).then(|| self.estimate_parent(loads, index, link))?;
+        let can_carry = estimate.utilization <= current.utilization.max(MAX_MOVE_UTILIZATION);
+        (can_carry && estimate.cost < max_cost).then_some(max_cost - estimate.cost)
     }
 
     pub(super) fn is_starting(&self, now: Instant) -> bool {

@@ -29,6 +29,8 @@ pub(super) struct ParentEstimate {
     /// The server-seconds of delay in total, and for each further bit a second.
     pub cost: f64,
     pub price: f64,
+    /// That of the busiest link or modem between the parent and this node.
+    pub utilization: f64,
 }
 
 impl Forest {
@@ -41,7 +43,14 @@ impl Forest {
         let frame_overhead_bits = path.frame_overhead_bits;
         let make_resource = |bps, frame_overhead_bits, other: Usage, factor| {
             let demand = Demand { weight: other.demand.weight + remaining.weight, ..other.demand };
-            Resource { bps, frame_overhead_bits, link_bps: remaining.bps, other: Usage { demand, ..other }, factor }
+            Resource {
+                bps,
+                frame_overhead_bits,
+                link_bps: remaining.bps,
+                other: Usage { demand, ..other },
+                availability: 1.0,
+                factor,
+            }
         };
         // `total` includes the link's current inbound traffic.
         let make_modem_resource = |bps, frame_overhead_bits, total: Usage, factor| {
@@ -62,13 +71,14 @@ impl Forest {
         } else {
             LINK_QUEUEING_FACTOR * get_link_relevance(&self.links, link, bps)
         };
-        let mut resources = SmallVec::new();
+        let mut resources = SmallVec::<[Resource; 3]>::new();
         resources.push(make_resource(
             bps,
             frame_overhead_bits,
             Usage { demand: reverse, frame_count: estimate_frame_count(reverse.bps, frame_overhead_bits, bps) },
             link_factor,
         ));
+        resources[0].availability = (1.0 - OUTAGE_RATE_FACTOR * path.outage_share).max(MIN_AVAILABILITY);
         if let Some(modem_bps) = self.links[&link].get_modem_receive_bps() {
             let [mut total, _] = loads.get_modem_usage(&self.links, link);
             if let Some(parent) = parent
@@ -110,10 +120,11 @@ impl Forest {
             (self.list_resources(loads, index, link), loads.trees[index], self.get_summary(index, link));
         let path = &self.links[&link];
         let serialization_s = (resources[0].frame_overhead_bits + MESSAGE_BITS) / resources[0].bps;
-        let transit_s = LATENCY_FACTOR * path.latency_s + SERIALIZATION_FACTOR * serialization_s;
+        let transit_s =
+            LATENCY_FACTOR * path.latency_s + SERIALIZATION_FACTOR * serialization_s + path.estimate_outage_delay_s();
         if self.federation.ignores_load {
             let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s;
-            return ParentEstimate { delay_s, cost: demand.weight * delay_s, price: 0.0 };
+            return ParentEstimate { delay_s, cost: demand.weight * delay_s, price: 0.0, utilization: 0.0 };
         }
         let queueing_s: f64 = resources.iter().map(|resource| resource.compute_queueing_s(demand.bps)).sum();
         let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s + queueing_s;
@@ -138,8 +149,13 @@ impl Forest {
             + external_cost
             + backlog_cost
             + UPSTREAM_PRICE_FACTOR * marginal_bps * upstream_price;
+        // The messages of the subtree's own origins take this path upward, and every other server waits for them.
+        let origin_weight = ORIGIN_WEIGHT_FACTOR * self.trees[index].origin_weight;
+        let cost = cost + origin_weight * (DELAY_SCALE.decode(summary.delay) + transit_s);
+        let cost = cost + (demand.weight + origin_weight) * self.get_stall_s(index, link);
         ParentEstimate {
             delay_s,
+            utilization: resources.iter().map(|resource| resource.compute_utilization(demand.bps)).fold(0.0, f64::max),
             cost: cost * (1.0 + loads.get_dispersal_penalty(&self.links, link)),
             price: resources.iter().map(get_price).sum::<f64>()
                 + backlog_cost / (UPSTREAM_PRICE_FACTOR * demand.bps.max(1.0))

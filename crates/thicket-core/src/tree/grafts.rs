@@ -94,7 +94,8 @@ impl Forest {
 
     /// Like [`Self::get_child_rooms`], but `None` for an unresponsive child, whose rooms this node does not subscribe to.
     pub fn get_fetched_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {
-        self.get_child_rooms(index, link).filter(|_| self.neighbors[&link].is_responsive)
+        let child = self.trees[index].children.get(&link)?;
+        (self.neighbors[&link].is_usable && !child.is_detached).then_some(&child.rooms)
     }
 
     /// Returns the rooms of this node and of its responsive children.

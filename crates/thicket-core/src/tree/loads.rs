@@ -94,6 +94,10 @@ impl Forest {
     pub(super) fn update_traffic(&mut self, index: usize) {
         let scale = self.traffic.get_tree_factor(index) * self.federation.redundancy as f64 / self.trees.len() as f64;
         let (tree, traffic) = (&mut self.trees[index], &self.traffic);
+        let origin_count =
+            tree.interest.list_servers().filter(|&server| self.federation.get_tree(server, 0) == index).count();
+        let outside_share = 1.0 - (tree.interest.count_servers() as f64 / self.server_count.max(2) as f64).min(1.0);
+        tree.origin_weight = (origin_count * self.federation.tree_count) as f64 * outside_share;
         tree.bps = traffic.sum_bps(tree.rooms.iter()) * scale;
         for child in tree.children.values_mut() {
             child.bps = traffic.sum_bps(child.rooms.iter()) * scale;

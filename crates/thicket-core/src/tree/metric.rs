@@ -62,6 +62,8 @@ pub struct Resource {
     /// The traffic on the link in question, and all other traffic. The weight of both is in `other`.
     pub link_bps: f64,
     pub other: Usage,
+    /// The share of the time in which it carries frames.
+    pub availability: f64,
     /// How much this resource's queueing time counts.
     pub factor: f64,
 }
@@ -75,13 +77,18 @@ pub fn estimate_frame_count(payload_bps: f64, frame_overhead_bits: f64, line_bps
 }
 
 impl Resource {
+    /// Returns the used share of the rate that is usable for messages, if `added_bps` joins the link.
+    pub fn compute_utilization(&self, added_bps: f64) -> f64 {
+        (self.other.demand.bps + self.link_bps + added_bps) / (self.bps * USABLE_SHARE * self.availability)
+    }
+
     /// Returns the queueing time of a slow message, if `added_bps` joins the link.
     ///
     /// Frames grow with the load, so their overhead never saturates a transmitter. It lengthens the round, which takes
     /// the overhead of its frames divided by the rate that the messages leave free.
     pub fn compute_queueing_s(&self, added_bps: f64) -> f64 {
         let link_bps = self.link_bps + added_bps;
-        let utilization = (self.other.demand.bps + link_bps) / (self.bps * USABLE_SHARE);
+        let utilization = self.compute_utilization(added_bps);
         let idle = 1.0 - utilization.min(MAX_UTILIZATION);
         let excess = (utilization - MAX_UTILIZATION) / (idle * OVERLOAD_EXPONENT);
         let slowdown = if excess > 0.0 { (1.0 + excess).powf(OVERLOAD_EXPONENT) } else { 1.0 } / idle;

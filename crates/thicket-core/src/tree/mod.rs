@@ -17,7 +17,9 @@ mod metric;
 mod moves;
 mod neighbors;
 mod nets;
+mod outages;
 mod profile;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -90,6 +92,10 @@ struct Child {
     /// The traffic of `rooms`, and of those that are not in `other_rooms`.
     bps: f64,
     exclusive_bps: f64,
+    /// A server of `interest` that has since joined another subtree, and when this node learned of that.
+    moved_server: Option<(ServerId, Instant)>,
+    /// Set while `interest` is outdated and the child cannot correct it; see `outages`.
+    is_detached: bool,
 }
 
 #[derive(Default)]
@@ -110,6 +116,8 @@ struct Tree {
     rooms: Arc<RoomSet>,
     /// The estimated traffic of `rooms`.
     bps: f64,
+    /// The weight of the servers elsewhere that wait for the origins in the subtree, in the unit of one receiver.
+    origin_weight: f64,
     /// The estimated size of the messages that the parent owes.
     backlog_bits: f64,
     /// The interest that each parent has been sent.
@@ -231,12 +239,14 @@ impl Forest {
 
     /// Acts on the inputs since the last call, and on the timers of `attachment`.
     pub fn apply_changes(&mut self, now: Instant) {
-        let (stale_trees, mut updated_trees) = (std::mem::take(&mut self.stale_trees), Vec::new());
-        if stale_trees == 0 && now < self.next_check_at {
+        if self.stale_trees == 0 && now < self.next_check_at {
             return;
         }
+        self.leave_stalled_parents(now);
+        let (stale_trees, mut updated_trees) = (std::mem::take(&mut self.stale_trees), Vec::new());
         for index in 0..self.trees.len() {
             if stale_trees >> index & 1 == 1 || self.trees[index].attachment.check_at <= now {
+                self.update_detached_children(now, index);
                 self.update_interest(index);
                 self.update_attachment(now, index);
                 updated_trees.push(index);
@@ -254,6 +264,7 @@ impl Forest {
             self.update_rank(index);
             self.answer_verifications(index);
         }
+        self.advertise_stalls(now);
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
@@ -272,7 +283,7 @@ impl Forest {
             .children
             .iter()
             .map(|(&link, child)| (link, child))
-            .filter(|(link, _)| self.neighbors[link].is_responsive)
+            .filter(|(link, child)| self.neighbors[link].is_usable && !child.is_detached)
     }
 
     pub fn take_changed_trees(&mut self) -> u32 {

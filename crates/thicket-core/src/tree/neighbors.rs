@@ -5,6 +5,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::interest::GraftHistory;
 use super::metric::INTERVAL_SCALE;
+use super::tuning::*;
 use super::{ALL_TREES, Action, Forest, LinkProfile};
 use crate::message::{LinkId, RoomId, ServerId};
 use crate::time::Instant;
@@ -20,6 +21,8 @@ pub(super) struct Route {
     pub root: Option<Root>,
     pub summary: Option<Summary>,
     pub rank: u32,
+    /// See `stalls`.
+    pub stall_level: u8,
     /// The rank that the other end has asked for with an unanswered `Raise`, or 0. A `Root` or a first `Graft` cancels it.
     pub requested_rank: u32,
 }
@@ -36,8 +39,16 @@ impl Route {
 /// A peer with a compatible session.
 pub(super) struct Neighbor {
     pub server: ServerId,
-    pub is_responsive: bool,
-    /// When `is_responsive` last changed.
+    /// False once the link has been silent for longer than a fade; see `outages`.
+    pub is_usable: bool,
+    pub silent_since: Option<Instant>,
+    /// The expected rest of the present silence.
+    pub remaining_silence_s: f64,
+    /// When the last silence ended.
+    pub heard_again_at: Instant,
+    /// The node's time with traffic when the session began.
+    pub added_busy_s: f64,
+    /// When `is_usable` last changed.
     pub changed_at: Instant,
     /// By tree: the peer's routes, this node's routes as the peer knows them, and this node's grafts on the peer.
     pub routes: Vec<Route>,
@@ -50,6 +61,7 @@ pub(super) struct Neighbor {
     pub load: Load,
     pub advertised_load: Load,
     pub next_summary_at: Instant,
+    pub next_stall_at: Instant,
     /// The share of the link's rate that is advertised. It falls while a queue persists, which makes the peer move traffic.
     pub rate_share: f64,
     /// The stream position up to which the peer has acknowledged this node's records.
@@ -57,6 +69,13 @@ pub(super) struct Neighbor {
     /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
     pub own_rooms: IndexSet<RoomId, FxBuildHasher>,
     pub peer_rooms: IndexSet<RoomId, FxBuildHasher>,
+}
+
+impl Neighbor {
+    /// Returns by how much the expected rest of a silence exceeds the time that a change of parent takes.
+    pub fn estimate_stall_s(&self) -> f64 {
+        SILENCE_STALL_FACTOR * (self.remaining_silence_s - FAILOVER_S).max(0.0)
+    }
 }
 
 impl Forest {
@@ -69,14 +88,18 @@ impl Forest {
     pub fn get_uptime_s(&self, now: Instant, link: LinkId) -> f64 {
         self.neighbors
             .get(&link)
-            .filter(|neighbor| neighbor.is_responsive)
+            .filter(|neighbor| neighbor.is_usable)
             .map_or(0.0, |neighbor| now.get_seconds_since(neighbor.changed_at.max(self.rejoined_at)))
     }
 
     pub fn add_neighbor(&mut self, now: Instant, link: LinkId, server: ServerId, profile: LinkProfile) {
         let neighbor = Neighbor {
             server,
-            is_responsive: true,
+            is_usable: true,
+            silent_since: None,
+            remaining_silence_s: 0.0,
+            heard_again_at: now,
+            added_busy_s: self.traffic.busy_s,
             changed_at: now,
             routes: vec![Route::default(); self.trees.len()],
             advertised_routes: vec![Route::default(); self.trees.len()],
@@ -85,6 +108,7 @@ impl Forest {
             load: Load::default(),
             advertised_load: Load::default(),
             next_summary_at: now,
+            next_stall_at: now,
             rate_share: 1.0,
             acknowledged_position: 0,
             marginal_shares: vec![0.0; self.trees.len()],
@@ -102,7 +126,7 @@ impl Forest {
     }
 
     pub fn remove_neighbor(&mut self, now: Instant, link: LinkId) {
-        self.set_responsive(now, link, false);
+        self.set_usable(now, link, false);
         self.neighbors.remove(&link);
         self.actions.retain(|action| action.get_link() != link);
         for tree in &mut self.trees {
@@ -111,14 +135,13 @@ impl Forest {
         }
     }
 
-    pub fn set_responsive(&mut self, now: Instant, link: LinkId, is_responsive: bool) {
-        let Some(neighbor) = self.neighbors.get_mut(&link).filter(|neighbor| neighbor.is_responsive != is_responsive)
-        else {
+    pub(super) fn set_usable(&mut self, now: Instant, link: LinkId, is_usable: bool) {
+        let Some(neighbor) = self.neighbors.get_mut(&link).filter(|neighbor| neighbor.is_usable != is_usable) else {
             return;
         };
         (self.stale_trees, self.changed_trees) = (ALL_TREES, ALL_TREES);
-        (neighbor.is_responsive, neighbor.changed_at) = (is_responsive, now);
-        if !is_responsive {
+        (neighbor.is_usable, neighbor.changed_at) = (is_usable, now);
+        if !is_usable {
             (0..self.trees.len()).for_each(|tree| self.abandon_link(now, tree, link));
         }
     }
@@ -152,11 +175,13 @@ impl Forest {
                     neighbor.routes[index] = Route::default();
                     self.refuse_if_overloaded(link, index);
                 }
+                self.report_moved_servers(now, link, index, &servers);
             }
             TreeRecord::Prune => {
                 tree.children.remove(&link);
                 self.changed_trees |= 1 << index;
             }
+            TreeRecord::Moved(server) => self.handle_moved(now, index, server),
             TreeRecord::Refuse => self.undo_move(link, index),
             TreeRecord::Verify => tree.attachment.record_verify(link),
             TreeRecord::Confirm => tree.attachment.record_confirm(now, link),

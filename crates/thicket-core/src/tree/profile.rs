@@ -18,6 +18,11 @@ pub struct LinkProfile {
     /// This node's modem, if other links share it.
     pub modem: Option<ModemProfile>,
     pub peer_modem: Option<ModemSharing>,
+    /// The share of the time that the link has spent in outages, and their mean length, or 0 if it has had none.
+    pub outage_share: f64,
+    pub mean_outage_s: f64,
+    /// The time that the link needs for its queued live messages.
+    pub drain_s: f64,
     /// How long the next live message has waited for the link.
     pub queue_delay_s: f64,
 }

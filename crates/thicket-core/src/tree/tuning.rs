@@ -107,6 +107,8 @@ pub const RADIO_SENDER_QUEUEING_FACTOR: f64 = 4.0;
 /// The slowest messages see jitter and resends, and are longer than average.
 pub const LATENCY_FACTOR: f64 = 2.0;
 pub const SERIALIZATION_FACTOR: f64 = 1.6;
+/// The weight of an origin in its own tree, as a share of the weight that its receivers have together.
+pub const ORIGIN_WEIGHT_FACTOR: f64 = 1.5;
 /// The price of added traffic above the parent is a stale, linear estimate. At full weight it causes oscillation.
 pub const UPSTREAM_PRICE_FACTOR: f64 = 0.35;
 /// The share of the catch-up delay that children see. It is small because they add no load for rooms that are fetched anyway.
@@ -136,13 +138,15 @@ pub const MIN_SPARE_SHARE: f64 = 0.1;
 
 /// A move must save this share of the present cost, plus the time that its requests take on the new link.
 pub const MIN_RELATIVE_GAIN: f64 = 0.18;
+/// No move raises a link or modem above this share of its usable rate, unless the present one is fuller.
+pub const MAX_MOVE_UTILIZATION: f64 = 1.4;
 /// On a radio, the estimates are older and a move costs more.
 pub const MIN_RADIO_GAIN: f64 = 0.42;
 pub const MOVE_BITS_PER_LOG: f64 = 20.0;
 pub const MIN_MOVED_LOGS: usize = 8;
 /// The required gain rises by this times the share of servers that report a delay. In a general overload a move only
 /// shifts a queue, and costs bytes.
-pub const OVERLOAD_GAIN: f64 = 3.0;
+pub const OVERLOAD_GAIN: f64 = 0.6;
 /// Servers on radios report a delay long before an overload.
 pub const RADIO_OVERLOAD_GAIN: f64 = 0.6;
 /// The factor by which the memory of earlier moves fades at each call of `rebalance`.
@@ -188,3 +192,43 @@ pub const SUMMARY_BUDGET: f64 = 0.04;
 /// The sustained rate of a radio link is a small part of its line rate, and would allow an update only every few minutes.
 pub const RADIO_SUMMARY_BUDGET: f64 = 0.18;
 pub const SUMMARY_BITS: f64 = 34.0;
+
+// Silent links: `outages`.
+
+/// A link whose share of outages exceeds this is known to fade.
+pub const MIN_FADING_SHARE: f64 = 0.01;
+/// Such a link stays in the trees for this many mean outages of silence, within the limits.
+pub const FADE_TIMEOUT_OUTAGES: f64 = 10.0;
+pub const MIN_FADE_TIMEOUT_S: f64 = 300.0;
+pub const MAX_FADE_TIMEOUT_S: f64 = 850.0;
+/// Any other link may fade too until it has seen this much time with traffic. Until then it has the shorter timeout.
+pub const OBSERVATION_S: f64 = 600.0;
+pub const UNOBSERVED_FADE_TIMEOUT_S: f64 = 150.0;
+/// A link's mean wait for the end of an outage counts as delay with this factor, beyond a part that may be chance.
+pub const OUTAGE_DELAY_FACTOR: f64 = 0.7;
+pub const IGNORED_OUTAGE_WAIT_S: f64 = 3.0;
+/// The share of outages reduces a link's rate with this factor, and to no less than the minimum.
+pub const OUTAGE_RATE_FACTOR: f64 = 1.0;
+pub const MIN_AVAILABILITY: f64 = 0.2;
+/// A queue does not count as congestion for this long after an outage.
+pub const OUTAGE_DRAIN_S: f64 = 60.0;
+/// A `Moved` is forgotten once its link has worked for this long, since the child has then sent any correction.
+pub const MOVED_TIMEOUT_S: f64 = 60.0;
+
+// Stalled paths: `stalls`.
+
+/// The stall of a silent link is its expected rest, less the time that a change of parent takes, times the factor.
+pub const FAILOVER_S: f64 = 20.0;
+pub const SILENCE_STALL_FACTOR: f64 = 4.0;
+/// The stall of a link with a queue is the time to send it, times this.
+pub const QUEUE_STALL_FACTOR: f64 = 0.0;
+/// The stall of level 1. Each further level doubles it.
+pub const FIRST_STALL_S: f64 = 40.0;
+/// A level is entered at the first of these shares of its stall, and left below the second.
+pub const STALL_ENTRY_SHARE: f64 = 0.85;
+pub const STALL_EXIT_SHARE: f64 = 0.6;
+/// A node leaves a stalled path only for one with at most this share of the stall.
+pub const MAX_STALL_RATIO: f64 = 0.6;
+/// The size of a `Stall` record, and the share of a link's rate that these records may use.
+pub const STALL_BITS: f64 = 30.0;
+pub const STALL_BUDGET: f64 = 0.05;

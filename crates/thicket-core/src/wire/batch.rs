@@ -3,7 +3,7 @@
 use super::WIRE_VERSION;
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
 use super::congestion::{read_level_changes, write_level_changes};
-use super::control::{Load, LogName, LogRecord, ModemSharing, Record, Root, Summary, TreeRecord};
+use super::control::{Load, LogName, LogRecord, ModemSharing, Record, Root, STALL_LEVEL_COUNT, Summary, TreeRecord};
 use super::descriptor::LogDescriptor;
 use super::fields::{
     read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, write_created_room,
@@ -69,6 +69,10 @@ impl BatchCoder {
                 encode_tree_record(record, writer);
             }
             Record::Spending(record) => record.encode(writer),
+            Record::Stall { trees, level } => {
+                writer.write_bits(*trees, self.tree_count);
+                writer.write_bounded((*level).into(), STALL_LEVEL_COUNT.into());
+            }
             Record::Load(load) => encode_load(load, writer),
             Record::Congestion(changes) => write_level_changes(changes, writer),
             Record::Receipt(id, record) => write_receipt_record(*id, record, writer),
@@ -175,9 +179,13 @@ impl BatchCoder {
                 descriptor: LogDescriptor::decode(reader)?,
             },
             type_code::CANCEL => LogRecord::Cancel { stream: self.read_stream(reader)? },
-            type_code::SUMMARY..=type_code::CONFIRM | type_code::RAISE | type_code::RANK => {
+            type_code::SUMMARY..=type_code::CONFIRM | type_code::MOVED | type_code::RAISE | type_code::RANK => {
                 let tree = reader.read_bounded(self.tree_count)? as usize;
                 return Ok(Record::Tree(tree, decode_tree_record(code, reader)?));
+            }
+            type_code::STALL => {
+                let trees = reader.read_bits(self.tree_count)?;
+                return Ok(Record::Stall { trees, level: reader.read_bounded(STALL_LEVEL_COUNT.into())? as u8 });
             }
             type_code::LOAD => return decode_load(reader).map(Record::Load),
             type_code::EXTENT => {
@@ -282,6 +290,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
             rooms.iter().for_each(|&room| write_created_room(room, writer));
         }
         TreeRecord::Raise(rank) | TreeRecord::Rank(rank) => writer.write_golomb(*rank, RANK_ORDER),
+        TreeRecord::Moved(server) => write_server(*server, writer),
         TreeRecord::Prune | TreeRecord::Refuse | TreeRecord::Verify | TreeRecord::Confirm => {}
     }
 }
@@ -311,6 +320,7 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
             TreeRecord::Root(Some((root, reader.read_golomb(RANK_ORDER)?)))
         }
         type_code::ROOT => TreeRecord::Root(None),
+        type_code::MOVED => TreeRecord::Moved(read_server(reader)?),
         type_code::PRUNE => TreeRecord::Prune,
         type_code::REFUSE => TreeRecord::Refuse,
         type_code::RAISE => TreeRecord::Raise(reader.read_golomb(RANK_ORDER)?),

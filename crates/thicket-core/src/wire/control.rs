@@ -23,6 +23,11 @@ pub enum Record {
     Release,
     Tree(usize, TreeRecord),
     Load(Load),
+    /// The path from the root through the sender has this stall in each tree of the bit set; see `tree::stalls`.
+    Stall {
+        trees: u32,
+        level: u8,
+    },
     Log(LogRecord),
     Congestion(LevelChanges),
     Receipt(MessageId, ReceiptRecord),
@@ -64,6 +69,8 @@ pub enum TreeRecord {
     Prune,
     /// The sender is overloaded, and asks the child that has just grafted to return to its previous parent.
     Refuse,
+    /// The server has joined another subtree, so the interest that lists it is outdated; see `tree::outages`.
+    Moved(ServerId),
     /// Asks for a `Confirm` from the root.
     Verify,
     Confirm,
@@ -82,6 +89,8 @@ pub struct Root {
     /// Set if the root is the child of a station on a net, and so not the top of the federation.
     pub uplink: Option<Path>,
 }
+
+pub const STALL_LEVEL_COUNT: u8 = 8;
 
 /// The value of [`Summary::marginal_share`] for a share of 1.
 pub const MAX_MARGINAL_SHARE: f64 = 7.0;

@@ -73,7 +73,12 @@ impl Network {
     pub fn set_link_cut(&mut self, link_index: usize, is_cut: bool) {
         for direction in self.directions.iter_mut().filter(|direction| direction.link.0 == link_index) {
             direction.is_cut = is_cut;
-            self.forests[direction.sender].set_responsive(self.now, direction.link, !is_cut);
+            self.forests[direction.sender].set_silence(
+                self.now,
+                direction.link,
+                if is_cut { 1e3 } else { 0.0 },
+                is_cut,
+            );
         }
     }
 
@@ -95,6 +100,7 @@ impl Network {
                         receiver.handle_record(self.now, direction.link, tree, record).unwrap()
                     }
                     Record::Load(load) => receiver.handle_load(direction.link, load),
+                    Record::Stall { trees, level } => receiver.handle_stall(direction.link, trees, level),
                     other => panic!("the trees sent {other:?}"),
                 }
             }
