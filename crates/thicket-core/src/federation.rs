@@ -1,5 +1,6 @@
 //! The settings that all servers of a federation share.
 
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::config_error::{ConfigError, check_value};
@@ -9,6 +10,16 @@ use crate::room_set::RoomSet;
 pub const DEFAULT_TREE_COUNT: usize = 16;
 pub const MAX_TREE_COUNT: usize = 32;
 pub const MAX_REDUNDANCY: usize = 4;
+
+/// The result of [`crate::plan_layout`]. One that no longer fits the links costs time, never a message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Layout {
+    /// By tree: the index of the server that is its root whenever it is reachable.
+    pub roots: Vec<u16>,
+    /// By server index: the tree for its messages. A server beyond the end uses its index modulo the tree count.
+    pub origin_trees: Vec<u8>,
+}
 
 /// Fixed when the federation is founded. Neighbours compare its digest and refuse to exchange messages if it differs.
 ///
@@ -24,11 +35,16 @@ pub struct Federation {
     /// Chooses the parent with the fastest empty path. It gains nothing and overloads thin links, so it is off; turn it
     /// on only to measure what balancing gains. See `journal/tree-balance.md`. It is not part of the digest.
     pub ignores_load: bool,
+    layout: Option<Layout>,
     /// The configured rooms of each server, by server index.
     rooms_by_server: Vec<RoomSet>,
     /// Indexes of the configured rooms, largest room first. A room's rank in this list is its code on the wire.
     pub(crate) rooms_by_rank: Vec<usize>,
     pub(crate) ranks_by_room: Vec<usize>,
+}
+
+fn finish_digest(hasher: Sha256) -> u32 {
+    hasher.finalize().iter().take(4).fold(0, |digest, &byte| digest << 8 | u32::from(byte))
 }
 
 impl Federation {
@@ -56,7 +72,7 @@ impl Federation {
                 rooms_by_server[server_index].insert(RoomId::from_configured_index(index));
             }
         }
-        let digest = hasher.finalize().iter().take(4).fold(0, |digest, &byte| digest << 8 | u32::from(byte));
+        let digest = finish_digest(hasher);
 
         let mut rooms_by_rank: Vec<usize> = (0..rooms.len()).collect();
         rooms_by_rank.sort_by_key(|&index| std::cmp::Reverse(rooms[index].len()));
@@ -70,18 +86,45 @@ impl Federation {
             redundancy,
             digest,
             ignores_load: false,
+            layout: None,
             rooms_by_server,
             rooms_by_rank,
             ranks_by_room,
         })
     }
 
+    /// Adds `layout`, if there is one. Its `origin_trees` are part of the digest, since neighbours must agree on them.
+    pub fn with_layout(self, layout: Option<Layout>) -> Result<Self, ConfigError> {
+        let Some(Layout { roots, origin_trees }) = &layout else { return Ok(self) };
+        let tree_count = self.tree_count;
+        check_value(
+            roots.len() == tree_count,
+            "the length of layout.roots",
+            roots.len(),
+            format_args!("{tree_count}, the tree_count"),
+        )?;
+        for &tree in origin_trees {
+            check_value(
+                usize::from(tree) < tree_count,
+                "an entry of layout.origin_trees",
+                tree,
+                format_args!("below {tree_count}, the tree_count"),
+            )?;
+        }
+        let digest = finish_digest(Sha256::new_with_prefix(self.digest.to_be_bytes()).chain_update(origin_trees));
+        Ok(Self { digest, layout, ..self })
+    }
+
+    pub fn get_layout(&self) -> Option<&Layout> {
+        self.layout.as_ref()
+    }
+
     /// Adds the names of the founding servers and rooms to the digest, so that neighbours whose files give one number to
     /// different servers or rooms refuse each other.
     pub fn with_names<'a>(self, names: impl Iterator<Item = &'a str>) -> Self {
         let hasher = Sha256::new_with_prefix(self.digest.to_be_bytes());
-        let digest = names.fold(hasher, |hasher, name| hasher.chain_update(name).chain_update([0])).finalize();
-        Self { digest: u32::from_be_bytes([digest[0], digest[1], digest[2], digest[3]]), ..self }
+        let hasher = names.fold(hasher, |hasher, name| hasher.chain_update(name).chain_update([0]));
+        Self { digest: finish_digest(hasher), ..self }
     }
 
     /// Returns the member servers of each configured room, in ascending order.
@@ -125,7 +168,9 @@ impl Federation {
     /// Like [`Self::get_tree`], for a log with the given [`Placement::tree_offset`](crate::Placement::tree_offset).
     pub fn get_log_tree(&self, origin: ServerId, tree_offset: u8, replica: usize) -> usize {
         let replica_offset = if replica == 0 { 0 } else { replica * (self.tree_count / self.redundancy) };
-        let index = usize::from(origin.0) + usize::from(tree_offset) + replica_offset;
+        let planned_tree = self.layout.as_ref().and_then(|layout| layout.origin_trees.get(usize::from(origin.0)));
+        let index =
+            planned_tree.map_or(origin.0.into(), |&tree| usize::from(tree)) + usize::from(tree_offset) + replica_offset;
         // Scans of all logs call this, so the default settings avoid division.
         if self.tree_count.is_power_of_two() { index & (self.tree_count - 1) } else { index % self.tree_count }
     }

@@ -33,13 +33,14 @@ pub use config::{Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTE
 pub use config_error::ConfigError;
 pub use engine::{NetTransmit, Transmit};
 pub use event::{BusyReason, Event, SendError};
-pub use federation::{DEFAULT_TREE_COUNT, Federation, MAX_REDUNDANCY, MAX_TREE_COUNT};
+pub use federation::{DEFAULT_TREE_COUNT, Federation, Layout, MAX_REDUNDANCY, MAX_TREE_COUNT};
 pub use link::derive_public_key;
 pub use message::*;
 pub use node::Node;
 pub use status::*;
 pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry, is_log_state_key};
 pub use time::Instant;
+pub use tree::plan_layout;
 pub use wire::descriptor::Placement;
 pub use wire::payload_length::count_payload_length_bits;
 pub use wire::receipt::Receipts;

@@ -2,14 +2,14 @@
 //!
 //! Node `i` is `ServerId(i)`, room `i` is `RoomId::from_configured_index(i)`, and a node's links are in the order of
 //! [`Scenario::list_links_by_node`], its nets in that of [`Media::list_nets`].
-//! A node is not told the other links, the loss rates, the faults or the workload.
+//! The layout follows from the nominal links, as in provisioning. A node is not told the loss rates, the faults or the workload.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use thicket_core::{Config, ConfigError, Federation, Key, ServerId, Station, derive_public_key};
+use thicket_core::{Config, ConfigError, Federation, Key, ServerId, Station, derive_public_key, plan_layout};
 use thicket_server::config::{LinkConfig, ModemConfig, NetConfig};
 
 use crate::scenario::{Link, Media, Medium, Scenario};
@@ -67,7 +67,12 @@ pub fn build_node_configs(
         config.validate().map_err(|error| ConfigError { field: format!("{} of {node_name}", error.field), ..error })?;
         Ok(config)
     };
-    scenario.list_links_by_node().into_iter().enumerate().map(build_config).collect()
+    let configs = scenario.list_links_by_node().into_iter().enumerate().map(build_config);
+    let mut configs: Vec<Config> = configs.collect::<Result<_, ConfigError>>()?;
+    let links_by_server: Vec<_> = configs.iter().map(|config| config.links.clone()).collect();
+    let federation = Arc::new(Federation::clone(&federation).with_layout(plan_layout(&federation, &links_by_server))?);
+    configs.iter_mut().for_each(|config| config.federation = federation.clone());
+    Ok(configs)
 }
 
 /// Returns the settings of `net` as the configuration file of each station has them, without an adapter.

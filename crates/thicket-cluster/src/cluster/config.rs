@@ -1,6 +1,6 @@
 //! Derives the roster and each node's configuration file from a scenario.
 //!
-//! A node is not told the other nodes' links, the loss rates, the faults or the workload.
+//! A node is not told the loss rates, the faults or the workload.
 
 use std::net::SocketAddr;
 

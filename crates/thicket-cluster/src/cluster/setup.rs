@@ -61,8 +61,10 @@ impl Setup {
         let RunSettings { seed, tree_count, redundancy, .. } = options.settings;
         // The keys derive from the seed, so every host computes the same roster.
         let core_configs = build_node_configs(scenario, tree_count, redundancy, seed)?;
+        let layout = core_configs.first().and_then(|config| config.federation.get_layout().cloned());
         let keys: Vec<_> = core_configs.into_iter().map(|config| ServerKey(config.private_key)).collect();
-        Roster { tree_count, redundancy, ..build_roster(scenario, &keys) }.save(&directory.get_roster_path())?;
+        Roster { tree_count, redundancy, layout, ..build_roster(scenario, &keys) }
+            .save(&directory.get_roster_path())?;
 
         let ports = reserve_ports(share.iter_nodes(scenario).count())?;
         let mut endpoints: Vec<_> = (0..scenario.nodes.len())

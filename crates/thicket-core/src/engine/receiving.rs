@@ -152,7 +152,7 @@ impl Engine {
                 Some(format!("the peer has wire version {wire_version}, but this node has version {WIRE_VERSION}"));
         } else if federation_digest != own_digest {
             self.links[link].incompatibility = Some(format!(
-                "the peer's roster numbers the founding servers or rooms differently, or has another tree_count or redundancy: digest {federation_digest:08x}, not {own_digest:08x}"
+                "the peer's roster numbers the founding servers or rooms differently, or has another tree_count, redundancy or layout: digest {federation_digest:08x}, not {own_digest:08x}"
             ));
         } else {
             self.forest.add_neighbor(now, link, self.config.links[link.0].peer, self.build_link_profile(now, link));

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use super::Forest;
 use super::tuning::*;
 use crate::config::Config;
+use crate::message::ServerId;
 use crate::time::Instant;
 use crate::wire::control::Root;
 use crate::wire::net_frame::{Backbone, Path};
@@ -43,8 +44,9 @@ pub(super) fn compare_roots(left: Option<Root>, right: Option<Root>, tree: usize
 impl Forest {
     /// Makes this node the root if it has been without one for long enough, or if it has twice the root's capacity.
     pub(super) fn run_election(&mut self, now: Instant, index: usize) {
-        let mut claim =
-            Root { server: self.server, capacity_class: self.capacity_class, has_majority: false, uplink: self.uplink };
+        let planned_root = self.federation.get_layout().map(|layout| ServerId(layout.roots[index]));
+        let capacity_class = if planned_root == Some(self.server) { PLANNED_ROOT_CLASS } else { self.capacity_class };
+        let mut claim = Root { server: self.server, capacity_class, has_majority: false, uplink: self.uplink };
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let attachment = &mut tree.attachment;
         match tree.root {
@@ -80,7 +82,7 @@ impl Forest {
                 // The better candidates claim first, so that most nodes never do. A lost root may yet be confirmed.
                 let priority_deficit = IMMEDIATE_CLAIM_PRIORITY.saturating_sub(compute_priority(claim, index).0);
                 let delay_s = if attachment.lost_roots.is_empty() {
-                    0.0
+                    if planned_root.is_some_and(|root| root != self.server) { PLANNED_ROOT_TIMEOUT_S } else { 0.0 }
                 } else {
                     VERIFY_TIMEOUT_S
                         + (LOST_ROOT_DELAY_S

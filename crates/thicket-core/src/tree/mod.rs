@@ -12,6 +12,7 @@ mod election;
 mod feasibility;
 mod grafts;
 mod interest;
+mod layout;
 mod loads;
 mod metric;
 mod moves;
@@ -28,6 +29,7 @@ mod tuning;
 use std::sync::Arc;
 
 pub use interest::Interest;
+pub use layout::plan_layout;
 use neighbors::Neighbor;
 use profile::LinkProfiles;
 pub use profile::{LinkProfile, ModemProfile};

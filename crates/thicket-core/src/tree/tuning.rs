@@ -232,3 +232,25 @@ pub const MAX_STALL_RATIO: f64 = 0.6;
 /// The size of a `Stall` record, and the share of a link's rate that these records may use.
 pub const STALL_BITS: f64 = 30.0;
 pub const STALL_BUDGET: f64 = 0.05;
+
+// Planned roots and trees: `layout`.
+
+/// A federation with fewer servers for each tree has no layout, since all its roots are near.
+pub const MIN_LAYOUT_SERVERS_PER_TREE: usize = 2;
+/// The size of a frame with one long message, without the modem's overhead.
+pub const LAYOUT_FRAME_BITS: f64 = 500.0;
+/// Stands for the delay to a server that no link reaches.
+pub const UNREACHABLE_DELAY_S: f64 = 600.0;
+/// One in this many servers is considered as a root.
+pub const SERVERS_PER_ROOT_CANDIDATE: usize = 5;
+/// How much a root's mean delay to the receivers counts beside its delay from an origin.
+pub const RECEIVER_DELAY_SHARE: f64 = 0.7;
+/// A tree should carry at most this multiple of the mean traffic, since a thin link can only take whole trees.
+pub const MAX_TREE_TRAFFIC_RATIO: f64 = 1.25;
+/// In each round of the assignment, a tree above that ratio becomes this much more expensive.
+pub const SURCHARGE_STEP_S: f64 = 0.02;
+pub const ASSIGNMENT_ROUND_COUNT: usize = 500;
+/// A planned root advertises this capacity class, which is above every real one.
+pub const PLANNED_ROOT_CLASS: u8 = 31;
+/// After its start, any other node waits this much longer before it claims a tree that has a planned root.
+pub const PLANNED_ROOT_TIMEOUT_S: f64 = 60.0;

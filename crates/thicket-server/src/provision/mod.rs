@@ -8,6 +8,7 @@ pub mod planning;
 mod rebuild;
 mod spreadsheet;
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -15,8 +16,9 @@ use anyhow::{Context, Result, ensure};
 pub use file::{Camp, FederationFile, Link, Room};
 pub use nets::Net;
 pub use rebuild::{FEDERATION_FILE_NAME, ServerExport, rebuild_directory, replace_coalition_key};
+use thicket_core::{Key, Layout, ServerId, plan_layout};
 
-use crate::config::ServerConfig;
+use crate::config::{LinkConfig, ServerConfig};
 use crate::files::{create_directory, write_text};
 use crate::keys::{CoalitionKey, PublicKey, ServerKey};
 use crate::problems::Problems;
@@ -76,6 +78,9 @@ pub fn provision_federation(
         }
     }
     roster.find_problems().into_result()?;
+    if summary.is_new_federation {
+        roster.layout = plan_roster_layout(&roster, &configs)?;
+    }
 
     for camp in &file.camps {
         create_directory(&camps_directory.join(&camp.name))?;
@@ -91,6 +96,17 @@ pub fn provision_federation(
     }
     summary.changed_camps = write_camp_files(&camps_directory, &configs, &roster)?;
     Ok(summary)
+}
+
+fn plan_roster_layout(roster: &Roster, configs: &[ServerConfig]) -> Result<Option<Layout>> {
+    let ids: HashMap<_, _> = roster.servers.iter().map(|server| &server.name).zip(0..=u16::MAX).collect();
+    let mut links_by_server = vec![Vec::new(); roster.servers.len()];
+    for config in configs {
+        let convert_link =
+            |link: &LinkConfig| link.to_core_config(ServerId(ids[&link.peer]), Key::default(), &config.modems);
+        links_by_server[usize::from(ids[&config.name])] = config.links.iter().map(convert_link).collect();
+    }
+    Ok(plan_layout(&roster.build_federation()?, &links_by_server))
 }
 
 /// Returns a roster with the settings and rooms of `file`, and no servers.

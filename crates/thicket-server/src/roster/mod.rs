@@ -12,7 +12,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 pub use conflicts::Dispute;
 use serde::{Deserialize, Serialize};
-use thicket_core::{DEFAULT_TREE_COUNT, Federation, RoomId, ServerId};
+use thicket_core::{DEFAULT_TREE_COUNT, Federation, Layout, RoomId, ServerId};
 use thicket_store::ServerIdentity;
 pub use update::{RosterUpdate, format_update_file, parse_update_file};
 
@@ -34,6 +34,8 @@ pub struct Roster {
     pub servers: Vec<RosterServer>,
     /// A room's index determines its [`RoomId`].
     pub rooms: Vec<RosterRoom>,
+    /// Computed from the links at the founding.
+    pub layout: Option<Layout>,
     #[serde(skip)]
     pub disputes: Vec<Dispute>,
 }
@@ -77,6 +79,7 @@ impl Default for Roster {
     fn default() -> Self {
         let (servers, rooms, disputes) = Default::default();
         Self {
+            layout: None,
             coalition_key: None,
             founding_key: None,
             tree_count: DEFAULT_TREE_COUNT,
@@ -172,7 +175,7 @@ impl Roster {
             room.servers.iter().map(resolve_member).collect()
         };
         let rooms = self.rooms.iter().map(resolve_members).collect::<Result<_>>()?;
-        let federation = Federation::new(rooms, self.tree_count, self.redundancy)?;
+        let federation = Federation::new(rooms, self.tree_count, self.redundancy)?.with_layout(self.layout.clone())?;
         let founders = self.servers[..federation.get_founder_count()].iter().map(|server| server.name.as_str());
         Ok(federation.with_names(founders.chain(self.rooms.iter().map(|room| room.name.as_str()))))
     }
