@@ -1,8 +1,10 @@
 mod network;
+mod outages;
 
 use network::{Network, TREE_COUNT};
 
 use super::tuning::IDLE_MOVE_TIMEOUT_S;
+use crate::federation::Layout;
 use crate::message::{LinkId, ServerId};
 
 /// Returns a ring in which link `i` joins server `i` to the next.
@@ -75,9 +77,29 @@ fn supplier_is_neighbor_toward_origin() {
 #[test]
 fn idle_node_stops_moving_until_neighbor_changes() {
     let mut network = build_ring(3);
-    assert!(network.forests[0].is_active(network.now, 0));
+    assert!(network.forests[0].may_move(network.now, 0));
     network.advance_time(IDLE_MOVE_TIMEOUT_S);
     assert!(!network.forests[0].may_move(network.now, 0));
     network.forests[0].add_neighbor(network.now, LinkId(9), ServerId(9), Default::default());
     assert!(network.forests[0].may_move(network.now, 0));
+}
+
+#[test]
+fn planned_roots_are_replaced_while_unreachable() {
+    let layout = Layout { roots: vec![3, 0, 1, 2], origin_trees: Vec::new() };
+    let links = [(0, 1, 2000.0), (1, 2, 2000.0), (2, 0, 2000.0), (0, 3, 300.0)];
+    let mut network = Network::with_layout(4, &links, Some(layout));
+    let list_roots =
+        |network: &Network| Vec::from_iter(network.forests[1].get_status().iter().map(|tree| tree.root.unwrap().0));
+    network.advance_time(30.0);
+    assert_eq!(list_roots(&network), [3, 0, 1, 2]);
+
+    network.set_link_cut(3, true);
+    network.advance_time(200.0);
+    assert_ne!(list_roots(&network)[0], 3);
+
+    network.set_link_cut(3, false);
+    network.advance_time(300.0);
+    assert_eq!(list_roots(&network), [3, 0, 1, 2]);
+    network.assert_spanning_trees(&[0, 1, 2, 3]);
 }

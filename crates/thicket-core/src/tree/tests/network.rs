@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use crate::config::{Config, LinkConfig};
-use crate::federation::Federation;
+use crate::federation::{Federation, Layout};
 use crate::message::{LinkId, ServerId};
 use crate::time::Instant;
 use crate::tree::{Action, Forest, LinkProfile};
 use crate::wire::control::Record;
 
 const STEP_S: f64 = 1.0;
+/// A cut link is silent after the first of these times, and unresponsive after the second.
+const SILENCE_TIMEOUTS_S: [f64; 2] = [10.0, 20.0];
 const STEPS_PER_REBALANCE: u64 = 10;
 pub const TREE_COUNT: usize = 4;
 
@@ -19,7 +21,7 @@ struct Direction {
     receiver: usize,
     link: LinkId,
     profile: LinkProfile,
-    is_cut: bool,
+    cut_at: Option<Instant>,
     queued: Vec<Record>,
     sent_count: u64,
 }
@@ -34,8 +36,12 @@ pub struct Network {
 impl Network {
     /// `links` lists two server indexes and a rate in bps. A link has its index in that list as its ID at both ends.
     pub fn new(server_count: usize, links: &[(usize, usize, f64)]) -> Self {
+        Self::with_layout(server_count, links, None)
+    }
+
+    pub fn with_layout(server_count: usize, links: &[(usize, usize, f64)], layout: Option<Layout>) -> Self {
         let members = (0..server_count as u16).map(ServerId).collect();
-        let federation = Arc::new(Federation::new(vec![members], TREE_COUNT, 1).unwrap());
+        let federation = Arc::new(Federation::new(vec![members], TREE_COUNT, 1).unwrap().with_layout(layout).unwrap());
         let mut directions = Vec::new();
         for (index, &(left, right, sustained_bps)) in links.iter().enumerate() {
             let profile = LinkProfile {
@@ -47,7 +53,7 @@ impl Network {
             };
             for (sender, receiver) in [(left, right), (right, left)] {
                 let (link, queued) = (LinkId(index), Vec::new());
-                directions.push(Direction { sender, receiver, link, profile, is_cut: false, queued, sent_count: 0 });
+                directions.push(Direction { sender, receiver, link, profile, cut_at: None, queued, sent_count: 0 });
             }
         }
         let now = Instant::default();
@@ -69,16 +75,27 @@ impl Network {
         Self { now, forests: (0..server_count).map(build_forest).collect(), directions, step_count: 0 }
     }
 
-    /// Stops or resumes the delivery of records on a link, and tells both ends.
+    /// Stops or resumes the delivery of records on a link.
     pub fn set_link_cut(&mut self, link_index: usize, is_cut: bool) {
         for direction in self.directions.iter_mut().filter(|direction| direction.link.0 == link_index) {
-            direction.is_cut = is_cut;
-            self.forests[direction.sender].set_silence(
-                self.now,
-                direction.link,
-                if is_cut { 1e3 } else { 0.0 },
-                is_cut,
-            );
+            direction.cut_at = is_cut.then_some(self.now);
+        }
+    }
+
+    /// Makes both ends believe that the link spends `outage_share` of the time in outages of `mean_outage_s`.
+    pub fn set_outages(&mut self, link_index: usize, outage_share: f64, mean_outage_s: f64) {
+        for direction in self.directions.iter().filter(|direction| direction.link.0 == link_index) {
+            let profile = LinkProfile { outage_share, mean_outage_s, ..direction.profile };
+            self.forests[direction.sender].set_link_profile(direction.link, profile);
+        }
+    }
+
+    fn report_silences(&mut self) {
+        for direction in &self.directions {
+            let cut_s = direction.cut_at.map_or(0.0, |time| self.now.get_seconds_since(time));
+            let [is_silent, is_unresponsive] = SILENCE_TIMEOUTS_S.map(|timeout_s| cut_s >= timeout_s);
+            let silence_s = if is_silent { cut_s } else { 0.0 };
+            self.forests[direction.sender].set_silence(self.now, direction.link, silence_s, is_unresponsive);
         }
     }
 
@@ -87,12 +104,13 @@ impl Network {
             self.now = self.now.add_seconds(STEP_S);
             self.step_count += 1;
             self.deliver_records();
+            self.report_silences();
             (0..self.forests.len()).for_each(|server| self.run_forest(server));
         }
     }
 
     fn deliver_records(&mut self) {
-        for direction in self.directions.iter_mut().filter(|direction| !direction.is_cut) {
+        for direction in self.directions.iter_mut().filter(|direction| direction.cut_at.is_none()) {
             let receiver = &mut self.forests[direction.receiver];
             for record in direction.queued.drain(..) {
                 match record {
@@ -138,6 +156,11 @@ impl Network {
     /// Returns the link to the parent of `server` in each tree.
     pub fn list_parent_links(&self, server: usize) -> Vec<Option<usize>> {
         (0..TREE_COUNT).map(|tree| self.forests[server].get_parent(tree).map(|link| link.0)).collect()
+    }
+
+    /// Returns the number of trees in which the parent of `server` is on the link.
+    pub fn count_trees_on_link(&self, server: usize, link_index: usize) -> usize {
+        self.list_parent_links(server).into_iter().filter(|&link| link == Some(link_index)).count()
     }
 
     /// Asserts that each tree has one root among `servers`, whose subtree has exactly these servers.

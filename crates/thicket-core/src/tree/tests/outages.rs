@@ -1,0 +1,76 @@
+use super::network::{Network, TREE_COUNT};
+use crate::federation::Layout;
+use crate::message::{LinkId, ServerId};
+use crate::tree::tuning::MIN_FADE_TIMEOUT_S;
+
+const FADING_LINK: usize = 2;
+const SPARE_LINK: usize = 4;
+
+/// The root 0 feeds the relays 1 and 2. Server 3 hangs on relay 1 by [`FADING_LINK`], and feeds server 4.
+/// [`SPARE_LINK`] joins relay 2 to `spare_end`. The federation has `server_count` servers, which sets its assumed traffic.
+fn build_network(server_count: usize, spare_end: usize, spare_bps: f64, mean_outage_s: f64) -> Network {
+    let links = [(0, 1, 9600.0), (0, 2, 9600.0), (1, 3, 9600.0), (3, 4, 9600.0), (2, spare_end, spare_bps)];
+    let layout = Layout { roots: vec![0; TREE_COUNT], origin_trees: Vec::new() };
+    let mut network = Network::with_layout(server_count, &links, Some(layout));
+    network.set_outages(FADING_LINK, 0.02, mean_outage_s);
+    network.advance_time(900.0);
+    assert_eq!(network.list_parent_links(3), [Some(FADING_LINK); TREE_COUNT]);
+    assert_eq!(network.list_parent_links(4), [Some(3); TREE_COUNT]);
+    network
+}
+
+#[test]
+fn short_fade_changes_no_tree() {
+    let mut network = build_network(5, 3, 100.0, 15.0);
+    network.set_link_cut(FADING_LINK, true);
+    network.advance_time(19.0);
+    assert_eq!(network.count_trees_on_link(3, FADING_LINK), TREE_COUNT);
+    network.assert_spanning_trees(&[0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn child_leaves_link_with_long_fades_at_once_and_its_parent_learns_of_that() {
+    let mut network = build_network(5, 3, 100.0, 120.0);
+    network.set_link_cut(FADING_LINK, true);
+    network.advance_time(25.0);
+    assert_eq!(network.count_trees_on_link(3, SPARE_LINK), TREE_COUNT);
+    for tree in 0..TREE_COUNT {
+        assert_eq!(network.forests[1].find_suppliers(tree, ServerId(4)).0[..], [LinkId(0)]);
+    }
+
+    network.set_link_cut(FADING_LINK, false);
+    network.advance_time(600.0);
+    assert_eq!(network.count_trees_on_link(3, FADING_LINK), TREE_COUNT);
+    network.assert_spanning_trees(&[0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn subtree_turns_around_through_spare_link_of_descendant() {
+    let mut network = build_network(5, 4, 100.0, 120.0);
+    network.set_link_cut(FADING_LINK, true);
+    network.advance_time(40.0);
+    assert_eq!([network.count_trees_on_link(4, SPARE_LINK), network.count_trees_on_link(3, 3)], [TREE_COUNT; 2]);
+    assert!(
+        network.forests[..5].iter().all(|forest| forest.get_status().iter().all(|tree| tree.root == Some(ServerId(0))))
+    );
+}
+
+#[test]
+fn thin_link_takes_only_the_trees_that_it_can_carry_until_fade_timeout() {
+    let mut network = build_network(100, 3, 200.0, 30.0);
+    network.forests.iter_mut().for_each(|forest| forest.set_server_count(5));
+    network.advance_time(10.0);
+    network.set_link_cut(FADING_LINK, true);
+    network.advance_time(MIN_FADE_TIMEOUT_S - 10.0);
+    assert_eq!(network.count_trees_on_link(3, SPARE_LINK), 2);
+    network.advance_time(30.0);
+    assert_eq!(network.count_trees_on_link(3, SPARE_LINK), TREE_COUNT);
+}
+
+#[test]
+fn unreliable_link_is_avoided_for_slower_one() {
+    let mut network = build_network(5, 3, 100.0, 30.0);
+    network.set_outages(FADING_LINK, 0.33, 120.0);
+    network.advance_time(300.0);
+    assert_eq!(network.count_trees_on_link(3, SPARE_LINK), TREE_COUNT);
+}
