@@ -1,5 +1,7 @@
 //! The settings that all servers of a federation share.
 
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -36,6 +38,8 @@ pub struct Federation {
     /// on only to measure what balancing gains. See `journal/tree-balance.md`. It is not part of the digest.
     pub ignores_load: bool,
     layout: Option<Layout>,
+    /// The cached results of [`Self::get_member_shares`].
+    member_shares: OnceLock<Vec<Vec<f32>>>,
     /// The configured rooms of each server, by server index.
     rooms_by_server: Vec<RoomSet>,
     /// Indexes of the configured rooms, largest room first. A room's rank in this list is its code on the wire.
@@ -87,6 +91,7 @@ impl Federation {
             digest,
             ignores_load: false,
             layout: None,
+            member_shares: OnceLock::new(),
             rooms_by_server,
             rooms_by_rank,
             ranks_by_room,
@@ -112,7 +117,7 @@ impl Federation {
             )?;
         }
         let digest = finish_digest(Sha256::new_with_prefix(self.digest.to_be_bytes()).chain_update(origin_trees));
-        Ok(Self { digest, layout, ..self })
+        Ok(Self { digest, layout, member_shares: OnceLock::new(), ..self })
     }
 
     pub fn get_layout(&self) -> Option<&Layout> {
@@ -158,6 +163,21 @@ impl Federation {
         servers.iter().for_each(|&server| restricted.insert_server(server));
         restricted.intersect_with(rooms);
         restricted
+    }
+
+    /// Returns, by configured room, the share of its members whose messages travel on `tree`.
+    pub(crate) fn get_member_shares(&self, tree: usize) -> &[f32] {
+        let compute_shares = || {
+            let mut shares = vec![vec![0.0; self.rooms.len()]; self.tree_count];
+            for (room, members) in self.rooms.iter().enumerate() {
+                for &member in members {
+                    (0..self.redundancy)
+                        .for_each(|replica| shares[self.get_tree(member, replica)][room] += 1.0 / members.len() as f32);
+                }
+            }
+            shares
+        };
+        &self.member_shares.get_or_init(compute_shares)[tree]
     }
 
     /// Returns the tree that carries copy `replica` (below the redundancy) of the messages of `origin` by default.

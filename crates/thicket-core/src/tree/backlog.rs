@@ -13,8 +13,8 @@ impl Forest {
         tree.backlog_bits = owed_count as f64 * MESSAGE_BITS;
         if owed_count > 0 {
             let configured_rooms = (0..self.federation.get_rooms().len()).map(RoomId::from_configured_index);
-            let other_bps = self.traffic.sum_bps(configured_rooms.filter(|&room| !tree.rooms.contains(room)));
-            let needed_bps = self.traffic.sum_bps(tree.rooms.iter());
+            let other_bps = self.traffic.sum_bps(index, configured_rooms.filter(|&room| !tree.rooms.contains(room)));
+            let needed_bps = self.traffic.sum_bps(index, tree.rooms.iter());
             tree.backlog_bits *= needed_bps / (needed_bps + other_bps).max(1e-9);
         }
     }

@@ -18,13 +18,16 @@ pub fn compute_capacity_class(config: &Config) -> u8 {
     ((f64::from(CLASSES_PER_DOUBLING) * (shared_bps + sum_rates(None)).log2()) as u8).min(MAX_CAPACITY_CLASS)
 }
 
+/// Returns a pseudorandom number that all servers compute alike.
+pub(super) fn hash_server(server: ServerId, tree: usize) -> u32 {
+    let seed = u32::from(server.0) << 8 | tree as u32 | 1 << 31;
+    [0x7feb_352d, 0x846c_a68b].into_iter().fold(seed, |hash, multiplier| (hash ^ hash >> 15).wrapping_mul(multiplier))
+}
+
 /// Orders the candidates for a root so that each wins with a probability that grows with the 16th power of its
 /// capacity, and independently in each tree.
 fn compute_priority(root: Root, tree: usize) -> (u32, u32) {
-    let mut hash = u32::from(root.server.0) << 8 | tree as u32 | 1 << 31;
-    for multiplier in [0x7feb_352d, 0x846c_a68b] {
-        hash = (hash ^ hash >> 15).wrapping_mul(multiplier);
-    }
+    let hash = hash_server(root.server, tree);
     (PRIORITY_STEPS_PER_CLASS * u32::from(root.capacity_class) + hash.leading_zeros(), hash)
 }
 

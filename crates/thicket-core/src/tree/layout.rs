@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use super::election::hash_server;
 use super::tuning::*;
 use crate::config::LinkConfig;
 use crate::federation::{Federation, Layout};
@@ -104,8 +105,9 @@ fn assign_origins(roots: &[&Candidate], traffic: &[f64]) -> Vec<usize> {
     for _ in 0..ASSIGNMENT_ROUND_COUNT {
         let find_cheapest_tree = |origin: usize| {
             // Origins behind one gateway have equal differences in cost, so without this they would all change trees at once.
-            let get_jitter_s =
-                |tree: usize| SURCHARGE_STEP_S * ((origin * 31 + tree * origin / 3 + tree * 7) % 16) as f64;
+            let get_jitter_s = |tree: usize| {
+                ASSIGNMENT_JITTER_S * f64::from(hash_server(ServerId(origin as u16), tree)) / f64::from(u32::MAX)
+            };
             (0..roots.len())
                 .min_by_key(|&tree| (roots[tree].costs_s[origin] + surcharges_s[tree] + get_jitter_s(tree)).to_bits())
         };

@@ -92,22 +92,23 @@ pub(super) fn get_slowness(links: &LinkProfiles, link: LinkId) -> f64 {
 impl Forest {
     /// Recomputes the traffic figures of one tree from the rates of its rooms.
     pub(super) fn update_traffic(&mut self, index: usize) {
-        let scale = self.traffic.get_tree_factor(index) * self.federation.redundancy as f64 / self.trees.len() as f64;
+        let scale = self.traffic.get_tree_factor(index);
         let (tree, traffic) = (&mut self.trees[index], &self.traffic);
         let origin_count =
             tree.interest.list_servers().filter(|&server| self.federation.get_tree(server, 0) == index).count();
         let outside_share = 1.0 - (tree.interest.count_servers() as f64 / self.server_count.max(2) as f64).min(1.0);
         tree.origin_weight = (origin_count * self.federation.tree_count) as f64 * outside_share;
-        tree.bps = traffic.sum_bps(tree.rooms.iter()) * scale;
+        tree.bps = traffic.sum_bps(index, tree.rooms.iter()) * scale;
         for child in tree.children.values_mut() {
-            child.bps = traffic.sum_bps(child.rooms.iter()) * scale;
-            child.exclusive_bps = traffic.sum_bps(child.rooms.iter_difference(&child.other_rooms)) * scale;
+            child.bps = traffic.sum_bps(index, child.rooms.iter()) * scale;
+            child.exclusive_bps = traffic.sum_bps(index, child.rooms.iter_difference(&child.other_rooms)) * scale;
         }
         for (link, neighbor) in self.neighbors.iter_mut() {
             let carried_rooms = tree.children.get(link).map_or(&*tree.rooms, |child| &child.other_rooms);
             neighbor.marginal_shares[index] =
                 self.federation.get_configured_rooms(neighbor.server).map_or(0.0, |rooms| {
-                    traffic.sum_bps(rooms.iter_difference(carried_rooms)) / traffic.sum_bps(rooms.iter()).max(1e-9)
+                    traffic.sum_bps(index, rooms.iter_difference(carried_rooms))
+                        / traffic.sum_bps(index, rooms.iter()).max(1e-9)
                 });
         }
     }

@@ -89,10 +89,11 @@ impl Forest {
                 continue;
             }
             let (profile, mut trees_by_level) = (&self.links[&link], [0; STALL_LEVEL_COUNT as usize]);
+            let queue_stall_s = if profile.is_half_duplex { 0.0 } else { QUEUE_STALL_FACTOR * profile.drain_s };
             for (index, route) in
                 neighbor.advertised_routes.iter_mut().enumerate().filter(|(_, route)| route.root.is_some())
             {
-                let level = update_level(route.stall_level, stalls_s[index].max(QUEUE_STALL_FACTOR * profile.drain_s));
+                let level = update_level(route.stall_level, stalls_s[index].max(queue_stall_s));
                 if std::mem::replace(&mut route.stall_level, level) != level {
                     trees_by_level[usize::from(level)] |= 1 << index;
                 }

@@ -3,10 +3,13 @@
 //! Trees must be balanced before the first message of a busy period, so each room starts from a guess based on its
 //! size, which observations then replace. Quiet periods are not counted, so they do not erase what was learned.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 
 use super::tuning::*;
 use crate::config::Config;
+use crate::federation::Federation;
 use crate::message::{Message, RoomId};
 use crate::room_set::RoomSet;
 use crate::time::Instant;
@@ -14,7 +17,7 @@ use crate::time::Instant;
 #[derive(Clone, Copy)]
 struct RoomRate {
     bits: f32,
-    /// The time for which the room was observed. A room that one of 8 trees carries counts an eighth of the time.
+    /// The time for which the room was observed. The time on a tree counts with the share of the room that uses the tree.
     observed_s: f32,
 }
 
@@ -26,7 +29,7 @@ impl Default for RoomRate {
 
 #[derive(Clone, Default)]
 struct TreeRate {
-    /// The bits that the tree has carried, and the bits that an average tree would have, both fading with time.
+    /// The bits that the tree has carried, and the bits that its rooms suggest, both fading with time.
     carried_bits: f64,
     expected_bits: f64,
     observed_until_s: f64,
@@ -35,6 +38,7 @@ struct TreeRate {
 }
 
 pub struct TrafficEstimate {
+    federation: Arc<Federation>,
     configured: Vec<RoomRate>,
     created: FxHashMap<RoomId, RoomRate>,
     trees: Vec<TreeRate>,
@@ -55,6 +59,7 @@ impl TrafficEstimate {
             observed_s: PRIOR_WEIGHT_S,
         });
         Self {
+            federation: federation.clone(),
             configured: configured.collect(),
             created: FxHashMap::default(),
             trees: vec![TreeRate::default(); federation.tree_count],
@@ -84,34 +89,45 @@ impl TrafficEstimate {
             return;
         }
         let elapsed_s = busy_s - std::mem::replace(&mut self.trees[tree].observed_until_s, busy_s);
-        let share_s = elapsed_s / self.trees.len() as f64;
-        let (room_decay, tree_decay) = ((-share_s / MEMORY_S).exp() as f32, (-elapsed_s / MEMORY_S).exp());
+        let (redundancy, tree_decay) = (self.federation.redundancy as f64, (-elapsed_s / MEMORY_S).exp());
         for (room, bit_count) in std::mem::take(&mut self.trees[tree].new_messages) {
             self.get_rate_mut(room).bits += bit_count as f32;
             self.trees[tree].carried_bits += bit_count as f64;
         }
         rooms.iter().for_each(|room| {
-            let rate = self.get_rate_mut(room);
+            // Only the first copy of a message is recorded.
+            let share_s = elapsed_s * self.get_room_share(tree, room) / redundancy;
+            let (rate, room_decay) = (self.get_rate_mut(room), (MEMORY_S / (MEMORY_S + share_s)) as f32);
             *rate =
                 RoomRate { bits: rate.bits * room_decay, observed_s: rate.observed_s * room_decay + share_s as f32 };
         });
-        self.trees[tree].expected_bits += self.sum_bps(rooms.iter()) * share_s;
+        self.trees[tree].expected_bits += self.sum_bps(tree, rooms.iter()) * elapsed_s / redundancy;
         self.trees[tree].expected_bits *= tree_decay;
         self.trees[tree].carried_bits *= tree_decay;
     }
 
-    /// Returns how much busier the origins of `tree` are than those of an average tree.
+    /// Returns how much busier the origins of `tree` are than their rooms suggest.
     pub fn get_tree_factor(&self, tree: usize) -> f64 {
         let TreeRate { carried_bits: carried, expected_bits: expected, .. } = self.trees[tree];
         (carried + TREE_PRIOR_MESSAGES * MESSAGE_BITS) / (expected + TREE_PRIOR_MESSAGES * MESSAGE_BITS)
     }
 
-    /// Returns the traffic of `rooms`, over all trees.
-    pub fn sum_bps(&self, rooms: impl Iterator<Item = RoomId>) -> f64 {
+    /// Returns the expected share of the messages of `room` that travel on `tree`.
+    fn get_room_share(&self, tree: usize, room: RoomId) -> f64 {
+        let even_share = self.federation.redundancy as f64 / self.trees.len() as f64;
+        let Some(index) = room.get_configured_index() else { return even_share };
+        even_share + MEMBER_SHARE_WEIGHT * (f64::from(self.federation.get_member_shares(tree)[index]) - even_share)
+    }
+
+    /// Returns the traffic of `rooms` on `tree`, without the tree's factor.
+    pub fn sum_bps(&self, tree: usize, rooms: impl Iterator<Item = RoomId>) -> f64 {
         let get_rate = |room: RoomId| match room.get_configured_index() {
             Some(index) => self.configured[index],
             None => self.created.get(&room).copied().unwrap_or_default(),
         };
-        rooms.map(get_rate).map(|rate| f64::from(rate.bits / rate.observed_s)).sum()
+        rooms
+            .map(|room| (get_rate(room), self.get_room_share(tree, room)))
+            .map(|(rate, share)| f64::from(rate.bits / rate.observed_s) * share)
+            .sum()
     }
 }

@@ -49,6 +49,8 @@ pub const RANK_STEP_BITS: f64 = 2000.0;
 pub const MEMORY_S: f64 = 900.0;
 /// The assumption that a tree is average counts as much as this many observed messages.
 pub const TREE_PRIOR_MESSAGES: f64 = 80.0;
+/// A room's traffic is divided among the trees by its members with this weight, and otherwise evenly.
+pub const MEMBER_SHARE_WEIGHT: f64 = 0.9;
 /// The assumed send rate of a server before anything is observed.
 pub const PRIOR_MESSAGES_PER_S: f64 = 0.022;
 /// A federation on half-duplex radios can carry only this share of that rate.
@@ -220,10 +222,10 @@ pub const MOVED_TIMEOUT_S: f64 = 60.0;
 /// The stall of a silent link is its expected rest, less the time that a change of parent takes, times the factor.
 pub const FAILOVER_S: f64 = 20.0;
 pub const SILENCE_STALL_FACTOR: f64 = 4.0;
-/// The stall of a link with a queue is the time to send it, times this.
-pub const QUEUE_STALL_FACTOR: f64 = 0.0;
+/// The stall of a full-duplex link with a queue is the time to send it, times this. On a radio a move costs too much.
+pub const QUEUE_STALL_FACTOR: f64 = 0.6;
 /// The stall of level 1. Each further level doubles it.
-pub const FIRST_STALL_S: f64 = 40.0;
+pub const FIRST_STALL_S: f64 = 25.0;
 /// A level is entered at the first of these shares of its stall, and left below the second.
 pub const STALL_ENTRY_SHARE: f64 = 0.85;
 pub const STALL_EXIT_SHARE: f64 = 0.6;
@@ -249,6 +251,8 @@ pub const RECEIVER_DELAY_SHARE: f64 = 0.7;
 pub const MAX_TREE_TRAFFIC_RATIO: f64 = 1.25;
 /// In each round of the assignment, a tree above that ratio becomes this much more expensive.
 pub const SURCHARGE_STEP_S: f64 = 0.02;
+/// The limit on a pseudorandom addition to the cost of each tree for each origin.
+pub const ASSIGNMENT_JITTER_S: f64 = 0.3;
 pub const ASSIGNMENT_ROUND_COUNT: usize = 500;
 /// A planned root advertises this capacity class, which is above every real one.
 pub const PLANNED_ROOT_CLASS: u8 = 31;
