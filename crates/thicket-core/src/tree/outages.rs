@@ -42,7 +42,11 @@ impl Forest {
                 .get_or_insert(Instant::from_micros(now.as_micros().saturating_sub((silence_s * 1e6) as u64))),
         );
         let profile = &self.links[&link];
-        neighbor.remaining_silence_s = silence_s.max(profile.mean_outage_s);
+        // On an idle link, two lost frames already make a long silence, and nothing waits for its end.
+        let has_traffic =
+            self.traffic.last_message_at.is_some_and(|time| now.get_seconds_since(time) < silence_s + QUIET_TIMEOUT_S);
+        neighbor.remaining_silence_s =
+            if has_traffic || is_unresponsive { silence_s.max(profile.mean_outage_s) } else { 0.0 };
         let timeout_s = if profile.outage_share > MIN_FADING_SHARE {
             (FADE_TIMEOUT_OUTAGES * profile.mean_outage_s).clamp(MIN_FADE_TIMEOUT_S, MAX_FADE_TIMEOUT_S)
         } else if self.traffic.busy_s - neighbor.added_busy_s < OBSERVATION_S {

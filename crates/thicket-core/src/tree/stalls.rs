@@ -84,12 +84,14 @@ impl Forest {
         let get_own_stall_s =
             |index: usize| self.trees[index].parent.map_or(0.0, |parent| self.get_stall_s(index, parent));
         let stalls_s: smallvec::SmallVec<[f64; 16]> = (0..self.trees.len()).map(get_own_stall_s).collect();
+        // In a general overload a move only shifts a queue, and costs bytes.
+        let queue_factor = QUEUE_STALL_FACTOR * (1.0 - self.delayed_share / MAX_QUEUE_STALL_DELAYED_SHARE).max(0.0);
         for (&link, neighbor) in self.neighbors.iter_mut() {
             if neighbor.silent_since.is_some() || now < neighbor.next_stall_at {
                 continue;
             }
             let (profile, mut trees_by_level) = (&self.links[&link], [0; STALL_LEVEL_COUNT as usize]);
-            let queue_stall_s = if profile.is_half_duplex { 0.0 } else { QUEUE_STALL_FACTOR * profile.drain_s };
+            let queue_stall_s = if profile.is_half_duplex { 0.0 } else { queue_factor * profile.drain_s };
             for (index, route) in
                 neighbor.advertised_routes.iter_mut().enumerate().filter(|(_, route)| route.root.is_some())
             {

@@ -224,6 +224,8 @@ pub const FAILOVER_S: f64 = 20.0;
 pub const SILENCE_STALL_FACTOR: f64 = 4.0;
 /// The stall of a full-duplex link with a queue is the time to send it, times this. On a radio a move costs too much.
 pub const QUEUE_STALL_FACTOR: f64 = 0.6;
+/// That factor falls to 0 as the share of all servers that are delayed rises to this.
+pub const MAX_QUEUE_STALL_DELAYED_SHARE: f64 = 0.25;
 /// The stall of level 1. Each further level doubles it.
 pub const FIRST_STALL_S: f64 = 25.0;
 /// A level is entered at the first of these shares of its stall, and left below the second.

@@ -32,7 +32,7 @@ fn short_fade_changes_no_tree() {
 fn child_leaves_link_with_long_fades_at_once_and_its_parent_learns_of_that() {
     let mut network = build_network(5, 3, 100.0, 120.0);
     network.set_link_cut(FADING_LINK, true);
-    network.advance_time(25.0);
+    network.advance_time(30.0);
     assert_eq!(network.count_trees_on_link(3, SPARE_LINK), TREE_COUNT);
     for tree in 0..TREE_COUNT {
         assert_eq!(network.forests[1].find_suppliers(tree, ServerId(4)).0[..], [LinkId(0)]);
