@@ -6,9 +6,10 @@ use std::sync::Arc;
 use thicket_core::{MessageId, RoomId};
 use thicket_store::client::accounts::get_access_version;
 use thicket_store::client::messages::SentMessage;
-use thicket_store::timeline::Cursor;
+use thicket_store::timeline::{Cursor, get_last_position};
 use tokio::sync::watch;
 
+use super::history::cache_bodies;
 use super::session::AccessVersion;
 use super::{
     Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, RecentMessages, Result, Rooms,
@@ -20,6 +21,8 @@ const ENTRY_CAPACITY: usize = 256;
 const NOTICE_CAPACITY: usize = 1024;
 /// The most messages that one read takes from the database.
 const BATCH_MESSAGE_COUNT: usize = 100;
+/// A send waits for the feed to decode at most this many rows.
+const MAX_AWAITED_ROW_COUNT: u64 = 8;
 
 /// A change that is not in the timeline. A client that falls far behind misses notices.
 #[derive(Clone, Debug)]
@@ -233,10 +236,22 @@ impl Feed {
         messages.for_each(|sent| self.publish_notice(Notice::Forwarded { id: sent.id, user: sent.user.into() }));
     }
 
+    /// Lets a sender's next sync see its message, unless the sender would have to wait for a backlog to be decoded.
+    pub(super) async fn publish_unless_backlogged(self: &Arc<Self>) -> Result<()> {
+        let last_position = self.database.run_lookup(self, |_, connection| get_last_position(connection)).await?;
+        let backlog_count = last_position.saturating_sub(self.get_end().position);
+        if backlog_count > MAX_AWAITED_ROW_COUNT { Ok(()) } else { self.publish_rows(last_position).await }
+    }
+
     /// Brings the feed up to date with the database.
     pub(super) async fn publish_timeline(self: &Arc<Self>) -> Result<()> {
-        let _guard = self.publishing_lock.lock().await;
+        self.publish_rows(u64::MAX).await
+    }
+
+    /// Publishes at least the rows up to `last_position`.
+    async fn publish_rows(self: &Arc<Self>, last_position: u64) -> Result<()> {
         loop {
+            let _guard = self.publishing_lock.lock().await;
             let end = self.state.borrow().end;
             // Both are from one snapshot, so no client gets an entry that was saved after it lost access.
             let snapshot = self.database.read_with(self, move |feed, connection| {
@@ -251,6 +266,11 @@ impl Feed {
             });
             let (page, account_version) = snapshot.await?;
             let page = page?;
+            if page.has_more {
+                // These entries leave the feed before the follower caches them. After a failure they are decoded again.
+                let entries = page.entries.clone();
+                self.database.write(move |connection| cache_bodies(connection, &entries)).await.ok();
+            }
             let access_version =
                 AccessVersion { accounts: account_version, directory: self.rooms.get_directory_version() };
             self.state.send_if_modified(|feed| {
@@ -261,7 +281,7 @@ impl Feed {
                 feed.start = feed.entries.drain(..excess_count).next_back().map_or(feed.start, |entry| entry.cursor);
                 previous != (feed.end, feed.access_version)
             });
-            if !page.has_more {
+            if !page.has_more || page.end.position >= last_position {
                 return Ok(());
             }
         }

@@ -12,7 +12,8 @@ use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::MissedTickBehavior;
 
-use super::{Item, Notice, Result, Service};
+use super::history::cache_bodies;
+use super::{Notice, Result, Service};
 
 /// How often hints expire, failed steps are retried, and changes by other processes are noticed.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -168,13 +169,7 @@ impl Follower {
         let forwarded_ids = self.forwarded_ids.clone();
         self.service.feed.invalidate_forwarded_flags(forwarded_ids.clone());
         let forwarded = self.service.database.write(move |connection| {
-            for entry in &entries {
-                if let Item::Message(message) = &entry.item
-                    && !message.undecodable
-                {
-                    messages::insert_decoded_body(connection, entry.cursor.position, &message.body)?;
-                }
-            }
+            cache_bodies(connection, &entries)?;
             let mark_message = |id| messages::mark_forwarded(connection, id).and(messages::find_by_id(connection, id));
             forwarded_ids.into_iter().map(mark_message).collect::<Result<Vec<_>, _>>()
         });

@@ -45,6 +45,16 @@ pub struct Page {
     pub has_more: bool,
 }
 
+/// Stores the decoded text of `entries`.
+pub(super) fn cache_bodies(connection: &Connection, entries: &[Arc<Entry>]) -> rusqlite::Result<()> {
+    entries.iter().try_for_each(|entry| match &entry.item {
+        Item::Message(message) if !message.undecodable => {
+            messages::insert_decoded_body(connection, entry.cursor.position, &message.body)
+        }
+        _ => Ok(()),
+    })
+}
+
 pub(super) fn get_end_cursor(connection: &Connection) -> rusqlite::Result<Cursor> {
     timeline::get_cursor(connection, timeline::get_last_position(connection)?)
 }

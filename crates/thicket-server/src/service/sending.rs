@@ -1,7 +1,6 @@
 //! Saves messages, once for each idempotency key.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use sha2::{Digest, Sha256};
 use thicket_codec::MAX_TEXT_BYTES;
@@ -14,7 +13,6 @@ use crate::ServerContext;
 use crate::driver::SqliteNode;
 
 const MAX_KEY_BYTES: usize = 255;
-const PUBLISHING_TIMEOUT: Duration = Duration::from_millis(40);
 
 pub struct SendRequest {
     pub room: RoomId,
@@ -96,9 +94,8 @@ impl Sender {
                 sent.id
             )));
         }
-        // Lets the sender's next sync see the message, unless a backlog must be decoded first.
-        let feed = self.feed.clone();
-        tokio::time::timeout(PUBLISHING_TIMEOUT, tokio::spawn(async move { feed.publish_timeline().await })).await.ok();
+        // The message is saved whether or not this succeeds.
+        self.feed.publish_unless_backlogged().await.ok();
         Ok(sent.id)
     }
 

@@ -60,6 +60,8 @@ impl Repair {
         let mut repair =
             Self { data_directory: data_directory.to_owned(), target, target_file, lacks_small_tables: true, report };
         repair.copy_history(&source, version).map_err(convert_error)?;
+        // The server is stopped during the last fsync, which should have little left to write.
+        repair.target_file.as_file().sync_all().map_err(|cause| OpenError::from_io(&target_path, cause))?;
         Ok(repair)
     }
 

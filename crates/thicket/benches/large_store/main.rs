@@ -8,6 +8,7 @@ mod urgent_send;
 use std::fmt::Write;
 use std::fs;
 use std::net::UdpSocket;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use thicket_server::config::ServerConfig;
 use thicket_server::provision::{FederationFile, provision_federation};
 use thicket_server::roster::Roster;
 use thicket_store::DATABASE_FILE_NAME;
+use thicket_store::repair::Repair;
 use thicket_store::timeline::get_last_position;
 
 const SERVER_COUNT: usize = 300;
@@ -40,6 +42,9 @@ struct Arguments {
     /// Instead, time urgent sends to an idle server and to one that decodes a backlog
     #[arg(long)]
     urgent_send: bool,
+    /// Instead, time the repair of one damaged page
+    #[arg(long)]
+    repair: bool,
     /// Passed by `cargo bench`
     #[arg(long, hide = true)]
     bench: bool,
@@ -109,6 +114,17 @@ impl Deployment {
         result.and(memory.context("the process exited")).map(|memory| (start_time, memory))
     }
 
+    /// Zeroes a page in the middle of the database, and prints how long each phase of its repair takes.
+    fn measure_repair(&self) -> Result<()> {
+        let directory = ServerConfig::load(&self.get_config_path(0))?.data_directory;
+        let file = fs::File::options().write(true).open(directory.join(DATABASE_FILE_NAME))?;
+        file.write_all_at(&[0; 4096], (file.metadata()?.len() / 2).next_multiple_of(4096))?;
+        let (start, repair) = (Instant::now(), Repair::begin(&directory)?);
+        let (copy_time, report) = (start.elapsed(), repair.finish(Default::default())?);
+        println!("{report}: {copy_time:.1?} while serving, and {:.1?} stopped", start.elapsed() - copy_time);
+        Ok(())
+    }
+
     /// Returns the median time of a durable send, and the time until the other server has shown the whole backlog.
     async fn measure_traffic(&self) -> Result<(Duration, Duration)> {
         let supplier = self.start_server(0).await?;
@@ -172,6 +188,9 @@ async fn main() -> Result<()> {
     }
     let (empty, full) = (Deployment::provision()?, Deployment::provision()?);
     full.fill_databases(&arguments)?;
+    if arguments.repair {
+        return full.measure_repair();
+    }
     println!("{:6}{:>10}{:>16}{:>12}{:>12}", "store", "start", "private memory", "send", "catch-up");
     for _ in 0..arguments.repeat_count {
         for (name, deployment) in [("empty", &empty), ("full", &full)] {
