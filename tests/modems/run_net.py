@@ -79,13 +79,14 @@ def format_federation(profile: str, station_count: int, hidden_pairs: list[tuple
     return "\n".join(lines) + "\n"
 
 
-def start_stations(rig: Rig, station_count: int) -> list[Station]:
+def start_stations(rig: Rig, station_count: int, log_level: str) -> list[Station]:
     command = [THICKET, "provision", "federation.toml", "--out", "site"]
     subprocess.run(command, check=True, cwd=rig.directory, stdout=subprocess.DEVNULL)
     stations = []
     for index in range(station_count):
         path = str(rig.directory / f"site/camps/camp-{index}/thicket.toml")
-        stations.append(Station(index, path, rig.start_process(f"camp-{index}", [THICKET, "serve", "--config", path])))
+        command = [THICKET, "serve", "--config", path, "--log-level", log_level]
+        stations.append(Station(index, path, rig.start_process(f"camp-{index}", command)))
     if not wait_until(lambda: all(is_listening(FIRST_HTTP_PORT + i) for i in range(station_count)), START_TIMEOUT_S):
         raise SystemExit(f"a server did not start; see {rig.directory}/camp-*.log")
     for station in stations:
@@ -135,6 +136,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--kill-at-s", type=float, help="time into the chat at which the busiest station is killed")
     parser.add_argument("--timeout-s", type=float, default=600, help="for the last deliveries")
     parser.add_argument("--text", type=Path, default=DEFAULT_TEXT, help="one message a line")
+    parser.add_argument("--log-level", default="info", help="of the servers; trace logs each frame")
     parser.add_argument("--seed", type=int, default=1)
     return parser.parse_args()
 
@@ -147,7 +149,7 @@ def run_net(rig: Rig, arguments: argparse.Namespace) -> dict[str, Any]:
         hears[a, b] = hears[b, a] = False
     (rig.directory / "federation.toml").write_text(format_federation(arguments.profile, len(hears), hidden_pairs))
     channel = rig.start_modems(arguments.profile, hears)
-    stations, start_s = start_stations(rig, arguments.stations), time.monotonic()
+    stations, start_s = start_stations(rig, arguments.stations, arguments.log_level), time.monotonic()
     time.sleep(arguments.start_s + arguments.idle_s)
 
     messages: dict[str, Message] = {}
