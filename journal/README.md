@@ -19,6 +19,8 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |
 | [gaps.md](gaps.md) | When a message counts as lost |
 | [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
+| [net-baselines.md](net-baselines.md) | The model of a net, flooding and links on it, and the floors with loss |
+| [planner.md](planner.md) | The verdict, the upgrades and the byte estimates of `thicket plan` |
 | [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
 | [storage.md](storage.md) | SQLite, retention and roster changes |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |

@@ -135,3 +135,9 @@ are the `perf` samples of the affected functions, before and after, both without
 
 The first profile covered only the start of a run with `--raw-text`, which was a mistake. It attributed more than 6% to
 pricing and 3% to the caller of `get_tree`, and so overstated the last three rows.
+
+## Huge pages were removed
+
+The request for huge pages was the only unsafe code that changed the allocator's settings, and it made the process keep
+all freed memory, which does not suit a planner that runs several simulations at once. It was deleted, at the cost that
+the table above shows.

@@ -13,7 +13,7 @@ pub(super) fn render_distribution(report: &Report) -> Markup {
     let series = [
         Series { label: "all", css_class: "primary", points: list_cumulative_percents(&report.check.get_all_pairs()) },
         Series {
-            label: "urgent",
+            label: if report.check.undelivered_count > 0 { "urgent with a path" } else { "urgent" },
             css_class: "accent",
             points: list_cumulative_percents(&report.check.urgent_histogram),
         },
