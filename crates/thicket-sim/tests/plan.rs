@@ -184,3 +184,19 @@ fn text_model_of_a_camp_codes_its_messages() {
     assert!(planner.compute_verdict(directory.path()).unwrap().verdict.is_working());
     assert_eq!(Scenario::load(&directory.path().join("scenario.json")).unwrap().list_text_models(), [model_path]);
 }
+
+#[test]
+fn first_upgrade_speeds_up_an_overloaded_net() {
+    let net = "[[nets]]\nname = 'valley'\nprofile = 'direwolf-300'\nstations = ['hq', 'hub', 'port', 'clinic']\nhidden = [['port', 'clinic']]\n";
+    let text = CAMPS.to_owned() + net;
+    assert_first_upgrade(&text, 2.5, "net valley: raise the rate from 295");
+
+    let (planner, directory) = (build_planner(&text, 0.1), TempDir::new().unwrap());
+    let plan = planner.compute_verdict(directory.path()).unwrap();
+    assert!(
+        plan.verdict.is_working() && plan.format_verdict().contains("cuts more than 80% full: 0"),
+        "{}",
+        plan.format_verdict()
+    );
+    assert_eq!(Scenario::load(&directory.path().join("scenario.json")).unwrap().links.len(), 5);
+}

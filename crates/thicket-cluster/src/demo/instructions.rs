@@ -5,7 +5,7 @@ use std::path::Path;
 use itertools::Itertools;
 
 use super::{Demo, ManifestNode};
-use thicket_sim::scenario::Link;
+use thicket_sim::scenario::{Link, Media};
 use thicket_sim::table::format_table;
 
 impl Demo {
@@ -16,10 +16,16 @@ impl Demo {
             let (minimum, maximum) = links.iter().map(get_value).minmax().into_option().unwrap_or_default();
             format!("{minimum} to {maximum}")
         };
-        let rows = nodes.iter().zip(self.scenario.list_links_by_node()).map(|(node, link_indexes)| {
-            let rates = link_indexes.iter().map(|&index| links[index].bps).sorted().rev().join(" ");
-            [node.name.clone(), node.url.clone(), node.user.clone(), node.password.clone(), rates]
-        });
+        let media = Media::new(&self.scenario);
+        let format_net =
+            |net: usize| format!("{} (net {})", links[media.nets[net].links[0]].bps, self.scenario.nets[net].name);
+        let rows =
+            nodes.iter().zip(self.scenario.list_links_by_node()).enumerate().map(|(index, (node, link_indexes))| {
+                let link_rates =
+                    link_indexes.iter().map(|&index| links[index].bps).sorted().rev().map(|bps| bps.to_string());
+                let rates = link_rates.chain(media.list_nets(index).into_iter().map(format_net)).join(" ");
+                [node.name.clone(), node.url.clone(), node.user.clone(), node.password.clone(), rates]
+            });
         let (first, last) = (&nodes[0], &nodes[nodes.len() - 1]);
         format!(
             "Thicket demo: {camp_count} camps, each a server process, joined by emulated radio and satellite links

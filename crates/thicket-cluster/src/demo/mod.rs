@@ -1,6 +1,7 @@
 //! A small federation of real processes behind the emulator, with one account in each camp.
 
 mod instructions;
+mod topology;
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -24,8 +25,8 @@ use crate::cluster::ports::{PortReservation, reserve_ports};
 use crate::cluster::process::ServerProcess;
 use crate::emulator::control::ControlSocket;
 use crate::emulator::{Emulator, EmulatorOptions, Endpoint, Proxies, ScenarioClock};
-use thicket_sim::generator::{GeneratorOptions, Preset, generate_scenario};
-use thicket_sim::scenario::{Room, Scenario};
+use thicket_sim::scenario::Scenario;
+use topology::build_scenario;
 
 pub const MANIFEST_FILE_NAME: &str = "demo.json";
 const TOPOLOGY_SEED: u64 = 1;
@@ -135,7 +136,7 @@ impl Demo {
         Ok(())
     }
 
-    /// Waits until all servers agree on the root of every tree, and then writes `demo.json`.
+    /// Waits until all servers agree on the root of every tree and have joined their net, and then writes `demo.json`.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let (start_time, http_client) = (Instant::now(), create_http_client()?);
         let are_agreed = |roots: Vec<Option<_>>| roots[0].is_some() && roots.iter().all_equal();
@@ -169,13 +170,17 @@ impl Demo {
         }
     }
 
-    /// Returns, for each server, the roots of its trees, or `None` if it lacks one.
+    /// Returns the roots of the trees of each server with links, or `None` for a server that lacks a root or a net.
     async fn fetch_roots(&self, http_client: &reqwest::Client) -> Result<Vec<Option<Vec<ServerId>>>> {
         let mut roots_by_node = Vec::new();
         for node in &self.manifest.nodes {
             let status = fetch_status(http_client, &node.config).await;
             let status = status.with_context(|| format!("server {:?} does not answer", node.name))?;
-            roots_by_node.push(status.trees.iter().map(|tree| tree.root).collect::<Option<Vec<_>>>());
+            if !status.links.is_empty() {
+                roots_by_node.push(status.trees.iter().map(|tree| tree.root).collect::<Option<Vec<_>>>());
+            } else if status.nets.iter().any(|net| net.parent.is_none()) {
+                roots_by_node.push(None);
+            }
         }
         Ok(roots_by_node)
     }
@@ -185,17 +190,6 @@ impl Drop for Demo {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.manifest_path);
     }
-}
-
-fn build_scenario(node_count: usize) -> Result<Scenario> {
-    let options = GeneratorOptions {
-        preset: Preset::Demo,
-        seed: TOPOLOGY_SEED,
-        node_count: Some(node_count),
-        ..GeneratorOptions::default()
-    };
-    let rooms = ROOM_NAMES.map(|name| Room { name: name.to_owned(), nodes: (0..node_count).collect() });
-    Ok(Scenario { rooms: rooms.into(), workload: Vec::new(), ..generate_scenario(&options)? })
 }
 
 fn open_nodes_directory(path: &Path, node_count: usize) -> Result<WorkDirectory> {

@@ -52,8 +52,9 @@ pub(crate) fn find_thin_cuts(network: &Network, growth_steps: usize) -> Vec<Cut>
         let nodes: Vec<_> = (0..node_capacities.len())
             .filter(|&node| components.is_in_main(node) && !remaining.is_in_main(node))
             .collect();
-        if !nodes.is_empty() {
-            let capacity_bps = network.compute_boundary_bps(&nodes);
+        let capacity_bps = network.compute_boundary_bps(&nodes);
+        // Without a boundary, the net has the whole federation or nobody behind it.
+        if capacity_bps > 0.0 {
             capacities.insert(nodes, capacity_bps);
         }
     }

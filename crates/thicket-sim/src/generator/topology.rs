@@ -105,7 +105,7 @@ fn add_net(scenario: &mut Scenario, feeders: &[usize], camps: &[usize], bps: u32
     if camps.is_empty() {
         return;
     }
-    let (net, stations) = (Net::new(format!("net-{}", scenario.nets.len())), [feeders, camps].concat());
+    let (net, stations) = (Net::new(format!("hf-{}", scenario.nets.len())), [feeders, camps].concat());
     let latency_ms = 50 * rng.random_range(30..=80);
     for (index, &a) in stations.iter().enumerate() {
         for &b in &stations[index + 1..] {
