@@ -1,7 +1,6 @@
 """A provisioned federation whose servers a test can stop and start. Its clocks run faster than real time."""
 
 import itertools
-import json
 import random
 import socket
 import subprocess
@@ -65,6 +64,3 @@ class Federation:
         process = self.processes.pop(name)
         process.kill()
         process.wait()
-
-    def fetch_status(self, name):
-        return json.loads(run_thicket("status", "--json", "--config", self.get_config_path(name)))

@@ -7,7 +7,9 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from urllib.request import urlopen
 
+from federation import run_thicket
 from openapi_spec_validator import validate
 from support import REPOSITORY, THICKET, wait_until
 
@@ -81,3 +83,12 @@ def test_tail_prints_a_held_urgent_message_at_once_and_marks_its_repetition(star
     assert tail.stdout.readline().endswith("URGENT (preview, held for earlier messages): evacuate\n")
     assert tail.stdout.readline().endswith(f": {long_body}\n")
     assert tail.stdout.readline().endswith("URGENT (previewed above): evacuate\n")
+
+
+def test_promtool_accepts_the_metrics(start_federation):
+    federation = start_federation(["hq", "field"])
+    operator_url = run_thicket("status", "--config", federation.get_config_path("hq")).split()[-1]
+    with urlopen(f"{operator_url.rstrip('/')}/metrics") as response:
+        metrics = response.read()
+    assert b"thicket_link_sent_bytes_total" in metrics
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)

@@ -95,3 +95,17 @@ async def test_slow_send_is_shown_as_sending_and_its_tick_updates_after_the_brow
     wait_until(lambda: amina.call_api("rooms/operations/messages")["messages"][0]["forwarded"])
     await page.unroute("**/v1/**")
     await expect(page.locator("#timeline .state")).to_have_text("✓✓ left this camp")
+
+
+async def test_camps_that_are_cut_off_together_see_how_many_can_be_reached(start_federation, open_page):
+    federation = start_federation(["hill", "river", "relay", "hq"])
+    amina, jean = federation.add_user("hill", "amina"), federation.add_user("hq", "jean")
+    page = await open_page(amina, **PHONE)
+    await open_room(page, "operations")
+    jean.send_message("operations", "first")
+    await expect(page.locator("#timeline .body")).to_have_text(["first"])
+    federation.stop_server("relay")
+    await send_from_page(page, "need medevac")
+    await expect(page.locator("#reachability")).to_contain_text("2 of this room's 4 camps can be reached")
+    await expect(page.locator("#status")).to_contain_text("This camp is cut off")
+    await expect(page.locator("#timeline .state")).to_have_text("✓ left this camp, but 2 camps cannot be reached now")

@@ -10,6 +10,7 @@ mod event;
 mod federation;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod health;
 mod hints;
 mod link;
 mod link_map;

@@ -158,7 +158,7 @@ pub enum LinkState {
     Standby,
     Connecting,
     Up,
-    /// The session exists, but probes go unanswered, so the trees avoid the link.
+    /// The session exists, but answers have been overdue for a while.
     Unresponsive,
     /// The peer's wire version or federation settings differ, as the text explains.
     Incompatible(String),
@@ -204,6 +204,18 @@ pub struct TreeStatus {
     pub children: Vec<LinkId>,
     /// Hops from the root.
     pub depth: u32,
+}
+
+/// How far a node is behind one of its neighbours.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag {
+    pub delay_s: u32,
+    /// An upper bound of the messages that wait at the neighbour.
+    pub message_count: u32,
+}
+
+impl Lag {
+    pub(crate) const MAX_VALUE: u32 = 1 << 24;
 }
 
 /// Totals since the node started.
@@ -257,6 +269,12 @@ pub struct Status {
     #[serde(default)]
     pub nets: Vec<NetStatus>,
     pub trees: Vec<TreeStatus>,
+    /// Whether any other server answers.
+    pub is_connected: bool,
+    /// The servers to which there has been no path for about a minute, in ascending order.
+    pub unreachable_servers: Vec<ServerId>,
+    /// Set while a neighbour reports that live messages reach this node minutes late.
+    pub lag: Option<Lag>,
     /// Set from the start until history has stopped arriving, and while `missing_count` is large or storage fails.
     pub is_catching_up: bool,
     /// Sequence numbers that are known to exist and are not yet shown or known to be for other rooms.

@@ -17,6 +17,7 @@ macro_rules! build_view {
 }
 
 mod catch_up;
+mod health;
 mod maintenance;
 mod nets;
 mod receiving;
@@ -42,6 +43,7 @@ use crate::admission::Admission;
 use crate::broadcast::Broadcaster;
 use crate::config::Config;
 use crate::event::{Event, SendError};
+use crate::health::{LagReports, Reachability};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
@@ -83,6 +85,8 @@ pub(crate) struct Engine {
     start_recovery: StartRecovery,
     pub receipts: ReceiptQueries,
     pub admission: Admission,
+    reachability: Reachability,
+    lag_reports: LagReports,
     timers: TimerTable,
     /// The wall clock in minutes since the Unix epoch, at the last commit or transmission.
     pub minute: u32,
@@ -119,6 +123,8 @@ impl Engine {
             links,
             logs,
             forest,
+            reachability: Reachability::new(now),
+            lag_reports: LagReports::default(),
             timers: TimerTable::new(now),
             minute: 0,
             events: Vec::new(),
@@ -129,6 +135,8 @@ impl Engine {
     fn forget_peer(&mut self, now: Instant, link: LinkId) {
         trace_link_event(now, &self.config, link, format_args!("session reset"));
         self.forest.remove_neighbor(now, link);
+        self.reachability.end_session(link);
+        self.lag_reports.end_session(link);
         self.admission.signal.end_session(link);
         self.replicator.end_session(link).into_iter().for_each(|log| self.logs.mark_changed(log));
     }

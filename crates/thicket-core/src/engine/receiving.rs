@@ -107,7 +107,7 @@ impl Engine {
                 self.handle_hello(now, store, link, wire_version, federation_digest)
             }
             (Record::Hello { .. }, true) | (_, false) => {}
-            (Record::Optional { .. }, _) => {}
+            (Record::Optional { kind, body }, _) => self.handle_health_record(link, kind, &body)?,
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
             (Record::Congestion(changes), _) => self.admission.handle_changes(link, &changes),
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),

@@ -44,6 +44,9 @@ impl Engine {
             links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
             nets: self.nets.get_status(now, |stream| self.broadcaster.get_queue_delay_s(now, stream)),
             trees: self.forest.get_status(),
+            is_connected: self.links.get_active().iter().any(|&link| self.is_link_up(now, link)),
+            unreachable_servers: self.reachability.list_unreachable_servers(),
+            lag: self.get_lag(now),
             is_catching_up: self.is_catching_up(),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
@@ -64,7 +67,7 @@ impl Engine {
         let (link, is_neighbor) = (&self.links[id], self.forest.has_neighbor(id));
         let state = match &link.incompatibility {
             Some(reason) => LinkState::Incompatible(reason.clone()),
-            None if is_neighbor && self.links.is_responsive(id) => LinkState::Up,
+            None if self.is_link_up(now, id) => LinkState::Up,
             None if is_neighbor => LinkState::Unresponsive,
             None if self.links.get_active().contains(&id) => LinkState::Connecting,
             None => LinkState::Standby,

@@ -7,6 +7,8 @@ use crate::time::Instant;
 pub enum Timer {
     /// Chooses the peers on shared modems, and how often dead links are dialled.
     SelectPeers,
+    /// Tells neighbours which servers are unreachable, and how far behind they are.
+    ReportHealth,
     /// Looks for better parents.
     Rebalance,
     /// Samples the progress of a catch-up.
@@ -26,8 +28,9 @@ pub enum Timer {
 }
 
 impl Timer {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::SelectPeers,
+        Self::ReportHealth,
         Self::Rebalance,
         Self::SampleCatchUp,
         Self::Search,
@@ -44,6 +47,7 @@ impl Timer {
             Self::SelectPeers | Self::Rebalance | Self::SampleCatchUp | Self::Search | Self::Offer | Self::Spread => {
                 10.0
             }
+            Self::ReportHealth => 10.0,
             Self::Audit => 300.0,
             Self::Compact => 3600.0,
             Self::AgeLogs => 6.0 * 3600.0,

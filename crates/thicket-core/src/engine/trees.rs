@@ -34,13 +34,17 @@ impl Engine {
         self.forest.set_silence(now, link, self.links[link].get_silence_s(now), !self.links.is_responsive(link));
     }
 
+    /// Counts the founding servers and the later ones that this node has heard of, retired or not.
+    pub(super) fn count_roster_servers(&self) -> usize {
+        self.config.federation.get_founder_count().max(self.logs.count_origins())
+    }
+
     /// Lets the trees revise their estimates and move to cheaper parents.
     pub(super) fn rebalance_trees(&mut self, now: Instant) {
         for link in self.links.get_active().to_vec() {
             self.forest.set_link_profile(link, self.build_link_profile(now, link));
         }
-        let server_count = self.config.federation.get_founder_count().max(self.logs.count_origins());
-        self.forest.set_server_count(server_count.saturating_sub(self.logs.count_retired_servers()));
+        self.forest.set_server_count(self.count_roster_servers().saturating_sub(self.logs.count_retired_servers()));
         self.forest.rebalance_trees(now);
     }
 

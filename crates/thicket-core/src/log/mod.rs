@@ -187,6 +187,10 @@ impl Logs {
         self.retired_servers.len()
     }
 
+    pub fn is_server_retired(&self, server: ServerId) -> bool {
+        self.retired_servers.contains(&server)
+    }
+
     pub fn is_retired(&self, index: LogIndex) -> bool {
         self.retired_servers.contains(&self[index].id.origin)
     }

@@ -7,6 +7,7 @@ pub mod control;
 pub mod descriptor;
 pub mod fields;
 pub mod frame;
+pub mod health;
 pub mod hint;
 pub mod item;
 pub mod lineage;

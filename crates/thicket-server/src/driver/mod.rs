@@ -25,6 +25,7 @@ use tokio::sync::{broadcast, watch};
 use crate::config::{LoadedFiles, ResolvedConfig};
 use crate::keys::generate_secret;
 use crate::links::{LinkSender, UdpSockets};
+use crate::operator::AlertTracker;
 use crate::roster::Roster;
 use crate::testing::{InjectedFaults, TraceEvent, TraceWriter, get_fingerprint};
 
@@ -48,6 +49,7 @@ pub(crate) struct Driver {
     unknown_text_model: Option<u32>,
     /// The number of [`Event::Conflict`] events, and the ID in the last one.
     conflict_count: u64,
+    alert_tracker: AlertTracker,
     last_conflict_id: Option<MessageId>,
     /// Set while `roster`, or the retirements that `node` knows, may lack a stored update.
     is_roster_stale: bool,
@@ -84,6 +86,7 @@ impl Driver {
             roster: watch::Sender::new(Arc::new(roster)),
             unknown_text_model: None,
             conflict_count: 0,
+            alert_tracker: AlertTracker::default(),
             last_conflict_id: None,
             is_roster_stale: true,
             next_search_at: std::time::Instant::now(),

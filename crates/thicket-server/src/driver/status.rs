@@ -36,7 +36,8 @@ impl Driver {
             let count = self.conflict_count;
             format!("{count} received messages differed from the stored one with the same ID, most recently {id}")
         }));
-        StatusReport {
+        self.alert_tracker.add_alerts(StatusReport {
+            alerts: Vec::new(),
             name: config.name.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_s: (now - self.node_start).as_secs_f64(),
@@ -49,6 +50,6 @@ impl Driver {
             database_bytes,
             conflicting_messages: self.conflict_count,
             node: self.node.get_status(now),
-        }
+        })
     }
 }

@@ -42,6 +42,9 @@ impl Metrics<'_> {
             ("catch_up_remaining_seconds", "Estimate, or NaN", node.catch_up_remaining_s.unwrap_or(f64::NAN)),
             ("missing_messages", "Upper bound of the messages not yet received, or NaN", missing_count),
             ("unsent_messages", "Own messages that wait for a neighbour, or NaN", unsent_count),
+            ("connected", "1 while any other server answers", node.is_connected.into()),
+            ("unreachable_servers", "Servers to which there is no path", node.unreachable_servers.len() as f64),
+            ("behind_seconds", "Delay that a neighbour reports, or 0", node.lag.map_or(0, |lag| lag.delay_s).into()),
             ("shedding", "1 while overload drops all hints", node.is_shedding.into()),
         ] {
             self.add_gauges(name, help, [(Labels::new(), value)]);
@@ -71,6 +74,12 @@ impl Metrics<'_> {
         });
         self.add_link_gauges("link_round_trip_seconds", "Estimate, or NaN", |_, link| {
             link.round_trip_s.unwrap_or(f64::NAN)
+        });
+        self.add_link_gauges("link_last_heard_seconds", "Time since the peer's last datagram, or NaN", |_, link| {
+            link.last_heard_s.unwrap_or(f64::NAN)
+        });
+        self.add_link_gauges("link_remaining_budget_bytes", "NaN without a budget", |_, link| {
+            link.remaining_budget_bytes.map_or(f64::NAN, |bytes| bytes as f64)
         });
         self.add_link_gauges("link_loss_ratio", "Recent fraction of frames lost", |_, link| link.loss);
         self.add_link_gauges("link_queue_delay_seconds", "Age of the oldest live message", |_, link| {

@@ -2,6 +2,7 @@
 //!
 //! It has no authentication. It reveals no message or key, and a roster update is authenticated by its signature.
 
+mod alerts;
 mod metrics;
 mod monitor;
 mod report;
@@ -11,6 +12,8 @@ use std::fmt::Write;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+pub use alerts::Alert;
+pub(crate) use alerts::AlertTracker;
 use anyhow::{Context, Result};
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;

@@ -21,12 +21,12 @@ pub(crate) async fn log_status_changes(node: NodeHandle) -> Result<()> {
 }
 
 fn log_differences(previous: &StatusReport, current: &StatusReport) {
-    let (previous_alerts, alerts) = (previous.list_alerts(), current.list_alerts());
-    for alert in alerts.iter().filter(|alert| !previous_alerts.contains(alert)) {
-        tracing::warn!(alert, "alert raised");
+    let has_alert = |report: &StatusReport, id: &str| report.alerts.iter().any(|alert| alert.id == id);
+    for alert in current.alerts.iter().filter(|alert| !has_alert(previous, &alert.id)) {
+        tracing::warn!(alert = alert.problem, action = alert.action, "alert raised");
     }
-    for alert in previous_alerts.iter().filter(|alert| !alerts.contains(alert)) {
-        tracing::info!(alert, "alert cleared");
+    for alert in previous.alerts.iter().filter(|alert| !has_alert(current, &alert.id)) {
+        tracing::info!(alert = alert.problem, "alert cleared");
     }
     let has_same_links = previous.links == current.links;
     for (index, (config, status)) in current.list_links().enumerate() {

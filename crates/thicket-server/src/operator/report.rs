@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thicket_core::{LinkId, LinkState, LinkStatus, Status};
 
+use super::Alert;
 use crate::config::{BudgetConfig, LinkConfig, ModemConfig};
 pub use crate::links::AdapterStatus;
 
@@ -14,7 +15,9 @@ pub struct StatusReport {
     pub version: String,
     /// The time since the server started, which is the period of the counters in `node`.
     pub uptime_s: f64,
-    /// Conflicts with the roster, a missing text model, an exceeded size limit or conflicting messages.
+    /// The conditions that need an operator, gravest first.
+    pub alerts: Vec<Alert>,
+    /// The problem of each alert.
     pub warnings: Vec<String>,
     /// The name of each server in the roster, by server ID.
     pub server_names: Vec<String>,

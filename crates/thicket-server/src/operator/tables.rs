@@ -20,17 +20,14 @@ impl Table {
 }
 
 impl StatusReport {
-    /// Returns the conditions that need an operator.
-    pub(super) fn list_alerts(&self) -> Vec<String> {
-        let storage = self.node.storage_error.iter().map(|cause| format!("sends fail until storage recovers: {cause}"));
-        let adapters =
-            self.adapters.iter().filter_map(|adapter| Some(format!("{}: {}", adapter.name, adapter.error.as_ref()?)));
-        storage.chain(adapters).chain(self.warnings.iter().cloned()).collect()
-    }
-
     fn list_summary_fields(&self) -> [(&'static str, String); 7] {
         let counters = &self.node.counters;
-        let load = if self.node.is_shedding { "overloaded, so sends may be refused" } else { "normal" };
+        let is_late = self.node.lag.is_some() || self.alerts.iter().any(|alert| alert.id.ends_with(" queue"));
+        let load = match (self.node.is_shedding, is_late) {
+            (true, _) => "overloaded, so sends may be refused",
+            (false, true) => "more than a link carries",
+            (false, false) => "normal",
+        };
         let unsent = self.node.unsent_count.map(|count| format!("{count} messages wait for a neighbour"));
         let format_if_running = |text: String| format_optional(self.node.storage_error.is_none().then_some(text));
         let (server_count, retired_count) = (self.server_names.len(), self.retired_servers.len());
@@ -70,12 +67,27 @@ impl StatusReport {
     }
 
     fn build_link_table(&self) -> Table {
-        let header = ["link", "peer", "state", "measured rate", "round trip", "loss", "queue delay", "backlog"];
+        let header = [
+            "link",
+            "peer",
+            "state",
+            "last heard",
+            "budget left",
+            "measured rate",
+            "round trip",
+            "loss",
+            "queue delay",
+            "backlog",
+        ];
         let rows = self.list_links().map(|(config, status)| {
             [
                 config.name.clone(),
                 config.peer.clone(),
                 describe_link_state(&status.state),
+                status
+                    .last_heard_s
+                    .map_or_else(|| "never".to_owned(), |seconds| format!("{} ago", format_seconds(seconds))),
+                format_optional(status.remaining_budget_bytes.map(|bytes| format!("{:.1} kB", bytes as f64 / 1e3))),
                 format!("{:.0} of {} bps", status.measured_bps, config.bps),
                 format_optional(status.round_trip_s.map(format_seconds)),
                 format_percent(status.loss),
@@ -87,7 +99,7 @@ impl StatusReport {
     }
 
     fn build_condition_table(&self) -> Table {
-        let header = ["link", "goodput", "availability", "mean outage", "longest frame", "takes turns", "budget left"];
+        let header = ["link", "goodput", "availability", "mean outage", "longest frame", "takes turns"];
         let rows = self.list_links().map(|(config, status)| {
             [
                 config.name.clone(),
@@ -96,7 +108,6 @@ impl StatusReport {
                 format_seconds(status.mean_outage_s),
                 format!("{} of {} bytes", status.max_frame_bytes, config.mtu_bytes),
                 if status.is_alternating { "yes" } else { "no" }.to_owned(),
-                format_optional(status.remaining_budget_bytes.map(|bytes| format!("{:.1} kB", bytes as f64 / 1e3))),
             ]
         });
         Table::new("Link conditions", header, rows)
@@ -195,7 +206,7 @@ impl StatusReport {
                 }
                 body {
                     h1 { (self.name) }
-                    @for alert in self.list_alerts() { p role="alert" { (alert) } }
+                    @for alert in &self.alerts { p role="alert" { strong { (alert.format_heading()) } br; (alert.action) } }
                     dl { @for (label, value) in self.list_summary_fields() { dt { (label) } dd { (value) } } }
                     @for table in self.list_tables() {
                         h2 { (table.title) }
@@ -215,7 +226,9 @@ impl StatusReport {
 
 impl fmt::Display for StatusReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.list_alerts().iter().try_for_each(|alert| writeln!(formatter, "warning: {alert}"))?;
+        for alert in &self.alerts {
+            writeln!(formatter, "warning: {}\n         {}", alert.format_heading(), alert.action)?;
+        }
         self.list_summary_fields().iter().try_for_each(|(label, value)| writeln!(formatter, "{label:10}{value}"))?;
         self.list_tables().try_for_each(|table| write!(formatter, "\n{table}"))
     }
@@ -238,6 +251,14 @@ impl fmt::Display for Table {
 fn describe_catch_up(status: &Status) -> String {
     match (status.is_catching_up, status.missing_count, status.catch_up_remaining_s) {
         _ if status.storage_error.is_some() => "nothing is received until storage recovers".to_owned(),
+        _ if !status.is_connected && !status.links.is_empty() => "unknown while no other server answers".to_owned(),
+        (false, count, _) if let Some(lag) = status.lag => {
+            format!(
+                "{} behind, with up to {} messages on their way",
+                format_seconds(lag.delay_s.into()),
+                count.max(lag.message_count.into())
+            )
+        }
         (false, 0, _) => "no message is known to be missing".to_owned(),
         (false, count, _) => format!("up to {count} messages in transit"),
         (true, 0, _) => "checking with the other servers for missed messages".to_owned(),
@@ -256,7 +277,7 @@ fn format_percent(fraction: f64) -> String {
     format!("{:.1}%", fraction * 100.0)
 }
 
-fn format_seconds(seconds: f64) -> String {
+pub(super) fn format_seconds(seconds: f64) -> String {
     match seconds {
         ..120.0 => format!("{seconds:.1} s"),
         ..7200.0 => format!("{:.0} min", seconds / 60.0),

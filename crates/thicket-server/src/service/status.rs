@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
-use thicket_core::{LinkState, RoomId, Status};
+use thicket_core::RoomId;
 
 use super::{Feed, Notice, Result, Rooms, StatusView, lock_mutex};
 use crate::ServerContext;
@@ -26,9 +26,11 @@ impl ServerStatus {
         let status = self.context.node.inspect(|node, now| node.get_status(now)).await?;
         let (roster, own_name) = (self.context.node.get_roster(), &self.context.config.name);
         let servers = Vec::from_iter(roster.servers.iter().filter(|server| !server.retired).map(|server| &server.name));
-        let connected = is_connected(&status);
+        let reported_names = Vec::from_iter(status.unreachable_servers.iter().map(|&id| roster.get_server_name(id)));
+        let is_unreachable =
+            |name: &String| name != own_name && (!status.is_connected || reported_names.contains(name));
         let unreachable_servers: BTreeSet<_> =
-            servers.iter().filter(|&&name| !connected && name != own_name).map(|&name| name.clone()).collect();
+            servers.iter().copied().filter(|name| is_unreachable(name)).cloned().collect();
         if std::mem::replace(&mut *lock_mutex(&self.unreachable_servers), unreachable_servers.clone())
             != unreachable_servers
         {
@@ -36,11 +38,12 @@ impl ServerStatus {
         }
         Ok(StatusView {
             server: own_name.clone(),
-            connected,
+            connected: status.is_connected,
+            behind_s: status.lag.map(|lag| lag.delay_s),
             server_count: servers.len(),
             unreachable_servers: unreachable_servers.into_iter().collect(),
             catching_up: status.is_catching_up,
-            missing_count: status.missing_count,
+            missing_count: status.missing_count.max(status.lag.map_or(0, |lag| lag.message_count.into())),
             catch_up_remaining_s: status.catch_up_remaining_s,
             unsent_count: status.unsent_count,
             shedding: status.is_shedding,
@@ -55,8 +58,4 @@ impl ServerStatus {
         let (servers, unreachable) = (self.rooms.list_room_servers(room), lock_mutex(&self.unreachable_servers));
         servers.iter().filter(|&name| unreachable.contains(name)).count()
     }
-}
-
-fn is_connected(status: &Status) -> bool {
-    status.links.iter().any(|link| link.state == LinkState::Up)
 }

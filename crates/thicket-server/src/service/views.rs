@@ -161,6 +161,8 @@ pub struct StatusView {
     /// An upper bound of the messages that are known to be missing.
     pub missing_count: u64,
     pub catch_up_remaining_s: Option<f64>,
+    /// About how late new messages arrive, if a neighbour reports that they wait for minutes.
+    pub behind_s: Option<u32>,
     /// This server's messages that wait for a neighbour. Null if the database cannot be read.
     pub unsent_count: Option<u64>,
     /// Whether overload makes the server drop typing and presence. Sends may then be refused.

@@ -1,6 +1,7 @@
 //! The operator's listener.
 
 use serde_json::json;
+use thicket_server::keys::generate_secret;
 use thicket_server::testing::InjectedFaults;
 use thicket_store::client::open_shared_connection;
 
@@ -91,4 +92,47 @@ async fn unsent_count_is_unknown_while_messages_cannot_be_read() {
     inject_faults(&server, InjectedFaults { disk_full: true, ..InjectedFaults::default() }).await;
     assert!(send_text(&server, "refused").await.is_err());
     assert_contains(get_report(&server).await, &["unknown, because the database cannot be read"]);
+}
+
+fn build_pair(bps: u32) -> String {
+    let [hq, field] = [(); 2].map(|()| allocate_udp_address());
+    format!(
+        "rooms = [{{ name = 'operations' }}]
+         camps = [{{ name = 'hq', address = '{hq}' }}, {{ name = 'field', address = '{field}' }}]
+         links = [{{ name = 'hf', a = 'hq', b = 'field', bps = {bps}, latency_ms = 1000, jitter = 1.0 }}]"
+    )
+}
+
+#[tokio::test]
+async fn status_of_a_cut_off_camp_leads_with_the_problem_its_duration_and_an_action() {
+    let deployment = Deployment::new(&build_pair(2000));
+    let [hq, field] = [deployment.start_server("hq").await, deployment.start_server("field").await];
+    send_text(&hq, "first").await.unwrap();
+    wait_for_texts(&field, &["first"]).await;
+    hq.stop().await.unwrap();
+    send_text(&field, "need medevac").await.unwrap();
+    wait_until("the alert", async || !get_report(&field).await.alerts.is_empty()).await;
+
+    let report = get_report(&field).await;
+    assert!(report.to_string().starts_with("warning: this camp is cut off from all others"), "{report}");
+    assert!((report.alerts[0].duration_s - report.node.links[0].last_heard_s.unwrap()).abs() < 0.001, "{report}");
+    assert_contains(
+        &report,
+        &["Check the modems", "link hf to hq is silent", "last heard", "unknown while no other server"],
+    );
+}
+
+#[tokio::test]
+async fn camp_that_is_behind_says_so_until_it_has_caught_up() {
+    let deployment = Deployment::new(&build_pair(300));
+    let [hq, field] = [deployment.start_server("hq").await, deployment.start_server("field").await];
+    let (amina, jean) = (Client::add_user(&hq, "amina"), Client::add_user(&field, "jean"));
+    amina.send_text("operations", "first").await;
+    jean.wait_for_bodies("operations", &["first"]).await;
+    for _ in 0..5 {
+        amina.send_urgent_text(&String::from_iter((0..40).map(|_| hex::encode(generate_secret())))).await;
+    }
+    jean.wait_for_reply("/v1/status", |status| status["behind_s"].as_u64() >= Some(90)).await;
+    assert_contains(get_report(&field).await, &["warning: this camp is behind", "more than a link carries"]);
+    jean.wait_for_reply("/v1/status", |status| status["behind_s"].is_null()).await;
 }

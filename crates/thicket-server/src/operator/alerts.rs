@@ -1,0 +1,149 @@
+//! What is wrong with a server, since when, and what its operator can do.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use thicket_core::{LinkState, LinkStatus};
+
+use super::report::StatusReport;
+use super::tables::format_seconds;
+use crate::config::LinkConfig;
+
+/// A link may take this long to connect after a start.
+const CONNECT_TIMEOUT_S: f64 = 180.0;
+/// A queue of this length means that the peer is behind.
+const MAX_QUEUE_DELAY_S: f64 = 120.0;
+const MAX_LISTED_SERVER_COUNT: usize = 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Alert {
+    /// Stays the same while the condition lasts, although the figures in `problem` change.
+    pub id: String,
+    pub problem: String,
+    pub duration_s: f64,
+    pub action: String,
+}
+
+impl Alert {
+    fn new(id: impl Into<String>, problem: String, action: &str) -> Self {
+        Self { id: id.into(), problem, duration_s: 0.0, action: action.to_owned() }
+    }
+
+    pub(super) fn format_heading(&self) -> String {
+        format!("{} (for {})", self.problem, format_seconds(self.duration_s))
+    }
+}
+
+/// Remembers when each condition began.
+#[derive(Default)]
+pub(crate) struct AlertTracker {
+    /// The server's uptime at the start of each current alert, by its ID.
+    starts_s: BTreeMap<String, f64>,
+}
+
+impl AlertTracker {
+    /// Fills `report.alerts`, gravest first, and makes `report.warnings` the list of their problems.
+    pub fn add_alerts(&mut self, mut report: StatusReport) -> StatusReport {
+        let mut alerts = list_server_alerts(&report);
+        alerts.extend(report.list_links().filter_map(|(config, status)| find_link_alert(&report, config, status)));
+        alerts.extend(report.warnings.iter().map(|warning| {
+            let id = warning.replace(|character: char| character.is_ascii_digit(), "");
+            Alert::new(id, warning.clone(), "See \"Failures\" in docs/operations.md.")
+        }));
+        let previous_starts_s = std::mem::take(&mut self.starts_s);
+        for alert in &mut alerts {
+            let start_s = previous_starts_s.get(&alert.id).copied().unwrap_or(report.uptime_s - alert.duration_s);
+            alert.duration_s = report.uptime_s - start_s;
+            self.starts_s.insert(alert.id.clone(), start_s);
+        }
+        report.warnings = alerts.iter().map(|alert| alert.problem.clone()).collect();
+        StatusReport { alerts, ..report }
+    }
+}
+
+fn list_server_alerts(report: &StatusReport) -> Vec<Alert> {
+    let node = &report.node;
+    let storage = node.storage_error.as_ref().map(|cause| {
+        let action = "If the disk is full, free some space; the server then resumes by itself.";
+        Alert::new("storage", format!("sends fail until storage recovers: {cause}"), action)
+    });
+    let adapters = report.adapters.iter().filter_map(|adapter| {
+        let problem = format!("{}: {}", adapter.name, adapter.error.as_ref()?);
+        Some(Alert::new(
+            &adapter.name,
+            problem,
+            "Check the modem's power and cable, and its address in the configuration.",
+        ))
+    });
+    let lag = node.lag.map(|lag| {
+        let (delay, count) = (format_seconds(lag.delay_s.into()), lag.message_count);
+        let problem =
+            format!("this camp is behind: messages arrive about {delay} late, and up to {count} wait at its neighbour");
+        Alert::new(
+            "behind",
+            problem,
+            "Its links are too slow for its rooms. Add a link or a faster one, or leave busy rooms.",
+        )
+    });
+    let overload = node.is_shedding.then(|| {
+        let problem = "the links are overloaded, so sends may be refused".to_owned();
+        Alert::new("overload", problem, "Ask staff to send less, and look for a link with a long queue delay.")
+    });
+    storage.into_iter().chain(adapters).chain(find_reachability_alert(report)).chain(lag).chain(overload).collect()
+}
+
+fn find_reachability_alert(report: &StatusReport) -> Option<Alert> {
+    let node = &report.node;
+    let heard_s = node.links.iter().filter_map(|link| link.last_heard_s).min_by(f64::total_cmp);
+    let other_count = report.server_names.len().saturating_sub(report.retired_servers.len() + 1);
+    if other_count == 0 || node.storage_error.is_some() {
+        return None;
+    }
+    if !node.is_connected {
+        let unsent_count = node.unsent_count.unwrap_or(0);
+        let problem = format!("this camp is cut off from all others, with {unsent_count} unsent messages");
+        let action =
+            "Check the modems, antennas and power. Staff can keep writing, but must pass urgent news another way.";
+        let alert = Alert { duration_s: heard_s.unwrap_or(report.uptime_s), ..Alert::new("cut off", problem, action) };
+        return (heard_s.is_some() || report.uptime_s >= CONNECT_TIMEOUT_S).then_some(alert);
+    }
+    let names = node.unreachable_servers.iter().filter_map(|server| report.server_names.get(usize::from(server.0)));
+    let mut listed_names = Vec::from_iter(names.take(MAX_LISTED_SERVER_COUNT).map(String::as_str));
+    let count = node.unreachable_servers.len();
+    listed_names.extend((count > MAX_LISTED_SERVER_COUNT).then_some("and more"));
+    let problem = format!("{count} of {other_count} other camps cannot be reached: {}", listed_names.join(", "));
+    let action = "If no link of this camp is listed here, the fault is elsewhere. Retire a camp that has closed.";
+    (count > 0).then(|| Alert::new("unreachable", problem, action))
+}
+
+fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStatus) -> Option<Alert> {
+    let silence_s = status.last_heard_s.unwrap_or(report.uptime_s);
+    let is_budget_spent = status.remaining_budget_bytes.is_some_and(|bytes| bytes < config.mtu_bytes as u64);
+    let (kind, problem, duration_s, action) = match &status.state {
+        LinkState::Standby => return None,
+        _ if is_budget_spent => {
+            let action = "Compare `thicket roster show` with `thicket key show` at both ends.";
+            ("keys", "receives only datagrams that fail authentication".to_owned(), silence_s, action)
+        }
+        LinkState::Connecting | LinkState::Unresponsive => {
+            let action = "Check the modem and antenna, and whether the other camp's server is running.";
+            ("silent", "is silent".to_owned(), silence_s, action)
+        }
+        LinkState::Up if status.queue_delay_s >= MAX_QUEUE_DELAY_S => {
+            let problem = format!(
+                "has a queue of {}, with up to {} messages",
+                format_seconds(status.queue_delay_s),
+                status.backlog
+            );
+            (
+                "queue",
+                problem,
+                0.0,
+                "The other camp is behind. Compare the link's measured rate and budget with its configuration.",
+            )
+        }
+        LinkState::Up => return None,
+    };
+    let problem = format!("link {} to {} {problem}", config.name, config.peer);
+    Some(Alert { duration_s, ..Alert::new(format!("link {} {kind}", config.name), problem, action) })
+}
