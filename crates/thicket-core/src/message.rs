@@ -160,6 +160,8 @@ pub enum MessageKind {
 impl MessageKind {
     /// Earlier messages of a private room, for a server that has just been invited to it.
     pub const ROOM_HISTORY: Self = Self::Extension(0);
+    /// The origin has lost stored data, and with it any message that had not left it. The payload is empty.
+    pub const DISK_LOSS: Self = Self::Extension(1);
 
     /// Returns whether retention deletes messages of this kind. The other kinds are records, which are kept for ever.
     pub fn expires(self) -> bool {

@@ -14,6 +14,8 @@ use crate::wire::receipt::{ReceiptRecord, Receipts};
 
 /// A relay passes on the answers so far at this interval, so that one slow branch does not hide the others.
 const REPORT_INTERVAL_S: f64 = 45.0;
+/// A query is short, and overtakes its message. So a server that lacks the message keeps the query open for this long.
+const ARRIVAL_TIMEOUT_S: f64 = 120.0;
 const QUERY_TIMEOUT_S: f64 = 300.0;
 const RESULT_LIFETIME_S: f64 = 3600.0;
 /// Each node passes on one query in this interval on average, which bounds the cost on every link.
@@ -24,6 +26,8 @@ struct Query {
     /// `None` on the server that asked.
     source: Option<LinkId>,
     pending_links: Vec<LinkId>,
+    /// Whether this server is in the room and waits for the message.
+    is_awaiting_message: bool,
     /// On a relay, only the answers that are not yet reported.
     receipts: Receipts,
     started_at: Instant,
@@ -36,6 +40,10 @@ pub(crate) struct ReceiptQueries {
     allowance: TokenBucket,
     /// The records that the caller has to send.
     pub outbox: Vec<(LinkId, Record)>,
+}
+
+fn has_message(view: &View, id: MessageId) -> bool {
+    view.logs.find_log(id.log).is_some_and(|log| view.is_stored(log, id.sequence))
 }
 
 fn send_report(outbox: &mut Vec<(LinkId, Record)>, view: &View, link: LinkId, id: MessageId, receipts: Receipts) {
@@ -68,8 +76,8 @@ impl ReceiptQueries {
 
         let mut receipts = Receipts::default();
         if source.is_none() || view.logs.get_own_rooms().matches_destination(room, recipients) {
-            let is_missing = view.logs.find_log(id.log).is_none_or(|log| !view.is_stored(log, id.sequence));
-            (if is_missing { &mut receipts.missing } else { &mut receipts.stored }).insert(view.config.server);
+            (if has_message(view, id) { &mut receipts.stored } else { &mut receipts.missing })
+                .insert(view.config.server);
         }
         let tree = view.config.federation.get_tree(id.log.origin, 0);
         let mut pending_links = view.forest.list_tree_links(tree).to_vec();
@@ -83,7 +91,11 @@ impl ReceiptQueries {
         for &link in &pending_links {
             self.outbox.push((link, Record::Receipt(id, ReceiptRecord::Query(room, recipients.to_vec()))));
         }
-        self.queries.insert(id, Query { source, pending_links, receipts, started_at: now, reported_at: now });
+        let is_awaiting_message = !receipts.missing.is_empty();
+        self.queries.insert(
+            id,
+            Query { source, pending_links, is_awaiting_message, receipts, started_at: now, reported_at: now },
+        );
         true
     }
 
@@ -109,7 +121,13 @@ impl ReceiptQueries {
         self.queries.retain(|&id, query| {
             let age_s = view.now.get_seconds_since(query.started_at);
             query.pending_links.retain(|&link| age_s < QUERY_TIMEOUT_S && view.links.is_responsive(link));
-            let is_final = query.pending_links.is_empty();
+            if query.is_awaiting_message && has_message(view, id) {
+                query.receipts.missing.remove(&view.config.server);
+                query.receipts.stored.insert(view.config.server);
+                query.is_awaiting_message = false;
+            }
+            query.is_awaiting_message &= age_s < ARRIVAL_TIMEOUT_S;
+            let is_final = query.pending_links.is_empty() && !query.is_awaiting_message;
             query.receipts.is_final = is_final;
             let Some(source) = query.source else { return age_s < RESULT_LIFETIME_S };
             let is_due = view.now.get_seconds_since(query.reported_at) >= REPORT_INTERVAL_S;

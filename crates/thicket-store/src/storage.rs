@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rusqlite::{Connection, params};
-use thicket_core::{Delivery, Gap, LogId, Message, Priority, StateEntry, Storage, StorageError};
+use thicket_core::{Delivery, Gap, LogId, Message, MessageKind, Priority, StateEntry, Storage, StorageError};
 
 use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space};
 use crate::error::DamageLatch;
@@ -288,7 +288,9 @@ impl Storage for SqliteStorage {
             if let Some(position) = preview_position {
                 connection.prepare_cached("DELETE FROM timeline WHERE position = ?")?.execute([position])?;
             }
-            let (room, is_urgent) = (message.room.0 as i64, message.priority == Priority::Urgent);
+            // Like a gap, a disk loss concerns every room of its origin.
+            let room = if message.kind == MessageKind::DISK_LOSS { GAP_ROOM } else { message.room };
+            let (room, is_urgent) = (room.0 as i64, message.priority == Priority::Urgent);
             let position = connection
                 .prepare_cached(
                     "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, preview_position)

@@ -113,9 +113,10 @@ pub fn find_preview_position(connection: &Connection, id: MessageId) -> rusqlite
     statement.query_row(params![encode_log(id.log), id.sequence], |row| Ok(row.get::<_, i64>(0)? as u64)).optional()
 }
 
-/// Returns the position of the last gap that starts with the message `id`.
+/// Returns the position of the last gap that starts with the message `id`, or of the disk loss that `id` reports.
 pub fn find_gap_position(connection: &Connection, id: MessageId) -> rusqlite::Result<Option<u64>> {
-    let sql = "SELECT max(position) FROM timeline WHERE room = ? AND gap_log = ? AND gap_start = ?";
+    let sql = "SELECT max(position) FROM timeline WHERE room = ?1
+               AND (gap_log = ?2 AND gap_start = ?3 OR message = (SELECT id FROM messages WHERE log = ?2 AND sequence = ?3))";
     let parameters = params![GAP_ROOM.0 as i64, encode_log(id.log), id.sequence];
     let position: Option<i64> = connection.prepare_cached(sql)?.query_row(parameters, |row| row.get(0))?;
     Ok(position.map(|position| position as u64))

@@ -50,6 +50,8 @@ struct MessagePage {
     /// Held messages that are urgent or the user's own. Each appears among `messages` later.
     previews: Vec<MessageView>,
     gaps: Vec<GapView>,
+    /// The room's servers that lost their stored data, and with it any message that had not left them.
+    disk_losses: Vec<GapView>,
     /// Pass as `after` for the messages that arrive later.
     next: String,
     /// Pass as `before` for older messages.
@@ -82,6 +84,7 @@ async fn list_messages(
         match &entry.item {
             Item::Message(message) => page.messages.push(build_view(message)),
             Item::Preview(message) => page.previews.push(build_view(message)),
+            Item::Gap(gap) if gap.is_disk_loss() => page.disk_losses.push(gap.clone()),
             Item::Gap(gap) => page.gaps.push(gap.clone()),
         }
     }

@@ -39,8 +39,11 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_positi
         ),
         Item::Preview(message) => format_preview(message),
         Item::Gap(gap) => {
-            let body =
-                format!("Server {} lost messages that may have been in this room: {}", gap.origin, gap.message_count);
+            let body = if gap.is_disk_loss() {
+                format!("Server {} lost its stored data. Messages that had not yet left it may be gone", gap.origin)
+            } else {
+                format!("Server {} lost messages that may have been in this room: {}", gap.origin, gap.message_count)
+            };
             Event {
                 event_type: "m.room.message",
                 event_id: format!("$gap-{}-{:x}", gap.first_message_id, room.0),

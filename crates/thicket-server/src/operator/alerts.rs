@@ -121,7 +121,20 @@ fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStat
     let is_budget_spent = status.remaining_budget_bytes.is_some_and(|bytes| bytes < config.mtu_bytes as u64);
     let (kind, problem, duration_s, action) = match &status.state {
         LinkState::Standby => return None,
-        _ if is_budget_spent => {
+        _ if is_budget_spent => (
+            "budget",
+            "has spent its budget".to_owned(),
+            0.0,
+            "Raise the budget at both ends, or wait for it to renew.",
+        ),
+        LinkState::Connecting if silence_s < CONNECT_TIMEOUT_S => return None,
+        LinkState::Incompatible(cause) => (
+            "incompatible",
+            format!("is incompatible: {cause}"),
+            0.0,
+            "Install the same release and roster at both ends.",
+        ),
+        LinkState::Connecting if status.last_heard_s.is_none() && status.counters.unauthenticated_datagrams > 0 => {
             let action = "Compare `thicket roster show` with `thicket key show` at both ends.";
             ("keys", "receives only datagrams that fail authentication".to_owned(), silence_s, action)
         }

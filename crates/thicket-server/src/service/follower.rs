@@ -33,6 +33,8 @@ struct Follower {
     cached_position: u64,
     /// Whether the database may have changed since the feed last read it.
     is_feed_stale: bool,
+    /// Whether the other servers have yet to be told that this one lost its disk.
+    has_unreported_disk_loss: bool,
     /// The held messages that need a preview. `None` after a start and after a lag, when the node is asked for them.
     held_messages: Option<Vec<Arc<Message>>>,
 }
@@ -45,6 +47,7 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
         scan_start: Some(MIN_MESSAGE_ID),
         cached_position: 0,
         is_feed_stale: true,
+        has_unreported_disk_loss: false,
         held_messages: None,
     };
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
@@ -96,6 +99,7 @@ impl Follower {
                 }
             }
             Event::Forwarded(id) => drop(self.forwarded_ids.insert(id)),
+            Event::RolledBack => self.has_unreported_disk_loss = true,
             Event::Hint(hint) => self.service.hints.receive_hint(&hint),
             _ => {}
         }
@@ -135,6 +139,9 @@ impl Follower {
         }
         self.service.feed.set_catching_up(is_catching_up);
         self.service.deliveries.store_answers().await?;
+        if self.has_unreported_disk_loss {
+            self.has_unreported_disk_loss = self.service.sender.report_disk_loss().await.is_err();
+        }
         // No event reports a change of the lineage.
         drop(self.service.room_changes.lock_room_changes().await?);
         self.scan_unforwarded_messages().await

@@ -165,7 +165,21 @@ impl History {
         let build_view = |message: &Message| {
             self.build_message_view(connection, message, messages::find_decoded_body(connection, row.position)?)
         };
+        let build_gap = |id: MessageId, message_count, shown_at_ms| -> rusqlite::Result<Item> {
+            let key = room.map(|room| get_gap_key(connection, room, row.position)).transpose()?;
+            Ok(Item::Gap(GapView {
+                origin: self.context.node.get_roster().get_server_name(id.log.origin),
+                first_message_id: id.to_string(),
+                message_count,
+                shown_at_ms,
+                order: key.map(|key| key.to_string()),
+                origin_id: id.log.origin,
+            }))
+        };
         let item = match row.item {
+            TimelineItem::Message(message, _) if message.kind == MessageKind::DISK_LOSS => {
+                build_gap(message.id, 0, u64::from(message.sent_minute) * 60_000)?
+            }
             TimelineItem::Message(message, _) if message.kind != MessageKind::Text => return Ok(None),
             TimelineItem::Message(message, delivery) => Item::Message(Box::new(MessageView {
                 shown_at_ms: Some(row.shown_at_ms),
@@ -180,17 +194,9 @@ impl History {
             TimelineItem::Preview(message) => {
                 Item::Preview(Box::new(MessageView { position: Some(row.position), ..build_view(&message)? }))
             }
-            TimelineItem::Gap(gap) => Item::Gap(GapView {
-                origin: self.context.node.get_roster().get_server_name(gap.log.origin),
-                first_message_id: MessageId { log: gap.log, sequence: gap.start }.to_string(),
-                message_count: gap.end - gap.start,
-                shown_at_ms: row.shown_at_ms,
-                order: room
-                    .map(|room| get_gap_key(connection, room, row.position))
-                    .transpose()?
-                    .map(|key| key.to_string()),
-                origin_id: gap.log.origin,
-            }),
+            TimelineItem::Gap(gap) => {
+                build_gap(MessageId { log: gap.log, sequence: gap.start }, gap.end - gap.start, row.shown_at_ms)?
+            }
         };
         Ok(Some(Entry { cursor: timeline::get_cursor(connection, row.position)?, item }))
     }

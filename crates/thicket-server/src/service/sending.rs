@@ -99,6 +99,14 @@ impl Sender {
         Ok(sent.id)
     }
 
+    /// Tells every server that messages which had not left this one may be gone.
+    pub(super) async fn report_disk_loss(&self) -> Result<MessageId> {
+        let (room, kind, priority) = (RoomId::FEDERATION, MessageKind::DISK_LOSS, Priority::Normal);
+        let draft = Draft { room, kind, priority, user: Arc::default(), payload: Default::default() };
+        let result = self.context.node.call(|node, now| node.send_message(now, draft)).await?;
+        result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))
+    }
+
     /// Returns the earlier message instead if the request's key has been used.
     async fn save_message(&self, session: &Session, request: SendRequest, request_hash: i64) -> Result<SentMessage> {
         let SendRequest { room, body, priority, key_scope, idempotency_key, .. } = request;

@@ -66,6 +66,9 @@ pub struct MessageView {
 }
 
 /// Messages that were lost with their origin's disk. Their rooms are unknown.
+///
+/// With a `message_count` of 0 it is a disk loss: the origin reports that it has lost its stored data, at its time
+/// `shown_at_ms`. Nobody can count the messages that had not left it.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = Gap)]
 pub struct GapView {
@@ -78,6 +81,12 @@ pub struct GapView {
     pub order: Option<String>,
     #[serde(skip)]
     pub origin_id: ServerId,
+}
+
+impl GapView {
+    pub fn is_disk_loss(&self) -> bool {
+        self.message_count == 0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, ToSchema)]

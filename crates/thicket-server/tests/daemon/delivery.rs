@@ -56,3 +56,38 @@ async fn camps_on_both_sides_of_a_cut_count_the_reachable_ones() {
         client.wait_for_reply("/v1/rooms", |reply| reply["rooms"][0]["reachable_server_count"] == 6).await;
     }
 }
+
+#[tokio::test]
+async fn query_that_overtakes_its_message_ends_with_every_server_confirmed() {
+    let deployment = Deployment::new(&build_chain(""));
+    let servers = start_chain(&deployment).await;
+    let amina = Client::add_user(&servers[0], "amina");
+    let body = String::from_iter((0..40).map(|_| hex::encode(thicket_server::keys::generate_secret())));
+    let path = format!("/v1/rooms/operations/messages/{}/delivery", amina.send_urgent_text(&body).await);
+    assert_eq!(amina.call_api(&format!("POST {path}"), json!({})).await["in_progress"], true);
+    let reply = amina.wait_for_reply(&path, |reply| reply["in_progress"] == false).await;
+    assert_eq!(json!([reply["confirmed"], reply["missing"]]), json!([["hq", "relay", "field"], []]));
+}
+
+#[tokio::test]
+async fn camp_that_lost_its_disk_tells_its_rooms_and_an_ordinary_restart_does_not() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = start_chain(&deployment).await;
+    let jean = Client::add_user(&field, "jean");
+    let mut stream = jean.open_stream("", "").await;
+    hq.stop().await.unwrap();
+    let hq = deployment.start_server("hq").await;
+    send_text(&hq, "second").await.unwrap();
+    assert_eq!(jean.wait_for_bodies("operations", &["first", "second"]).await["disk_losses"], json!([]));
+
+    relay.stop().await.unwrap();
+    send_text(&hq, "destroyed").await.unwrap();
+    hq.stop().await.unwrap();
+    std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
+    let _servers = [deployment.start_server("hq").await, deployment.start_server("relay").await];
+    assert_eq!(stream.read_event("disk_loss").await.unwrap().1["origin"], "hq");
+    let page = jean.fetch_json("/v1/rooms/operations/messages?before=end").await;
+    assert_eq!(json!([page["disk_losses"][0]["origin"], page["gaps"]]), json!(["hq", []]));
+    let events = jean.fetch_json("/_matrix/client/v3/rooms/!1:thicket/messages?dir=b").await["chunk"].take();
+    assert_contains(&events[0]["content"]["body"], &["hq lost its stored data"]);
+}

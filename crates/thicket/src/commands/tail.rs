@@ -68,7 +68,8 @@ impl Tail {
             self.room_id = Some(self.fetch_json(&["rooms", room], &[])?["room"].clone());
             let query = [("before", "end"), ("limit", &self.command.line_count.to_string())];
             let page = self.fetch_json(&["rooms", room, "messages"], &query)?;
-            for entry in ["gaps", "messages"].iter().filter_map(|field| page[field].as_array()).flatten() {
+            for entry in ["gaps", "disk_losses", "messages"].iter().filter_map(|field| page[field].as_array()).flatten()
+            {
                 self.print_entry(entry)?;
             }
             self.cursor = Some(format_field(&page, "next"));
@@ -112,7 +113,7 @@ impl Tail {
                     let SseEvent::Message(event) = event? else { continue };
                     match &*event.event {
                         "ready" if std::mem::take(&mut is_first_connection) => self.print_previews()?,
-                        "message" | "preview" | "gap" => self.print_entry(&event.data.parse()?)?,
+                        "message" | "preview" | "gap" | "disk_loss" => self.print_entry(&event.data.parse()?)?,
                         _ => {}
                     }
                     self.cursor = event.last_event_id.map(|id| id.to_string());
@@ -135,6 +136,9 @@ impl Tail {
             // A script that reads `body` from each line would otherwise act on the message twice.
             _ if self.command.json && is_preview => json!({"preview": entry}).to_string(),
             _ if self.command.json => entry.to_string(),
+            None if entry["message_count"] == 0 => {
+                format!("-- {origin} lost its stored data; its unsent messages may be gone")
+            }
             None => format!("-- messages lost by {origin}: {}", entry["message_count"]),
             Some(room_id) => {
                 let marks = [

@@ -49,6 +49,7 @@ const EVENT_HANDLERS = {
   presence: (user) => rooms.updatePresence([user]),
   forwarded: (message) => timeline.markForwarded(message.message_id),
   gap: timeline.loadNewMessages,
+  disk_loss: timeline.loadNewMessages,
   read: rooms.refreshRooms,
   rooms: rooms.refreshRooms,
   status: rooms.refreshStatus,

@@ -53,6 +53,7 @@ interface Gap {
 interface MessagePage {
   messages: Message[];
   gaps: Gap[];
+  disk_losses: Gap[];
   next: string;
   previous: string;
   later?: string;

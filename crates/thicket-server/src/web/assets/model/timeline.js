@@ -66,7 +66,7 @@ async function loadPage(timeline, range) {
     if (isStale && timeline === store.timeline && range.before !== "end") openTimeline(timeline.roomId, "end");
     throw error;
   });
-  const entries = [...page.messages, ...page.gaps];
+  const entries = [...page.messages, ...page.gaps, ...page.disk_losses];
   entries.forEach((entry) => timeline.entries.set(getEntryId(entry), entry));
   page.messages.forEach((message) => store.heldMessages.delete(message.message_id));
   timeline.hasEarlier = page.has_earlier;

@@ -48,8 +48,8 @@ export function renderMessage(message) {
 }
 
 /** @param {Gap} gap */
-export function renderGap({ origin: camp, message_count: count }) {
+export function renderGap({ origin: camp, message_count: count, shown_at_ms: timeMs }) {
   return html`<li class="gap">
-    ${count > 0 ? getText("gap.count", { camp, count }) : getText("gap.disk", { camp })}
+    ${count > 0 ? getText("gap.count", { camp, count }) : getText("gap.disk", { camp, time: formatTime(timeMs) })}
   </li>`;
 }
