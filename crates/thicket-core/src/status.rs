@@ -45,6 +45,17 @@ pub struct NetStatus {
     pub counters: NetCounters,
 }
 
+impl NetStatus {
+    /// A station counts as heard for this many cycles after its last frame, and for at least a minute.
+    const HEARD_CYCLE_COUNT: f64 = 4.0;
+
+    pub fn list_heard_stations(&self) -> impl Iterator<Item = ServerId> {
+        let timeout_s = (Self::HEARD_CYCLE_COUNT * self.cycle_s).max(60.0);
+        let is_heard = move |station: &&StationStatus| station.last_heard_s.is_some_and(|seconds| seconds < timeout_s);
+        self.stations.iter().filter(is_heard).map(|station| station.server)
+    }
+}
+
 /// What a transmitted bit was spent on. Every wire bit is in exactly one class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BitClass {

@@ -3,10 +3,11 @@
 use super::Engine;
 use crate::health::Route;
 use crate::message::{LinkId, Payload, ServerId};
-use crate::status::Lag;
+use crate::status::{Lag, NetStatus};
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;
 use crate::wire::health::HealthRecord;
+use crate::wire::net_frame::Backbone;
 
 /// The tree over which reachability is reported.
 const TREE: usize = 0;
@@ -27,6 +28,11 @@ impl Engine {
         self.forest.has_neighbor(link)
             && self.links.is_responsive(link)
             && self.links[link].get_silence_s(now) < SILENCE_TIMEOUT_S
+    }
+
+    pub(super) fn is_connected(&self, now: Instant) -> bool {
+        self.links.get_active().iter().any(|&link| self.is_link_up(now, link))
+            || self.nets.get_status(now, |_| 0.0).iter().any(|net| net.list_heard_stations().next().is_some())
     }
 
     /// Returns the report of the supplier behind which this node is furthest.
@@ -61,10 +67,15 @@ impl Engine {
             self.forest.get_parent(TREE).is_some() && tree_links.iter().all(|link| heard_links.contains(link));
         if !is_whole || self.reachability.has_suspects() {
             let is_heard = |server| heard_links.iter().any(|link| self.config.links[link.0].peer == server);
+            // A net does not carry these reports. Its parent only says whether it has a path to most servers.
+            let (uplink, nets) = (self.nets.get_route(), self.nets.get_status(now, |_| 0.0));
+            let is_reached_by_net = |server| {
+                uplink.is_some_and(|(_, path)| path.backbone == Backbone::Majority)
+                    || nets.iter().flat_map(NetStatus::list_heard_stations).any(|station| station == server)
+            };
             let find_route = |server| match self.forest.find_suppliers(TREE, server) {
                 (links, is_in_subtree) if links.is_empty() && is_in_subtree || is_heard(server) => Route::Direct,
-                // The trees do not show which servers a net reaches.
-                (links, _) if links.is_empty() && !self.config.nets.is_empty() => Route::Direct,
+                (links, _) if links.is_empty() && is_reached_by_net(server) => Route::Direct,
                 (links, _) => {
                     links.into_iter().find(|link| heard_links.contains(link)).map_or(Route::Broken, Route::Link)
                 }

@@ -20,8 +20,10 @@ impl Engine {
 
     fn handle_timer(&mut self, now: Instant, store: &mut Store, timer: Timer) {
         match timer {
-            Timer::SelectPeers => self.maintain_links(now, store),
-            Timer::ReportHealth => self.report_health(now),
+            Timer::SelectPeers => {
+                self.maintain_links(now, store);
+                self.report_health(now);
+            }
             Timer::Rebalance => {
                 self.rebalance_trees(now);
                 self.update_trees(now, store);

@@ -44,7 +44,7 @@ impl Engine {
             links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
             nets: self.nets.get_status(now, |stream| self.broadcaster.get_queue_delay_s(now, stream)),
             trees: self.forest.get_status(),
-            is_connected: self.links.get_active().iter().any(|&link| self.is_link_up(now, link)),
+            is_connected: self.is_connected(now),
             unreachable_servers: self.reachability.list_unreachable_servers(),
             lag: self.get_lag(now),
             is_catching_up: self.is_catching_up(),

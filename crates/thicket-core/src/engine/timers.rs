@@ -5,10 +5,8 @@ use crate::time::Instant;
 /// Timers that expire together run in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timer {
-    /// Chooses the peers on shared modems, and how often dead links are dialled.
+    /// Chooses the peers on shared modems, and how often dead links are dialled. Sends the reports of `health`.
     SelectPeers,
-    /// Tells neighbours which servers are unreachable, and how far behind they are.
-    ReportHealth,
     /// Looks for better parents.
     Rebalance,
     /// Samples the progress of a catch-up.
@@ -28,9 +26,8 @@ pub enum Timer {
 }
 
 impl Timer {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 9] = [
         Self::SelectPeers,
-        Self::ReportHealth,
         Self::Rebalance,
         Self::SampleCatchUp,
         Self::Search,
@@ -47,7 +44,6 @@ impl Timer {
             Self::SelectPeers | Self::Rebalance | Self::SampleCatchUp | Self::Search | Self::Offer | Self::Spread => {
                 10.0
             }
-            Self::ReportHealth => 10.0,
             Self::Audit => 300.0,
             Self::Compact => 3600.0,
             Self::AgeLogs => 6.0 * 3600.0,

@@ -45,6 +45,7 @@ impl Driver {
             server_names: roster.servers.iter().map(|server| server.name.clone()).collect(),
             retired_servers: retired_servers.map(|server| server.name.clone()).collect(),
             links: self.resolved.link_indexes.iter().map(|&index| config.links[index].clone()).collect(),
+            net_names: config.nets.iter().map(|net| net.name.clone()).collect(),
             modems: config.modems.clone(),
             adapters: adapters_by_name.into_values().collect(),
             database_bytes,

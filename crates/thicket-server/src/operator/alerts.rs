@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use thicket_core::{LinkState, LinkStatus};
+use thicket_core::{LinkState, LinkStatus, NetStatus};
 
 use super::report::StatusReport;
 use super::tables::format_seconds;
@@ -46,6 +46,7 @@ impl AlertTracker {
     pub fn add_alerts(&mut self, mut report: StatusReport) -> StatusReport {
         let mut alerts = list_server_alerts(&report);
         alerts.extend(report.list_links().filter_map(|(config, status)| find_link_alert(&report, config, status)));
+        alerts.extend(report.list_nets().filter_map(|(name, net)| find_net_alert(&report, name, net)));
         alerts.extend(report.warnings.iter().map(|warning| {
             let id = warning.replace(|character: char| character.is_ascii_digit(), "");
             Alert::new(id, warning.clone(), "See \"Failures\" in docs/operations.md.")
@@ -94,7 +95,8 @@ fn list_server_alerts(report: &StatusReport) -> Vec<Alert> {
 
 fn find_reachability_alert(report: &StatusReport) -> Option<Alert> {
     let node = &report.node;
-    let heard_s = node.links.iter().filter_map(|link| link.last_heard_s).min_by(f64::total_cmp);
+    let stations_s = node.nets.iter().flat_map(|net| &net.stations).map(|station| station.last_heard_s);
+    let heard_s = node.links.iter().map(|link| link.last_heard_s).chain(stations_s).flatten().min_by(f64::total_cmp);
     let other_count = report.server_names.len().saturating_sub(report.retired_servers.len() + 1);
     if other_count == 0 || node.storage_error.is_some() {
         return None;
@@ -107,8 +109,8 @@ fn find_reachability_alert(report: &StatusReport) -> Option<Alert> {
         let alert = Alert { duration_s: heard_s.unwrap_or(report.uptime_s), ..Alert::new("cut off", problem, action) };
         return (heard_s.is_some() || report.uptime_s >= CONNECT_TIMEOUT_S).then_some(alert);
     }
-    let names = node.unreachable_servers.iter().filter_map(|server| report.server_names.get(usize::from(server.0)));
-    let mut listed_names = Vec::from_iter(names.take(MAX_LISTED_SERVER_COUNT).map(String::as_str));
+    let names = node.unreachable_servers.iter().map(|&server| report.get_server_name(server));
+    let mut listed_names = Vec::from_iter(names.take(MAX_LISTED_SERVER_COUNT));
     let count = node.unreachable_servers.len();
     listed_names.extend((count > MAX_LISTED_SERVER_COUNT).then_some("and more"));
     let problem = format!("{count} of {other_count} other camps cannot be reached: {}", listed_names.join(", "));
@@ -159,4 +161,27 @@ fn find_link_alert(report: &StatusReport, config: &LinkConfig, status: &LinkStat
     };
     let problem = format!("link {} to {} {problem}", config.name, config.peer);
     Some(Alert { duration_s, ..Alert::new(format!("link {} {kind}", config.name), problem, action) })
+}
+
+fn find_net_alert(report: &StatusReport, name: &str, net: &NetStatus) -> Option<Alert> {
+    let heard_s = net.stations.iter().filter_map(|station| station.last_heard_s).min_by(f64::total_cmp);
+    let (kind, problem, duration_s, action) = if report.uptime_s < CONNECT_TIMEOUT_S {
+        return None;
+    } else if net.list_heard_stations().next().is_none() {
+        let action = if heard_s.is_none() && net.counters.unreadable_frames > 0 {
+            "Frames arrive but are unreadable. Check that every station has the same station list and roster."
+        } else {
+            "Check the radio, its frequency and its antenna."
+        };
+        ("silent", "hears no other station".to_owned(), heard_s.unwrap_or(report.uptime_s), action)
+    } else if net.coordinator.is_none() {
+        let action = "The stations elect one within minutes. If this lasts, check that this station is heard.";
+        ("coordinator", "has no coordinator".to_owned(), 0.0, action)
+    } else if net.queue_delay_s >= MAX_QUEUE_DELAY_S + 2.0 * net.cycle_s {
+        let action = "The other stations are behind. The net is too slow for its traffic; split it or add a link.";
+        ("queue", format!("has a queue of {}", format_seconds(net.queue_delay_s)), 0.0, action)
+    } else {
+        return None;
+    };
+    Some(Alert { duration_s, ..Alert::new(format!("net {name} {kind}"), format!("net {name} {problem}"), action) })
 }

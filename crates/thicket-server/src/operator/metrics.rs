@@ -2,7 +2,7 @@
 
 use prometheus::core::{MetricVec, MetricVecBuilder};
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
-use thicket_core::{LinkState, LinkStatus};
+use thicket_core::{LinkState, LinkStatus, NetStatus};
 
 use super::report::{StatusReport, compute_allowed_bps};
 use crate::config::LinkConfig;
@@ -20,6 +20,7 @@ pub(super) fn encode_metrics(report: &StatusReport) -> String {
     let mut metrics = Metrics { registry: Registry::new(), report };
     metrics.add_node_metrics();
     metrics.add_link_metrics();
+    metrics.add_net_metrics();
     metrics.add_adapter_metrics();
     TextEncoder::new().encode_to_string(&metrics.registry.gather()).expect("gather omits empty families")
 }
@@ -106,6 +107,20 @@ impl Metrics<'_> {
         self.add_link_counters("link_sent_messages", "Messages sent", "attempt", |LinkStatus { counters, .. }| {
             [("first", counters.sent_messages), ("resend", counters.resent_messages)]
         });
+    }
+
+    fn add_net_metrics(&mut self) {
+        let report = self.report;
+        let list_samples = |get_value: fn(&NetStatus) -> f64| {
+            report.list_nets().map(move |(name, net)| (build_labels([("net", name)]), get_value(net)))
+        };
+        let heard_counts = list_samples(|net| net.list_heard_stations().count() as f64);
+        self.add_gauges("net_heard_stations", "Stations heard within four cycles", heard_counts);
+        self.add_gauges(
+            "net_queue_delay_seconds",
+            "Age of the oldest live message",
+            list_samples(|net| net.queue_delay_s),
+        );
     }
 
     fn add_adapter_metrics(&mut self) {

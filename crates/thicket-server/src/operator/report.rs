@@ -1,7 +1,7 @@
 //! The status report, with the core's indexes resolved to names.
 
 use serde::{Deserialize, Serialize};
-use thicket_core::{LinkId, LinkState, LinkStatus, Status};
+use thicket_core::{LinkId, LinkState, LinkStatus, NetStatus, ServerId, Status};
 
 use super::Alert;
 use crate::config::{BudgetConfig, LinkConfig, ModemConfig};
@@ -25,6 +25,8 @@ pub struct StatusReport {
     /// The enabled links, in the order of `node.links`, which is empty while storage fails.
     pub links: Vec<LinkConfig>,
     pub modems: Vec<ModemConfig>,
+    /// In the order of `node.nets`.
+    pub net_names: Vec<String>,
     pub adapters: Vec<AdapterStatus>,
     /// The size of the database without its free pages; `None` if it cannot be read.
     pub database_bytes: Option<u64>,
@@ -37,6 +39,14 @@ pub struct StatusReport {
 impl StatusReport {
     pub fn list_links(&self) -> impl Iterator<Item = (&LinkConfig, &LinkStatus)> {
         self.links.iter().zip(&self.node.links)
+    }
+
+    pub fn list_nets(&self) -> impl Iterator<Item = (&String, &NetStatus)> {
+        self.net_names.iter().zip(&self.node.nets)
+    }
+
+    pub(super) fn get_server_name(&self, server: ServerId) -> &str {
+        self.server_names.get(usize::from(server.0)).map_or("unknown", String::as_str)
     }
 
     pub(super) fn get_link_name(&self, link: LinkId) -> &str {

@@ -57,6 +57,8 @@ impl StatusReport {
     fn list_tables(&self) -> impl Iterator<Item = Table> {
         let tables = [
             self.build_link_table(),
+            self.build_net_table(),
+            self.build_station_table(),
             self.build_condition_table(),
             self.build_budget_table(),
             self.build_frame_table(),
@@ -84,9 +86,7 @@ impl StatusReport {
                 config.name.clone(),
                 config.peer.clone(),
                 describe_link_state(&status.state),
-                status
-                    .last_heard_s
-                    .map_or_else(|| "never".to_owned(), |seconds| format!("{} ago", format_seconds(seconds))),
+                format_last_heard(status.last_heard_s),
                 format_optional(status.remaining_budget_bytes.map(|bytes| format!("{:.1} kB", bytes as f64 / 1e3))),
                 format!("{:.0} of {} bps", status.measured_bps, config.bps),
                 format_optional(status.round_trip_s.map(format_seconds)),
@@ -96,6 +96,33 @@ impl StatusReport {
             ]
         });
         Table::new("Links", header, rows)
+    }
+
+    fn build_net_table(&self) -> Table {
+        let header = ["net", "coordinator", "parent", "cycle", "queue delay", "frames sent", "received", "unreadable"];
+        let rows = self.list_nets().map(|(name, net)| {
+            [
+                name.clone(),
+                format_optional(net.coordinator.map(|server| self.get_server_name(server))),
+                format_optional(net.parent.map(|server| self.get_server_name(server))),
+                format_seconds(net.cycle_s),
+                format_seconds(net.queue_delay_s),
+                net.counters.sent_frames.to_string(),
+                net.counters.received_frames.to_string(),
+                net.counters.unreadable_frames.to_string(),
+            ]
+        });
+        Table::new("Nets", header, rows)
+    }
+
+    fn build_station_table(&self) -> Table {
+        let stations = self.list_nets().flat_map(|(name, net)| net.stations.iter().map(move |station| (name, station)));
+        let rows = stations.map(|(name, station)| {
+            let (server, is_child) =
+                (self.get_server_name(station.server), if station.is_child { "yes" } else { "no" });
+            [name.clone(), server.to_owned(), format_last_heard(station.last_heard_s), is_child.to_owned()]
+        });
+        Table::new("Stations", ["net", "station", "last heard", "child"], rows)
     }
 
     fn build_condition_table(&self) -> Table {
@@ -183,7 +210,7 @@ impl StatusReport {
             let children: Vec<_> = tree.children.iter().map(|&link| self.get_link_name(link)).collect();
             [
                 index.to_string(),
-                format_optional(tree.root.and_then(|root| self.server_names.get(usize::from(root.0)))),
+                format_optional(tree.root.map(|root| self.get_server_name(root))),
                 tree.depth.to_string(),
                 format_optional(tree.parent.map(|link| self.get_link_name(link))),
                 format_optional((!children.is_empty()).then(|| children.join(", "))),
@@ -251,7 +278,9 @@ impl fmt::Display for Table {
 fn describe_catch_up(status: &Status) -> String {
     match (status.is_catching_up, status.missing_count, status.catch_up_remaining_s) {
         _ if status.storage_error.is_some() => "nothing is received until storage recovers".to_owned(),
-        _ if !status.is_connected && !status.links.is_empty() => "unknown while no other server answers".to_owned(),
+        _ if !status.is_connected && status.links.len() + status.nets.len() > 0 => {
+            "unknown while no other server answers".to_owned()
+        }
         (false, count, _) if let Some(lag) = status.lag => {
             format!(
                 "{} behind, with up to {} messages on their way",
@@ -271,6 +300,10 @@ fn describe_catch_up(status: &Status) -> String {
 
 fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+fn format_last_heard(seconds: Option<f64>) -> String {
+    seconds.map_or_else(|| "never".to_owned(), |seconds| format!("{} ago", format_seconds(seconds)))
 }
 
 fn format_percent(fraction: f64) -> String {

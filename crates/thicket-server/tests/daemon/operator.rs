@@ -1,6 +1,7 @@
 //! The operator's listener.
 
 use serde_json::json;
+use thicket_server::Server;
 use thicket_server::keys::generate_secret;
 use thicket_server::testing::InjectedFaults;
 use thicket_store::client::open_shared_connection;
@@ -135,4 +136,38 @@ async fn camp_that_is_behind_says_so_until_it_has_caught_up() {
     jean.wait_for_reply("/v1/status", |status| status["behind_s"].as_u64() >= Some(90)).await;
     assert_contains(get_report(&field).await, &["warning: this camp is behind", "more than a link carries"]);
     jean.wait_for_reply("/v1/status", |status| status["behind_s"].is_null()).await;
+}
+
+#[tokio::test]
+async fn station_reports_its_net_and_warns_when_it_hears_nobody() {
+    let [hq_address, field_address] = [(); 2].map(|()| allocate_udp_address());
+    let deployment = Deployment::new(
+        "rooms = [{ name = 'operations' }]
+         camps = [{ name = 'hq' }, { name = 'field' }]
+         [[nets]]
+         name = 'valley'
+         stations = ['hq', 'field']
+         bps = 1200
+         latency_ms = 1000
+         jitter = 1.0
+         kiss = { serial = 'replaced below' }",
+    );
+    let start_station = async |name, bind, remote| {
+        let mut config = deployment.load_config(name);
+        (config.nets[0].kiss, config.nets[0].udp) = (None, Some(thicket_server::config::UdpConfig::new(bind, remote)));
+        Server::start(config).await.unwrap()
+    };
+    let hq = start_station("hq", hq_address, field_address).await;
+    let field = start_station("field", field_address, hq_address).await;
+    send_text(&hq, "first").await.unwrap();
+    wait_for_texts(&field, &["first"]).await;
+    wait_until("a status without alerts", async || {
+        let report = get_report(&field).await;
+        report.uptime_s > 240.0 && report.node.is_connected && report.alerts.is_empty()
+    })
+    .await;
+    assert_contains(get_report(&field).await, &["Stations", "valley  hq"]);
+    hq.stop().await.unwrap();
+    wait_until("the alert", async || !get_report(&field).await.node.is_connected).await;
+    assert_contains(get_report(&field).await, &["cut off from all others", "net valley hears no other station"]);
 }
