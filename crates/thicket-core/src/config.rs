@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::config_error::{ConfigError, check_value};
+use crate::directory::Roster;
 use crate::federation::Federation;
 use crate::message::ServerId;
 
@@ -108,6 +109,9 @@ pub struct Config {
     /// Also used in handshakes, for neighbours that have not yet received the roster update with the new key.
     pub previous_private_key: Option<Key>,
     pub federation: Arc<Federation>,
+    pub roster: Arc<Roster>,
+    /// Whether a user needs no account, as on a server that another chat system uses as its transport.
+    pub accepts_any_user: bool,
     pub links: Vec<LinkConfig>,
     pub modems: Vec<ModemConfig>,
     pub nets: Vec<NetConfig>,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::message::{Delivery, Gap, Hint, Message, MessageId, RoomId};
+use crate::directory::RoomError;
+use crate::message::{Delivery, Gap, Hint, Message, MessageId};
 use crate::storage::StorageError;
 
 /// Events are released only after the writes that they describe are durable.
@@ -50,8 +51,8 @@ pub enum BusyReason {
 pub enum SendError {
     #[error("busy: {reason}; retry in {} s", retry_after.as_secs())]
     Busy { reason: BusyReason, retry_after: Duration },
-    #[error("this server is not in room {}", .0.0)]
-    NotInRoom(RoomId),
+    #[error(transparent)]
+    Room(#[from] RoomError),
     #[error("{0}")]
     InvalidDraft(String),
     #[error(transparent)]

@@ -91,7 +91,6 @@ pub fn run_hostile_peer(mut script: &[u8]) {
 /// entry, and the arguments of [`edit_bytes`]. Returns whether the node accepted the state.
 pub fn run_on_edited_state(edits: &[u8]) -> bool {
     let mut network = Network::new(1 + edits.len() % 2);
-    network.nodes[1].join_room(network.now, RoomId::from_creator(ServerId(0), 0));
     network.nodes[1].retire_server(ServerId(7));
     for node in 0..NODE_COUNT {
         network.restart_node(node);
@@ -178,6 +177,8 @@ pub(crate) fn build_config(node: usize, federation: &Arc<Federation>) -> Config 
         server: ServerId(node as u16),
         private_key: get_private_key(node),
         previous_private_key: None,
+        roster: Default::default(),
+        accepts_any_user: true,
         federation: federation.clone(),
         links: [LinkId(0), LinkId(1)].map(build_link).into(),
         modems: vec![ModemConfig { bps: 2000.0, budget: None }],

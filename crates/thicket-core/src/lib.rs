@@ -18,6 +18,7 @@ mod log;
 mod message;
 mod net;
 mod node;
+mod node_rooms;
 mod range_set;
 mod receipts;
 mod replication;

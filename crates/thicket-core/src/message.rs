@@ -167,6 +167,11 @@ impl MessageKind {
     pub fn expires(self) -> bool {
         matches!(self, Self::Text | Self::Extension(..128))
     }
+
+    /// Whether users cause messages of this kind. Those are priced, and precede others only if they are urgent.
+    pub fn is_from_user(self) -> bool {
+        self.expires() || self == Self::Directory
+    }
 }
 
 /// A bit string, most significant bit first. `bytes` has `bit_count.div_ceil(8)` bytes and is padded with zeros.
@@ -256,7 +261,7 @@ pub enum Delivery {
     InOrder,
     /// The origin lost its disk, and this message may be older than ones already shown.
     Recovered,
-    /// Sent before this server joined the room, and requested by [`Node::fetch_history`](crate::Node::fetch_history).
+    /// Sent before this server joined the room, or obtained its key.
     History,
 }
 

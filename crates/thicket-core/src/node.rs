@@ -9,7 +9,6 @@ use rand_chacha::ChaCha12Rng;
 
 use crate::config::Config;
 use crate::config_error::ConfigError;
-use crate::directory::Lineage;
 use crate::engine::{Engine, NetTransmit, Transmit};
 use crate::event::{Event, SendError};
 use crate::message::NetId;
@@ -44,7 +43,7 @@ pub(crate) struct Failure {
 /// `now` never decreases. After a storage failure the node rolls back, behaves as if it had crashed, and restarts by
 /// itself once writes succeed.
 pub struct Node<S> {
-    config: Arc<Config>,
+    pub(crate) config: Arc<Config>,
     rng: ChaCha12Rng,
     pub(crate) engine: Result<Box<Engine>, Failure>,
     /// A monotonic time, and the Unix time in seconds at that moment.
@@ -121,6 +120,19 @@ impl<S: Storage + 'static> Node<S> {
         Ok(input(engine, &mut self.store))
     }
 
+    /// For an input that can append messages, which carry the wall clock.
+    pub(crate) fn apply_timed_input<T>(
+        &mut self,
+        now: Instant,
+        input: impl FnOnce(&mut Engine, &mut Store) -> T,
+    ) -> Result<T, StorageError> {
+        let minute = self.get_minute(now);
+        self.apply_input(|engine, store| {
+            engine.minute = minute;
+            input(engine, store)
+        })
+    }
+
     /// Returns `None` if the datagram was dropped. Otherwise returns, for tracing, the text messages decoded from it,
     /// including those that were stored already.
     pub fn handle_datagram(&mut self, now: Instant, link: LinkId, datagram: &[u8]) -> Option<Vec<MessageId>> {
@@ -149,19 +161,8 @@ impl<S: Storage + 'static> Node<S> {
 
     /// Writes a message in the open transaction. It is saved once [`Self::commit`] succeeds.
     pub fn send_message(&mut self, now: Instant, draft: Draft) -> Result<MessageId, SendError> {
-        self.send_draft(now, draft, false)
-    }
-
-    /// A draft that `is_admitted` completes an accepted change, so it is never refused as busy.
-    pub(crate) fn send_draft(&mut self, now: Instant, draft: Draft, is_admitted: bool) -> Result<MessageId, SendError> {
         validate_draft(&draft).map_err(SendError::InvalidDraft)?;
-        let minute = self.get_minute(now);
-        self.apply_input(|engine, store| {
-            if !engine.logs.get_own_rooms().contains(draft.room) {
-                return Err(SendError::NotInRoom(draft.room));
-            }
-            engine.send_message(now, store, draft, minute, is_admitted)
-        })?
+        self.apply_timed_input(now, |engine, store| engine.send_message(now, store, draft))?
     }
 
     /// Offers a hint to the other servers. A typing hint for a room that this server is not in is ignored.
@@ -170,29 +171,6 @@ impl<S: Storage + 'static> Node<S> {
             let hint = Hint { origin: self.config.server, user, kind, recipients: Vec::new() };
             self.apply_input(|engine, store| engine.send_hint(now, store, hint)).ok();
         }
-    }
-
-    /// Starts to receive and show the messages of `room`. The membership is durable once committed.
-    pub fn join_room(&mut self, _now: Instant, room: RoomId) {
-        self.apply_input(|engine, store| engine.logs.set_membership(store, room, true)).ok();
-    }
-
-    /// Undoes [`Self::join_room`]. A server stays in its configured rooms.
-    pub fn leave_room(&mut self, _now: Instant, room: RoomId) {
-        self.apply_input(|engine, store| engine.logs.set_membership(store, room, false)).ok();
-    }
-
-    /// Lists the servers of a room that was created at run time, so that only their congestion makes it busy. The list
-    /// is not durable. Without one, the room is busy when the federation as a whole is congested.
-    pub fn set_room_members(&mut self, room: RoomId, members: Vec<ServerId>) {
-        self.apply_input(|engine, _| engine.admission.prices.set_room_members(room, members)).ok();
-    }
-
-    /// Fetches, at catch-up priority, the messages of this server's rooms that are among the last `depth` messages of
-    /// each log of `origin` and were skipped because the server was not in their room. They are shown as
-    /// [`Delivery::History`](crate::Delivery::History).
-    pub fn fetch_history(&mut self, _now: Instant, origin: ServerId, depth: u32) {
-        self.apply_input(|engine, _| engine.logs.start_backfill(origin, depth)).ok();
     }
 
     /// Declares that `server` will never return. Its messages of which no copy turns up then become gaps, which releases
@@ -294,11 +272,11 @@ impl<S: Storage + 'static> Node<S> {
     /// Returns up to `limit` messages of this server's rooms that wait for earlier messages of their origin.
     /// The result is valid only if the next [`Self::commit`] succeeds.
     pub fn list_held_messages(&mut self, limit: usize) -> Vec<Arc<Message>> {
-        self.apply_input(|engine, store| engine.logs.list_held_messages(store, limit)).unwrap_or_default()
+        self.apply_input(|engine, store| engine.list_held_messages(store, limit)).unwrap_or_default()
     }
 
-    /// Asks the servers of `room` whether they have this server's message `id`. Returns `false` if that query is in
-    /// progress already, or if there were too many of late.
+    /// Asks the servers of `room` whether they have this server's message `id`. Returns `false` if that query is
+    /// in progress already, or if there were too many of late.
     pub fn request_receipts(&mut self, now: Instant, id: MessageId, room: RoomId) -> bool {
         self.apply_input(|engine, store| engine.request_receipts(now, store, id, room)).unwrap_or(false)
     }
@@ -369,17 +347,6 @@ impl<S: Storage + 'static> Node<S> {
     /// Returns [`Status::is_catching_up`] without the cost of a whole status.
     pub fn is_catching_up(&self) -> bool {
         self.engine.as_ref().ok().is_none_or(|engine| engine.is_catching_up())
-    }
-
-    /// Returns the known order of this server's logs, or `None` while the node is stopped.
-    pub fn get_lineage(&self) -> Option<Lineage> {
-        let logs = &self.engine.as_ref().ok()?.logs;
-        let own_logs = logs.list_own_logs().iter().map(|&index| &logs[index]);
-        Some(Lineage {
-            current: Some(logs[logs.get_current()].id.incarnation),
-            predecessors: own_logs.map(|log| (log.id.incarnation, log.state.predecessors.to_vec())).collect(),
-            is_complete: logs.are_earlier_logs_complete(),
-        })
     }
 
     pub fn get_storage(&self) -> &S {

@@ -14,6 +14,7 @@ pub mod problems;
 pub mod provision;
 mod repair;
 mod retention;
+mod room_names;
 pub mod roster;
 mod server;
 mod service;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use thicket_core::directory::{Roster, RosterServer};
 use thicket_core::{Config, ConfigError, Federation, Key, ServerId, Station, derive_public_key, plan_layout};
 use thicket_server::config::{LinkConfig, ModemConfig, NetConfig};
 
@@ -41,6 +42,9 @@ pub fn build_node_configs(
         let stations = media.nets[net].stations.iter().map(build_station).collect();
         build_net_config(scenario, &media, net).to_core_config(stations).expect("every required field is set")
     };
+    let build_entry = |&public_key: &Key| RosterServer { public_key, version: 0, is_retired: false };
+    let roster = Arc::new(Roster { servers: public_keys.iter().map(build_entry).collect(), rooms: Vec::new() });
+
     let build_config = |(node, link_indexes): (usize, Vec<usize>)| {
         let modems = &scenario.nodes[node].modems;
         let links = link_indexes.iter().map(|&index| {
@@ -57,6 +61,8 @@ pub fn build_node_configs(
             server: ServerId(node as u16),
             private_key: private_keys[node],
             previous_private_key: None,
+            roster: roster.clone(),
+            accepts_any_user: true,
             federation: federation.clone(),
             links: links.collect(),
             modems: modems.iter().map(ModemConfig::to_core_config).collect(),

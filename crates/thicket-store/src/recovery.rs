@@ -3,12 +3,13 @@
 use rusqlite::{Connection, Result};
 
 use crate::client::accounts::{advance_access_version, get_access_version};
+use crate::client::rooms::carry_over_rooms;
 use crate::list_roster_payloads;
 use crate::repair::RepairReport;
 use crate::table_copy::TableCopy;
 
 /// The tables whose rows in a replaced database supersede all those of the backup.
-const REPLACED_TABLES: [&str; 3] = ["tokens", "room_members", "access_version"];
+const REPLACED_TABLES: [&str; 4] = ["tokens", "room_members", "room_requests", "access_version"];
 /// The tables whose rows in a replaced database supersede those of the backup with the same key.
 const MERGED_TABLES: [&str; 3] = ["users", "account_data", "sent_messages"];
 
@@ -82,5 +83,6 @@ pub(crate) fn carry_over_state(replaced: &Connection, restored: &Connection) -> 
         }
         TableCopy::new(replaced, restored, table)?.copy_all_rows()?;
     }
+    carry_over_rooms(Some(replaced), restored)?;
     Ok(true)
 }

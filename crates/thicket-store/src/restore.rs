@@ -97,6 +97,7 @@ fn secure_restored_database(replaced: Option<Connection>, restored: &mut Connect
     let is_current = replaced.is_some_and(|replaced| carry_over(replaced).unwrap_or(false));
     if !is_current {
         recovery::revoke_all_tokens(restored)?;
+        crate::client::rooms::carry_over_rooms(None, restored)?;
     }
     recovery::begin_recovery(restored)?;
     Ok(is_current)

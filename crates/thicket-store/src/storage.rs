@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rusqlite::{Connection, params};
-use thicket_core::{Delivery, Gap, LogId, Message, MessageKind, Priority, StateEntry, Storage, StorageError};
+use thicket_core::directory::Account;
+use thicket_core::{Delivery, Gap, LogId, Message, MessageKind, Priority, RoomId, ServerId, StateEntry, Storage, StorageError};
 
+use crate::client::{accounts, rooms};
 use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space};
 use crate::error::DamageLatch;
 use crate::history::get_last_rank;
@@ -333,6 +335,40 @@ impl Storage for SqliteStorage {
             lost_messages::delete_gaps(connection, log, end)?;
             let parameters = params![encode_log(log), end];
             statements.iter().try_for_each(|sql| connection.prepare_cached(sql)?.execute(parameters).map(drop))
+        })
+    }
+
+    fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {
+        self.read(rooms::load_directory_entries)
+    }
+
+    fn put_directory_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), StorageError> {
+        self.write(|connection| rooms::put_directory_entry(connection, key, value))
+    }
+
+    fn find_account(&mut self, name: &str) -> Result<Option<Account>, StorageError> {
+        let user = self.read(|connection| accounts::find_user(connection, name))?;
+        Ok(user.map(|user| Account { id: user.account_id, is_disabled: user.is_disabled }))
+    }
+
+    fn read_room_history(&mut self, room: RoomId, limit: usize) -> Result<Vec<Arc<Message>>, StorageError> {
+        self.read(|connection| {
+            let mut statement = connection.prepare_cached(&format!(
+                "SELECT {MESSAGE_COLUMNS} FROM timeline JOIN messages ON messages.id = timeline.message
+                 WHERE timeline.room = ? AND is_expiring ORDER BY position DESC"
+            ))?;
+            let rows = statement.query_map([room.0 as i64], decode_wire_message)?;
+            rows.take(limit).map(|message| message.map(Arc::new)).collect()
+        })
+    }
+
+    fn read_legacy_records(&mut self, server: ServerId) -> Result<Vec<Message>, StorageError> {
+        self.read(|connection| {
+            let mut statement = connection.prepare(&format!(
+                "SELECT {MESSAGE_COLUMNS} FROM messages INDEXED BY directory_messages
+                 WHERE kind = 1 AND (timeline_position NOT NULL OR room = 0 OR log >> 32 = ?)"
+            ))?;
+            statement.query_map([server.0], decode_wire_message)?.collect()
         })
     }
 

@@ -59,7 +59,12 @@ impl Backlog {
     }
 
     pub fn add_message(&mut self, log: LogIndex, message: &Message) {
-        let &Message { id, kind, room, ref user, .. } = message;
+        self.add_user_message(log, message, &message.user);
+    }
+
+    /// `user` is the author, whom an encrypted message does not name.
+    pub fn add_user_message(&mut self, log: LogIndex, message: &Message, user: &Arc<str>) {
+        let &Message { id, kind, room, .. } = message;
         if self.is_standalone {
             self.unread.entry(log).or_default().end = id.sequence + 1;
         } else if kind != MessageKind::Lineage {

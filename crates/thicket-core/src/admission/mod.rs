@@ -86,7 +86,7 @@ impl Admission {
         let price_s = self.prices.get_price_s(federation, draft.room);
         let (reason, wait_s) = if !self.backlog.has_space(draft) {
             (BusyReason::OriginBacklog, MAX_RETRY_AFTER_S)
-        } else if draft.kind.expires()
+        } else if draft.kind.is_from_user()
             && let Err(wait_s) = self.limiter.charge_draft(now, draft, price_s)
         {
             self.prices.record_refusal(now);

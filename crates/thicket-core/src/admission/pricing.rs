@@ -4,7 +4,10 @@
 //! From then on the price follows the delays of all members.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::Range;
+
+use rustc_hash::FxBuildHasher;
 
 use super::signal::BEHIND_DELAY_S;
 use crate::federation::Federation;
@@ -54,8 +57,8 @@ struct CongestedRoom {
 
 #[derive(Default)]
 pub struct Prices {
-    /// The members of rooms that were created at run time, in ascending order.
-    created_rooms: BTreeMap<RoomId, Vec<ServerId>>,
+    /// The servers of the rooms that were recently sent to and are not configured, and when each entry expires.
+    server_sets: BTreeMap<RoomId, (Vec<ServerId>, Instant)>,
     congested_rooms: BTreeMap<RoomId, CongestedRoom>,
     /// The highest price in `congested_rooms`.
     highest_room_price_s: f64,
@@ -67,10 +70,12 @@ pub struct Prices {
 }
 
 impl Prices {
-    pub fn set_room_members(&mut self, room: RoomId, mut members: Vec<ServerId>) {
-        members.sort_unstable();
-        members.dedup();
-        self.created_rooms.insert(room, members);
+    /// Returns the ID under which all rooms of exactly `servers`, which is in ascending order, are priced. A new room is then
+    /// as expensive as the earlier ones.
+    pub fn register_servers(&mut self, now: Instant, servers: Vec<ServerId>) -> RoomId {
+        let room = RoomId::from_pair_hash(FxBuildHasher.hash_one(&servers), 0);
+        self.server_sets.insert(room, (servers, now.add_seconds(CONGESTION_TIMEOUT_S)));
+        room
     }
 
     pub fn set_general_delays(&mut self, outbound_delay_s: f64, delayed_share: f64) {
@@ -88,7 +93,10 @@ impl Prices {
         own_rooms: &RoomSet,
         delayed_servers: &[(ServerId, f64)],
     ) {
-        self.congested_rooms.retain(|&room, state| now < state.expires_at && own_rooms.contains(room));
+        self.server_sets.retain(|_, (_, expires_at)| now < *expires_at);
+        self.congested_rooms.retain(|room, state| {
+            now < state.expires_at && (own_rooms.contains(*room) || self.server_sets.contains_key(room))
+        });
         if self.congested_rooms.is_empty()
             && delayed_servers.iter().map(|(_, delay_s)| delay_s).sum::<f64>() < ONSET_MARGIN_S
         {
@@ -96,7 +104,8 @@ impl Prices {
             return;
         }
         let mut delays = Vec::with_capacity(delayed_servers.len());
-        for room in own_rooms.iter() {
+        let configured_rooms = own_rooms.iter().filter(|room| room.get_configured_index().is_some());
+        for room in configured_rooms.chain(self.server_sets.keys().copied()).collect::<Vec<_>>() {
             let members = self.find_members(federation, room);
             let is_member = |server| match room.get_configured_index() {
                 Some(_) => federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains(room)),
@@ -111,7 +120,9 @@ impl Prices {
     }
 
     fn find_members<'a>(&'a self, federation: &'a Federation, room: RoomId) -> Option<&'a Vec<ServerId>> {
-        room.get_configured_index().map(|index| &federation.get_rooms()[index]).or(self.created_rooms.get(&room))
+        room.get_configured_index()
+            .map(|index| &federation.get_rooms()[index])
+            .or(self.server_sets.get(&room).map(|(servers, _)| servers))
     }
 
     /// A room whose members are unknown is taken to have all founding servers.

@@ -1,271 +1,175 @@
-//! The rooms created at run time and their members.
+//! Rooms, their members and their keys. `docs/rooms.md` describes the design.
 //!
-//! The state is a function of the set of records applied, whatever their order and however often each is applied.
-//! The exception is a server's own membership and that of its users, until it has sent a correction; see `recovery`.
-//! Every server knows the open rooms and their servers, but not their users, so a user joins an open room that its
-//! server is in at no cost. The name and the users of a private room travel only inside it.
+//! A room's state is a set of marks (`marks`, `state`) that its servers exchange in records (`record`). An open room's
+//! records go to every server. A private room's go to its servers only, encrypted like its text (`keys`).
 //!
-//! A server's own log declares each of its joins before the first message that it sends in the room. After a disk loss that
-//! log returns first, so the server and its users are in their rooms before any message of those rooms is shown.
+//! The layers below know nothing of this. A message of a small room names its recipients, so no relay has state for that
+//! room. For a large room, the directory has its server *subscribe*, and the trees then filter by the room's ID.
 //!
-//! The application passes every shown or held message to [`Directory::apply_message`], again in the order of storage after
-//! a restart, and keeps [`Directory::set_lineage`] current. For each room that these return, it sends
-//! [`Directory::plan_corrections`] and calls [`Subscription::update_node`]. It makes a change with
-//! [`Directory::plan_change`] and [`Plan::send_records`], and sends [`Directory::plan_implicit_join`] before a user's text.
+//! [`Directory`] is the only reconciler. Its inputs are requests (`changes`, `sending`), released messages (`receiving`)
+//! and the roster. After each it derives what else has to follow (`reconciliation`), and queues [`Action`]s.
 
-mod authors;
-mod change;
+mod changes;
+mod keys;
+mod legacy;
+mod marks;
+mod names;
+mod persistence;
+mod receiving;
+mod reconciliation;
 mod record;
-mod recovery;
-mod subscription;
+mod room;
+mod sending;
+mod state;
+mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-pub use change::{Change, ChangeError, Plan};
-use record::{Declaration, Record};
-pub use recovery::Lineage;
-use recovery::RoomHistories;
-use serde::{Deserialize, Serialize};
-pub use subscription::{HistoryScope, Subscription};
+pub(crate) use changes::Plan;
+pub use changes::{AccountChange, Change, RoomError};
+pub use names::{
+    MAX_NAME_BYTES, NameError, are_confusable, fold_room_name, get_user_skeleton, normalize_room_name,
+    normalize_user_name,
+};
+pub use persistence::{carry_over_entries, load_room_table};
+use rand::RngExt;
+use rand_chacha::ChaCha12Rng;
+pub use room::{MemberStatus, Room};
+pub(crate) use sending::Outgoing;
+pub use state::{Access, Description, Membership, Role, UserId};
+pub use table::RoomTable;
 
-use crate::message::{MAX_USER_NAME_BYTES, Message, MessageId, MessageKind, RoomId, ServerId};
+use crate::config::Key;
+use crate::federation::Federation;
+use crate::message::{Delivery, Message, MessageId, RoomId, ServerId};
+use crate::storage::Store;
+use crate::time::Instant;
 
-/// The limit for the names of rooms and users.
-pub const MAX_NAME_BYTES: usize = MAX_USER_NAME_BYTES;
+pub const ACCOUNT_ID_BITS: u32 = 28;
 
-/// Returns whether `name` has 1 to [`MAX_NAME_BYTES`] bytes, no control character and no surrounding white space.
-pub fn is_valid_name(name: &str) -> bool {
-    (1..=MAX_NAME_BYTES).contains(&name.len()) && name.trim() == name && !name.contains(char::is_control)
+/// Distinguishes the accounts that have had one name on one server. It is random, and below 2^[`ACCOUNT_ID_BITS`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct AccountId(pub u32);
+
+impl AccountId {
+    /// Stands for every account that predates account IDs, and for every user who has no account.
+    pub const SHARED: Self = Self(0);
 }
 
-/// Returns the server that created `room`, for which [`RoomId::is_created`] holds.
-pub fn get_creator(room: RoomId) -> ServerId {
-    ServerId((room.0 >> 32).wrapping_sub(1) as u16)
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Account {
+    pub id: AccountId,
+    pub is_disabled: bool,
 }
 
-/// Returns the room to which `message` subscribes `server`, as an invitation or as that server's own creation or join.
-pub(crate) fn find_subscribed_room(message: &Message, server: ServerId) -> Option<RoomId> {
-    match decode_record(message)? {
-        Record::InviteServer { room, server: invited } => (invited == server).then_some(room),
-        _ if message.id.log.origin != server => None,
-        Record::Announce { nonce, .. } => Some(RoomId::from_creator(server, nonce)),
-        Record::DeclareServer { room, declaration, .. } => declaration.is_joined.then_some(room),
-        Record::Describe(_) => Some(message.room),
-        Record::DeclareUser(declaration) => declaration.is_joined.then_some(message.room),
-        Record::InviteUser(_) => None,
-    }
-}
-
-/// Returns `None` unless `message` is a valid record in the room in which its type travels.
-fn decode_record(message: &Message) -> Option<Record> {
-    let record = (message.kind == MessageKind::Directory).then(|| Record::decode(&message.payload.bytes))?;
-    record.filter(|record| record.is_global() == (message.room == RoomId::FEDERATION))
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct UserId {
-    pub server: ServerId,
-    pub name: Arc<str>,
-}
-
-/// Who may join a room. Rooms that are not open are *private*.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Access {
-    Open,
-    InviteOnly,
-    /// Two users. The invited one is joined without having to accept.
-    Direct,
-}
-
-/// What is fixed when a room is created.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Description {
-    /// Empty for a direct room.
-    pub name: String,
-    pub access: Access,
-    /// Whether every message in the room is urgent.
-    pub is_urgent: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Membership {
-    Invited,
-    Joined,
-    Left,
-}
-
-/// An observed-remove flag: leaving cancels only the invitations that the member had seen.
+/// What the coalition's key has said about servers and rooms.
 #[derive(Clone, Debug, Default, PartialEq)]
-struct Member {
-    invitations: BTreeSet<MessageId>,
-    declaration: Declaration,
+pub struct Roster {
+    /// By server index.
+    pub servers: Vec<RosterServer>,
+    /// A configured room without an entry has no administrator and no restrictions.
+    pub rooms: Vec<Arc<RoomSeed>>,
 }
 
-impl Member {
-    const CREATOR: Declaration =
-        Declaration { version: 0, is_joined: true, answered_count: 0, is_correction: false, earlier_logs: [None; _] };
-
-    fn merge_declaration(&mut self, declaration: Declaration) {
-        self.declaration = self.declaration.max(declaration);
-    }
-
-    fn get_membership(&self) -> Membership {
-        if self.declaration.is_joined {
-            Membership::Joined
-        } else if self.invitations.len() > self.declaration.answered_count as usize {
-            Membership::Invited
-        } else {
-            Membership::Left
-        }
+impl Roster {
+    fn get_server(&self, server: ServerId) -> Option<&RosterServer> {
+        self.servers.get(usize::from(server.0))
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Room {
-    description: Option<Description>,
-    /// May be known before `description`.
-    is_open: bool,
-    /// For a private room, only the entry of this server is complete.
-    servers: BTreeMap<ServerId, Member>,
-    users: BTreeMap<UserId, Member>,
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RosterServer {
+    pub public_key: Key,
+    /// Rises whenever `public_key` changes.
+    pub version: u16,
+    pub is_retired: bool,
 }
 
-impl Room {
-    /// Returns `None` until the creator's record has arrived.
-    pub fn get_description(&self) -> Option<&Description> {
-        self.description.as_ref()
-    }
-
-    /// Returns `false` until a record says that the room is open.
-    pub fn is_open(&self) -> bool {
-        self.is_open
-    }
-
-    /// Returns `None` if `user` was never in this room, and for every user of an open room. Until the description has
-    /// arrived, it also does so for a user who has not declared a join.
-    pub fn get_membership(&self, user: &UserId) -> Option<Membership> {
-        let access = self.description.as_ref().map(|description| description.access);
-        match (self.users.get(user)?.get_membership(), access) {
-            (Membership::Joined, _) | (Membership::Invited, Some(Access::Direct)) => Some(Membership::Joined),
-            (membership, access) => access.and(Some(membership)),
-        }
-    }
-
-    /// A user's join implies an invitation of its server, which after a disk loss returns later.
-    fn has_server(&self, server: ServerId) -> bool {
-        self.servers.get(&server).is_some_and(|member| member.get_membership() != Membership::Left)
-            || self.users.iter().any(|(user, member)| user.server == server && member.declaration.is_joined)
-    }
-
-    /// Lists the past and present users of a private room.
-    pub fn list_users(&self) -> impl Iterator<Item = (&UserId, Membership)> {
-        self.users.keys().filter_map(|user| Some((user, self.get_membership(user)?)))
-    }
-
-    /// Returns the servers at which a message sent now is due.
-    pub fn list_servers(&self) -> BTreeSet<ServerId> {
-        let is_present = |member: &Member| member.get_membership() != Membership::Left;
-        if self.is_open {
-            self.servers.iter().filter(|(_, member)| is_present(member)).map(|(server, _)| *server).collect()
-        } else {
-            self.users.iter().filter(|(_, member)| is_present(member)).map(|(user, _)| user.server).collect()
-        }
-    }
-}
-
-/// One server's view of the rooms created at run time.
+/// An open room whose servers and administrators the coalition's key names.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Directory {
+pub struct RoomSeed {
+    /// [`RoomId::is_seeded`] holds.
+    pub id: RoomId,
+    pub description: Description,
+    pub servers: BTreeSet<ServerId>,
+    pub administrators: BTreeSet<UserId>,
+    /// Whether only administrators may post, until one of them changes that or names others.
+    pub is_restricted: bool,
+}
+
+/// What the engine does for the directory, in the order queued.
+pub(crate) enum Action {
+    /// Append this to the server's log.
+    Send(Outgoing),
+    /// Append this message, which is decrypted, to the timeline.
+    Show(Arc<Message>, Delivery),
+    /// Store this message of another origin as if a neighbour had sent it.
+    Store(Arc<Message>),
+    /// Add a room to the server's interests, or remove it.
+    SetSubscription { room: RoomId, is_subscribed: bool },
+    /// Examine the last `depth` sequence numbers of each log of `origin` again, for the rooms subscribed to since.
+    Backfill { origin: ServerId, depth: u32 },
+}
+
+pub(crate) struct Directory {
     server: ServerId,
-    rooms: BTreeMap<RoomId, Room>,
-    own_declarations: BTreeMap<RoomId, RoomHistories>,
-    lineage: Lineage,
-    /// See `authors`.
-    undeclared_authors: BTreeSet<(RoomId, Arc<str>)>,
+    federation: Arc<Federation>,
+    roster: Arc<Roster>,
+    accepts_any_user: bool,
+    private_keys: Vec<Key>,
+    pairwise_keys: keys::PairwiseKeys,
+    rng: ChaCha12Rng,
+    table: RoomTable,
+    /// Whether the table is known or declared to be current although the disk is not.
+    is_carried_over: bool,
+    /// The rooms with deferred work, each with its deadline.
+    deadlines: BTreeSet<(Instant, RoomId)>,
+    /// When to check whether each open room that was joined has its history, in ascending order.
+    history_checks: VecDeque<(Instant, RoomId)>,
+    /// The stored messages that this server cannot use yet, by their key's hint.
+    pending_messages: BTreeMap<(u8, MessageId), receiving::PendingMessage>,
+    /// The hints whose pending messages may have become usable.
+    stale_hints: BTreeSet<u8>,
+    key_request_at: Instant,
+    /// For a local author in a private room, a hash of the servers that the current log has told the author's name.
+    introduced_authors: BTreeMap<(RoomId, Arc<str>), u64>,
+    actions: VecDeque<Action>,
 }
 
 impl Directory {
-    pub fn new(server: ServerId) -> Self {
-        let (rooms, own_declarations, lineage, undeclared_authors) = Default::default();
-        Self { server, rooms, own_declarations, lineage, undeclared_authors }
+    pub fn get_table(&self) -> &RoomTable {
+        &self.table
     }
 
-    pub fn get_room(&self, room: RoomId) -> Option<&Room> {
-        self.rooms.get(&room)
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
     }
 
-    pub fn list_rooms(&self) -> impl Iterator<Item = (RoomId, &Room)> {
-        self.rooms.iter().map(|(id, room)| (*id, room))
+    /// Returns when to call [`Self::handle_timeout`].
+    pub fn get_timeout(&self) -> Instant {
+        let deadlines = self.deadlines.first().into_iter().chain(self.history_checks.front());
+        deadlines.map(|&(deadline, _)| deadline).fold(self.key_request_at, Instant::min)
     }
 
-    /// Returns whether this server is to receive the messages of `room`.
-    pub fn is_subscribed(&self, room: RoomId) -> bool {
-        self.get_room(room).is_some_and(|room| room.has_server(self.server))
+    /// Returns a copy to edit and pass to [`Self::save_room`].
+    fn copy_room(&self, id: RoomId) -> Room {
+        self.table.get_room(id).map_or_else(|| Room::new(id), |room| Room::clone(room))
     }
 
-    /// Returns the membership of this server's user `name` in the private room `room`.
-    pub fn get_local_membership(&self, room: RoomId, name: &Arc<str>) -> Membership {
-        let user = UserId { server: self.server, name: name.clone() };
-        let membership = self.get_room(room).and_then(|room| room.get_membership(&user));
-        membership.filter(|_| self.is_subscribed(room)).unwrap_or(Membership::Left)
+    fn get_local_user(&self, name: &Arc<str>) -> UserId {
+        UserId { server: self.server, name: name.clone() }
     }
 
-    /// Returns the room that `message` is about, unless it is not a valid record or does not concern this server.
-    pub fn apply_message(&mut self, message: &Message) -> Option<RoomId> {
-        let record = decode_record(message)?;
-        let origin = message.id.log.origin;
-        let (id, is_relevant) = match record {
-            Record::Announce { nonce, .. } => (RoomId::from_creator(origin, nonce), true),
-            Record::DeclareServer { room, is_open, .. } => (room, is_open || origin == self.server),
-            Record::InviteServer { room, server } => (room, server == self.server || origin == self.server),
-            Record::Describe(_) => (message.room, origin == get_creator(message.room)),
-            Record::InviteUser(_) | Record::DeclareUser(_) => (message.room, true),
-        };
-        if !is_relevant || !id.is_created() {
-            return None;
-        }
+    fn find_account(&self, store: &mut Store, name: &str) -> Option<Account> {
+        let shared = self.accepts_any_user.then_some(Account { id: AccountId::SHARED, is_disabled: false });
+        store.run_operation(|storage| storage.find_account(name)).or(shared)
+    }
 
-        let declared = match record {
-            Record::DeclareServer { declaration, .. } => Some((None, declaration)),
-            Record::DeclareUser(declaration) => Some((Some(message.user.clone()), declaration)),
-            _ => None,
-        };
-        let room = self.rooms.entry(id).or_default();
-        room.servers.entry(get_creator(id)).or_default().merge_declaration(Member::CREATOR);
-        let origin_member = room.servers.entry(origin).or_default();
-        let author = UserId { server: origin, name: message.user.clone() };
-        match record {
-            Record::Announce { name, is_urgent, .. } => {
-                room.is_open = true;
-                room.description =
-                    room.description.take().max(Some(Description { name, access: Access::Open, is_urgent }));
-            }
-            Record::DeclareServer { is_open, declaration, .. } => {
-                room.is_open |= is_open;
-                origin_member.merge_declaration(declaration);
-            }
-            Record::InviteServer { server, .. } => {
-                room.servers.entry(server).or_default().invitations.insert(message.id);
-            }
-            Record::Describe(description) => {
-                room.description = room.description.take().max(Some(description));
-                room.users.entry(author).or_default().merge_declaration(Member::CREATOR);
-            }
-            Record::InviteUser(user) => {
-                room.users.entry(user).or_default().invitations.insert(message.id);
-            }
-            Record::DeclareUser(declaration) => room.users.entry(author).or_default().merge_declaration(declaration),
-        }
-        if let Some((user, declaration)) = declared.filter(|_| origin == self.server) {
-            let history = self.own_declarations.entry(id).or_default().entry(user).or_default();
-            history.add_declaration(message.id.log.incarnation, declaration);
-            self.resolve_own_declarations(id);
-        }
-        Some(id)
+    /// Returns a tag that differs from those of the marks which this server lacks.
+    fn draw_tag(&mut self) -> u64 {
+        self.rng.random_range(0..1 << 21)
     }
 }

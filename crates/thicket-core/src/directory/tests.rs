@@ -1,308 +1,552 @@
+//! Directories that exchange messages without links or logs, in an order that each test chooses.
+
+use std::sync::Arc;
+
 use proptest::prelude::*;
+use rand::SeedableRng;
 
 use super::*;
-use crate::message::{Draft, LogId, Priority};
+use crate::config::Config;
+use crate::message::{Draft, LogId, MessageKind, Payload, Priority};
+use crate::storage::{MemoryStorage, Storage};
+use crate::{Hint, HintKind, derive_public_key};
 
-const SERVER_COUNT: usize = 3;
-const ROOM: RoomId = RoomId::from_creator(ServerId(0), 7);
+const SERVER_COUNT: u16 = 16;
 
-fn build_user(server: usize, name: &str) -> UserId {
-    UserId { server: ServerId(server as u16), name: name.into() }
+struct Server {
+    directory: Directory,
+    store: Box<Store<MemoryStorage>>,
+    private_key: Key,
+    incarnation: u32,
+    /// The indexes in [`Cluster::messages`] that this disk has.
+    received: BTreeSet<usize>,
+    subscriptions: BTreeSet<RoomId>,
+    shown: Vec<(Arc<Message>, Delivery)>,
 }
 
-/// Servers that see each other's records only when they synchronize.
-struct Servers {
-    directories: Vec<Directory>,
-    records: Vec<Message>,
+struct Cluster {
+    now: Instant,
+    roster: Arc<Roster>,
+    servers: Vec<Server>,
+    /// Every message, in the order sent.
+    messages: Vec<Arc<Message>>,
 }
 
-impl Servers {
-    /// User `a` of server 0 creates the room, and invites user `a` of server 1 to a private one.
-    fn with_room(access: Access) -> Self {
-        let directories = (0..SERVER_COUNT).map(|server| Directory::new(ServerId(server as u16))).collect();
-        let mut servers = Self { directories, records: Vec::new() };
-        let description = Description { name: "water".to_owned(), access, is_urgent: false };
-        let invitees = Vec::from_iter((access != Access::Open).then(|| build_user(1, "a")));
-        servers.apply_change(0, "a", Change::Create { description, invitees }).unwrap();
-        servers.synchronize_all();
-        servers
+fn get_user(address: &str) -> UserId {
+    let (name, server) = address.split_once('@').unwrap();
+    UserId { server: ServerId(server.parse().unwrap()), name: name.into() }
+}
+
+impl Cluster {
+    /// Each server has the accounts `amina` and `jean`.
+    fn new() -> Self {
+        let build_entry = |index| RosterServer {
+            public_key: derive_public_key(&[index as u8 + 1; 32]),
+            version: 0,
+            is_retired: false,
+        };
+        let roster = Arc::new(Roster { servers: (0..SERVER_COUNT).map(build_entry).collect(), rooms: Vec::new() });
+        let mut cluster = Self { now: Instant::default(), roster, servers: Vec::new(), messages: Vec::new() };
+        for index in 0..SERVER_COUNT {
+            let server = cluster.start_server(index.into(), [index as u8 + 1; 32], MemoryStorage::default());
+            cluster.servers.push(server);
+            ["amina", "jean"].iter().for_each(|name| cluster.set_account(&format!("{name}@{index}"), 1, false));
+        }
+        cluster
     }
 
-    fn apply_change(&mut self, server: usize, user: &str, change: Change) -> Result<(), ChangeError> {
-        let plan = self.directories[server].plan_change(ROOM, &user.into(), change)?;
-        plan.drafts.into_iter().for_each(|draft| self.send_draft(server, draft));
-        Ok(())
+    fn start_server(&self, index: usize, private_key: Key, storage: MemoryStorage) -> Server {
+        let federation = Arc::new(Federation::new(Vec::new(), 1, 1).unwrap());
+        let config = Config {
+            roster: self.roster.clone(),
+            accepts_any_user: false,
+            private_key,
+            ..crate::fuzzing::build_config(0, &federation)
+        };
+        let (config, mut store) =
+            (Config { server: ServerId(index as u16), ..config }, Box::new(Store { error: None, storage }));
+        let incarnation = self.servers.get(index).map_or(0, |previous| previous.incarnation + 1);
+        let rng = ChaCha12Rng::seed_from_u64((index as u64) << 32 | u64::from(incarnation));
+        let directory = Directory::load(self.now, &config, &mut *store, rng).unwrap();
+        let (received, subscriptions, shown) = Default::default();
+        Server { directory, store, private_key, incarnation, received, subscriptions, shown }
     }
 
-    fn send_draft(&mut self, server: usize, draft: Draft) {
-        let incarnation = self.directories[server].lineage.current.unwrap_or(0);
-        let log = LogId { origin: ServerId(server as u16), incarnation };
-        let record = draft.into_message(MessageId { log, sequence: self.records.len() as u32 }, 0, 0);
-        self.directories[server].apply_message(&record);
-        self.records.push(record);
+    /// Starts server `index` on an empty disk that has only its accounts.
+    fn wipe_server(&mut self, index: usize) {
+        let mut storage = MemoryStorage::default();
+        storage.accounts = self.servers[index].store.storage.accounts.clone();
+        self.servers[index] = self.start_server(index, self.servers[index].private_key, storage);
     }
 
-    /// Delivers the federation's records, and then the room's if the server is subscribed.
-    fn synchronize_server(&mut self, server: usize) {
-        let directory = &mut self.directories[server];
-        for room in [RoomId::FEDERATION, ROOM] {
-            if room == RoomId::FEDERATION || directory.is_subscribed(room) {
-                for record in self.records.iter().filter(|record| record.room == room) {
-                    directory.apply_message(record);
+    fn set_account(&mut self, address: &str, id: u32, is_disabled: bool) {
+        let user = get_user(address);
+        let accounts = &mut self.servers[usize::from(user.server.0)].store.storage.accounts;
+        accounts.insert(user.name.to_string(), Account { id: AccountId(id), is_disabled });
+    }
+
+    fn edit_roster(&mut self, edit: impl FnOnce(&mut Roster)) {
+        edit(Arc::make_mut(&mut self.roster));
+        for index in 0..self.servers.len() {
+            let roster = self.roster.clone();
+            self.call_directory(index, |directory, now, store| directory.set_roster(now, store, roster));
+        }
+    }
+
+    fn call_directory<T>(&mut self, index: usize, call: impl FnOnce(&mut Directory, Instant, &mut Store) -> T) -> T {
+        let server = &mut self.servers[index];
+        let output = call(&mut server.directory, self.now, &mut *server.store);
+        while let Some(action) = self.servers[index].directory.poll_action() {
+            let server = &mut self.servers[index];
+            match action {
+                Action::Send(outgoing) => drop(self.append_message(index, outgoing)),
+                Action::Show(message, delivery) if message.kind == MessageKind::Text => {
+                    let is_new = server.store.storage.show_message(&message, delivery).unwrap();
+                    server.shown.extend(is_new.then_some((message, delivery)));
                 }
+                Action::Store(message) => drop(server.store.storage.insert_message(&message)),
+                Action::SetSubscription { room, is_subscribed: true } => drop(server.subscriptions.insert(room)),
+                Action::SetSubscription { room, .. } => drop(server.subscriptions.remove(&room)),
+                Action::Show(..) | Action::Backfill { .. } => {}
+            }
+        }
+        output
+    }
+
+    fn append_message(&mut self, index: usize, outgoing: Outgoing) -> Arc<Message> {
+        let log = LogId { origin: ServerId(index as u16), incarnation: self.servers[index].incarnation };
+        let mut message =
+            outgoing.draft.clone().into_message(MessageId { log, sequence: self.messages.len() as u32 }, 0, 0);
+        self.servers[index].directory.finish_message(&outgoing, &mut message);
+        self.messages.push(Arc::new(message));
+        self.messages[self.messages.len() - 1].clone()
+    }
+
+    fn deliver_message(&mut self, index: usize, message_index: usize) {
+        let message = self.messages[message_index].clone();
+        self.servers[index].received.insert(message_index);
+        self.servers[index].store.storage.insert_message(&message).unwrap();
+        self.call_directory(index, |directory, now, store| {
+            directory.receive_message(now, store, &message, Delivery::InOrder)
+        });
+    }
+
+    /// Lists the messages that are for server `index` and that it lacks.
+    fn list_missing(&self, index: usize) -> Vec<usize> {
+        let (server, id) = (&self.servers[index], ServerId(index as u16));
+        let is_due = |message: &Message| {
+            message.id.log.origin == id
+                || message.room == RoomId::FEDERATION
+                || message.addressing.recipients.contains(&id)
+                || server.subscriptions.contains(&message.room)
+        };
+        (0..self.messages.len())
+            .filter(|other| !server.received.contains(other) && is_due(&self.messages[*other]))
+            .collect()
+    }
+
+    /// Delivers messages among `indexes`, and runs their timers, until nothing is left to do.
+    fn synchronize_servers(&mut self, indexes: &[usize]) {
+        loop {
+            let initial_count = self.messages.len();
+            for &index in indexes {
+                for message_index in self.list_missing(index) {
+                    if indexes.contains(&self.messages[message_index].id.log.origin.0.into()) {
+                        self.deliver_message(index, message_index);
+                    }
+                }
+            }
+            self.now = self.now.add_seconds(1000.0);
+            for &index in indexes {
+                self.call_directory(index, |directory, now, store| directory.handle_timeout(now, store, || false));
+            }
+            if self.messages.len() == initial_count {
+                return;
             }
         }
     }
 
     fn synchronize_all(&mut self) {
-        (0..SERVER_COUNT).for_each(|server| self.synchronize_server(server));
+        self.synchronize_servers(&Vec::from_iter(0..self.servers.len()));
     }
 
-    fn list_global_sizes(&self) -> Vec<usize> {
-        self.records
-            .iter()
-            .filter(|record| record.room == RoomId::FEDERATION)
-            .map(|record| record.payload.bytes.len())
-            .collect()
+    fn commit_plan(
+        &mut self,
+        author: &str,
+        plan: impl FnOnce(&mut Directory, &mut Store, &Arc<str>) -> Result<Plan, RoomError>,
+    ) -> Result<RoomId, RoomError> {
+        let author = get_user(author);
+        self.call_directory(author.server.0.into(), |directory, now, store| {
+            let plan = plan(directory, store, &author.name)?;
+            let room = plan.get_room();
+            directory.commit_plan(now, store, plan);
+            Ok(room)
+        })
+    }
+
+    fn create_room(&mut self, author: &str, access: Access, invitees: &[&str]) -> RoomId {
+        let description = Description { name: "medical".to_owned(), access, is_urgent: false };
+        let invitees = invitees.iter().copied().map(get_user).collect();
+        self.commit_plan(author, |directory, store, name| directory.plan_creation(store, name, description, invitees))
+            .unwrap()
+    }
+
+    /// Returns an invite-only room of `amina@0` that `members` have joined.
+    fn create_joined_room(&mut self, members: &[&str]) -> RoomId {
+        let room = self.create_room("amina@0", Access::InviteOnly, members);
+        self.synchronize_all();
+        members.iter().for_each(|member| self.change_room(member, room, Change::Join).unwrap());
+        self.synchronize_all();
+        room
+    }
+
+    fn change_room(&mut self, author: &str, room: RoomId, change: Change) -> Result<(), RoomError> {
+        self.commit_plan(author, |directory, store, name| directory.plan_change(store, room, name, change)).map(drop)
+    }
+
+    fn send_payload(&mut self, author: &str, room: RoomId, payload: Payload) -> Result<Arc<Message>, RoomError> {
+        let (UserId { server, name: user }, kind) = (get_user(author), MessageKind::Text);
+        let draft = Draft { room, kind, priority: Priority::Normal, user, payload };
+        let outgoing = self.call_directory(server.0.into(), |directory, now, store| {
+            directory.check_draft(store, &draft)?.into_iter().for_each(|plan| directory.commit_plan(now, store, plan));
+            Ok::<_, RoomError>(directory.prepare_draft(now, store, draft))
+        })?;
+        Ok(self.append_message(server.0.into(), outgoing))
+    }
+
+    fn send_text(&mut self, author: &str, room: RoomId, text: &str) -> Result<Arc<Message>, RoomError> {
+        self.send_payload(author, room, text.as_bytes().to_vec().into())
+    }
+
+    fn get_room(&self, index: usize, room: RoomId) -> &Room {
+        self.servers[index].directory.get_table().get_room(room).unwrap()
+    }
+
+    fn get_membership(&self, index: usize, room: RoomId, user: &str) -> Option<Membership> {
+        self.get_room(index, room).get_membership(&get_user(user))
+    }
+
+    fn list_texts(&self, index: usize) -> Vec<&str> {
+        self.servers[index].shown.iter().map(|(message, _)| str::from_utf8(&message.payload.bytes).unwrap()).collect()
+    }
+
+    /// Returns whether server `index` could decrypt `message` if it got hold of it.
+    fn can_decrypt(&self, index: usize, message: &Arc<Message>) -> bool {
+        self.servers[index].directory.preview_message(message).is_some()
     }
 }
 
 #[test]
-fn open_room_costs_one_record_for_each_server_and_none_for_further_users() {
-    let mut servers = Servers::with_room(Access::Open);
-    servers.apply_change(1, "a", Change::Join).unwrap();
-    servers.apply_change(1, "b", Change::Join).unwrap();
-    assert_eq!((servers.list_global_sizes(), servers.records.len()), (vec![10, 7], 2));
+fn encryption_adds_at_most_72_bits_and_hides_room_and_author() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+    for bit_count in 0usize..20 {
+        let mut bytes = vec![0xff; bit_count.div_ceil(8)];
+        bytes.iter_mut().rev().take(1).for_each(|last| *last <<= bit_count.wrapping_neg() % 8);
+        let payload = Payload { bytes, bit_count };
+        let message = cluster.send_payload("amina@0", room, payload.clone()).unwrap();
+        assert!(message.payload.bit_count <= bit_count + 72);
+        assert_eq!((message.room, &*message.user), (RoomId::UNDISCLOSED, ""));
+        cluster.synchronize_all();
+        let (shown, delivery) = cluster.servers[1].shown.last().unwrap();
+        assert_eq!((shown.room, &*shown.user, &shown.payload, *delivery), (room, "amina", &payload, Delivery::InOrder));
+    }
+    assert!(cluster.messages.iter().all(|message| !message.payload.bytes.windows(4).any(|bytes| bytes == b"jean")));
 }
 
 #[test]
-fn direct_room_is_joined_without_accepting_and_unknown_to_other_servers() {
-    let mut servers = Servers::with_room(Access::Direct);
-    assert_eq!(servers.list_global_sizes(), [7]);
-    assert_eq!(servers.directories[1].get_local_membership(ROOM, &"a".into()), Membership::Joined);
-    assert_eq!(servers.directories[2].list_rooms().count(), 0);
-    assert_eq!(servers.apply_change(1, "a", Change::Invite(build_user(2, "a"))), Err(ChangeError::DirectRoom));
+fn relay_can_neither_read_nor_alter_nor_inject() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    let message = cluster.send_text("amina@0", room, "secret").unwrap();
+    (0..cluster.messages.len()).for_each(|index| cluster.deliver_message(2, index));
+    assert_eq!((cluster.list_texts(2), cluster.servers[2].directory.get_table().list_rooms().count()), (vec![], 0));
+
+    let mut altered = Message::clone(&message);
+    altered.payload.bytes[0] ^= 1;
+    let moved = Message { id: MessageId { sequence: 99, ..message.id }, ..Message::clone(&message) };
+    let unencrypted = Message { room, user: "amina".into(), addressing: Default::default(), ..moved.clone() };
+    for forgery in [altered, moved, unencrypted, Message { priority: Priority::Urgent, ..Message::clone(&message) }] {
+        assert!(!cluster.can_decrypt(1, &Arc::new(forgery)));
+    }
+
+    // The relay knows the room's ID, and invites itself.
+    let mut forged_room = Room { keys: Vec::new(), ..cluster.get_room(0, room).clone() };
+    forged_room.state.edit_member(&get_user("amina@2")).accept_membership();
+    forged_room.local.outdated_servers = [ServerId(0), ServerId(1)].into();
+    cluster.call_directory(2, |directory, now, store| directory.save_room(now, store, forged_room));
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_room(1, room).list_servers(), [ServerId(0), ServerId(1)].into());
 }
 
 #[test]
-fn invitation_admits_only_its_user_and_only_once() {
-    let mut servers = Servers::with_room(Access::InviteOnly);
-    assert_eq!(servers.apply_change(1, "b", Change::Join), Err(ChangeError::NotInvited("b".into())));
+fn removed_server_learns_of_removal_and_cannot_decrypt_later_messages() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
     assert_eq!(
-        servers.apply_change(1, "a", Change::Invite(build_user(1, "b"))),
-        Err(ChangeError::NotMember("a".into()))
+        cluster.change_room("jean@1", room, Change::Remove(get_user("jean@2"))),
+        Err(RoomError::NotAdministrator("jean".into()))
     );
-    servers.apply_change(1, "a", Change::Join).unwrap();
-    servers.apply_change(1, "a", Change::Leave).unwrap();
-    assert!(!servers.directories[1].is_subscribed(ROOM));
-    assert_eq!(servers.apply_change(1, "a", Change::Join), Err(ChangeError::NotInvited("a".into())));
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@2"))).unwrap();
+    cluster.synchronize_all();
+    let messages = ["amina@0", "jean@1"].map(|author| cluster.send_text(author, room, "later").unwrap());
+    cluster.synchronize_all();
+    cluster
+        .list_missing(0)
+        .iter()
+        .chain(&Vec::from_iter(0..cluster.messages.len()))
+        .for_each(|&index| cluster.deliver_message(2, index));
+    assert!(messages.iter().all(|message| cluster.can_decrypt(0, message) && !cluster.can_decrypt(2, message)));
+    assert_eq!(cluster.change_room("jean@2", room, Change::Join), Err(RoomError::Removed("jean".into())));
+    assert_eq!(cluster.send_text("jean@2", room, "again"), Err(RoomError::Removed("jean".into())));
 }
 
 #[test]
-fn invitation_reaches_server_that_leaves_concurrently() {
-    for has_seen_server_record in [false, true] {
-        let mut servers = Servers::with_room(Access::InviteOnly);
-        servers.apply_change(0, "a", Change::Invite(build_user(1, "b"))).unwrap();
-        if has_seen_server_record {
-            servers.directories[1].apply_message(&servers.records[servers.records.len() - 2]);
-        }
-        servers.apply_change(1, "a", Change::Leave).unwrap();
-        servers.synchronize_all();
-        assert_eq!(servers.directories[1].get_local_membership(ROOM, &"b".into()), Membership::Invited);
+fn message_sent_after_removal_brings_the_removal_with_it() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "amina@2", "jean@2"]);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@2"))).unwrap();
+    cluster.synchronize_servers(&[0, 1]);
+    let message = cluster.send_text("jean@1", room, "not for jean").unwrap();
+    assert!(!cluster.can_decrypt(2, &message));
+    cluster.synchronize_servers(&[1, 2]);
+    assert_eq!(cluster.list_texts(2), ["not for jean"]);
+    assert_eq!(cluster.get_membership(2, room, "jean@2"), Some(Membership::Removed));
+}
+
+#[test]
+fn removal_wins_over_concurrent_invitation_and_later_invitation_ends_it() {
+    let mut cluster = Cluster::new();
+    let (room, jean) = (cluster.create_joined_room(&["amina@1", "jean@2"]), get_user("jean@2"));
+    let promotion = Change::SetRole { user: get_user("amina@1"), role: Role::Administrator, is_granted: true };
+    cluster.change_room("amina@0", room, promotion).unwrap();
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Remove(jean.clone())).unwrap();
+    for change in [Change::Remove(jean.clone()), Change::Invite(jean.clone())] {
+        cluster.change_room("amina@1", room, change).unwrap();
+    }
+    cluster.synchronize_servers(&[1, 2]);
+    cluster.change_room("jean@2", room, Change::Join).unwrap();
+    cluster.synchronize_all();
+    assert!((0..3).all(|index| cluster.get_membership(index, room, "jean@2") == Some(Membership::Removed)));
+    cluster.change_room("amina@1", room, Change::Invite(jean)).unwrap();
+    cluster.synchronize_all();
+    assert!((0..3).all(|index| cluster.get_membership(index, room, "jean@2") == Some(Membership::Invited)));
+}
+
+#[test]
+fn servers_invited_concurrently_learn_of_each_other_and_get_the_history() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["amina@1"]);
+    let promotion = Change::SetRole { user: get_user("amina@1"), role: Role::Administrator, is_granted: true };
+    cluster.change_room("amina@0", room, promotion).unwrap();
+    cluster.send_text("amina@1", room, "earlier").unwrap();
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Invite(get_user("jean@2"))).unwrap();
+    cluster.change_room("amina@1", room, Change::Invite(get_user("jean@3"))).unwrap();
+    cluster.synchronize_all();
+    for index in 2..4 {
+        assert!(cluster.get_room(index, room).has_same_state(cluster.get_room(0, room)));
+        assert_eq!(
+            (cluster.list_texts(index), cluster.servers[index].shown[0].1),
+            (vec!["earlier"], Delivery::History)
+        );
     }
 }
 
 #[test]
-fn own_records_alone_restore_membership_of_user_who_has_written() {
-    for access in [Access::InviteOnly, Access::Direct] {
-        let mut servers = Servers::with_room(access);
-        servers.apply_change(1, "a", Change::Join).unwrap();
-        for _ in 0..2 {
-            let plan = servers.directories[1].plan_implicit_join(ROOM, &"a".into(), Priority::Normal);
-            plan.drafts.into_iter().for_each(|draft| servers.send_draft(1, draft));
+fn only_named_users_post_in_restricted_room() {
+    for access in [Access::Open, Access::InviteOnly] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_room("amina@0", access, if access == Access::Open { &[] } else { &["jean@1"] });
+        cluster.change_room("amina@0", room, Change::SetRestricted(true)).unwrap();
+        cluster.synchronize_all();
+        cluster.change_room("jean@1", room, Change::Join).unwrap();
+        for is_granted in [true, false] {
+            cluster
+                .change_room(
+                    "amina@0",
+                    room,
+                    Change::SetRole { user: get_user("jean@1"), role: Role::Poster, is_granted },
+                )
+                .unwrap();
+            cluster.synchronize_all();
+            assert_eq!(
+                cluster.send_text("jean@1", room, "order").err(),
+                (!is_granted).then(|| RoomError::NotPoster("jean".into()))
+            );
         }
-        servers.records.retain(|record| record.id.log.origin == ServerId(1));
-        assert_eq!(servers.records.len(), 1);
-        assert_eq!(find_subscribed_room(&servers.records[0], ServerId(1)), Some(ROOM));
-        assert_eq!(find_subscribed_room(&servers.records[0], ServerId(2)), None);
-        let mut recovered = Directory::new(ServerId(1));
-        recovered.apply_message(&servers.records[0]);
-        assert_eq!(recovered.get_local_membership(ROOM, &"a".into()), Membership::Joined);
-        assert_eq!(recovered.get_local_membership(ROOM, &"b".into()), Membership::Left);
+        assert!(cluster.send_text("amina@0", room, "order").is_ok());
     }
 }
 
 #[test]
-fn leave_overrides_concurrent_implicit_join() {
-    let mut servers = Servers::with_room(Access::Direct);
-    let plan = servers.directories[1].plan_implicit_join(ROOM, &"a".into(), Priority::Normal);
-    servers.apply_change(1, "a", Change::Leave).unwrap();
-    plan.drafts.into_iter().for_each(|draft| servers.send_draft(1, draft));
-    assert!(!servers.directories[1].is_subscribed(ROOM));
+fn pair_that_writes_at_once_has_one_room_which_a_leave_does_not_end() {
+    let mut cluster = Cluster::new();
+    let rooms = [("amina@0", "jean@1"), ("jean@1", "amina@0")].map(|(author, peer)| {
+        let room = cluster.create_room(author, Access::Direct, &[peer]);
+        cluster.send_text(author, room, author).unwrap();
+        room
+    });
+    cluster.synchronize_all();
+    assert_eq!((rooms[0], cluster.list_texts(1)), (rooms[1], vec!["amina@0", "jean@1"]));
+    cluster.change_room("jean@1", rooms[0], Change::Leave).unwrap();
+    cluster.synchronize_all();
+    cluster.send_text("amina@0", rooms[0], "come back").unwrap();
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(1, rooms[0], "jean@1"), Some(Membership::Joined));
+    assert_eq!(cluster.list_texts(1).last(), Some(&"come back"));
 }
 
 #[test]
-fn leave_of_open_room_without_known_join_writes_one_record_in_each_log() {
-    let mut servers = Servers::with_room(Access::Open);
-    let initial_count = servers.records.len();
-    servers.directories[1].set_lineage(build_lineage(1, &[(1, 0)]));
-    (0..2).for_each(|_| servers.apply_change(1, "a", Change::Leave).unwrap());
-    assert_eq!(servers.records.len(), initial_count + 1);
-}
+fn sender_learns_of_unknown_and_disabled_accounts() {
+    let mut cluster = Cluster::new();
+    cluster.set_account("jean@1", 1, true);
+    let [unknown, disabled] = ["joan@1", "jean@1"].map(|peer| cluster.create_room("amina@0", Access::Direct, &[peer]));
+    cluster.synchronize_all();
+    assert_eq!(cluster.send_text("amina@0", unknown, "lost"), Err(RoomError::Unreachable("joan".into())));
+    assert_eq!(cluster.get_membership(0, disabled, "jean@1"), Some(Membership::Disabled));
 
-/// Returns the lineage of a server that runs log `current`. `edges` lists each log with a predecessor.
-fn build_lineage(current: u32, edges: &[(u32, u32)]) -> Lineage {
-    let list_predecessors = |log| edges.iter().filter(|edge| edge.0 == log).map(|edge| edge.1).collect();
-    let predecessors = (0..=current).map(|log| (log, list_predecessors(log))).collect();
-    Lineage { current: Some(current), predecessors, is_complete: true }
+    cluster.set_account("joan@1", 2, false);
+    cluster.set_account("jean@1", 1, false);
+    cluster.call_directory(1, |directory, now, store| {
+        directory.update_account(now, store, &"jean".into(), AccountChange::Enabled)
+    });
+    let new_room = cluster.create_room("amina@0", Access::Direct, &["joan@1"]);
+    cluster.synchronize_all();
+    let get_access = |room| cluster.get_room(1, room).get_account_membership(&get_user("joan@1"), AccountId(2));
+    assert_eq!([unknown, new_room].map(get_access), [None, Some(Membership::Joined)]);
+    assert!(cluster.send_text("amina@0", disabled, "welcome back").is_ok());
 }
 
 #[test]
-fn change_after_wipe_overrides_recovered_changes_and_survives_another_wipe() {
-    for (access, is_joined) in
-        [(Access::Open, true), (Access::Open, false), (Access::InviteOnly, true), (Access::InviteOnly, false)]
-    {
-        let mut servers = Servers::with_room(access);
-        let without_own_records = servers.directories[1].clone();
-        for is_join in [true, false, true, false, true].into_iter().take(5 - usize::from(is_joined)) {
-            servers.apply_change(0, "a", Change::Invite(build_user(1, "a"))).ok();
-            servers.synchronize_all();
-            servers.apply_change(1, "a", if is_join { Change::Join } else { Change::Leave }).unwrap();
-            servers.synchronize_all();
-        }
-        servers.directories[1] = without_own_records;
-        servers.directories[1].set_lineage(build_lineage(1, &[]));
-        for change in [Change::Join, Change::Leave].into_iter().take(2 - usize::from(is_joined)) {
-            servers.apply_change(1, "a", change).unwrap();
-        }
-        let has_server =
-            |directory: &Directory| directory.get_room(ROOM).unwrap().list_servers().contains(&ServerId(1));
+fn wiped_server_with_new_key_gets_its_history_and_old_key_reads_nothing_new() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
+    let own_room = cluster.create_room("jean@1", Access::Direct, &["amina@0"]);
+    for (author, room) in [("amina@0", room), ("jean@1", room), ("jean@1", own_room)] {
+        cluster.send_text(author, room, "before").unwrap();
+    }
+    cluster.synchronize_all();
+    let stolen = cluster.start_server(1, cluster.servers[1].private_key, cluster.servers[1].store.storage.clone());
+    cluster.edit_roster(|roster| {
+        roster.servers[1] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
+    });
+    cluster.servers[1].private_key = [99; 32];
+    cluster.wipe_server(1);
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(1), ["before"; 3]);
 
-        // Log 0 turns up after a restart, so it has no known order with log 1.
-        servers.directories[1].set_lineage(build_lineage(2, &[(2, 1), (2, 0)]));
-        servers.synchronize_all();
-        assert_eq!(has_server(&servers.directories[1]), is_joined);
-        let plan = servers.directories[1].plan_corrections(ROOM).unwrap();
-        plan.drafts.into_iter().for_each(|draft| servers.send_draft(1, draft));
-        servers.synchronize_all();
+    let message = cluster.send_text("jean@2", room, "after").unwrap();
+    cluster.synchronize_all();
+    assert!(cluster.can_decrypt(1, &message));
+    cluster.servers[1] = stolen;
+    cluster.synchronize_all();
+    assert!(!cluster.can_decrypt(1, &message));
+}
 
-        let mut wiped = Directory::new(ServerId(1));
-        let lineage = build_lineage(3, &[(3, 2), (2, 1), (2, 0)]);
-        wiped.set_lineage(Lineage { is_complete: false, ..lineage.clone() });
-        for record in &servers.records {
-            wiped.apply_message(record);
-            assert!(wiped.plan_corrections(ROOM).is_none());
-        }
-        wiped.set_lineage(lineage);
-        assert_eq!(has_server(&servers.directories[0]), is_joined);
-        for directory in [&servers.directories[1], &wiped] {
-            assert_eq!((has_server(directory), directory.is_subscribed(ROOM)), (is_joined, is_joined));
-            assert!(directory.plan_corrections(ROOM).is_none());
-        }
+#[test]
+fn local_room_survives_new_server_key_and_then_a_lost_disk() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Direct, &["jean@0"]);
+    cluster.send_text("amina@0", room, "local").unwrap();
+    cluster.edit_roster(|roster| {
+        roster.servers[0] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
+    });
+    cluster.servers[0] = cluster.start_server(0, [99; 32], cluster.servers[0].store.storage.clone());
+    cluster.synchronize_all();
+    cluster.wipe_server(0);
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(0), ["local"]);
+}
+
+#[test]
+fn retired_server_leaves_every_room() {
+    let mut cluster = Cluster::new();
+    let (private_room, open_room) =
+        (cluster.create_joined_room(&["jean@1"]), cluster.create_room("jean@1", Access::Open, &[]));
+    cluster.synchronize_all();
+    cluster.edit_roster(|roster| roster.servers[1].is_retired = true);
+    assert!([private_room, open_room].iter().all(|&room| !cluster.get_room(0, room).has_server(ServerId(1))));
+    let message = cluster.send_text("amina@0", private_room, "later").unwrap();
+    assert!(!cluster.can_decrypt(1, &message));
+}
+
+#[test]
+fn only_large_room_is_subscribed_to_and_then_names_no_recipients() {
+    for (member_count, expected_recipient_count) in [(11, 11), (14, 0)] {
+        let mut cluster = Cluster::new();
+        let members: Vec<_> = (1..=member_count).map(|index| format!("jean@{index}")).collect();
+        let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+        let message = cluster.send_text("jean@3", room, "hello").unwrap();
+        cluster.synchronize_all();
+        assert_eq!(message.addressing.recipients.len(), expected_recipient_count);
+        assert_eq!(cluster.servers[5].subscriptions.is_empty(), expected_recipient_count > 0);
+        assert!((0..=member_count).all(|index| cluster.list_texts(index) == ["hello"]));
     }
 }
 
 #[test]
-fn last_change_stays_in_force_without_lineage_records_between_its_logs() {
-    for (log_count, is_reversed, has_middle_logs) in
-        [(2, false, true), (2, true, true), (4, false, false), (10, false, true)]
-    {
-        let mut servers = Servers::with_room(Access::Open);
-        let mut restored = servers.directories[1].clone();
-        servers.records.clear();
-        for log in 0..log_count {
-            servers.directories[1].set_lineage(build_lineage(log, &[]));
-            servers.apply_change(1, "a", if log % 2 == 0 { Change::Join } else { Change::Leave }).unwrap();
-        }
-        servers.records.retain(|record| has_middle_logs || [0, log_count - 1].contains(&record.id.log.incarnation));
-        if is_reversed {
-            servers.records.reverse();
-        }
+fn typing_hint_names_neither_room_nor_user_and_resolves_only_at_members() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    let hint =
+        Hint { origin: ServerId(0), user: "amina".into(), kind: HintKind::Typing(room), recipients: vec![ServerId(1)] };
+    let sent = cluster.servers[0].directory.address_hint(hint.clone()).unwrap();
+    assert!(sent.user.is_empty() && sent.kind != hint.kind);
+    assert_eq!([1, 2].map(|index| cluster.servers[index].directory.resolve_hint(&sent)), [Some(hint), None]);
+}
 
-        restored.set_lineage(build_lineage(log_count, &Vec::from_iter((0..log_count).map(|log| (log_count, log)))));
-        for record in &servers.records {
-            restored.apply_message(record);
+#[test]
+fn restore_keeps_leave_of_replaced_database_or_closes_private_rooms() {
+    for is_readable in [true, false] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_joined_room(&["jean@1"]);
+        let mut backup = cluster.servers[1].store.storage.clone();
+        cluster.change_room("jean@1", room, Change::Leave).unwrap();
+        cluster.messages.pop();
+        let replaced = is_readable.then(|| cluster.servers[1].store.storage.load_directory_entries().unwrap());
+        for (key, value) in carry_over_entries(backup.load_directory_entries().unwrap(), replaced).unwrap() {
+            backup.put_directory_entry(&key, Some(&value)).unwrap();
         }
-        assert!(!restored.is_subscribed(ROOM), "log_count={log_count} is_reversed={is_reversed}");
-        assert!(restored.plan_corrections(ROOM).is_none());
+        cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, backup);
+        cluster.synchronize_all();
+        let table = cluster.servers[1].directory.get_table();
+        let membership = table.get_local_membership(cluster.get_room(1, room), &"jean".into(), AccountId(1));
+        assert_eq!(
+            (membership, table.are_private_rooms_closed()),
+            (is_readable.then_some(Membership::Left), !is_readable)
+        );
+        // The leave had not left the server, so it is sent again.
+        assert_eq!(cluster.get_room(0, room).has_server(ServerId(1)), !is_readable);
     }
 }
 
 proptest! {
-    #[test]
-    fn servers_converge_whatever_the_order_of_records(
-        access in prop_oneof![Just(Access::Open), Just(Access::InviteOnly), Just(Access::Direct)],
-        steps in prop::collection::vec((0..5, 0..SERVER_COUNT, "[ab]", 0..SERVER_COUNT, "[ab]"), 0..60),
-        reordering in prop::collection::vec(any::<prop::sample::Index>(), 0..100),
-    ) {
-        let mut servers = Servers::with_room(access);
-        for (kind, server, user, invitee_server, invitee) in steps {
-            match kind {
-                0 => drop(servers.apply_change(server, &user, Change::Invite(build_user(invitee_server, &invitee)))),
-                1 => drop(servers.apply_change(server, &user, Change::Join)),
-                2 => drop(servers.apply_change(server, &user, Change::Leave)),
-                _ => servers.synchronize_server(server),
-            }
-        }
-        servers.synchronize_all();
-        for directory in &servers.directories {
-            let mut reordered = Directory::new(directory.server);
-            for record in reordering.iter().map(|index| index.get(&servers.records)).chain(servers.records.iter().rev()) {
-                reordered.apply_message(record);
-            }
-            let expected_room = reordered.get_room(ROOM).unwrap();
-            let member_servers = expected_room.list_servers();
-            prop_assert_eq!(directory.is_subscribed(ROOM), member_servers.contains(&directory.server));
-            for server in member_servers.iter().map(|server| usize::from(server.0)) {
-                let room = servers.directories[server].get_room(ROOM).unwrap();
-                prop_assert!(room.list_users().eq(expected_room.list_users()));
-                prop_assert_eq!(&room.list_servers(), &member_servers);
-            }
-        }
-    }
+    #![proptest_config(ProptestConfig::with_cases(40))]
 
+    /// A wiped server gets its messages in any order, and restarts after each.
     #[test]
-    fn arbitrary_payload_is_ignored_or_round_trips(header in 0..64u8, rest in prop::collection::vec(any::<u8>(), 0..28), is_global: bool) {
-        let payload = [vec![header], rest].concat();
-        if let Some(record) = Record::decode(&payload) {
-            prop_assert_eq!(Record::decode(&record.encode()), Some(record));
+    fn wiped_server_recovers_every_text_in_any_order(ranks in prop::collection::vec(any::<u8>(), 32)) {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_joined_room(&["jean@1", "jean@2", "jean@3"]);
+        let direct_room = cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+        cluster.change_room("amina@0", room, Change::Remove(get_user("jean@3"))).unwrap();
+        cluster.synchronize_all();
+        for (author, room) in [("jean@1", direct_room), ("jean@1", room), ("jean@2", room), ("amina@0", room), ("amina@0", direct_room)] {
+            cluster.send_text(author, room, author).unwrap();
         }
-        let mut servers = Servers::with_room(Access::InviteOnly);
-        let room = if is_global { RoomId::FEDERATION } else { ROOM };
-        servers.send_draft(2, Draft { room, kind: MessageKind::Directory, priority: Priority::Normal, user: "a".into(), payload: payload.into() });
-        servers.synchronize_all();
-        prop_assert_eq!(servers.directories[0].get_local_membership(ROOM, &"a".into()), Membership::Joined);
-        prop_assert_eq!(&servers.directories[0].get_room(ROOM).unwrap().get_description().unwrap().name, "water");
-    }
-}
-
-#[test]
-fn last_change_overrides_request_with_low_version() {
-    for old_log_count in [3, 4] {
-        let mut servers = Servers::with_room(Access::Open);
-        let empty = servers.directories[1].clone();
-        let build_chain = |end: u32| Vec::from_iter((1..=end).map(|log| (log, log - 1)));
-        for log in 0..old_log_count {
-            servers.directories[1].set_lineage(build_lineage(log, &build_chain(log)));
-            servers.apply_change(1, "a", Change::Join).unwrap();
-            servers.apply_change(1, "a", Change::Leave).unwrap();
+        cluster.synchronize_all();
+        cluster.wipe_server(1);
+        cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+        let (mut missing, mut text_count) = (cluster.list_missing(1), 0);
+        missing.sort_by_key(|index| ranks[index % ranks.len()]);
+        for index in missing {
+            cluster.deliver_message(1, index);
+            text_count += cluster.servers[1].shown.len();
+            cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, cluster.servers[1].store.storage.clone());
         }
-        // After a wipe the server joins, recovers its history and sends the correction.
-        let wiped = old_log_count;
-        servers.directories[1] = empty;
-        servers.directories[1].set_lineage(build_lineage(wiped, &build_chain(wiped)));
-        servers.apply_change(1, "a", Change::Join).unwrap();
-        servers.synchronize_all();
-        let plan = servers.directories[1].plan_corrections(ROOM).unwrap();
-        plan.drafts.into_iter().for_each(|draft| servers.send_draft(1, draft));
-        let backup = servers.directories[1].clone();
-        // It restarts and leaves. A restore destroys only the new log's lineage record.
-        servers.directories[1].set_lineage(build_lineage(wiped + 1, &build_chain(wiped + 1)));
-        servers.apply_change(1, "a", Change::Leave).unwrap();
-        servers.directories[1] = backup;
-        let edges = [build_chain(wiped), vec![(wiped + 2, wiped), (wiped + 2, wiped + 1)]].concat();
-        servers.directories[1].set_lineage(build_lineage(wiped + 2, &edges));
-        servers.synchronize_all();
-        assert!(!servers.directories[1].is_subscribed(ROOM), "old_log_count={old_log_count}");
+        prop_assert_eq!(text_count, 5);
+        prop_assert!([room, direct_room].iter().all(|&room| cluster.get_room(1, room).has_same_state(cluster.get_room(0, room))));
     }
 }

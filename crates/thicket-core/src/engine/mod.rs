@@ -22,6 +22,7 @@ mod maintenance;
 mod nets;
 mod receiving;
 mod replicating;
+mod rooms;
 mod spreading;
 mod start;
 mod status;
@@ -33,7 +34,7 @@ use std::sync::Arc;
 
 use catch_up::CatchUp;
 pub use nets::NetTransmit;
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use spreading::Spreading;
 use start::StartRecovery;
@@ -42,12 +43,13 @@ use timers::{Timer, TimerTable};
 use crate::admission::Admission;
 use crate::broadcast::Broadcaster;
 use crate::config::Config;
-use crate::event::{Event, SendError};
+use crate::directory::Directory;
+use crate::event::Event;
 use crate::health::{LagReports, Reachability};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
-use crate::message::{Draft, Hint, LinkId, MessageId, RoomId};
+use crate::message::{LinkId, MessageId};
 use crate::net::Nets;
 use crate::receipts::ReceiptQueries;
 use crate::replication::Replicator;
@@ -87,6 +89,7 @@ pub(crate) struct Engine {
     pub admission: Admission,
     reachability: Reachability,
     lag_reports: LagReports,
+    pub directory: Directory,
     timers: TimerTable,
     /// The wall clock in minutes since the Unix epoch, at the last commit or transmission.
     pub minute: u32,
@@ -112,6 +115,7 @@ impl Engine {
             nets: Nets::new(now, &config, forest.get_local_path()),
             replicator: Replicator::default(),
             broadcaster: Broadcaster::new(config.nets.len()),
+            directory: Directory::load(now, &config, store, ChaCha12Rng::from_rng(&mut rng))?,
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),
             catch_up: CatchUp::default(),
@@ -146,36 +150,11 @@ impl Engine {
         self.forget_peer(now, link);
     }
 
-    pub fn send_message(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        draft: Draft,
-        minute: u32,
-        is_admitted: bool,
-    ) -> Result<MessageId, SendError> {
-        self.update_shedding(now);
-        if !is_admitted {
-            self.admission.admit_draft(now, &self.config.federation, &draft)?;
-        }
-        let id = self.logs.append_message(store, draft, minute);
-        self.publish_written(now, store);
-        Ok(id)
-    }
-
     fn update_shedding(&mut self, now: Instant) {
         let is_overloaded = self.admission.is_overloaded(now);
         if std::mem::replace(&mut self.hints.is_shedding, is_overloaded) != is_overloaded {
             self.events.push(Event::Shedding(is_overloaded));
         }
-    }
-
-    pub fn send_hint(&mut self, now: Instant, store: &mut Store, hint: Hint) {
-        self.hints.send_hint(&build_view!(self, now, store), hint);
-    }
-
-    pub fn request_receipts(&mut self, now: Instant, store: &mut Store, id: MessageId, room: RoomId) -> bool {
-        self.receipts.start_query(&build_view!(self, now, store), None, id, room, &[])
     }
 
     /// Derives from the inputs since the last call what to show, request, send and save.
@@ -189,8 +168,7 @@ impl Engine {
         if self.start_recovery.has_reports && self.logs.needs_header() {
             self.logs.write_header(store, self.logs.get_current());
         }
-        self.publish_written(now, store);
-        self.write_timeline(store);
+        self.update_directory(now, store);
         if std::mem::take(&mut self.logs.have_rooms_changed) {
             self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
         }
@@ -199,7 +177,7 @@ impl Engine {
         let (changed_logs, changed_trees) = (self.logs.take_changed(), self.forest.take_changed_trees());
         self.review_net_logs(now, store, &changed_logs);
         self.call_replicator(now, store, |replicator, view| replicator.review_logs(view, changed_logs, changed_trees));
-        self.write_timeline(store);
+        self.publish_written(now, store);
         if self.replicator.searches.has_input {
             self.timers.schedule(Timer::Search, now.add_seconds(SEARCH_DELAY_S));
         }
@@ -212,6 +190,7 @@ impl Engine {
         self.forest.delayed_share = self.admission.signal.get_delayed_share();
         self.update_shedding(now);
         self.events.extend(self.hints.take_drop_event());
+        self.decrypt_events();
         self.logs.save(store);
     }
 
@@ -269,6 +248,7 @@ impl Engine {
             .min(self.timers.get_next_deadline())
             .min(self.forest.get_timeout())
             .min(self.nets.get_timeout())
+            .min(self.directory.get_timeout())
             .max(now)
     }
 }

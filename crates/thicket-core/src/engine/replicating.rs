@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Engine;
 use crate::event::Event;
-use crate::log::{Insertion, LogIndex};
+use crate::log::{Insertion, LogIndex, WrittenMessage};
 use crate::message::{Gap, LinkId, LogId, Message, MessageId};
 use crate::range_set::RangeSet;
 use crate::replication::{Action, ReceivedAnswer, Replicator, View};
@@ -93,7 +93,7 @@ impl Engine {
         message: &Arc<Message>,
         is_live: bool,
     ) {
-        self.show_or_hold(store, log, message);
+        self.show_or_hold(now, store, log, message);
         let tree = self.call_replicator(now, store, |replicator, view| {
             replicator.forward_message(view, log, message, is_live);
             view.get_tree(log, 0)
@@ -104,10 +104,11 @@ impl Engine {
         }
     }
 
-    /// Publishes the messages that this server has appended to its logs.
+    /// Writes the timeline, and publishes the messages that this server has appended to its logs.
     pub(super) fn publish_written(&mut self, now: Instant, store: &mut Store) {
-        for (log, message) in self.logs.take_written() {
-            self.admission.backlog.add_message(log, &message);
+        self.write_timeline(now, store);
+        while let Some(WrittenMessage { log, message, author }) = self.logs.poll_written() {
+            self.admission.backlog.add_user_message(log, &message, &author);
             self.publish_message(now, store, log, &message, true);
         }
     }

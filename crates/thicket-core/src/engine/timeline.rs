@@ -4,17 +4,27 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Engine;
-use crate::directory::find_subscribed_room;
+use crate::directory::Directory;
 use crate::event::Event;
 use crate::log::{LogIndex, Release};
 use crate::message::{Delivery, Gap, Message};
 use crate::range_set::RangeSet;
 use crate::storage::Store;
+use crate::time::Instant;
 
 impl Engine {
-    pub(super) fn write_timeline(&mut self, store: &mut Store) {
+    /// The records with which the directory responds are appended, and wait for [`Self::publish_written`].
+    pub(super) fn write_timeline(&mut self, now: Instant, store: &mut Store) {
+        if self.logs.take_new_rollback() {
+            self.directory.handle_rollback(store);
+        }
+        self.run_directory_actions(now, store);
         while let Some(release) = self.logs.poll_release(store) {
             match release {
+                Release::Message(message, delivery) if Directory::is_relevant(&message) => {
+                    self.directory.receive_message(now, store, &message, delivery);
+                    self.run_directory_actions(now, store);
+                }
                 Release::Message(message, delivery) => self.show_message(store, message, delivery),
                 Release::Gap(gap) => self.show_gap(store, gap),
             }
@@ -22,17 +32,12 @@ impl Engine {
     }
 
     /// Shows what the newly stored `message` of `log` releases, or reports it as held.
-    pub(super) fn show_or_hold(&mut self, store: &mut Store, log: LogIndex, message: &Arc<Message>) {
-        self.write_timeline(store);
+    pub(super) fn show_or_hold(&mut self, now: Instant, store: &mut Store, log: LogIndex, message: &Arc<Message>) {
+        self.write_timeline(now, store);
         self.events.extend(self.logs.is_held(log, message).then(|| Event::Held(message.clone())));
     }
 
-    fn show_message(&mut self, store: &mut Store, message: Arc<Message>, delivery: Delivery) {
-        // Joining before the log advances keeps the messages that follow the record in send order.
-        if let Some(room) = find_subscribed_room(&message, self.config.server).filter(|_| delivery != Delivery::History)
-        {
-            self.logs.set_membership(store, room, true);
-        }
+    pub(super) fn show_message(&mut self, store: &mut Store, message: Arc<Message>, delivery: Delivery) {
         if store.run_operation(|storage| storage.show_message(&message, delivery)) {
             self.events.push(Event::Shown(message, delivery));
         }

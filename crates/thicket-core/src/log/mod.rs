@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use coverage::Coverage;
 pub use ordering::Release;
+pub use origin::WrittenMessage;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -241,6 +242,7 @@ impl Logs {
         if end > self[index].state.known_end {
             self.edit_state(index).known_end = end;
             self.writer.is_rolled_back |= self[index].is_own;
+            self.writer.has_new_rollback |= self[index].is_own;
         }
     }
 

@@ -200,6 +200,10 @@ impl Logs {
         }
     }
 
+    pub fn is_backfilling(&self) -> bool {
+        self.logs.iter().any(|log| !log.state.backfill.is_empty())
+    }
+
     /// Passes one run of messages or one gap of the backfill.
     fn advance_backfill(&mut self, store: &mut Store, index: LogIndex) {
         let backfill = self[index].state.backfill.clone();

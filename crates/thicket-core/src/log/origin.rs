@@ -3,6 +3,7 @@
 //! A log's header names the earlier logs and their lengths. After a start it is written only when the neighbours have said what they
 //! know of those, so the log's first messages can precede it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -36,8 +37,17 @@ pub(super) struct Writer {
     pub checkpoints: Checkpoints,
     /// Set once this process has learned of an own message that its disk lacked.
     pub is_rolled_back: bool,
-    /// The messages that have not been passed to `replication`.
-    written: Vec<(LogIndex, Arc<Message>)>,
+    /// Set whenever it learns of another one, until [`Logs::take_new_rollback`].
+    pub has_new_rollback: bool,
+    written: VecDeque<WrittenMessage>,
+}
+
+/// An appended message that has not been passed to `replication`.
+pub struct WrittenMessage {
+    pub log: LogIndex,
+    pub message: Arc<Message>,
+    /// An encrypted message does not name its user.
+    pub author: Arc<str>,
 }
 
 fn build_predecessor_entries(logs: &[&Log], is_final: bool) -> Vec<LineageEntry> {
@@ -73,8 +83,12 @@ impl Logs {
         self.list_earlier_logs(self.get_current()).all(|log| log.state.shown_end == log.state.known_end)
     }
 
-    pub fn take_written(&mut self) -> Vec<(LogIndex, Arc<Message>)> {
-        std::mem::take(&mut self.writer.written)
+    pub fn take_new_rollback(&mut self) -> bool {
+        std::mem::take(&mut self.writer.has_new_rollback)
+    }
+
+    pub fn poll_written(&mut self) -> Option<WrittenMessage> {
+        self.writer.written.pop_front()
     }
 
     /// Makes a new log the current one. It takes the first value of `draw_incarnation` that leaves all its stripes unused IDs.
@@ -96,7 +110,7 @@ impl Logs {
         self.start_log(LogDescriptor { placement, ..self[self.get_current()].get_descriptor() }, draw_incarnation);
         self.write_header(store, self.get_current());
         for index in self.writer.current.clone().into_iter().skip(1) {
-            self.write_message(store, index, 0, build_lineage_draft(Vec::new(), false), 0);
+            self.write_message(store, index, 0, build_lineage_draft(Vec::new(), false), 0, |_| {});
         }
     }
 
@@ -142,20 +156,30 @@ impl Logs {
             .extend(undeclared.into_iter().filter(|log| continued.is_none_or(|continued| continued.id != log.id)));
         predecessors.extend(checkpoints.into_iter().filter_map(find_log));
         let draft = build_lineage_draft(build_predecessor_entries(&predecessors, is_final), continued.is_some());
-        self.write_message(store, index, 0, draft, 0);
+        self.write_message(store, index, 0, draft, 0, |_| {});
+    }
+
+    pub fn append_message(&mut self, store: &mut Store, draft: Draft, sent_minute: u32) -> MessageId {
+        self.append_message_with(store, draft, sent_minute, |_| {})
     }
 
     /// Appends to the stripe whose turn it is. A record waits for the first stripe, and empty lineage records take the turns
-    /// before it.
-    pub fn append_message(&mut self, store: &mut Store, draft: Draft, sent_minute: u32) -> MessageId {
+    /// before it. `finish_message` can edit the message once it has its ID, as encryption needs to.
+    pub fn append_message_with(
+        &mut self,
+        store: &mut Store,
+        draft: Draft,
+        sent_minute: u32,
+        finish_message: impl FnOnce(&mut Message),
+    ) -> MessageId {
         loop {
             let stripes = self.writer.current.iter().copied();
             let index = stripes.min_by_key(|&index| self[index].state.known_end).expect("a log is current");
             let sequence = self[index].state.known_end.max(1);
             if draft.kind == MessageKind::Text || index == self.get_current() {
-                return self.write_message(store, index, sequence, draft, sent_minute);
+                return self.write_message(store, index, sequence, draft, sent_minute, finish_message);
             }
-            self.write_message(store, index, sequence, build_lineage_draft(Vec::new(), false), 0);
+            self.write_message(store, index, sequence, build_lineage_draft(Vec::new(), false), 0, |_| {});
         }
     }
 
@@ -166,13 +190,17 @@ impl Logs {
         sequence: u32,
         draft: Draft,
         sent_minute: u32,
+        finish_message: impl FnOnce(&mut Message),
     ) -> MessageId {
+        let author = draft.user.clone();
         let id = MessageId { log: self[index].id, sequence };
         let state = self.edit_state(index);
         state.known_end = state.known_end.max(sequence + 1);
-        let message = Arc::new(draft.into_message(id, sent_minute, state.text_model));
+        let mut message = draft.into_message(id, sent_minute, state.text_model);
+        finish_message(&mut message);
+        let message = Arc::new(message);
         self.store_message(store, index, &message);
-        self.writer.written.push((index, message));
+        self.writer.written.push_back(WrittenMessage { log: index, message, author });
         id
     }
 

@@ -48,7 +48,7 @@ impl Run {
         let draft =
             Draft { room: ROOM, kind, priority: Priority::Normal, user: "amina".into(), payload: vec![number].into() };
         self.logs.append_message(&mut self.store, draft, 0);
-        self.logs.take_written().into_iter().map(|(_, message)| message).collect()
+        std::iter::from_fn(|| self.logs.poll_written()).map(|written| written.message).collect()
     }
 
     fn send_text(&mut self, number: u8) -> Vec<Arc<Message>> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Storage, StorageError};
-use crate::message::{LogId, Message};
+use crate::message::{LogId, Message, MessageId};
 use crate::range_set::RangeSet;
 
 pub(crate) struct Store<S: ?Sized = dyn Storage> {
@@ -29,6 +29,10 @@ impl Store {
             return Vec::new();
         }
         self.run_operation(|storage| storage.read_messages(log, sequences, limit))
+    }
+
+    pub fn read_message(&mut self, id: MessageId) -> Option<Arc<Message>> {
+        self.read_messages(id.log, id.sequence..id.sequence.saturating_add(1), 1).pop()
     }
 
     /// Returns the sequence numbers in `sequences` that have no stored message.

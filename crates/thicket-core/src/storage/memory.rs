@@ -8,7 +8,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{StateEntry, Storage, StorageError};
-use crate::message::{Delivery, Gap, LogId, Message, MessageId};
+use crate::directory::Account;
+use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId};
 
 /// State writes enter the hash table in batches of this length, so that their cache misses overlap.
 const STATE_BATCH_LENGTH: usize = 32;
@@ -33,6 +34,13 @@ struct Row {
 pub struct MemoryStorage {
     /// While set, every commit of a write fails.
     pub is_full: bool,
+    /// The local accounts by name. They are not part of any transaction.
+    pub accounts: BTreeMap<String, Account>,
+    directory: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// The previous value of each directory entry that the open transaction has written.
+    directory_undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    /// The messages that were shown in each room that is not configured. A rollback or a deletion leaves stale IDs.
+    shown_by_room: FxHashMap<RoomId, Vec<MessageId>>,
     state: FxHashMap<Bytes, Bytes>,
     /// The rows of each log, in ascending order of sequence.
     logs: FxHashMap<LogId, Vec<Row>>,
@@ -49,6 +57,11 @@ impl MemoryStorage {
     pub fn has_message(&self, id: MessageId) -> bool {
         let rows = self.logs.get(&id.log).map_or(&[][..], Vec::as_slice);
         rows.get(find_first_row(rows, id.sequence)).is_some_and(|row| row.sequence == id.sequence)
+    }
+
+    /// Returns the message that the open transaction inserted last.
+    pub fn get_last_uncommitted_message(&self) -> Option<MessageId> {
+        self.uncommitted_messages.last().copied()
     }
 
     /// Returns the committed timeline, oldest entry first.
@@ -116,6 +129,9 @@ impl Storage for MemoryStorage {
         let is_new = !std::mem::replace(&mut rows[index].is_shown, true);
         if is_new {
             self.timeline.push(TimelineEntry::Message(message.id, delivery));
+            if message.kind.expires() && !message.room.is_seeded() {
+                self.shown_by_room.entry(message.room).or_default().push(message.id);
+            }
         }
         Ok(is_new)
     }
@@ -140,9 +156,36 @@ impl Storage for MemoryStorage {
         Ok(())
     }
 
+    fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {
+        Ok(self.directory.clone().into_iter().collect())
+    }
+
+    fn put_directory_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), StorageError> {
+        let previous = match value {
+            Some(value) => self.directory.insert(key.to_vec(), value.to_vec()),
+            None => self.directory.remove(key),
+        };
+        self.directory_undo_log.push((key.to_vec(), previous));
+        Ok(())
+    }
+
+    fn find_account(&mut self, name: &str) -> Result<Option<Account>, StorageError> {
+        Ok(self.accounts.get(name).copied())
+    }
+
+    fn read_room_history(&mut self, room: RoomId, limit: usize) -> Result<Vec<Arc<Message>>, StorageError> {
+        let ids = self.shown_by_room.get(&room).cloned().unwrap_or_default();
+        let find_shown = |id| match self.find_row(id) {
+            (rows, Ok(index)) if rows[index].is_shown => Some(rows[index].message.clone()),
+            _ => None,
+        };
+        Ok(ids.into_iter().rev().filter_map(find_shown).take(limit).collect())
+    }
+
     fn commit(&mut self) -> Result<(), StorageError> {
         let has_writes = self.recent_state.len() > self.committed_state_length
             || !self.uncommitted_messages.is_empty()
+            || !self.directory_undo_log.is_empty()
             || !self.uncommitted_deletions.is_empty()
             || self.timeline.len() > self.committed_timeline_length;
         if self.is_full && has_writes {
@@ -153,6 +196,7 @@ impl Storage for MemoryStorage {
         }
         self.committed_state_length = self.recent_state.len();
         self.uncommitted_messages.clear();
+        self.directory_undo_log.clear();
         for row in self.uncommitted_deletions.drain(..).filter(|row| row.is_shown) {
             let is_match = |entry: &mut _| matches!(entry, TimelineEntry::Message(id, _) if *id == row.message.id);
             self.timeline.extract_if(.., is_match).next();
@@ -162,6 +206,12 @@ impl Storage for MemoryStorage {
     }
 
     fn roll_back(&mut self) {
+        while let Some((key, previous)) = self.directory_undo_log.pop() {
+            match previous {
+                Some(value) => self.directory.insert(key, value),
+                None => self.directory.remove(&key),
+            };
+        }
         self.recent_state.truncate(self.committed_state_length);
         while let Some(row) = self.uncommitted_deletions.pop() {
             let id = row.message.id;

@@ -12,7 +12,8 @@ pub use memory::{MemoryStorage, TimelineEntry};
 pub use state::is_log_state_key;
 pub(crate) use state::{StateKey, StoredState, describe_damage};
 
-use crate::message::{Delivery, Gap, LogId, Message};
+use crate::directory::Account;
+use crate::message::{Delivery, Gap, LogId, Message, RoomId, ServerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("storage failed: {0}")]
@@ -46,6 +47,8 @@ pub trait Storage {
     ) -> Result<Vec<Arc<Message>>, StorageError>;
 
     /// Appends a stored message to the timeline that clients read. Returns `false` if it is there already.
+    ///
+    /// If the stored message is encrypted, `message` is its plaintext. [`Self::read_messages`] still returns the former.
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError>;
 
     /// Returns the sequence numbers of each gap of `log` in the timeline, oldest first.
@@ -57,6 +60,23 @@ pub trait Storage {
     /// Removes the messages of `log` below sequence number `end` whose kind [expires](crate::MessageKind::expires),
     /// from the timeline too.
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError>;
+
+    /// Returns the entries of the directory, in any order.
+    fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError>;
+
+    /// `None` deletes the entry.
+    fn put_directory_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), StorageError>;
+
+    /// Returns the account of the local user `name`. The application owns the accounts.
+    fn find_account(&mut self, name: &str) -> Result<Option<Account>, StorageError>;
+
+    /// Returns the last `limit` messages that were shown in `room` and can expire, newest first and as they were inserted.
+    fn read_room_history(&mut self, room: RoomId, limit: usize) -> Result<Vec<Arc<Message>>, StorageError>;
+
+    /// Returns the directory records that an earlier release stored for `server`, without those that it only relayed.
+    fn read_legacy_records(&mut self, _server: ServerId) -> Result<Vec<Message>, StorageError> {
+        Ok(Vec::new())
+    }
 
     /// Makes all writes of the open transaction durable, or none. Does nothing if no transaction is open.
     fn commit(&mut self) -> Result<(), StorageError>;

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use thicket_core::directory::{Access, Change, Description, UserId};
+use thicket_core::directory::{Access, Change, Description, Role, UserId};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
@@ -21,12 +21,15 @@ pub(super) fn list_routes() -> Routes {
         .routes(routes!(join_room))
         .routes(routes!(leave_room))
         .routes(routes!(invite_user))
+        .routes(routes!(remove_user))
+        .routes(routes!(set_roles))
+        .routes(routes!(set_posting))
         .routes(routes!(set_typing))
 }
 
 /// Parses `USER@SERVER`, or `USER` for a user of this server.
 fn parse_user(service: &Service, address: &str) -> Result<UserId> {
-    let (user, server) = address.split_once('@').unwrap_or((address, &service.context.config.name));
+    let (user, server) = address.rsplit_once('@').unwrap_or((address, &service.context.config.name));
     service.rooms.resolve_user(user, server)
 }
 
@@ -96,7 +99,7 @@ struct RoomDetails {
     #[serde(flatten)]
     room: RoomView,
     servers: Vec<String>,
-    /// For an open room, only the users of this server.
+    /// For an open room, the users of this server, and others only if they have a role or were removed.
     members: Vec<MemberView>,
 }
 
@@ -139,21 +142,84 @@ async fn leave_room(State(service): ServiceState, session: Session, Path(path): 
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct InviteRequest {
+struct UserRequest {
     /// `USER@SERVER`, or `USER` on this server.
     user: String,
 }
 
-/// Invite a user to an invite-only room
-#[utoipa::path(post, path = "/v1/rooms/{room}/invite", params(RoomPath), request_body = InviteRequest,
+/// Invite a user to an invite-only room, or let a removed user join an open room again
+#[utoipa::path(post, path = "/v1/rooms/{room}/invite", params(RoomPath), request_body = UserRequest,
     responses((status = NO_CONTENT)))]
 async fn invite_user(
     State(service): ServiceState,
     session: Session,
     Path(path): Path<RoomPath>,
-    JsonBody(request): JsonBody<InviteRequest>,
+    JsonBody(request): JsonBody<UserRequest>,
 ) -> Result<StatusCode> {
     apply_change(&service, session, path, Change::Invite(parse_user(&service, &request.user)?)).await
+}
+
+/// Remove a user, who then cannot join again without an invitation
+#[utoipa::path(post, path = "/v1/rooms/{room}/remove", params(RoomPath), request_body = UserRequest,
+    responses((status = NO_CONTENT)))]
+async fn remove_user(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<RoomPath>,
+    JsonBody(request): JsonBody<UserRequest>,
+) -> Result<StatusCode> {
+    apply_change(&service, session, path, Change::Remove(parse_user(&service, &request.user)?)).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RolesRequest {
+    /// `USER@SERVER`, or `USER` on this server.
+    user: String,
+    /// Whether the user may invite, remove and assign roles. The default is no change.
+    administrator: Option<bool>,
+    /// Whether the user may post while the room is restricted. The default is no change.
+    poster: Option<bool>,
+}
+
+/// Make a user an administrator or a poster, or revoke that
+#[utoipa::path(post, path = "/v1/rooms/{room}/roles", params(RoomPath), request_body = RolesRequest,
+    responses((status = NO_CONTENT)))]
+async fn set_roles(
+    State(service): ServiceState,
+    mut session: Session,
+    Path(path): Path<RoomPath>,
+    JsonBody(request): JsonBody<RolesRequest>,
+) -> Result<StatusCode> {
+    let (room, user) = (service.rooms.resolve_room(&session, &path.room)?, parse_user(&service, &request.user)?);
+    for (role, is_granted) in [(Role::Poster, request.poster), (Role::Administrator, request.administrator)] {
+        if let Some(is_granted) = is_granted {
+            service
+                .room_changes
+                .change_room(&mut session, room, Change::SetRole { user: user.clone(), role, is_granted })
+                .await?;
+        }
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct PostingRequest {
+    /// Whether only administrators and posters may post.
+    restricted: bool,
+}
+
+/// Restrict posting to administrators and posters, or open it to all members
+#[utoipa::path(put, path = "/v1/rooms/{room}/posting", params(RoomPath), request_body = PostingRequest,
+    responses((status = NO_CONTENT)))]
+async fn set_posting(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<RoomPath>,
+    JsonBody(request): JsonBody<PostingRequest>,
+) -> Result<StatusCode> {
+    apply_change(&service, session, path, Change::SetRestricted(request.restricted)).await
 }
 
 #[derive(Deserialize, ToSchema)]

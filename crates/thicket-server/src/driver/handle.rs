@@ -41,6 +41,7 @@ pub struct NodeHandle {
     queue_permits: Arc<Semaphore>,
     events: broadcast::WeakSender<Event>,
     roster: watch::Receiver<Arc<Roster>>,
+    pub(super) rooms: Arc<super::rooms::PublishedRooms>,
     clock: Arc<Clock>,
 }
 
@@ -51,6 +52,7 @@ impl NodeHandle {
             queue_permits: Arc::new(Semaphore::new(MAX_QUEUED_INPUTS)),
             events: driver.events.downgrade(),
             roster: driver.roster.subscribe(),
+            rooms: driver.rooms.clone(),
             clock: driver.clock.clone(),
         }
     }

@@ -6,6 +6,7 @@ mod clock;
 mod handle;
 mod inputs;
 mod recovery;
+mod rooms;
 mod roster;
 mod status;
 mod udp;
@@ -45,6 +46,7 @@ pub(crate) struct Driver {
     clock: Arc<Clock>,
     events: broadcast::Sender<Event>,
     roster: watch::Sender<Arc<Roster>>,
+    rooms: Arc<rooms::PublishedRooms>,
     /// The last model that a stored message named and that is not loaded.
     unknown_text_model: Option<u32>,
     /// The number of [`Event::Conflict`] events, and the ID in the last one.
@@ -75,8 +77,10 @@ impl Driver {
         let clock = Arc::new(Clock::new(files.config.testing.time_scale));
         let trace = files.config.testing.trace_file.as_deref().map(TraceWriter::open).transpose();
         let unix_time_s = clock.get_unix_time_ms() / 1000;
+        let mut node = Node::new(resolved.core.clone(), storage, generate_secret(), clock.get_now(), unix_time_s)?;
         Ok(Self {
-            node: Node::new(resolved.core.clone(), storage, generate_secret(), clock.get_now(), unix_time_s)?,
+            rooms: rooms::PublishedRooms::load(&mut node, &resolved.core)?,
+            node,
             node_start: clock.get_now(),
             files,
             resolved,
@@ -153,7 +157,7 @@ impl Driver {
         if self.node.poll_timeout() <= now {
             self.node.handle_timeout(now);
         }
-        let commit_result = self.node.commit(now);
+        let commit_result = self.rooms.commit_node(&mut self.node, now);
         let final_rollback_count = self.node.get_storage().get_rollback_count();
         self.transmit_datagrams();
         self.publish_events();

@@ -26,18 +26,20 @@ impl Driver {
             }
         }
         let resolved = ResolvedConfig::new(&self.files, &roster)?;
+        self.node.set_roster(self.clock.get_now(), resolved.core.roster.clone());
         if resolved.core.links != self.resolved.core.links || resolved.core.nets != self.resolved.core.nets {
             let find_previous_link = |index| self.resolved.link_indexes.binary_search(index).ok().map(LinkId);
             let previous_links: Vec<_> = resolved.link_indexes.iter().map(find_previous_link).collect();
             self.node.restart_with_config(self.clock.get_now(), resolved.core.clone(), &previous_links)?;
             self.resolved = resolved;
+            self.rooms.record_restart();
         }
         for (_, index) in roster.servers.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.retired) {
             self.node.retire_server(ServerId(index));
         }
-        self.is_roster_stale = self.node.commit(self.clock.get_now()).is_err();
-        self.publish_events();
         self.roster.send_replace(Arc::new(roster));
+        self.is_roster_stale = self.rooms.commit_node(&mut self.node, self.clock.get_now()).is_err();
+        self.publish_events();
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use super::responses::{Content, Event};
 use crate::service::{Entry, Item, MemberView, MessageView, RoomView, Session, UserAddress};
 
 /// The sender of derived events.
-const SYSTEM_USER_ID: &str = "@thicket:thicket";
+pub const SYSTEM_USER_ID: &str = "@thicket:thicket";
 pub const ROOM_VERSION: &str = "9";
 pub const PRIORITY_KEY: &str = "thicket.priority";
 /// In a preview, the ID that the message's own event will have.
@@ -160,6 +160,7 @@ pub fn format_member(room: RoomId, address: &UserAddress, membership: Membership
         Membership::Invited => ("invite", SYSTEM_USER_ID),
         Membership::Joined => ("join", &*user_id),
         Membership::Left => ("leave", &*user_id),
+        Membership::Removed | Membership::Unknown | Membership::Disabled => ("leave", SYSTEM_USER_ID),
     };
     let content = Content::Member { membership, displayname: format_display_name(address) };
     format_state_event(room, "m.room.member", &user_id, sender, content)
@@ -183,15 +184,9 @@ pub fn format_inferred_members(room: &RoomView, users: BTreeSet<UserAddress>) ->
 }
 
 pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Event> {
-    let invite_level = if room.access == Access::InviteOnly { 0 } else { 100 };
-    let power_levels = json!({
-        "users": {SYSTEM_USER_ID: 100}, "users_default": 0, "events": {"m.room.message": 0}, "events_default": 100,
-        "state_default": 100, "ban": 100, "kick": 100, "redact": 100, "invite": invite_level,
-        "notifications": {"room": 0},
-    });
     let settings = [
         ("m.room.create", json!({"creator": SYSTEM_USER_ID, "room_version": ROOM_VERSION})),
-        ("m.room.power_levels", power_levels),
+        ("m.room.power_levels", super::power_levels::format_power_levels(room, members)),
         ("m.room.join_rules", json!({"join_rule": if room.access == Access::Open { "public" } else { "invite" }})),
         ("m.room.history_visibility", json!({"history_visibility": "shared"})),
         ("m.room.name", json!({"name": room.name})),

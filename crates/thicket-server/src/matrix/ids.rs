@@ -67,7 +67,10 @@ pub fn resolve_user_id(service: &Service, user_id: &str) -> Result<UserId> {
 
 /// Fails unless `user_id` is the user of `session`.
 pub fn check_own_user_id(service: &Service, session: &Session, user_id: &str) -> Result<()> {
-    if parse_address(user_id)? != service.rooms.get_own_address(session)? {
+    let own_address = service.rooms.get_own_address(session)?;
+    if resolve_user_id(service, user_id).ok()
+        != Some(service.rooms.resolve_user(&own_address.user, &own_address.server)?)
+    {
         return Err(Error::Forbidden(format!("user ID {user_id:?} is not the token's user")));
     }
     Ok(())

@@ -4,6 +4,7 @@ mod account;
 mod events;
 mod ids;
 mod messages;
+mod power_levels;
 mod responses;
 mod rooms;
 mod sync;

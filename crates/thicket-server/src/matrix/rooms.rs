@@ -12,6 +12,7 @@ use thicket_core::directory::{Access, Change, Description, Membership};
 
 use super::events::{PRIORITY_KEY, format_display_name, format_member, format_room_state, list_senders};
 use super::ids::{format_address, format_room_id, parse_room_id, resolve_user_id};
+use super::power_levels::PowerLevels;
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature};
 use crate::http::extract::{JsonBody, Path};
 use crate::service::{Error, MemberView, PageQuery, Result, RoomView, Service, Session};
@@ -20,9 +21,7 @@ use crate::service::{Error, MemberView, PageQuery, Result, RoomView, Service, Se
 const RECENT_MESSAGE_COUNT: usize = 50;
 
 pub(super) fn list_routes() -> Routes {
-    let state_event = get(get_state_event).put(async |_: Client, Path(path): Path<StatePath>| {
-        refuse_feature(format_args!("changing the state {:?}", path.event_type))
-    });
+    let state_event = get(get_state_event).put(put_state_event);
     Routes::new()
         .route("/createRoom", post(create_room))
         .route("/joined_rooms", get(list_joined_rooms))
@@ -34,6 +33,9 @@ pub(super) fn list_routes() -> Routes {
         // A room that was left is never listed, so it is forgotten already.
         .route("/rooms/{room}/forget", post(async |client: Client| build_empty_reply(client)))
         .route("/rooms/{room}/invite", post(invite_user))
+        .route("/rooms/{room}/kick", post(remove_user))
+        .route("/rooms/{room}/ban", post(remove_user))
+        .route("/rooms/{room}/unban", post(unban_user))
         .route("/rooms/{room}/members", get(list_members))
         .route("/rooms/{room}/joined_members", get(list_joined_members))
         .route("/rooms/{room}/state", get(get_state))
@@ -122,7 +124,7 @@ async fn leave_room(State(service): ServiceState, Client(session): Client, Path(
 }
 
 #[derive(Deserialize)]
-struct InviteRequest {
+struct UserRequest {
     user_id: String,
 }
 
@@ -130,10 +132,35 @@ async fn invite_user(
     State(service): ServiceState,
     Client(session): Client,
     Path(room_id): Path<String>,
-    JsonBody(request): JsonBody<InviteRequest>,
+    JsonBody(request): JsonBody<UserRequest>,
 ) -> Reply {
     let change = Change::Invite(resolve_user_id(&service, &request.user_id)?);
     apply_change(&service, session, &room_id, change).await.map(build_empty_reply)
+}
+
+async fn remove_user(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path(room_id): Path<String>,
+    JsonBody(request): JsonBody<UserRequest>,
+) -> Reply {
+    let change = Change::Remove(resolve_user_id(&service, &request.user_id)?);
+    apply_change(&service, session, &room_id, change).await.map(build_empty_reply)
+}
+
+/// A private room needs no unban, since its next invitation ends a removal.
+async fn unban_user(
+    state: ServiceState,
+    client: Client,
+    room_id: Path<String>,
+    request: JsonBody<UserRequest>,
+) -> Reply {
+    let room = state.rooms.describe_joined_room(&client.0, parse_room_id(&state, &client.0, &room_id.0)?)?;
+    if room.access == Access::Open {
+        invite_user(state, client, room_id, request).await
+    } else {
+        Ok(build_empty_reply(()))
+    }
 }
 
 /// Returns a joined room and its members, which for an open room include its recent senders.
@@ -144,7 +171,8 @@ async fn load_room(service: &Arc<Service>, session: &Session, room_id: &str) -> 
         let page =
             service.history.read_room_page(session, room.id, PageQuery::new(None, true, RECENT_MESSAGE_COUNT)).await?;
         let senders = list_senders(&page.entries).into_iter().filter(|user| user.server != service.context.config.name);
-        members.extend(senders.map(|address| MemberView { address, membership: Membership::Joined }));
+        let senders: Vec<_> = senders.filter(|user| members.iter().all(|member| member.address != *user)).collect();
+        members.extend(senders.into_iter().map(MemberView::from_joined_user));
     }
     Ok((room, members))
 }
@@ -186,4 +214,25 @@ async fn get_state_event(State(service): ServiceState, Client(session): Client, 
         Some(event) => Ok(Json(json!(event.content))),
         None => Err(Error::NotFound(format!("the room has no state {event_type:?} with key {state_key:?}"))),
     }
+}
+
+/// Only the power levels can be changed.
+async fn put_state_event(
+    State(service): ServiceState,
+    Client(mut session): Client,
+    Path(path): Path<StatePath>,
+    JsonBody(content): JsonBody<Value>,
+) -> Reply {
+    if path.event_type != "m.room.power_levels" || !path.state_key.is_empty() {
+        return Err(refuse_feature(format_args!("changing the state {:?}", path.event_type)));
+    }
+    let levels = PowerLevels::deserialize(content).map_err(|error| Error::Invalid(format!("power levels: {error}")))?;
+    let (room, members) = load_room(&service, &session, &path.room).await?;
+    let own_user_id = format_address(&service.rooms.get_own_address(&session)?);
+    for change in levels.list_changes(&service, &room, &members, &own_user_id)? {
+        service.room_changes.change_room(&mut session, room.id, change).await?;
+    }
+    let (room, members) = load_room(&service, &session, &path.room).await?;
+    let event = format_room_state(&room, &members).into_iter().find(|event| event.event_type == path.event_type);
+    Ok(Json(json!({"event_id": event.map(|event| event.event_id)})))
 }

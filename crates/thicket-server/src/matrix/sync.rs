@@ -253,7 +253,9 @@ impl ResponseBuilder {
             rooms: changes.known_rooms.take().filter(|rooms| rooms.len() <= MAX_TOKEN_ROOM_COUNT),
         };
         let mut rooms = Rooms::default();
-        for &id in self.session.rooms.keys().filter(|id| changes.members.contains_key(id) || self.has_updates(**id)) {
+        for &id in
+            self.session.list_rooms().iter().filter(|id| changes.members.contains_key(id) || self.has_updates(**id))
+        {
             let Ok(room) = self.service.rooms.describe_room(&self.session, id) else { continue };
             let state_events =
                 changes.members.get(&id).map_or_else(Vec::new, |members| events::format_room_state(&room, members));
@@ -292,16 +294,20 @@ impl ResponseBuilder {
         let own_address = self.service.rooms.get_own_address(&self.session)?;
         let (mut changes, mut snapshot) = (RoomChanges::default(), Snapshot::new());
         let direct_rooms = changes.direct_rooms.insert(BTreeMap::new());
-        for &id in self.session.rooms.keys() {
+        for id in self.session.list_rooms() {
             let Ok(room) = self.service.rooms.describe_room(&self.session, id) else { continue };
             let mut members = self.service.rooms.list_members(&room).await?;
             if room.access == Access::Open && members.len() > MAX_SYNCED_MEMBER_COUNT {
-                members.retain(|member| member.address == own_address);
+                members.retain(|member| member.address == own_address || member.administrator || member.poster);
             }
             for peer in members.iter().filter(|member| room.access == Access::Direct && member.address != own_address) {
                 direct_rooms.entry(format_address(&peer.address)).or_default().push(format_room_id(id));
             }
-            let hash = if self.session.has_joined(id) { compute_hash(&members) } else { Self::INVITED };
+            let hash = if self.session.has_joined(id) {
+                compute_hash((&members, room.restricted, room.urgent))
+            } else {
+                Self::INVITED
+            };
             if self.since.is_none() || self.known_rooms.as_ref().and_then(|rooms| rooms.get(&id)) != Some(&true) {
                 changes.newly_joined.insert(id);
             }

@@ -116,6 +116,7 @@ fn build_empty_roster(file: &FederationFile, coalition_key: PublicKey) -> Roster
         name: room.name.clone(),
         servers: room.camps.clone().unwrap_or_else(list_all_camps),
         urgent: room.urgent,
+        ..RosterRoom::default()
     };
     let defaults = Roster::default();
     Roster {

@@ -3,6 +3,7 @@
 mod conflicts;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod rooms;
 mod update;
 
 use std::collections::{HashMap, HashSet};
@@ -11,8 +12,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use conflicts::Dispute;
+pub use rooms::RosterRoom;
 use serde::{Deserialize, Serialize};
-use thicket_core::{DEFAULT_TREE_COUNT, Federation, Layout, RoomId, ServerId};
+use thicket_core::{DEFAULT_TREE_COUNT, Federation, Layout, ServerId};
 use thicket_store::ServerIdentity;
 pub use update::{RosterUpdate, format_update_file, parse_update_file};
 
@@ -62,17 +64,6 @@ impl fmt::Display for RosterServer {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} version {}{}", self.name, self.version, if self.retired { " (retired)" } else { "" })
     }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RosterRoom {
-    pub name: String,
-    /// The names of the member servers.
-    pub servers: Vec<String>,
-    /// Whether every message in the room is urgent.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub urgent: bool,
 }
 
 impl Default for Roster {
@@ -159,11 +150,7 @@ impl Roster {
         self.get_server(server).map_or_else(|| format!("server-{}", server.0), |entry| entry.name.clone())
     }
 
-    pub fn find_room(&self, name: &str) -> Option<RoomId> {
-        self.rooms.iter().position(|room| room.name == name).map(RoomId::from_configured_index)
-    }
-
-    /// Resolves the members of the rooms to server IDs.
+    /// Resolves the founding members of the founding rooms to server IDs.
     pub fn build_federation(&self) -> Result<Federation> {
         let ids: HashMap<&str, u16> =
             self.servers.iter().map(|server| server.name.as_str()).zip(0..=u16::MAX).collect();
@@ -172,11 +159,13 @@ impl Roster {
                 let id = ids.get(name.as_str()).copied().map(ServerId);
                 id.with_context(|| format!("room {:?} lists server {name:?}, which is not in the roster", room.name))
             };
-            room.servers.iter().map(resolve_member).collect()
+            room.servers.iter().try_for_each(|name| resolve_member(name).map(drop))?;
+            room.get_founding_servers().map(|names| names.iter().map(resolve_member).collect()).transpose()
         };
-        let rooms = self.rooms.iter().map(resolve_members).collect::<Result<_>>()?;
+        let rooms = self.rooms.iter().map(resolve_members).filter_map(Result::transpose).collect::<Result<_>>()?;
         let federation = Federation::new(rooms, self.tree_count, self.redundancy)?.with_layout(self.layout.clone())?;
         let founders = self.servers[..federation.get_founder_count()].iter().map(|server| server.name.as_str());
-        Ok(federation.with_names(founders.chain(self.rooms.iter().map(|room| room.name.as_str()))))
+        let founding_rooms = self.rooms.iter().filter(|room| room.get_founding_servers().is_some());
+        Ok(federation.with_names(founders.chain(founding_rooms.map(|room| room.name.as_str()))))
     }
 }

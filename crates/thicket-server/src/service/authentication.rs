@@ -3,16 +3,24 @@
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 
-use thicket_core::directory::{ChangeError, is_valid_name};
-use thicket_store::client::{accounts, rooms, unread};
+use thicket_core::directory::{MAX_NAME_BYTES, normalize_user_name};
+use thicket_store::client::{accounts, room_requests, rooms, unread};
 
-use super::session::AccessVersion;
+use super::session::{AccessVersion, AccountAccess};
 use super::{Database, Error, Result, Rooms, Session, lock_mutex};
 use crate::accounts::{Credentials, PasswordChecker, TemporaryTokens, TokenHash, hash_token};
 
-fn check_name(field: &str, name: &str) -> Result<()> {
-    let describe_error = || Error::Invalid(format!("{field}: {}", ChangeError::InvalidName(name.to_owned())));
-    is_valid_name(name).then_some(()).ok_or_else(describe_error)
+fn normalize_name(name: &str) -> Result<String> {
+    normalize_user_name(name).map_err(|error| Error::Invalid(format!("user: {error}")))
+}
+
+fn check_device(device: &str) -> Result<()> {
+    let is_valid =
+        (1..=MAX_NAME_BYTES).contains(&device.len()) && device.trim() == device && !device.contains(char::is_control);
+    let requirement = "without control characters or surrounding spaces";
+    is_valid.then_some(()).ok_or_else(|| {
+        Error::Invalid(format!("device is {device:?}, but must have 1 to {MAX_NAME_BYTES} bytes, {requirement}"))
+    })
 }
 
 /// Turns passwords into tokens, and tokens into sessions.
@@ -37,7 +45,8 @@ impl Authenticator {
 
     /// `acting_user` is the user for whom a service token acts.
     pub async fn authenticate_token(self: &Arc<Self>, token: &str, acting_user: Option<&str>) -> Result<Session> {
-        acting_user.map(|user| check_name("user", user)).transpose()?;
+        let acting_user = acting_user.map(normalize_name).transpose()?;
+        let acting_user = acting_user.as_deref();
         let session = self.load_session(hash_token(token), acting_user.map(Arc::from)).await?;
         match acting_user {
             Some(user) if session.user.as_deref() != Some(user) => {
@@ -57,23 +66,27 @@ impl Authenticator {
 
     async fn load_session(self: &Arc<Self>, token_hash: TokenHash, acting_user: Option<Arc<str>>) -> Result<Session> {
         let session = self.database.run_lookup(self, move |authenticator, connection| {
-            let access_version = AccessVersion {
-                accounts: accounts::get_access_version(connection)?,
-                directory: authenticator.rooms.get_directory_version(),
-            };
-            let (user, device, rooms) = if authenticator.service_tokens.contains(&token_hash) {
-                (acting_user, None, authenticator.rooms.list_server_rooms())
+            let (table, directory_version) = authenticator.rooms.get_table();
+            let access_version =
+                AccessVersion { accounts: accounts::get_access_version(connection)?, directory: directory_version };
+            let (user, device, account) = if authenticator.service_tokens.contains(&token_hash) {
+                (acting_user, None, None)
             } else if let Some((user, device)) = accounts::find_token(connection, &token_hash)?.or_else(|| {
                 lock_mutex(&authenticator.temporary_tokens).find_token(&token_hash, access_version.accounts)
-            }) {
-                let user = Arc::from(user);
-                let rooms = authenticator.rooms.list_user_rooms(&user, rooms::list_user_rooms(connection, &user)?);
-                (Some(user), Some(device), rooms)
+            }) && let Some(row) = accounts::find_user(connection, &user)?
+            {
+                let account = AccountAccess {
+                    id: row.account_id,
+                    open_rooms: rooms::list_user_rooms(connection, &user)?.into_iter().collect(),
+                    pending_leaves: room_requests::list_pending_leaves(connection, &user)?,
+                };
+                (Some(Arc::from(user)), Some(device), Some(account))
             } else {
                 return Ok(None);
             };
             let read_ranges = user.as_ref().map(|user| unread::list_read_ranges(connection, user)).transpose()?;
-            Ok(Some(Session { token_hash, user, device, rooms, access_version, read_ranges }))
+            let server = authenticator.rooms.get_server_id();
+            Ok(Some(Session { token_hash, server, user, device, account, table, access_version, read_ranges }))
         });
         session.await?.ok_or(Error::UnknownToken)
     }
@@ -85,8 +98,8 @@ impl Authenticator {
         password: String,
         device: Option<String>,
     ) -> Result<Credentials> {
-        check_name("user", &user)?;
-        device.as_deref().map(|device| check_name("device", device)).transpose()?;
+        let user = normalize_name(&user)?;
+        device.as_deref().map(check_device).transpose()?;
         let name = user.clone();
         let account = self.database.read(move |connection| {
             Ok((accounts::find_user(connection, &name)?, accounts::get_access_version(connection)?))

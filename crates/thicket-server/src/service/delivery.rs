@@ -131,6 +131,8 @@ impl Deliveries {
         let updated_at_ms = answers.as_ref().map(|answers| answers.updated_at_ms);
         let (mut answers, roster) = (answers.unwrap_or_default(), self.context.node.get_roster());
         answers.stored.insert(self.context.server_id);
+        let unreachable_servers = self.rooms.list_unreachable_servers(room);
+        answers.missing.extend(answers.stored.extract_if(.., |server| unreachable_servers.contains(server)));
         let [confirmed, missing] = [answers.stored, answers.missing]
             .map(|servers| Vec::from_iter(servers.into_iter().map(|id| roster.get_server_name(id))));
         let mut unanswered = self.rooms.list_room_servers(room);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use thicket_core::directory::ChangeError;
+use thicket_core::directory::RoomError;
 use thicket_core::{BusyReason, SendError, StorageError};
 use thicket_store::timeline::Cursor;
 
@@ -55,7 +55,7 @@ impl Error {
             SendError::Busy { reason, retry_after } => {
                 Self::Busy { reason, retry_after: clock.convert_to_real(retry_after) }
             }
-            SendError::NotInRoom(_) => Self::Forbidden(error.to_string()),
+            SendError::Room(error) => error.into(),
             SendError::InvalidDraft(message) => Self::Invalid(message),
             SendError::Storage(error) => error.into(),
         }
@@ -101,14 +101,22 @@ impl From<tokio::task::JoinError> for Error {
     }
 }
 
-impl From<ChangeError> for Error {
-    fn from(error: ChangeError) -> Self {
-        match error {
-            ChangeError::InvalidName(_) => Self::Invalid(error.to_string()).with_reason("invalid_name"),
-            ChangeError::OpenRoom | ChangeError::DirectRoom => Self::Invalid(error.to_string()),
-            ChangeError::UnavailableId(_) => Self::Conflict(error.to_string()),
-            ChangeError::UnknownRoom => Self::NotFound(error.to_string()),
-            ChangeError::NotMember(_) | ChangeError::NotInvited(_) => Self::Forbidden(error.to_string()),
-        }
+impl From<RoomError> for Error {
+    fn from(error: RoomError) -> Self {
+        use RoomError::*;
+        let (build_error, reason): (fn(String) -> Self, _) = match error {
+            InvalidName(_) => (Self::Invalid, Some("invalid_name")),
+            OpenRoom | DirectRoom | TooManyMembers => (Self::Invalid, None),
+            UnknownRoom => (Self::NotFound, None),
+            UnknownServer(_) => (Self::NotFound, Some("unknown_server")),
+            UnknownUser(_) => (Self::NotFound, Some("unknown_user")),
+            ServerNotInRoom | NotMember(_) | NotInvited(_) | SeededAdministrator => (Self::Forbidden, None),
+            Removed(_) => (Self::Forbidden, Some("removed")),
+            NotAdministrator(_) => (Self::Forbidden, Some("not_administrator")),
+            NotPoster(_) => (Self::Forbidden, Some("not_poster")),
+            Unreachable(_) => (Self::Conflict, Some("unreachable_user")),
+            Closed => (Self::Unavailable, Some("private_rooms_closed")),
+        };
+        reason.into_iter().fold(build_error(error.to_string()), Self::with_reason)
     }
 }

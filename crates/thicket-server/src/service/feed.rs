@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::history::cache_bodies;
 use super::session::AccessVersion;
 use super::{
-    Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, RecentMessages, Result, Rooms,
+    Authenticator, Database, Entry, History, Item, MessageView, PageQuery, PresenceView, RecentMessages, Result,
     Session,
 };
 use crate::ServerContext;
@@ -154,7 +154,6 @@ impl Updates {
 pub struct Feed {
     context: ServerContext,
     database: Arc<Database>,
-    rooms: Arc<Rooms>,
     authenticator: Arc<Authenticator>,
     history: Arc<History>,
     recent_messages: Arc<RecentMessages>,
@@ -166,7 +165,6 @@ impl Feed {
     pub(super) fn new(
         context: ServerContext,
         database: Arc<Database>,
-        rooms: Arc<Rooms>,
         authenticator: Arc<Authenticator>,
         history: Arc<History>,
         recent_messages: Arc<RecentMessages>,
@@ -175,7 +173,6 @@ impl Feed {
         Self {
             context,
             database,
-            rooms,
             authenticator,
             history,
             recent_messages,
@@ -243,6 +240,10 @@ impl Feed {
         if backlog_count > MAX_AWAITED_ROW_COUNT { Ok(()) } else { self.publish_rows(last_position).await }
     }
 
+    pub(super) fn get_access_version(&self) -> AccessVersion {
+        self.state.borrow().access_version
+    }
+
     /// Brings the feed up to date with the database.
     pub(super) async fn publish_timeline(self: &Arc<Self>) -> Result<()> {
         self.publish_rows(u64::MAX).await
@@ -262,17 +263,16 @@ impl Feed {
                         feed.recent_messages.refresh_room(connection, message.room_id)?;
                     }
                 }
-                Ok((page, get_access_version(connection)?))
+                let accounts = get_access_version(connection)?;
+                Ok((page, AccessVersion { accounts, directory: feed.context.node.wait_for_room_table() }))
             });
-            let (page, account_version) = snapshot.await?;
+            let (page, access_version) = snapshot.await?;
             let page = page?;
             if page.has_more {
                 // These entries leave the feed before the follower caches them. After a failure they are decoded again.
                 let entries = page.entries.clone();
                 self.database.write(move |connection| cache_bodies(connection, &entries)).await.ok();
             }
-            let access_version =
-                AccessVersion { accounts: account_version, directory: self.rooms.get_directory_version() };
             self.state.send_if_modified(|feed| {
                 let previous = (feed.end, feed.access_version);
                 (feed.end, feed.access_version) = (page.end, access_version);

@@ -1,4 +1,4 @@
-//! The task that keeps the feed, the directory and the `forwarded` flags up to date. After a missed event, it reads the
+//! The task that keeps the feed, the local users of rooms and the `forwarded` flags up to date. After a missed event, it reads the
 //! messages from the timeline and the flags from the node.
 
 use std::collections::BTreeSet;
@@ -37,6 +37,8 @@ struct Follower {
     has_unreported_disk_loss: bool,
     /// The held messages that need a preview. `None` after a start and after a lag, when the node is asked for them.
     held_messages: Option<Vec<Arc<Message>>>,
+    /// The state of the accounts and rooms for which no request of the operator is left.
+    reconciled_version: Option<super::session::AccessVersion>,
 }
 
 pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Event>) {
@@ -49,6 +51,7 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
         is_feed_stale: true,
         has_unreported_disk_loss: false,
         held_messages: None,
+        reconciled_version: None,
     };
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -127,7 +130,6 @@ impl Follower {
             self.service.feed.publish_timeline().await?;
             self.is_feed_stale = false;
         }
-        self.service.room_changes.update_changed_subscriptions().await?;
         self.write_pending_rows(BODY_BATCH_COUNT).await
     }
 
@@ -142,8 +144,10 @@ impl Follower {
         if self.has_unreported_disk_loss {
             self.has_unreported_disk_loss = self.service.sender.report_disk_loss().await.is_err();
         }
-        // No event reports a change of the lineage.
-        drop(self.service.room_changes.lock_room_changes().await?);
+        let access_version = Some(self.service.feed.get_access_version());
+        if self.reconciled_version != access_version && self.service.room_changes.reconcile_local_users().await? {
+            self.reconciled_version = access_version;
+        }
         self.scan_unforwarded_messages().await
     }
 

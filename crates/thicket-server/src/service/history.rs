@@ -19,8 +19,7 @@ const AUTHOR_SCAN_COUNT: u32 = 2000;
 
 #[derive(Clone, Debug)]
 pub struct PageQuery {
-    /// `None` is for the feed. It selects all rooms, and applies the directory records among the rows, so that the
-    /// feed never holds a message of a room that the directory lacks.
+    /// `None` is for the feed. It selects all rooms.
     pub(super) rooms: Option<Vec<RoomId>>,
     /// `None` is the start of the timeline, or its end if `is_backward`.
     pub from: Option<Cursor>,
@@ -111,9 +110,6 @@ impl History {
             for row in rows {
                 let next_position = row.position - u64::from(query.is_backward);
                 *(if query.is_backward { &mut positions.end } else { &mut positions.start }) = next_position + 1;
-                if let (None, TimelineItem::Message(message, _)) = (&query.rooms, &row.item) {
-                    self.rooms.lock_directory().apply_message(message);
-                }
                 let only_room = query.rooms.as_deref().and_then(|rooms| <[RoomId; 1]>::try_from(rooms).ok());
                 let Some(entry) = self.build_entry(connection, row, only_room.map(|[room]| room))? else { continue };
                 if let Item::Message(message) = &entry.item {

@@ -1,179 +1,174 @@
-//! Changes rooms, and keeps the node's subscriptions equal to the directory.
+//! Passes the room changes of clients and of the operator to the directory, and keeps the local users of open rooms.
 
 use std::sync::Arc;
 
-use thicket_core::directory::{Access, Change, Description, HistoryScope, Membership, Plan, UserId};
-use thicket_core::{Instant, Message, RoomId, SendError, StorageError};
+use thicket_core::directory::{Access, AccountChange, Change, Description, Room, RoomError, UserId};
+use thicket_core::{Instant, RoomId, SendError};
+use thicket_store::client::room_requests::{self, RoomAction, RoomRequest};
 use thicket_store::client::rooms;
 
+use super::rooms::is_visible;
 use super::session::AccessVersion;
-use super::{Authenticator, Error, Feed, Result, Rooms, Session};
+use super::{Authenticator, Database, Error, Feed, Result, Rooms, Session};
 use crate::ServerContext;
 use crate::driver::SqliteNode;
 
-/// Serializes the changes to rooms.
 pub struct RoomChanges {
     context: ServerContext,
+    database: Arc<Database>,
     rooms: Arc<Rooms>,
     authenticator: Arc<Authenticator>,
     feed: Arc<Feed>,
-    /// Held from planning a room change until its records are applied.
-    room_change_lock: tokio::sync::Mutex<()>,
 }
 
 impl RoomChanges {
     pub(super) fn new(
         context: ServerContext,
+        database: Arc<Database>,
         rooms: Arc<Rooms>,
         authenticator: Arc<Authenticator>,
         feed: Arc<Feed>,
     ) -> Self {
-        Self { context, rooms, authenticator, feed, room_change_lock: tokio::sync::Mutex::default() }
-    }
-
-    /// Takes `room_change_lock`, and gives the directory the node's current lineage.
-    pub(super) async fn lock_room_changes(&self) -> Result<tokio::sync::MutexGuard<'_, ()>> {
-        let guard = self.room_change_lock.lock().await;
-        let lineage = self.context.node.inspect(|node, _| node.get_lineage()).await?;
-        self.rooms.lock_directory().set_lineage(lineage);
-        Ok(guard)
+        Self { context, database, rooms, authenticator, feed }
     }
 
     /// For a direct room, returns the existing room of the two users if there is one.
     pub async fn create_room(
-        self: &Arc<Self>,
+        &self,
         session: &mut Session,
         description: Description,
         invitees: Vec<UserId>,
     ) -> Result<RoomId> {
-        let visible_rooms = self.rooms.list_rooms(session);
-        if let (Access::Direct, [peer]) = (description.access, &invitees[..]) {
-            let address = self.rooms.get_address(peer.server, &peer.name);
-            let (name, user) = (format!("{}@{}", address.user, address.server), session.get_user()?);
-            let is_member =
-                |room| self.rooms.lock_directory().directory.get_local_membership(room, user) == Membership::Joined;
-            let existing = visible_rooms
-                .iter()
-                .find(|room| room.access == Access::Direct && room.name == name && is_member(room.id));
-            if let Some(room) = existing {
-                return self.change_room(session, room.id, Change::Invite(peer.clone())).await.map(|()| room.id);
+        let (user, mut viewer) = (session.get_user()?.clone(), session.clone());
+        let operation = move |node: &mut SqliteNode, now| {
+            viewer.table = node.get_room_table().unwrap_or(&viewer.table).clone();
+            let namesakes = viewer.table.list_rooms_by_name(&description.name);
+            // A seeded room's name is its identifier on every server.
+            let namesake = namesakes.into_iter().find(|room| room.is_seeded() || is_visible(&viewer, room));
+            if let Some(other) =
+                namesake.and_then(|room| room.get_description()).filter(|_| description.access != Access::Direct)
+            {
+                return Ok(Err(
+                    Error::Conflict(format!("a room with the name {:?} exists", other.name)).with_reason("name_taken")
+                ));
             }
-        } else if visible_rooms.iter().any(|room| room.name == description.name) {
-            return Err(Error::Conflict(format!("a room with the name {:?} exists", description.name))
-                .with_reason("name_taken"));
-        }
-        let nonce = getrandom::u32().expect("the operating system has a random number generator");
-        let room = RoomId::from_creator(self.context.server_id, nonce);
-        self.change_room(session, room, Change::Create { description, invitees }).await.map(|()| room)
+            let is_open = description.access == Access::Open;
+            let room = node.create_room(now, &user, description, invitees)?;
+            if is_open {
+                node.get_storage_mut().write(|connection| rooms::set_member(connection, &user, room, true))?;
+            }
+            Ok(Ok(room))
+        };
+        self.commit_change(session, operation).await?
     }
 
     /// Returns once the change is durable, with `session` updated.
-    pub async fn change_room(self: &Arc<Self>, session: &mut Session, room: RoomId, change: Change) -> Result<()> {
-        let access = match &change {
-            Change::Create { description, .. } => description.access,
-            _ => self.rooms.describe_room(session, room)?.access,
+    pub async fn change_room(&self, session: &mut Session, room: RoomId, change: Change) -> Result<()> {
+        match change {
+            Change::Join | Change::Leave => self.rooms.describe_room(session, room)?,
+            _ => self.rooms.describe_joined_room(session, room)?,
         };
-        if access == Access::Open && matches!(change, Change::Invite(_)) {
-            return Err(thicket_core::directory::ChangeError::OpenRoom.into());
-        }
-        // A task of its own, so that a client that disconnects cannot release the lock in the middle of the change.
-        let (changes, user) = (self.clone(), session.get_user()?.clone());
-        tokio::spawn(async move {
-            let _guard = changes.lock_room_changes().await?;
-            let result = changes.commit_change(room, user, change, access == Access::Open).await;
-            changes.update_subscription(room, HistoryScope::Recent).await?;
-            changes.feed.publish_timeline().await?;
-            result
-        })
-        .await??;
-        self.authenticator.refresh_session(session, AccessVersion { accounts: i64::MAX, directory: u64::MAX }).await
+        let user = session.get_user()?.clone();
+        self.commit_change(session, move |node, now| apply_change(node, now, room, &user, change)).await
     }
 
-    /// Writes the records of `change` and, if `has_member_row`, the user's row of `room_members`, in one transaction.
-    async fn commit_change(&self, room: RoomId, user: Arc<str>, change: Change, has_member_row: bool) -> Result<()> {
-        let is_leaving = change == Change::Leave;
-        let plan = room
-            .is_created()
-            .then(|| self.rooms.lock_directory().directory.plan_change(room, &user, change))
-            .transpose()?;
-        self.commit_records(move |node, now| {
-            let local_users = node.get_storage_mut().read(|connection| rooms::list_room_users(connection, room))?;
-            let keeps_server = is_leaving && local_users.iter().any(|name| **name != *user);
-            let (records, result) =
-                plan.filter(|_| !keeps_server).map_or((Vec::new(), Ok(())), |plan| plan.send_records(node, now));
-            if has_member_row && result.is_ok() {
-                node.get_storage_mut().write(|connection| rooms::set_member(connection, &user, room, !is_leaving))?;
-            }
-            Ok((records, result))
-        })
-        .await
+    async fn commit_change<T: Send + 'static>(
+        &self,
+        session: &mut Session,
+        operation: impl FnOnce(&mut SqliteNode, Instant) -> Result<T, SendError> + Send + 'static,
+    ) -> Result<T> {
+        let result = self.context.node.call(operation).await?;
+        let value = result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))?;
+        self.feed.publish_timeline().await?;
+        self.authenticator.refresh_session(session, AccessVersion { accounts: i64::MAX, directory: u64::MAX }).await?;
+        Ok(value)
     }
 
-    /// Applies the records that `send_records` has sent, once they are durable. Its result is that of [`Plan::send_records`].
-    async fn commit_records<F>(&self, send_records: F) -> Result<()>
-    where
-        F: FnOnce(&mut SqliteNode, Instant) -> Result<(Vec<Message>, Result<(), SendError>), StorageError>
-            + Send
-            + 'static,
-    {
-        let (lineage, outcome) =
-            self.context.node.call(|node, now| (node.get_lineage(), send_records(node, now))).await?;
-        let (records, result) = outcome?;
-        self.rooms.lock_directory().set_lineage(lineage);
-        records.iter().for_each(|record| self.rooms.lock_directory().apply_message(record));
-        result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))
-    }
-
-    /// Makes the node follow the records that have arrived. After an error, the next call resumes.
-    pub(super) async fn update_changed_subscriptions(&self) -> Result<()> {
-        if self.rooms.lock_directory().changed_rooms.is_empty() {
-            return Ok(());
-        }
-        let _guard = self.lock_room_changes().await?;
-        let changed_rooms = self.rooms.lock_directory().changed_rooms.clone();
-        for (room, version) in changed_rooms {
-            match self.reconcile_room(room).await {
-                Err(Error::Busy { .. }) => continue,
-                result => result?,
-            }
-            // A concurrent `publish_timeline` may have applied another record of the room.
-            let changed_rooms = &mut self.rooms.lock_directory().changed_rooms;
-            if changed_rooms.get(&room) == Some(&version) {
-                changed_rooms.remove(&room);
-            }
-        }
-        Ok(())
-    }
-
-    /// Sends the records that recovered ones have made necessary, and updates the node's subscription to `room`.
-    async fn reconcile_room(&self, room: RoomId) -> Result<()> {
-        let corrections: Option<Plan> = self.rooms.lock_directory().directory.plan_corrections(room);
-        let result = match corrections {
-            Some(plan) => self.commit_records(|node, now| Ok(plan.send_records(node, now))).await,
-            None => Ok(()),
+    /// Does what the operator's commands have queued, and joins each open room that has local users. A backup may list users
+    /// of a room that the server left afterwards. Returns `false` if something has to be tried again.
+    pub(super) async fn reconcile_local_users(&self) -> Result<bool> {
+        let query =
+            |connection: &_| Ok((room_requests::list_requests(connection)?, rooms::list_member_rooms(connection)?));
+        let ((requests, mut absent_rooms), table) = (self.database.read(query).await?, self.rooms.get_table().0);
+        let is_absent = |room: &Arc<Room>| {
+            room.get_access() == Some(Access::Open) && !room.is_seeded() && !room.has_server(self.context.server_id)
         };
-        // A backup may list local users of an open room that the server left afterwards. It then joins again.
-        if self.update_subscription(room, HistoryScope::Full).await? {
-            self.commit_change(room, Arc::default(), Change::Join, false).await?;
-            self.update_subscription(room, HistoryScope::Full).await?;
+        absent_rooms.retain(|&room| table.get_room(room).is_some_and(is_absent));
+        if requests.is_empty() && absent_rooms.is_empty() {
+            return Ok(true);
         }
-        result
-    }
-
-    /// Returns whether `room` has rows in `room_members` although the server has left it.
-    async fn update_subscription(&self, room: RoomId, scope: HistoryScope) -> Result<bool> {
-        let subscription = self.rooms.lock_directory().directory.get_subscription(room, scope);
-        let operation = move |node: &mut SqliteNode, now: Instant| -> Result<bool, StorageError> {
-            let stored_origins =
-                node.get_storage_mut().read(|connection| rooms::list_fetched_origins(connection, room))?;
-            let mut origins = stored_origins.clone();
-            subscription.update_node(node, now, &mut origins);
-            let storage = node.get_storage_mut();
-            if origins != stored_origins {
-                storage.write(|connection| rooms::set_fetched_origins(connection, room, &origins))?;
+        let operation = move |node: &mut SqliteNode, now| {
+            let mut deferred_users = Vec::new();
+            for request in &requests {
+                // One user's requests keep their order.
+                if deferred_users.contains(&&request.user) || is_temporary(apply_request(node, now, request)) {
+                    deferred_users.push(&request.user);
+                } else {
+                    node.get_storage_mut().write(|connection| room_requests::delete_request(connection, request.id))?;
+                }
             }
-            Ok(origins.is_empty() && !storage.read(|connection| rooms::list_room_users(connection, room))?.is_empty())
+            let mut is_finished = deferred_users.is_empty();
+            for room in absent_rooms {
+                for name in node.get_storage_mut().read(|connection| rooms::list_room_users(connection, room))? {
+                    is_finished &= !is_temporary(node.change_room(now, room, &name.into(), Change::Join));
+                }
+            }
+            Ok(is_finished)
         };
-        Ok(self.context.node.call(operation).await??)
+        self.context.node.call(operation).await?
     }
+}
+
+/// Returns whether the request with `result` may succeed later.
+fn is_temporary(result: Result<(), SendError>) -> bool {
+    match result {
+        Err(SendError::Busy { .. } | SendError::Storage(_) | SendError::Room(RoomError::Closed)) => true,
+        Err(error) => {
+            tracing::warn!(%error, "cannot apply a change to a room's local users");
+            false
+        }
+        Ok(()) => false,
+    }
+}
+
+/// For an open room, also writes the user's row of `room_members`.
+fn apply_change(
+    node: &mut SqliteNode,
+    now: Instant,
+    room: RoomId,
+    user: &Arc<str>,
+    change: Change,
+) -> Result<(), SendError> {
+    let access = node.get_room_table().and_then(|table| table.get_room(room)?.get_access());
+    let is_joining = change == Change::Join;
+    if access != Some(Access::Open) || !matches!(change, Change::Join | Change::Leave) {
+        return node.change_room(now, room, user, change);
+    }
+    let local_users = node.get_storage_mut().read(|connection| rooms::list_room_users(connection, room))?;
+    if is_joining || local_users.iter().all(|name| **name == **user) {
+        node.change_room(now, room, user, change)?;
+    }
+    Ok(node.get_storage_mut().write(|connection| rooms::set_member(connection, user, room, is_joining))?)
+}
+
+fn apply_request(
+    node: &mut SqliteNode,
+    now: Instant,
+    RoomRequest { user, action, .. }: &RoomRequest,
+) -> Result<(), SendError> {
+    let is_closed = node.get_room_table().is_some_and(|table| table.are_private_rooms_closed());
+    match *action {
+        // The rooms that the user had may not be known yet.
+        RoomAction::Reclaim if is_closed => return Err(RoomError::Closed.into()),
+        RoomAction::Reclaim => node.update_account(now, user, AccountChange::Reclaimed(None)),
+        RoomAction::Disable => node.update_account(now, user, AccountChange::Disabled),
+        RoomAction::Enable => node.update_account(now, user, AccountChange::Enabled),
+        RoomAction::OpenPrivateRooms => node.open_private_rooms(now),
+        RoomAction::Leave(room) => apply_change(node, now, room, user, Change::Leave)?,
+        RoomAction::Join(room) => {
+            node.update_account(now, user, AccountChange::Reclaimed(Some(room)));
+            apply_change(node, now, room, user, Change::Join)?
+        }
+    }
+    Ok(())
 }

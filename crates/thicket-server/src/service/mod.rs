@@ -6,7 +6,6 @@ mod account_data;
 mod authentication;
 mod database;
 mod delivery;
-mod directory_state;
 mod error;
 mod feed;
 mod follower;
@@ -84,7 +83,6 @@ impl Service {
         let feed = Arc::new(Feed::new(
             context.clone(),
             database.clone(),
-            rooms.clone(),
             authenticator.clone(),
             history.clone(),
             recent_messages.clone(),
@@ -93,6 +91,7 @@ impl Service {
         let service = Arc::new(Self {
             room_changes: Arc::new(RoomChanges::new(
                 context.clone(),
+                database.clone(),
                 rooms.clone(),
                 authenticator.clone(),
                 feed.clone(),
@@ -119,8 +118,6 @@ impl Service {
             history,
             feed,
         });
-        service.rooms.load_directory().await?;
-        drop(service.room_changes.lock_room_changes().await?);
         Ok((service.clone(), follower::follow_node(service, events)))
     }
 }

@@ -1,88 +1,67 @@
-//! Looks up rooms and their members, among the configured rooms and in the directory.
+//! Looks up rooms and their members.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
-use thicket_core::directory::{Access, Membership, UserId, get_creator};
+use thicket_core::directory::{Access, Membership, Room, RoomError, RoomTable, UserId, normalize_user_name};
 use thicket_core::{RoomId, ServerId};
 use thicket_store::client::rooms;
 
-use super::directory_state::DirectoryState;
-use super::{Database, Error, MemberView, Result, RoomView, Session, UserAddress, lock_mutex};
+use super::{Database, Error, MemberView, Result, RoomView, Session, UserAddress};
 use crate::ServerContext;
+use crate::room_names::{self, LookupError};
 
-/// Owns the directory.
+/// Reads the directory's table of rooms.
 pub struct Rooms {
     context: ServerContext,
     database: Arc<Database>,
-    directory: Mutex<DirectoryState>,
 }
 
 impl Rooms {
     pub(super) fn new(context: ServerContext, database: Arc<Database>) -> Self {
-        Self { directory: Mutex::new(DirectoryState::new(context.server_id)), context, database }
+        Self { context, database }
     }
 
-    pub(super) fn lock_directory(&self) -> MutexGuard<'_, DirectoryState> {
-        lock_mutex(&self.directory)
+    pub(super) fn get_server_id(&self) -> ServerId {
+        self.context.server_id
     }
 
-    pub(super) fn get_directory_version(&self) -> u64 {
-        self.lock_directory().version
+    /// Returns the rooms, and their [`AccessVersion::directory`](super::session::AccessVersion).
+    pub(super) fn get_table(&self) -> (RoomTable, u64) {
+        self.context.node.get_room_table()
     }
 
-    pub(super) async fn load_directory(self: &Arc<Self>) -> Result<()> {
-        self.database
-            .read_with(self, move |lookup, connection| {
-                let apply_message = |message| lookup.lock_directory().apply_message(&message);
-                rooms::scan_directory_records(connection, lookup.context.server_id, apply_message)?;
-                let directory = &mut lookup.lock_directory().directory;
-                for room in rooms::list_created_timeline_rooms(connection)? {
-                    if directory.lacks_local_users(room) {
-                        for name in rooms::list_authors(connection, lookup.context.server_id, room)? {
-                            directory.record_author(room, name.into());
-                        }
-                    }
-                }
-                Ok(())
-            })
-            .await
+    fn find_room(&self, room: RoomId) -> Option<Arc<Room>> {
+        self.get_table().0.get_room(room).cloned()
     }
 
-    /// Returns the identifier of `room` in the native API: a configured room's name, or `CREATOR-NONCE`.
+    /// Returns the identifier of `room` in the native API.
     pub fn format_room(&self, room: RoomId) -> String {
-        match room.get_configured_index() {
-            Some(index) => {
-                self.context.node.get_roster().rooms.get(index).map(|room| room.name.clone()).unwrap_or_default()
-            }
-            None => format!("{}-{:08x}", get_creator(room).0, room.0 as u32),
-        }
+        room_names::format_room(&self.context.node.get_roster(), room)
     }
 
     /// Finds a room that `session` can see by its identifier, or else by its name.
     pub fn resolve_room(&self, session: &Session, text: &str) -> Result<RoomId> {
-        let parse_id = || {
-            let (creator, nonce) = text.split_once('-')?;
-            let room = RoomId::from_creator(ServerId(creator.parse().ok()?), u32::from_str_radix(nonce, 16).ok()?);
-            self.describe_room(session, room).ok().map(|view| view.id)
-        };
-        if let Some(room) = self.context.node.get_roster().find_room(text).or_else(parse_id) {
-            return Ok(room);
-        }
-        match &self.list_rooms(session).iter().filter(|room| room.name == text).collect::<Vec<_>>()[..] {
-            [] => Err(Error::NotFound(format!("room {text:?} is unknown"))),
-            [room] => Ok(room.id),
-            _ => Err(Error::Conflict(format!("several rooms are named {text:?}; use the room's identifier"))),
-        }
+        let (roster, viewer) = (self.context.node.get_roster(), (session.server, session.user.as_deref()));
+        room_names::find_room(&session.table, &roster, viewer, text, |room| is_visible(session, room)).map_err(
+            |error| match error {
+                LookupError::Unknown(_) if session.table.are_private_rooms_closed() => RoomError::Closed.into(),
+                LookupError::Unknown(_) => Error::NotFound(error.to_string()),
+                LookupError::Ambiguous(..) => Error::Conflict(error.to_string()),
+            },
+        )
     }
 
     /// Finds `user` of the server named `server`. Whether the user exists is known only to that server.
     pub fn resolve_user(&self, user: &str, server: &str) -> Result<UserId> {
-        let id = self.context.node.get_roster().find_server(server);
+        let roster = self.context.node.get_roster();
+        let id = roster.find_server(server).or_else(|| roster.find_server(&server.trim().to_lowercase()));
         let server = id.ok_or_else(|| {
             Error::NotFound(format!("server {server:?} is not in the roster")).with_reason("unknown_server")
         })?;
-        Ok(UserId { server, name: user.into() })
+        let name = normalize_user_name(user)
+            .map_err(|error| Error::Invalid(format!("user: {error}")).with_reason("invalid_name"))?;
+        Ok(UserId { server, name: name.into() })
     }
 
     pub(super) fn get_address(&self, server: ServerId, user: &str) -> UserAddress {
@@ -93,105 +72,122 @@ impl Rooms {
         Ok(self.get_address(self.context.server_id, session.get_user()?))
     }
 
-    pub(super) fn list_server_rooms(&self) -> BTreeMap<RoomId, Membership> {
-        let roster = self.context.node.get_roster();
-        let configured =
-            roster.rooms.iter().enumerate().filter(|(_, room)| room.servers.contains(&self.context.config.name));
-        let directory = &self.lock_directory().directory;
-        let created = directory.list_rooms().map(|(id, _)| id).filter(|&id| directory.is_subscribed(id));
-        let rooms = configured.map(|(index, _)| RoomId::from_configured_index(index)).chain(created);
-        rooms.map(|room| (room, Membership::Joined)).collect()
-    }
-
-    /// `open_rooms` are the user's configured and open rooms.
-    pub(super) fn list_user_rooms(&self, user: &Arc<str>, open_rooms: Vec<RoomId>) -> BTreeMap<RoomId, Membership> {
-        let open_rooms = open_rooms.into_iter().map(|room| (room, Membership::Joined));
-        self.lock_directory().directory.list_private_rooms(user).chain(open_rooms).collect()
-    }
-
     /// Lists the rooms that `session` has joined, is invited to, or can join.
     pub fn list_rooms(&self, session: &Session) -> Vec<RoomView> {
-        let configured = (0..self.context.node.get_roster().rooms.len()).map(RoomId::from_configured_index);
-        let created: Vec<_> = self.lock_directory().directory.list_rooms().map(|(id, _)| id).collect();
-        configured.chain(created).filter_map(|room| self.find_room_view(session, room)).collect()
+        let ids: BTreeSet<_> =
+            session.table.list_open_rooms().map(|room| room.get_id()).chain(session.list_rooms()).collect();
+        ids.into_iter().filter_map(|room| self.find_room_view(session, room)).collect()
     }
 
     /// Lists the rooms that `session` may ever have been in: those that it can see, and the private ones that it left.
     pub fn list_disclosed_rooms(&self, session: &Session) -> Vec<RoomId> {
-        let mut rooms: BTreeSet<_> = self.list_rooms(session).iter().map(|room| room.id).collect();
-        if let Some(name) = session.user.clone() {
-            let user = UserId { server: self.context.server_id, name };
-            let directory = &self.lock_directory().directory;
-            rooms.extend(directory.list_rooms().filter_map(|(id, room)| room.get_membership(&user).map(|_| id)));
-        }
-        rooms.into_iter().collect()
+        let private_rooms = session.user.iter().flat_map(|name| session.table.list_user_rooms(name));
+        let rooms = session.table.list_open_rooms().chain(private_rooms).map(|room| room.get_id());
+        BTreeSet::from_iter(rooms.chain(session.list_rooms())).into_iter().collect()
     }
 
     /// A private room is reported as unknown to those who are not in it.
     pub fn describe_room(&self, session: &Session, room: RoomId) -> Result<RoomView> {
-        let describe_error = || Error::NotFound(format!("room {:?} is unknown on this server", self.format_room(room)));
-        self.find_room_view(session, room).ok_or_else(describe_error)
+        self.find_room_view(session, room).ok_or_else(|| match session.table.are_private_rooms_closed() {
+            true => RoomError::Closed.into(),
+            false => Error::NotFound(format!("room {:?} is unknown on this server", self.format_room(room))),
+        })
     }
 
     pub fn describe_joined_room(&self, session: &Session, room: RoomId) -> Result<RoomView> {
         let view = self.describe_room(session, room)?;
-        if !session.has_joined(room) {
-            return Err(Error::Forbidden(format!("room {:?} has not been joined", view.name)));
+        match view.membership {
+            Membership::Joined => Ok(view),
+            Membership::Removed => Err(RoomError::Removed(session.get_user()?.clone()).into()),
+            _ => Err(Error::Forbidden(format!("room {:?} has not been joined", view.name))),
         }
-        Ok(view)
     }
 
     fn find_room_view(&self, session: &Session, id: RoomId) -> Option<RoomView> {
-        let roster = self.context.node.get_roster();
-        let membership = session.rooms.get(&id).copied().unwrap_or(Membership::Left);
-        let (name, access, urgent, server_count) = if let Some(index) = id.get_configured_index() {
-            let room = roster.rooms.get(index).filter(|room| room.servers.contains(&self.context.config.name))?;
-            (room.name.clone(), Access::Open, room.urgent, room.servers.len())
-        } else {
-            let directory = &self.lock_directory().directory;
-            let room = directory.get_room(id)?;
-            let description = room.get_description()?;
-            let name = if description.access == Access::Direct {
-                let is_peer =
-                    |user: &UserId| user.server != self.context.server_id || Some(&user.name) != session.user.as_ref();
-                let (peer, _) = room.list_users().find(|(user, _)| is_peer(user))?;
-                format!("{}@{}", peer.name, roster.get_server_name(peer.server))
-            } else {
-                description.name.clone()
-            };
-            (name, description.access, description.is_urgent, room.list_servers().len())
-        };
-        let is_visible = access == Access::Open || membership != Membership::Left;
-        is_visible.then(|| RoomView { room: self.format_room(id), name, access, urgent, membership, server_count, id })
+        let room = session.table.get_room(id).filter(|room| is_visible(session, room))?;
+        let (roster, description, user) =
+            (self.context.node.get_roster(), room.get_description()?, session.get_user_id());
+        let peer = room.find_peer(session.server, session.user.as_deref());
+        Some(RoomView {
+            room: room_names::format_room(&roster, id),
+            name: room_names::get_room_name(&roster, room, session.server, session.user.as_deref())?,
+            access: description.access,
+            urgent: description.is_urgent,
+            membership: session.get_membership(room),
+            server_count: room.count_servers(),
+            restricted: room.is_restricted(),
+            administrator: user.as_ref().is_some_and(|user| room.is_administrator(user)),
+            may_post: user.is_some_and(|user| room.may_post(&user)),
+            seeded: room.is_seeded(),
+            peer_membership: peer.and_then(|peer| room.get_membership(peer)),
+            id,
+        })
     }
 
     /// Returns the names of the servers that are in `room`.
     pub fn list_room_servers(&self, room: RoomId) -> Vec<String> {
-        let roster = self.context.node.get_roster();
-        if let Some(index) = room.get_configured_index() {
-            return roster.rooms.get(index).map(|room| room.servers.clone()).unwrap_or_default();
+        let (roster, servers) = (self.context.node.get_roster(), self.find_room(room).map(|room| room.list_servers()));
+        servers.into_iter().flatten().map(|server| roster.get_server_name(server)).collect()
+    }
+
+    /// Returns the other servers that have users in the private room `room`, of whom none can read it.
+    pub(super) fn list_unreachable_servers(&self, room: RoomId) -> BTreeSet<ServerId> {
+        let room = self.find_room(room).filter(|room| room.is_private());
+        let mut has_reader = BTreeMap::<ServerId, bool>::new();
+        for member in room.iter().flat_map(|room| room.list_members()) {
+            *has_reader.entry(member.user.server).or_default() |=
+                member.membership.is_some_and(Membership::is_reachable);
         }
-        let servers =
-            self.lock_directory().directory.get_room(room).map_or_else(BTreeSet::new, |room| room.list_servers());
-        servers.into_iter().map(|server| roster.get_server_name(server)).collect()
+        has_reader
+            .into_iter()
+            .filter(|&(server, has_reader)| !has_reader && server != self.context.server_id)
+            .map(|entry| entry.0)
+            .collect()
     }
 
     /// A gap is shown in each room that its origin is in.
     pub fn is_server_in_room(&self, server: ServerId, room: RoomId) -> bool {
-        self.list_room_servers(room).contains(&self.context.node.get_roster().get_server_name(server))
+        self.find_room(room).is_some_and(|room| room.has_server(server))
     }
 
-    /// Lists all users of a private room, and the local users of any other.
-    pub async fn list_members(&self, room: &RoomView) -> Result<Vec<MemberView>> {
-        let id = room.id;
-        let build_view =
-            |server, name: &str, membership| MemberView { address: self.get_address(server, name), membership };
-        if room.access == Access::Open {
-            let names = self.database.read(move |connection| rooms::list_room_users(connection, id)).await?;
-            return Ok(names.iter().map(|name| build_view(self.context.server_id, name, Membership::Joined)).collect());
+    /// Lists all users of a private room. For an open room, lists the local users and those with a role or a removal.
+    pub async fn list_members(&self, view: &RoomView) -> Result<Vec<MemberView>> {
+        let (id, server) = (view.id, self.context.server_id);
+        let Some(room) = self.find_room(id) else { return Ok(Vec::new()) };
+        let mut local_names = BTreeSet::new();
+        if view.access == Access::Open {
+            local_names.extend(self.database.read(move |connection| rooms::list_room_users(connection, id)).await?);
         }
-        let directory = &self.lock_directory().directory;
-        let users = directory.get_room(id).into_iter().flat_map(|room| room.list_users());
-        Ok(users.map(|(user, membership)| build_view(user.server, &user.name, membership)).collect())
+        let mut members = Vec::new();
+        for member in room.list_members() {
+            let is_local = member.user.server == server;
+            // Another server does not report who joins an open room, so its administrators and posters count as joined.
+            let is_joined = if is_local {
+                local_names.remove(&*member.user.name)
+            } else {
+                member.is_administrator || member.is_poster
+            };
+            members.push(MemberView {
+                address: self.get_address(member.user.server, &member.user.name),
+                membership: member.membership.unwrap_or(if is_joined { Membership::Joined } else { Membership::Left }),
+                administrator: member.is_administrator,
+                poster: member.is_poster,
+                inviter: member.inviter.map(|user| self.get_address(user.server, &user.name)),
+                revision: member.revision,
+            });
+        }
+        members.extend(local_names.into_iter().map(|name| MemberView {
+            administrator: room.is_administrator(&UserId { server, name: name.as_str().into() }),
+            ..MemberView::from_joined_user(self.get_address(server, &name))
+        }));
+        Ok(members)
+    }
+}
+
+pub(super) fn is_visible(session: &Session, room: &Room) -> bool {
+    match room.get_access() {
+        Some(Access::Open) => !room.is_seeded() || room.has_server(session.server),
+        Some(_) => session.get_membership(room).is_reachable(),
+        None => false,
     }
 }

@@ -115,7 +115,6 @@ impl Sender {
         let (payload, body) = tokio::task::spawn_blocking(move || (codec.encode_text(&body), body)).await?;
         let payload = payload.map_err(|error| Error::Invalid(format!("body: {error}")))?;
 
-        let implicit_join = self.rooms.lock_directory().directory.plan_implicit_join(room, &user, priority);
         let operation = move |node: &mut SqliteNode, now| -> Result<SentMessage, SendError> {
             if let Some(key) = &idempotency_key
                 && let Some(sent) = node
@@ -124,7 +123,6 @@ impl Sender {
             {
                 return Ok(sent);
             }
-            implicit_join.send_records(node, now).1?;
             let id =
                 node.send_message(now, Draft { room, kind: MessageKind::Text, priority, user: user.clone(), payload })?;
             let sent = SentMessage {

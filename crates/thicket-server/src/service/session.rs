@@ -1,10 +1,10 @@
 //! What an authenticated client may do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use thicket_core::RoomId;
-use thicket_core::directory::Membership;
+use thicket_core::directory::{AccountId, Membership, Room, RoomTable, UserId};
+use thicket_core::{RoomId, ServerId};
 use thicket_store::client::unread::ReadRanges;
 
 use super::{Error, Result};
@@ -17,16 +17,28 @@ pub struct AccessVersion {
     pub directory: u64,
 }
 
+/// What decides the rooms of a user with an account.
+#[derive(Clone, Debug)]
+pub(super) struct AccountAccess {
+    pub id: AccountId,
+    pub open_rooms: BTreeSet<RoomId>,
+    /// The rooms that the operator has taken the user out of, and the directory not yet.
+    pub pending_leaves: Vec<RoomId>,
+}
+
 /// An authenticated client.
 #[derive(Clone, Debug)]
 pub struct Session {
     pub(super) token_hash: TokenHash,
+    pub(super) server: ServerId,
     /// `None` for a service token that names no user.
     pub(super) user: Option<Arc<str>>,
     /// `None` for a service token.
     pub device: Option<String>,
-    /// The rooms that the client has joined or is invited to. A service token has joined all of the server's rooms.
-    pub rooms: BTreeMap<RoomId, Membership>,
+    /// `None` for a service token, which has joined all of the server's rooms.
+    pub(super) account: Option<AccountAccess>,
+    /// The rooms as of `access_version`.
+    pub(super) table: RoomTable,
     pub access_version: AccessVersion,
     /// `None` once the feed has reported that one of them changed.
     pub(super) read_ranges: Option<BTreeMap<RoomId, ReadRanges>>,
@@ -38,11 +50,53 @@ impl Session {
         self.user.as_ref().ok_or_else(describe_error)
     }
 
-    pub fn has_joined(&self, room: RoomId) -> bool {
-        self.rooms.get(&room) == Some(&Membership::Joined)
+    pub(super) fn get_user_id(&self) -> Option<UserId> {
+        Some(UserId { server: self.server, name: self.user.clone()? })
     }
 
+    /// Returns `Joined`, `Invited`, `Removed` for an open room that the user may not join, or else `Left`.
+    pub(super) fn get_membership(&self, room: &Room) -> Membership {
+        let (Some(account), Some(user)) = (&self.account, self.get_user_id()) else {
+            return if room.is_received(self.server) { Membership::Joined } else { Membership::Left };
+        };
+        if room.is_private() {
+            let membership = self.table.get_local_membership(room, &user.name, account.id);
+            let is_leaving = account.pending_leaves.contains(&room.get_id());
+            membership.filter(|membership| membership.is_reachable() && !is_leaving).unwrap_or(Membership::Left)
+        } else if room.is_removed(&user) {
+            Membership::Removed
+        } else if account.open_rooms.contains(&room.get_id()) && (!room.is_seeded() || room.has_server(self.server)) {
+            Membership::Joined
+        } else {
+            Membership::Left
+        }
+    }
+
+    pub fn has_joined(&self, room: RoomId) -> bool {
+        self.table.get_room(room).is_some_and(|room| self.get_membership(room) == Membership::Joined)
+    }
+
+    /// Lists the rooms that the client has joined or is invited to, in ascending order.
+    pub fn list_rooms(&self) -> Vec<RoomId> {
+        self.filter_rooms(Membership::is_reachable)
+    }
+
+    /// The result is in ascending order.
     pub fn list_joined_rooms(&self) -> Vec<RoomId> {
-        self.rooms.keys().copied().filter(|&room| self.has_joined(room)).collect()
+        self.filter_rooms(|membership| membership == Membership::Joined)
+    }
+
+    fn filter_rooms(&self, predicate: impl Fn(Membership) -> bool) -> Vec<RoomId> {
+        let candidates: Vec<&Arc<Room>> = match (&self.account, &self.user) {
+            (Some(account), Some(name)) => {
+                let open_rooms = account.open_rooms.iter().filter_map(|&room| self.table.get_room(room));
+                open_rooms.filter(|room| !room.is_private()).chain(self.table.list_user_rooms(name)).collect()
+            }
+            _ => self.table.list_rooms().collect(),
+        };
+        let rooms = candidates.into_iter().filter(|room| predicate(self.get_membership(room)));
+        let mut ids: Vec<_> = rooms.map(|room| room.get_id()).collect();
+        ids.sort_unstable();
+        ids
     }
 }

@@ -48,6 +48,7 @@ impl ServerStatus {
             unsent_count: status.unsent_count,
             shedding: status.is_shedding,
             storage_error: status.storage_error,
+            private_rooms_closed: self.context.node.get_room_table().0.are_private_rooms_closed(),
         })
     }
 

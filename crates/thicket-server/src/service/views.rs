@@ -100,8 +100,30 @@ pub struct UserAddress {
 pub struct MemberView {
     #[serde(flatten)]
     pub address: UserAddress,
-    #[schema(value_type = String, pattern = "^(invited|joined|left)$")]
+    /// `unknown` means that the user's server has no such account.
+    #[schema(value_type = String, pattern = "^(invited|joined|left|removed|unknown|disabled)$")]
     pub membership: Membership,
+    pub administrator: bool,
+    /// Whether an administrator has named the user as one who may post while the room is restricted.
+    pub poster: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inviter: Option<UserAddress>,
+    /// Rises with each change to the other fields, except a join or leave of an open room.
+    #[serde(skip)]
+    pub revision: u32,
+}
+
+impl MemberView {
+    pub fn from_joined_user(address: UserAddress) -> Self {
+        Self {
+            address,
+            membership: Membership::Joined,
+            administrator: false,
+            poster: false,
+            inviter: None,
+            revision: 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -115,9 +137,21 @@ pub struct RoomView {
     pub access: Access,
     /// Whether every message in the room is urgent.
     pub urgent: bool,
-    #[schema(value_type = String, pattern = "^(invited|joined|left)$")]
+    #[schema(value_type = String, pattern = "^(invited|joined|left|removed)$")]
     pub membership: Membership,
     pub server_count: usize,
+    /// Whether only administrators and the users whom they name may post.
+    pub restricted: bool,
+    /// Whether the user is an administrator.
+    pub administrator: bool,
+    /// Whether the user may post, once joined.
+    pub may_post: bool,
+    /// Whether the federation file names the room's servers and administrators.
+    pub seeded: bool,
+    /// For a direct room, the other user's membership. Unless it is `joined`, the last messages may not have reached them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^(joined|left|removed|unknown|disabled)$")]
+    pub peer_membership: Option<Membership>,
     #[serde(skip)]
     pub id: RoomId,
 }
@@ -177,4 +211,6 @@ pub struct StatusView {
     /// Whether overload makes the server drop typing and presence. Sends may then be refused.
     pub shedding: bool,
     pub storage_error: Option<String>,
+    /// Whether a restore or a lost disk has closed the private rooms, until the server has recovered its own records.
+    pub private_rooms_closed: bool,
 }

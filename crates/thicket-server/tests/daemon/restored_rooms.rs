@@ -8,7 +8,7 @@ use crate::federation::build_chain;
 use crate::support::*;
 
 /// `jean@field` makes the changes `saved` before a backup, `lost` after it, and `isolated` after its restore, while
-/// `field` is cut off. Asserts that both servers of the room then follow the last change.
+/// `field` is cut off. Asserts that both servers of the room then follow the last change, or a lost leave.
 async fn assert_last_change_holds(access: &str, [saved, lost, isolated]: [&[&str]; 3], has_restarts: bool) {
     let deployment = Deployment::new(&build_chain(""));
     let (data_directory, backup_path) = (deployment.load_config("field").data_directory, deployment.get_path("backup"));
@@ -66,7 +66,9 @@ async fn assert_last_change_holds(access: &str, [saved, lost, isolated]: [&[&str
     synchronize_servers(&amina, &jean).await;
     synchronize_servers(&jean, &amina).await;
 
-    let last_action = *isolated.last().or(lost.last()).unwrap();
+    // In a private room, no join undoes a leave that it did not know of.
+    let has_lost_leave = access != "open" && lost.last() == Some(&"leave");
+    let last_action = if has_lost_leave { "leave" } else { *isolated.last().or(lost.last()).unwrap() };
     let expected_status = match (last_action, access) {
         ("join", _) => 200,
         (_, "open") => 403,
@@ -92,12 +94,12 @@ async fn declined_invitation_overrides_recovered_join() {
 }
 
 #[tokio::test]
-async fn join_overrides_recovered_leave() {
+async fn recovered_leave_overrides_later_join() {
     check_changes("invite_only", [&["invite"], &["join", "leave"], &["join"]]).await;
 }
 
 #[tokio::test]
-async fn join_of_apparent_member_overrides_recovered_leave() {
+async fn recovered_leave_overrides_join_of_apparent_member() {
     check_changes("invite_only", [&["invite", "join"], &["leave"], &["join"]]).await;
 }
 

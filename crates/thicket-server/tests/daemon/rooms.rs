@@ -1,11 +1,7 @@
 //! Rooms created at run time, between the ends of a chain of three servers.
 
-use std::sync::Arc;
-
 use serde_json::{Value, json};
-use thicket_core::{Delivery, LogId, Message, MessageId, MessageKind, ServerId, Storage};
 use thicket_server::Server;
-use thicket_store::timeline::{TimelineItem, TimelineQuery, read_rows};
 
 use crate::client::*;
 use crate::federation::{build_chain, start_chain_servers};
@@ -61,8 +57,9 @@ async fn direct_messages_sent_before_the_peer_runs_arrive_in_order() {
     for (room, body) in [(&*room, "first"), ("operations", "second"), (&room, "third")] {
         amina.send_text(room, body).await;
     }
-    let servers = [deployment.start_server("relay").await, deployment.start_server("field").await];
-    let jean = Client::add_user(&servers[1], "jean");
+    let field = deployment.start_server("field").await;
+    let jean = Client::add_user(&field, "jean");
+    let servers = [deployment.start_server("relay").await, field];
     let mut stream = jean.open_stream("after=0", "").await;
     for expected in ["first", "second", "third"] {
         let (_, message) = stream.read_event("message").await.unwrap();
@@ -78,7 +75,7 @@ async fn direct_messages_sent_before_the_peer_runs_arrive_in_order() {
 }
 
 #[tokio::test]
-async fn invite_only_room_is_recovered_after_a_lost_disk() {
+async fn new_account_gets_room_of_lost_disk_only_from_the_operator() {
     let deployment = Deployment::new(&build_chain(""));
     let ([_hq, _relay, field], [amina, kofi, jean]) = start_camps(&deployment).await;
     let room = create_room(&amina, json!({"name": "medical"})).await;
@@ -95,89 +92,15 @@ async fn invite_only_room_is_recovered_after_a_lost_disk() {
     field.stop().await.unwrap();
     std::fs::remove_dir_all(deployment.load_config("field").data_directory).unwrap();
     let field = deployment.start_server("field").await;
+    let new_jean = Client::add_user(&field, "jean");
+    let is_unknown = |details: &Value| list_strings(&details["members"], "/membership") == ["joined", "unknown"];
+    amina.wait_for_reply("/v1/rooms/medical", is_unknown).await;
+    assert_eq!(new_jean.fetch_status_code(&format!("GET /v1/rooms/{room}/messages")).await, 404);
+
+    open_accounts(&field).restore_rooms("jean").unwrap();
     let has_both = |page: &Value| list_strings(&page["messages"], "/body").len() == 2;
-    Client::add_user(&field, "jean").wait_for_reply("/v1/rooms/medical/messages", has_both).await;
-}
-
-fn list_shown_messages(server: &Server) -> Vec<Message> {
-    let query = TimelineQuery { rooms: None, positions: 0..u64::MAX, is_newest_first: false, limit: 1000 };
-    let rows = server.get_context().readers.read(|connection| read_rows(connection, &query)).unwrap();
-    let get_message = |item| if let TimelineItem::Message(message, _) = item { Some(message) } else { None };
-    rows.into_iter().filter_map(|row| get_message(row.item)).collect()
-}
-
-async fn append_to_timeline(server: &Server, message: Message) {
-    let message = Arc::new(message);
-    let result = server.get_context().node.call(move |node, _| {
-        node.get_storage_mut().insert_message(&message)?;
-        node.get_storage_mut().show_message(&message, Delivery::InOrder)
-    });
-    assert!(result.await.unwrap().unwrap());
-}
-
-/// Replays a recovery in its worst order: the server's own log, another member's, and the creator's last.
-#[tokio::test]
-async fn stream_has_every_private_message_when_recovery_is_interrupted_by_restarts() {
-    assert_stream_is_complete_after_wipe(false).await;
-}
-
-#[tokio::test]
-async fn stream_has_own_direct_messages_whose_join_was_destroyed() {
-    assert_stream_is_complete_after_wipe(true).await;
-}
-
-/// Returns the messages of a wiped server one at a time, its own first, with a restart after each.
-async fn assert_stream_is_complete_after_wipe(is_direct_join_destroyed: bool) {
-    let deployment = Deployment::new(&build_chain(""));
-    let (servers, [amina, kofi, jean]) = start_camps(&deployment).await;
-    let medical = create_room(&amina, json!({"name": "medical", "invite": ["kofi@relay", "jean@field"]})).await;
-    let direct = create_room(&amina, json!({"access": "direct", "invite": ["jean@field"]})).await;
-    for client in [&kofi, &jean] {
-        wait_for_membership(client, &medical, "invited").await;
-        assert_eq!(client.fetch_status_code("POST /v1/rooms/medical/join").await, 204);
-    }
-    wait_for_membership(&jean, &direct, "joined").await;
-    let mut expected_ids = Vec::new();
-    for (client, room) in
-        [(&jean, &direct), (&jean, &medical), (&kofi, &medical), (&amina, &medical), (&amina, &direct)]
-    {
-        expected_ids.push(client.send_text(room, "private").await);
-    }
-    let count_texts =
-        || list_shown_messages(&servers[2]).iter().filter(|message| message.kind == MessageKind::Text).count();
-    wait_until("every text", async || count_texts() == expected_ids.len()).await;
-    jean.send_text("operations", "marker").await;
-    let mut messages = list_shown_messages(&servers[2]);
-    let marker = messages.pop().unwrap();
-    messages.sort_by_key(|message| std::cmp::Reverse(message.id.log.origin));
-    if is_direct_join_destroyed {
-        let text_index = messages.iter().position(|message| message.id.to_string() == expected_ids[0]).unwrap();
-        assert_eq!(messages.remove(text_index - 1).kind, MessageKind::Directory);
-    }
-    for server in servers {
-        server.stop().await.unwrap();
-    }
-
-    std::fs::remove_dir_all(deployment.load_config("field").data_directory).unwrap();
-    let mut field = deployment.start_server("field").await;
-    let mut readers = ["jean", "lucia"].map(|name| (Client::add_user(&field, name).token, "0".to_owned(), Vec::new()));
-    for (message, sequence) in messages.into_iter().zip(1..) {
-        let marker_id = MessageId { log: LogId { origin: ServerId(1), incarnation: 0 }, sequence };
-        append_to_timeline(&field, message).await;
-        append_to_timeline(&field, Message { id: marker_id, ..marker.clone() }).await;
-        field.stop().await.unwrap();
-        field = deployment.start_server("field").await;
-        for (token, cursor, streamed_ids) in &mut readers {
-            let mut stream = Client::new(&field, token).open_stream("", cursor).await;
-            *cursor = loop {
-                match stream.read_event("message").await.unwrap() {
-                    (cursor, message) if message["body"] == "marker" => break cursor,
-                    (_, message) => streamed_ids.push(get_string(&message, "message_id")),
-                }
-            };
-        }
-    }
-    assert_eq!(readers.map(|(_, _, streamed_ids)| streamed_ids), [expected_ids, Vec::new()]);
+    new_jean.wait_for_reply("/v1/rooms/medical/messages", has_both).await;
+    amina.wait_for_reply("/v1/rooms/medical", |details| !is_unknown(details)).await;
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ mod conditions;
 mod convergence;
 mod faults;
 mod random;
+mod room_checks;
 mod rooms;
 mod shrink;
 mod topology;

@@ -68,6 +68,26 @@ impl Storage for Disk {
         self.contents.delete_text(log, end)
     }
 
+    fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {
+        self.contents.load_directory_entries()
+    }
+
+    fn put_directory_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), StorageError> {
+        self.contents.put_directory_entry(key, value)
+    }
+
+    fn find_account(&mut self, name: &str) -> Result<Option<thicket_core::directory::Account>, StorageError> {
+        self.contents.find_account(name)
+    }
+
+    fn read_room_history(
+        &mut self,
+        room: thicket_core::RoomId,
+        limit: usize,
+    ) -> Result<Vec<Arc<Message>>, StorageError> {
+        self.contents.read_room_history(room, limit)
+    }
+
     fn commit(&mut self) -> Result<(), StorageError> {
         self.contents.commit()
     }

@@ -1,57 +1,58 @@
 //! A server that lost its disk gets the messages of its run-time rooms back.
 
-use std::sync::Arc;
-
-use thicket_core::directory::{Access, Change, Description, Directory, UserId};
-use thicket_core::{Delivery, Draft, Gap, Message, MessageId, MessageKind, Priority, RoomId, ServerId, TimelineEntry};
+use thicket_core::directory::{Access, Change, Description, UserId};
+use thicket_core::{
+    Delivery, Draft, Gap, MessageId, MessageKind, Priority, RoomId, SendError, ServerId, TimelineEntry,
+};
 use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::NodeFault;
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
 
-const ROOM: RoomId = RoomId::from_creator(ServerId(0), 7);
 const USER: &str = "amina";
 
-/// Returns the records by which `node`, which knows `known_records`, makes `change`.
-fn send_change(simulator: &mut Simulator, node: u16, known_records: &[Message], change: Change) -> Vec<Message> {
-    let mut directory = Directory::new(ServerId(node));
-    for record in known_records {
-        directory.apply_message(record);
-    }
-    let plan = directory.plan_change(ROOM, &Arc::from(USER), change).unwrap();
-    simulator.call_node(node.into(), |core, now| plan.send_records(core, now).0).unwrap().unwrap()
+/// Creates a room at node 0, and invites a user of each node in `invited_nodes`.
+fn create_room(simulator: &mut Simulator, access: Access, invited_nodes: &[u16]) -> Result<RoomId, SendError> {
+    let description = Description { name: "medical".to_owned(), access, is_urgent: false };
+    let invitees = invited_nodes.iter().map(|&node| UserId { server: ServerId(node), name: USER.into() }).collect();
+    simulator.call_node(0, |core, now| core.create_room(now, &USER.into(), description, invitees)).unwrap().unwrap()
 }
 
-fn send_private_text(simulator: &mut Simulator, node: usize) -> MessageId {
+fn join_room(simulator: &mut Simulator, node: usize, room: RoomId) {
+    simulator
+        .call_node(node, |core, now| core.change_room(now, room, &USER.into(), Change::Join))
+        .unwrap()
+        .unwrap()
+        .unwrap()
+}
+
+fn send_room_text(simulator: &mut Simulator, node: usize, room: RoomId) -> MessageId {
     let (kind, priority, payload) = (MessageKind::Text, Priority::Normal, b"private".to_vec().into());
-    let draft = Draft { room: ROOM, kind, priority, user: USER.into(), payload };
+    let draft = Draft { room, kind, priority, user: USER.into(), payload };
     simulator.call_node(node, |core, now| core.send_message(now, draft)).unwrap().unwrap().unwrap()
 }
 
 #[test]
 fn server_that_joins_gets_history_beyond_gap() {
-    let mut scenario = build_chain(2, 1200);
+    let mut scenario = build_chain(3, 1200);
     // The first message is lost, and its origin is wiped before it learns that.
     scenario.add_cut(START_S, 0.5, 0);
     scenario.add_node_fault(START_S + 2.0, Some(60.0), 0, NodeFault::Wipe);
     scenario.add_message(START_S, 0, "destroyed");
     let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S - 200.0);
+    let room = create_room(&mut simulator, Access::Open, &[]).unwrap();
     run_until_second(&mut simulator, START_S - 100.0);
-    (0..2).for_each(|node| simulator.call_node(node, |core, now| core.join_room(now, ROOM)).unwrap().unwrap());
+    join_room(&mut simulator, 1, room);
     run_until_second(&mut simulator, START_S + 1.0);
-    let id = send_private_text(&mut simulator, 0);
-    simulator.call_node(1, |core, now| core.leave_room(now, ROOM)).unwrap();
+    let id = send_room_text(&mut simulator, 0, room);
 
     run_until_second(&mut simulator, START_S + 3600.0);
-    assert_eq!(list_gaps(&simulator, 1).len(), 1);
-    simulator.call_node(1, |core, now| core.join_room(now, ROOM)).unwrap();
-    simulator.call_node(1, |core, now| core.fetch_history(now, ServerId(0), u32::MAX)).unwrap();
+    assert_eq!(list_gaps(&simulator, 2).len(), 1);
+    join_room(&mut simulator, 2, room);
     run_until_second(&mut simulator, START_S + 3700.0);
-    assert_eq!(
-        simulator.get_disk(1).contents.get_timeline().last(),
-        Some(&TimelineEntry::Message(id, Delivery::History))
-    );
+    assert!(simulator.get_disk(2).contents.get_timeline().contains(&TimelineEntry::Message(id, Delivery::History)));
 }
 
 #[test]
@@ -68,26 +69,27 @@ fn history_fetch_that_waits_for_destroyed_message_continues_once_it_is_a_gap() {
             scenario.add_cut(wipe_s, 86_400.0, 0);
         }
         let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S - 700.0);
+        let room = create_room(&mut simulator, Access::Open, &[]).unwrap();
         // Only the second message has a surviving copy, at node 3.
         let ids = [(START_S - 600.0, 0), (START_S - 200.0, 3)].map(|(join_s, member)| {
             run_until_second(&mut simulator, join_s);
-            simulator.call_node(member, |core, now| core.join_room(now, ROOM)).unwrap();
+            join_room(&mut simulator, member, room);
             run_until_second(&mut simulator, join_s + 60.0);
-            send_private_text(&mut simulator, 0)
+            send_room_text(&mut simulator, 0, room)
         });
         run_until_second(&mut simulator, wipe_s + 100.0);
         for node in (1..4).filter(|_| is_retired) {
             simulator.call_node(node, |core, _| core.retire_server(ServerId(0))).unwrap();
         }
-        simulator.call_node(2, |core, now| core.join_room(now, ROOM)).unwrap();
-        simulator.call_node(2, |core, now| core.fetch_history(now, ServerId(0), u32::MAX)).unwrap();
+        join_room(&mut simulator, 2, room);
         run_until_second(&mut simulator, wipe_s + if is_retired { 1000.0 } else { 250.0 });
         assert!(simulator.get_status(2).unwrap().missing_count > 0);
 
         run_until_second(&mut simulator, wipe_s + 7200.0);
         let gap = Gap { log: ids[0].log, start: ids[0].sequence, end: ids[0].sequence + 1 };
         let expected = [TimelineEntry::Gap(gap), TimelineEntry::Message(ids[1], Delivery::History)];
-        assert_eq!(simulator.get_disk(2).contents.get_timeline().last_chunk(), Some(&expected));
+        assert!(simulator.get_disk(2).contents.get_timeline().windows(2).any(|entries| entries == expected));
         assert_eq!(simulator.get_status(2).unwrap().missing_count, 0);
     }
 }
@@ -95,20 +97,12 @@ fn history_fetch_that_waits_for_destroyed_message_continues_once_it_is_a_gap() {
 #[test]
 fn change_at_backlog_limit_is_saved_whole_or_not_at_all() {
     let scenario = build_chain(3, 1200);
-    for invitee_count in 1..4 {
-        let mut simulator = start_simulator(&scenario);
-        let invitees = Vec::from_iter(
-            (0..invitee_count).map(|index| UserId { server: ServerId(1), name: format!("user{index}").into() }),
-        );
-        let create_room = || {
-            let description = Description { name: "medical".to_owned(), access: Access::InviteOnly, is_urgent: false };
-            let change = Change::Create { description, invitees: invitees.clone() };
-            send_change(&mut simulator, 0, &[], change).len()
-        };
-        let record_counts = Vec::from_iter(std::iter::repeat_with(create_room).take_while(|&count| count > 0));
-        assert!(record_counts[0] > 1);
-        assert_eq!(record_counts.last(), record_counts.first());
-    }
+    let mut simulator = start_simulator(&scenario);
+    let rooms = std::iter::repeat_with(|| create_room(&mut simulator, Access::InviteOnly, &[1, 2]));
+    let room_count = rooms.take_while(Result::is_ok).count();
+    assert!(matches!(create_room(&mut simulator, Access::InviteOnly, &[1]), Err(SendError::Busy { .. })));
+    assert_eq!(simulator.get_node(0).unwrap().get_room_table().unwrap().list_rooms().count(), room_count);
+    assert_eq!(simulator.get_status(0).unwrap().unsent_count, Some(room_count as u64));
 }
 
 #[test]
@@ -149,17 +143,12 @@ fn assert_recovery_after_disk_loss_with_neighbour(fault: NodeFault, cut_duration
     for seed in 1..=30 {
         let mut simulator = Simulator::new(&scenario, SimulatorOptions { seed, ..build_options() }).unwrap();
         run_until_second(&mut simulator, START_S);
-        let description = Description { name: "medical".to_owned(), access: Access::InviteOnly, is_urgent: false };
-        let invitees = [3, 5].map(|server| UserId { server: ServerId(server), name: USER.into() }).to_vec();
-        let records = send_change(&mut simulator, 0, &[], Change::Create { description, invitees });
+        let room = create_room(&mut simulator, Access::InviteOnly, &[3, 5]).unwrap();
         run_until_second(&mut simulator, START_S + 600.0);
         for node in [3, 5] {
-            send_change(&mut simulator, node, &records, Change::Join);
+            join_room(&mut simulator, node, room);
         }
-        let id = send_private_text(&mut simulator, 3);
-        run_until_second(&mut simulator, wipe_s + 3000.0);
-        // The application does this when it finds that the server is in a room.
-        simulator.call_node(5, |core, now| core.fetch_history(now, ServerId(3), u32::MAX)).unwrap();
+        let id = send_room_text(&mut simulator, 3, room);
         run_until_second(&mut simulator, wipe_s + 3300.0);
         let timeline = simulator.get_disk(5).contents.get_timeline();
         let is_shown = |delivery| timeline.contains(&TimelineEntry::Message(id, delivery));

@@ -1,22 +1,26 @@
 //! Users, their tokens and their settings.
 
 use rusqlite::{Connection, OptionalExtension, Result, params};
+use thicket_core::directory::{ACCOUNT_ID_BITS, AccountId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UserRow {
     pub name: String,
     pub password_hash: Option<String>,
     pub is_disabled: bool,
+    pub account_id: AccountId,
 }
 
 fn decode_user(row: &rusqlite::Row<'_>) -> Result<UserRow> {
-    Ok(UserRow { name: row.get(0)?, password_hash: row.get(1)?, is_disabled: row.get(2)? })
+    let account_id = AccountId(row.get("account_id")?);
+    Ok(UserRow { name: row.get(0)?, password_hash: row.get(1)?, is_disabled: row.get(2)?, account_id })
 }
 
 /// Returns `false` if the user exists.
 pub fn insert_user(connection: &Connection, name: &str, password_hash: Option<&str>) -> Result<bool> {
-    let sql = "INSERT INTO users (name, password_hash) VALUES (?, ?) ON CONFLICT DO NOTHING";
-    Ok(connection.execute(sql, params![name, password_hash])? == 1)
+    let sql = "INSERT INTO users (name, password_hash, account_id) VALUES (?, ?, max(1, random() & ?))
+               ON CONFLICT DO NOTHING";
+    Ok(connection.execute(sql, params![name, password_hash, (1u32 << ACCOUNT_ID_BITS) - 1])? == 1)
 }
 
 pub fn find_user(connection: &Connection, name: &str) -> Result<Option<UserRow>> {

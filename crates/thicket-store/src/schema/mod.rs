@@ -24,6 +24,7 @@ const MIGRATIONS: [&[&str]; 2] = [
         include_str!("version_3/recovery.sql"),
         include_str!("version_3/lost_messages.sql"),
         include_str!("version_3/addressing.sql"),
+        include_str!("version_3/rooms.sql"),
     ],
 ];
 

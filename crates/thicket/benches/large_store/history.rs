@@ -77,6 +77,26 @@ impl Storage for OriginStorage {
     }
 
     /// [`write_history`] commits for all origins at once.
+    fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {
+        Ok(Vec::new())
+    }
+
+    fn put_directory_entry(&mut self, _: &[u8], _: Option<&[u8]>) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    fn find_account(&mut self, name: &str) -> Result<Option<thicket_core::directory::Account>, StorageError> {
+        self.database.borrow_mut().find_account(name)
+    }
+
+    fn read_room_history(
+        &mut self,
+        room: thicket_core::RoomId,
+        limit: usize,
+    ) -> Result<Vec<Arc<Message>>, StorageError> {
+        self.database.borrow_mut().read_room_history(room, limit)
+    }
+
     fn commit(&mut self) -> Result<(), StorageError> {
         Ok(())
     }
@@ -94,6 +114,8 @@ pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usiz
             server: ServerId(index),
             private_key: generate_secret(),
             previous_private_key: None,
+            roster: Default::default(),
+            accepts_any_user: true,
             federation: federation.clone(),
             links: Vec::new(),
             modems: Vec::new(),

@@ -12,6 +12,7 @@ mod link;
 mod operator_client;
 mod plan;
 mod provision;
+mod room;
 mod roster;
 mod run_arguments;
 mod scenario;
@@ -51,6 +52,9 @@ pub enum Command {
     /// Add, disable and reset users, and manage their tokens
     #[command(subcommand)]
     User(user::Command),
+    /// List a server's rooms, or open its private rooms after a restore
+    #[command(subcommand)]
+    Room(room::Command),
     /// Simulate a federation file, and list its overloaded camps and single points of failure
     Plan(plan::Command),
     /// Write the roster, each camp's configuration and signed roster updates from a federation file
@@ -88,6 +92,7 @@ impl Command {
             Self::Send(command) => command.run(),
             Self::Tail(command) => command.run(),
             Self::User(command) => command.run(),
+            Self::Room(command) => command.run(),
             Self::Plan(command) => command.run(),
             Self::Provision(command) => command.run(),
             Self::Config(command) => command.run(),

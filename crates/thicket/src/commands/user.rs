@@ -14,7 +14,7 @@ pub enum Command {
         target: Target,
         #[command(flatten)]
         password: PasswordSource,
-        /// Join a configured room; may be repeated
+        /// Join a room; may be repeated
         #[arg(long = "room", value_name = "ROOM")]
         rooms: Vec<String>,
     },
@@ -39,19 +39,21 @@ pub enum Command {
         #[arg(long)]
         device: Option<String>,
     },
-    /// Add a user to a configured room
+    /// Add a user to an open room, or to a private room that has invited or had a user of that name
     Join {
         #[command(flatten)]
         target: Target,
         room: String,
     },
-    /// Remove a user from a configured room
+    /// Remove a user from a room
     Leave {
         #[command(flatten)]
         target: Target,
         room: String,
     },
-    /// List the users with their configured rooms and devices
+    /// Give a user the private rooms of the earlier account with that name, as after a lost disk
+    RestoreRooms(Target),
+    /// List the users with their rooms and devices
     List(ConfigArgument),
 }
 
@@ -112,10 +114,11 @@ impl Command {
             }
             Self::Join { target, room } => target.open_accounts()?.set_membership(&target.name, &room, true),
             Self::Leave { target, room } => target.open_accounts()?.set_membership(&target.name, &room, false),
+            Self::RestoreRooms(target) => target.open_accounts()?.restore_rooms(&target.name),
             Self::List(config) => {
                 for user in Accounts::open(&config.load_config()?)?.list_users()? {
                     let state = if user.is_disabled { "disabled" } else { "enabled" };
-                    let (rooms, devices) = (user.configured_rooms.join(","), user.devices.join(","));
+                    let (rooms, devices) = (user.rooms.join(","), user.devices.join(","));
                     print_line!("{}\t{state}\trooms={rooms}\tdevices={devices}", user.name)?;
                 }
                 Ok(())

@@ -60,7 +60,7 @@ impl Scheduler {
         self.waiting_since.get_or_insert(now);
         let is_upward = channel.subscriptions[replica].outgoing.is_some_and(|stream| stream.is_unfiltered);
         let has_lead = is_upward && self.upward_shares.charge_message(now, key, message, link_bps);
-        let is_urgent = message.priority == Priority::Urgent || !message.kind.expires();
+        let is_urgent = message.priority == Priority::Urgent || !message.kind.is_from_user();
         is_urgent
             && self.urgent_shares.charge_message(now, key, message, link_bps)
             && self.urgent.insert_message(now, 0.0, key, message, link_bps)

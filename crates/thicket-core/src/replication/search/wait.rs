@@ -34,8 +34,8 @@ mod tests {
         let mut advance = |elapsed_s, unlocated: &[u32]| {
             Vec::from_iter(wait.advance_time(elapsed_s, &unlocated.iter().copied().collect(), 100.0).iter().flatten())
         };
-        assert_eq!(advance(500.0, &[1, 2]), []);
-        assert_eq!(advance(60.0, &[1, 3]), []);
+        assert_eq!(advance(500.0, &[1, 2]), [0u32; 0]);
+        assert_eq!(advance(60.0, &[1, 3]), [0u32; 0]);
         assert_eq!(advance(40.0, &[1, 2, 3]), [1]);
         assert_eq!(advance(60.0, &[2, 3]), [3]);
         assert_eq!(advance(40.0, &[2]), [2]);

@@ -151,7 +151,7 @@ impl<'a, 'b> Supply<'a, 'b> {
                 let window = remaining.start..needed.first().map_or(batch_end, |message| message.id.sequence);
                 let unskippable = channel.find_unskippable(view, rooms, window.clone(), skipped);
                 let (answer, is_backlog) = if let Some(message) = needed.first() {
-                    let is_old = message.kind.expires() && !view.is_recent(channel.link, message);
+                    let is_old = message.kind.is_from_user() && !view.is_recent(channel.link, message);
                     let sequences = window.start.max(unskippable.get_span().end)..window.end + 1;
                     let answer = Answer { message: Some(message.clone()), ..self.build_filtered_range(sequences) };
                     (answer, is_old || is_congested || remaining.end - message.id.sequence > MAX_REPAIR_BACKLOG)

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tempfile::TempDir;
 use thicket_core::{LogId, MessageId, RoomId, ServerId, Storage};
-use thicket_store::client::{accounts, messages, rooms, unread};
+use thicket_store::client::{accounts, messages, room_requests, rooms, unread};
 use thicket_store::rusqlite::types::Value;
 use thicket_store::rusqlite::{Connection, Result};
 use thicket_store::timeline::{self, TimelineItem, TimelineQuery};
@@ -102,8 +102,8 @@ fn read_tables(mut storage: SqliteStorage, directory: &Path) -> bool {
                 .list_latest(connection, 100)
                 .map(drop)
         },
-        |connection| rooms::list_fetched_origins(connection, RoomId(1)).map(drop),
-        |connection| rooms::scan_directory_records(connection, ServerId(0), drop),
+        |connection| rooms::load_directory_entries(connection).map(drop),
+        |connection| room_requests::list_requests(connection).map(drop),
         |connection| retention::find_last_old_row(connection, 1).map(drop),
         |connection| retention::find_text_batch(connection, i64::MIN..=i64::MAX, 100).map(drop),
     ];

@@ -14,8 +14,9 @@ pub use emulator::{apply_link_command, send_tunnel_datagram};
 use thicket_cluster::cluster::RunSettings;
 use thicket_cluster::cluster::hosts::{MergePlan, compute_scenario_crc32};
 use thicket_codec::{MAX_TEXT_BYTES, Model};
-use thicket_core::directory::Directory;
-use thicket_core::{LogId, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
+use thicket_core::{
+    Config, Draft, Federation, Instant, MemoryStorage, MessageId, MessageKind, Node, Priority, RoomId, ServerId,
+};
 use thicket_server::config::ServerConfig;
 use thicket_server::keys::{CoalitionKey, PublicKey, ServerKey};
 use thicket_server::provision::{FederationFile, provision_federation};
@@ -48,22 +49,30 @@ pub fn check_text_codec(input: &[u8]) {
     }
 }
 
-/// Applies the records that `input` separates by 0xff, from alternating origins and rooms.
+/// Makes a node apply the records that `input` separates by 0xff.
 pub fn apply_directory_records(input: &[u8]) {
-    let mut directory = Directory::new(ServerId(0));
-    for (bytes, sequence) in input.split(|&byte| byte == 0xff).zip(1..) {
-        directory.apply_message(&Message {
-            id: MessageId { log: LogId { origin: ServerId(sequence as u16 % 3), incarnation: 0 }, sequence },
-            room: if sequence % 2 == 0 { RoomId::FEDERATION } else { RoomId::from_creator(ServerId(1), 0) },
-            kind: MessageKind::Directory,
-            priority: Priority::Normal,
-            user: "amina".into(),
-            sent_minute: 0,
-            text_model: 0,
-            addressing: Default::default(),
-            payload: bytes.to_vec().into(),
-        });
+    let config = Config {
+        server: ServerId(0),
+        private_key: [1; 32],
+        previous_private_key: None,
+        federation: Federation::new(vec![vec![ServerId(0)]], 1, 1).unwrap().into(),
+        roster: Default::default(),
+        accepts_any_user: true,
+        links: Vec::new(),
+        modems: Vec::new(),
+        nets: Vec::new(),
+        text_model: 0,
+    };
+    let mut node = Node::new(config, MemoryStorage::default(), [0; 32], Instant::default(), 0).unwrap();
+    for bytes in input.split(|&byte| byte == 0xff) {
+        let (room, kind, payload) = (RoomId::FEDERATION, MessageKind::Directory, bytes.to_vec().into());
+        _ = node.send_message(
+            Instant::default(),
+            Draft { room, kind, priority: Priority::Normal, user: "amina".into(), payload },
+        );
+        node.commit(Instant::default()).unwrap();
     }
+    node.get_room_table().unwrap().list_rooms().for_each(|room| drop(room.list_members()));
 }
 
 /// Parses `input` as each file and each identifier that an operator or a client supplies. Nothing is started.

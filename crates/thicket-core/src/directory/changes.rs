@@ -1,0 +1,425 @@
+//! Checks a user's request against a room, and works out the state that follows from it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rand::RngExt;
+
+use super::marks::MarkKind;
+use super::record::encode_value;
+use super::state::{RoomState, derive_direct_room};
+use super::{
+    Access, AccountId, Description, Directory, Membership, NameError, Role, Room, UserId, normalize_room_name,
+};
+use crate::message::{Draft, MessageKind, Priority, RoomId, ServerId};
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// The most users that a private room lists, those who have left included.
+const MAX_MEMBER_COUNT: usize = 10_000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    Join,
+    /// For an open room this makes the server leave, so request it only for the last local user.
+    Leave,
+    /// In an open room this only ends a removal.
+    Invite(UserId),
+    /// The user cannot join again without an invitation.
+    Remove(UserId),
+    SetRole {
+        user: UserId,
+        role: Role,
+        is_granted: bool,
+    },
+    /// Sets whether only administrators and users with [`Role::Poster`] may post.
+    SetRestricted(bool),
+}
+
+/// What an operator has done to a local account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AccountChange {
+    Disabled,
+    Enabled,
+    /// The account is given the private rooms of the earlier accounts with its name, or only the room specified.
+    Reclaimed(Option<RoomId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RoomError {
+    #[error(transparent)]
+    InvalidName(#[from] NameError),
+    #[error("the room is unknown")]
+    UnknownRoom,
+    #[error("this server is not in the room")]
+    ServerNotInRoom,
+    #[error("server {} is retired or not in the roster", .0.0)]
+    UnknownServer(ServerId),
+    #[error("user {0:?} has no account on this server")]
+    UnknownUser(Arc<str>),
+    #[error("user {0:?} is not in the room")]
+    NotMember(Arc<str>),
+    #[error("the room is private, and user {0:?} has no invitation")]
+    NotInvited(Arc<str>),
+    #[error("user {0:?} was removed from the room, and needs an administrator's invitation")]
+    Removed(Arc<str>),
+    #[error("user {0:?} is not an administrator of the room")]
+    NotAdministrator(Arc<str>),
+    #[error("only administrators and the users whom they name may post in the room, and user {0:?} is neither")]
+    NotPoster(Arc<str>),
+    #[error("the message cannot reach user {0:?}, whose account is unknown or disabled, or whose server is retired")]
+    Unreachable(Arc<str>),
+    #[error("the room's administrators are named in the federation file")]
+    SeededAdministrator,
+    #[error("an open room has no invitations, since every user can join it")]
+    OpenRoom,
+    #[error("a direct room has exactly two users, and no administrator")]
+    DirectRoom,
+    #[error("the room would list more than {MAX_MEMBER_COUNT} users")]
+    TooManyMembers,
+    #[error("private rooms are closed until this server has recovered its own records or its operator opens them")]
+    Closed,
+}
+
+/// A change that is checked, and not yet admitted.
+pub(crate) struct Plan {
+    pub(super) room: Room,
+    /// The room's state after the change.
+    pub(super) state: RoomState,
+    pub(super) author: Arc<str>,
+    pub(super) priority: Priority,
+}
+
+impl Plan {
+    fn new(room: Room, author: &Arc<str>) -> Self {
+        Self { state: room.state.clone(), room, author: author.clone(), priority: Priority::Normal }
+    }
+
+    pub fn get_room(&self) -> RoomId {
+        self.room.id
+    }
+
+    /// Returns a draft of the size of the change, for admission, or `None` if the plan changes nothing.
+    pub fn build_draft(&self) -> Option<Draft> {
+        let difference = Some(self.state.get_difference(&self.room.state)).filter(|state| !state.is_empty())?;
+        let is_open = self.room.is_seeded() || self.state.description.as_ref()?.access == Access::Open;
+        Some(Draft {
+            room: if is_open { RoomId::FEDERATION } else { self.room.id },
+            kind: MessageKind::Directory,
+            priority: self.priority,
+            user: self.author.clone(),
+            payload: encode_value(&difference).into(),
+        })
+    }
+
+    /// Returns the servers in the room after the change.
+    pub fn list_servers(&self) -> Vec<ServerId> {
+        self.state.list_servers().into_iter().collect()
+    }
+
+    fn add_own_user(&mut self, user: &UserId, account: AccountId) {
+        let member = self.state.edit_member(user);
+        member.bind_account(account);
+        member.accept_membership();
+    }
+
+    fn join_server(&mut self, server: ServerId) {
+        let member = self.state.edit_member(&UserId::from_server(server));
+        member.marks.cancel(&[MarkKind::LEFT]);
+        member.accept_membership();
+    }
+}
+
+impl Directory {
+    fn get_account_id(&self, store: &mut Store, name: &Arc<str>) -> Result<AccountId, RoomError> {
+        Ok(self.find_account(store, name).ok_or_else(|| RoomError::UnknownUser(name.clone()))?.id)
+    }
+
+    /// For a direct room, the plan is about the pair's existing room if they have one.
+    pub fn plan_creation(
+        &mut self,
+        store: &mut Store,
+        author: &Arc<str>,
+        mut description: Description,
+        invitees: Vec<UserId>,
+    ) -> Result<Plan, RoomError> {
+        let (user, access) = (self.get_local_user(author), description.access);
+        let invitees: BTreeSet<_> = invitees.into_iter().filter(|invitee| *invitee != user).collect();
+        let account = self.get_account_id(store, author)?;
+        description.name =
+            if access == Access::Direct { String::new() } else { normalize_room_name(&description.name)? };
+        let id = match (access, Vec::from_iter(&invitees).as_slice()) {
+            (Access::Open, [_, ..]) => return Err(RoomError::OpenRoom),
+            (Access::Direct | Access::InviteOnly, _) if self.table.are_private_rooms_closed => {
+                return Err(RoomError::Closed);
+            }
+            (Access::Direct, [peer]) => self.find_direct_room(&user, account, peer)?,
+            (Access::Direct, _) => return Err(RoomError::DirectRoom),
+            _ => {
+                let ids = std::iter::repeat_with(|| RoomId::from_creator(self.server, self.rng.random()));
+                ids.into_iter().find(|&id| self.table.get_room(id).is_none()).expect("the iterator is endless")
+            }
+        };
+        let mut plan = Plan::new(self.copy_room(id), author);
+        plan.state.description.get_or_insert(description);
+        if access == Access::Open {
+            plan.room.local.has_history = true;
+            plan.join_server(self.server);
+        } else {
+            plan.state.edit_member(&user).marks.cancel(&[MarkKind::LEFT]);
+            plan.add_own_user(&user, account);
+        }
+        if access != Access::Direct {
+            plan.state.edit_member(&user).marks.add(MarkKind::ADMINISTRATOR, 0);
+        }
+        for invitee in invitees {
+            // Only the invitee's server can tell that a disabled account is enabled again.
+            if plan.room.get_membership(&invitee) != Some(Membership::Disabled) {
+                self.add_invitation(store, &mut plan, access, &invitee)?;
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Returns the room that belongs to both users' present accounts as far as this server knows, or else a new ID.
+    fn find_direct_room(&self, user: &UserId, account: AccountId, peer: &UserId) -> Result<RoomId, RoomError> {
+        let is_usable = |room: &Room| {
+            let is_ended = |user| matches!(room.get_membership(user), Some(Membership::Unknown | Membership::Removed));
+            room.get_account_membership(user, account).is_some() && !is_ended(user) && !is_ended(peer)
+        };
+        let existing = self.table.list_direct_rooms(peer).filter(|room| is_usable(room)).map(|room| room.id).max();
+        let mut new_ids = (0..=u8::MAX).map(|generation| derive_direct_room([user, peer], generation));
+        let id = existing.or_else(|| new_ids.find(|&id| self.table.get_room(id).is_none()));
+        id.ok_or_else(|| RoomError::Unreachable(peer.name.clone()))
+    }
+
+    pub fn plan_change(
+        &mut self,
+        store: &mut Store,
+        id: RoomId,
+        author: &Arc<str>,
+        change: Change,
+    ) -> Result<Plan, RoomError> {
+        let mut plan = Plan::new(self.copy_room(id), author);
+        let (user, access) = (self.get_local_user(author), plan.room.get_access().ok_or(RoomError::UnknownRoom)?);
+        if access == Access::Open {
+            if plan.room.is_seeded() && !plan.room.has_server(self.server) {
+                return Err(RoomError::ServerNotInRoom);
+            }
+        } else if self.table.are_private_rooms_closed {
+            return Err(RoomError::Closed);
+        }
+        match change {
+            Change::Join | Change::Leave if access == Access::Open => {
+                self.plan_server_membership(&mut plan, &user, change == Change::Join)?
+            }
+            Change::Join | Change::Leave => {
+                self.plan_user_membership(store, &mut plan, &user, change == Change::Join)?
+            }
+            _ => {
+                let is_joined = access == Access::Open
+                    || plan.room.get_account_membership(&user, self.get_account_id(store, author)?)
+                        == Some(Membership::Joined);
+                if !is_joined {
+                    return Err(RoomError::NotMember(author.clone()));
+                }
+                self.plan_administration(store, &mut plan, access, change)?;
+            }
+        }
+        Ok(plan)
+    }
+
+    fn plan_server_membership(&mut self, plan: &mut Plan, user: &UserId, is_joining: bool) -> Result<(), RoomError> {
+        match is_joining {
+            true if plan.room.is_removed(user) => return Err(RoomError::Removed(user.name.clone())),
+            _ if plan.room.is_seeded() => {}
+            true => plan.join_server(self.server),
+            false if plan.room.has_server(self.server) => {
+                plan.state.edit_member(&UserId::from_server(self.server)).marks.add(MarkKind::LEFT, self.draw_tag())
+            }
+            false => {}
+        }
+        Ok(())
+    }
+
+    fn plan_user_membership(
+        &mut self,
+        store: &mut Store,
+        plan: &mut Plan,
+        user: &UserId,
+        is_joining: bool,
+    ) -> Result<(), RoomError> {
+        let account = self.get_account_id(store, &user.name)?;
+        match (plan.room.get_account_membership(user, account), is_joining) {
+            (Some(Membership::Invited | Membership::Joined), true) => plan.add_own_user(user, account),
+            (Some(Membership::Removed), true) => return Err(RoomError::Removed(user.name.clone())),
+            (_, true) => return Err(RoomError::NotInvited(user.name.clone())),
+            (None | Some(Membership::Left | Membership::Removed), false) => {}
+            (Some(_), false) => plan.state.edit_member(user).marks.add(MarkKind::LEFT, self.draw_tag()),
+        }
+        Ok(())
+    }
+
+    fn plan_administration(
+        &mut self,
+        store: &mut Store,
+        plan: &mut Plan,
+        access: Access,
+        change: Change,
+    ) -> Result<(), RoomError> {
+        let is_listed = |user| match access {
+            Access::Open => true,
+            _ => plan.room.state.find_member(user).is_some_and(|member| member.is_present()),
+        };
+        match &change {
+            Change::Invite(user) if access == Access::Direct && plan.room.get_membership(user).is_some() => {}
+            _ if access == Access::Direct => return Err(RoomError::DirectRoom),
+            Change::Invite(user) if access == Access::Open && !plan.room.is_removed(user) => {
+                return Err(RoomError::OpenRoom);
+            }
+            _ if !plan.room.is_administrator(&self.get_local_user(&plan.author)) => {
+                return Err(RoomError::NotAdministrator(plan.author.clone()));
+            }
+            Change::SetRole { role: Role::Administrator, .. } if plan.room.is_seeded() => {
+                return Err(RoomError::SeededAdministrator);
+            }
+            Change::Remove(user) if plan.room.is_seeded() && plan.room.is_administrator(user) => {
+                return Err(RoomError::SeededAdministrator);
+            }
+            // A user who has left is removed too, so that a concurrent invitation has no effect.
+            Change::Remove(user) if plan.room.get_membership(user).is_some() => {}
+            Change::Remove(user) | Change::SetRole { user, .. } if !is_listed(user) || user.name.is_empty() => {
+                return Err(RoomError::NotMember(user.name.clone()));
+            }
+            _ => {}
+        }
+        match change {
+            Change::Invite(user) => self.add_invitation(store, plan, access, &user)?,
+            Change::Remove(user) if !plan.room.is_removed(&user) => {
+                plan.priority = Priority::Urgent;
+                plan.state.edit_member(&user).marks.add(MarkKind::REMOVED, self.draw_tag());
+            }
+            Change::SetRole { user, role, is_granted } => {
+                // An author who administers the room only because nobody was named stays an administrator.
+                if (role, is_granted) == (Role::Administrator, true) {
+                    self.set_role(&mut plan.state, &self.get_local_user(&plan.author), role, true);
+                }
+                self.set_role(&mut plan.state, &user, role, is_granted)
+            }
+            Change::SetRestricted(true) if !plan.room.is_restricted() => {
+                plan.state.marks.add(MarkKind::RESTRICTED, self.draw_tag())
+            }
+            Change::SetRestricted(false) if plan.room.is_restricted() => {
+                // A cancelled mark overrides the restriction of a seed.
+                plan.state.marks.add(MarkKind::RESTRICTED, 0);
+                plan.state.marks.cancel(&[MarkKind::RESTRICTED]);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn set_role(&mut self, state: &mut RoomState, user: &UserId, role: Role, is_granted: bool) {
+        let [grant, revocation] = role.get_mark_kinds();
+        if is_granted {
+            let marks = &mut state.edit_member(user).marks;
+            marks.add(grant, 0);
+            marks.cancel(&[revocation]);
+        } else if let Some(member) = state.find_member(user)
+            && member.marks.has_active(&[grant])
+            && !member.marks.has_active(&[revocation])
+        {
+            state.edit_member(user).marks.add(revocation, self.draw_tag());
+        }
+    }
+
+    /// Does nothing if `invitee` is invited or joined already.
+    pub(super) fn add_invitation(
+        &mut self,
+        store: &mut Store,
+        plan: &mut Plan,
+        access: Access,
+        invitee: &UserId,
+    ) -> Result<(), RoomError> {
+        let membership = plan.room.get_membership(invitee);
+        if membership.is_some_and(Membership::is_reachable) {
+            return Ok(());
+        } else if self.roster.get_server(invitee.server).is_none_or(|entry| entry.is_retired) {
+            return Err(RoomError::UnknownServer(invitee.server));
+        } else if access == Access::Direct && membership.is_some_and(|membership| membership != Membership::Left) {
+            return Err(RoomError::Unreachable(invitee.name.clone()));
+        } else if plan.state.members.len() >= MAX_MEMBER_COUNT && membership.is_none() {
+            return Err(RoomError::TooManyMembers);
+        } else if invitee.name.is_empty() || invitee.server == self.server && access != Access::Open {
+            self.find_account(store, &invitee.name)
+                .filter(|_| !invitee.name.is_empty())
+                .ok_or_else(|| RoomError::UnknownUser(invitee.name.clone()))?;
+        }
+        for role in [Role::Administrator, Role::Poster] {
+            self.set_role(&mut plan.state, invitee, role, false);
+        }
+        let marks = &mut plan.state.edit_member(invitee).marks;
+        marks.cancel(&MarkKind::EXITS);
+        if access == Access::InviteOnly {
+            // The invitation is for whoever has the name now. A direct room stays with its two accounts.
+            marks.cancel(&[MarkKind::ACCEPTED, MarkKind::ACCOUNT]);
+            marks.cancel(&MarkKind::SUSPENSIONS);
+        }
+        if access != Access::Open {
+            marks.add(MarkKind::INVITED, self.get_local_user(&plan.author).get_inviter_tag());
+        }
+        Ok(())
+    }
+
+    /// Checks that the draft's user may send it. Returns the invitation that has to precede it, if the other user of a
+    /// direct room has left.
+    pub fn check_draft(&mut self, store: &mut Store, draft: &Draft) -> Result<Option<Plan>, RoomError> {
+        let Some(room) = self.table.get_room(draft.room).cloned() else {
+            let configured_rooms = self.federation.get_configured_rooms(self.server);
+            let is_member =
+                draft.room == RoomId::FEDERATION || configured_rooms.is_some_and(|rooms| rooms.contains(draft.room));
+            return if is_member { Ok(None) } else { Err(RoomError::ServerNotInRoom) };
+        };
+        let user = self.get_local_user(&draft.user);
+        if room.is_private() && self.table.are_private_rooms_closed {
+            return Err(RoomError::Closed);
+        } else if room.is_removed(&user) {
+            return Err(RoomError::Removed(user.name));
+        } else if !room.has_server(self.server) || room.get_description().is_none() {
+            return Err(RoomError::ServerNotInRoom);
+        } else if !room.may_post(&user) {
+            return Err(RoomError::NotPoster(user.name));
+        } else if room.get_access() == Some(Access::Direct) && room.get_membership(&user).is_none() {
+            return Err(RoomError::NotMember(user.name));
+        }
+        let peer = room.find_peer(self.server, Some(&draft.user));
+        let Some(peer) = peer.filter(|peer| room.get_membership(peer) != Some(Membership::Joined)) else {
+            return Ok(None);
+        };
+        let mut plan = Plan { priority: draft.priority, ..Plan::new(Room::clone(&room), &draft.user) };
+        self.add_invitation(store, &mut plan, Access::Direct, peer)
+            .map_err(|_| RoomError::Unreachable(peer.name.clone()))?;
+        Ok(Some(plan))
+    }
+
+    /// Brings the private rooms of the local user `name` in line with a change to that user's account.
+    pub fn update_account(&mut self, now: Instant, store: &mut Store, name: &Arc<str>, change: AccountChange) {
+        let (user, account) = (self.get_local_user(name), self.find_account(store, name));
+        for room in self.table.list_user_rooms(name).cloned().collect::<Vec<_>>() {
+            let (mut room, mut state) = (Room::clone(&room), room.state.clone());
+            let member = state.edit_member(&user);
+            match (change, account.filter(|_| member.is_present())) {
+                (AccountChange::Enabled, Some(account)) if member.belongs_to(account.id) => {
+                    member.marks.cancel(&[MarkKind::DISABLED])
+                }
+                (AccountChange::Reclaimed(id), Some(account)) if id.is_none_or(|id| id == room.id) => {
+                    member.bind_account(account.id);
+                    member.marks.cancel(&MarkKind::SUSPENSIONS[usize::from(account.is_disabled)..]);
+                }
+                _ => {}
+            }
+            room.apply_own_state(state);
+            self.review_room(now, store, room);
+        }
+    }
+}

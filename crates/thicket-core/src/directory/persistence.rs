@@ -1,0 +1,186 @@
+//! Loads and saves the directory's entries, and carries them over a restore.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand_chacha::ChaCha12Rng;
+use serde::{Deserialize, Serialize};
+
+use super::keys::PairwiseKeys;
+use super::marks::MarkKind;
+use super::receiving::{KEY_REQUEST_DELAY_S, PendingMessage};
+use super::record::{decode_value, encode_value};
+use super::{Action, Directory, Room, RoomTable, Roster, legacy};
+use crate::config::{Config, Key};
+use crate::message::{MessageId, RoomId, ServerId};
+use crate::storage::{StateEntry, StorageError, Store};
+use crate::time::Instant;
+
+/// Keys and values are encoded with postcard, so new variants go at the end.
+#[derive(Serialize, Deserialize)]
+pub(super) enum EntryKey {
+    /// The server's public key at its last start. Without this entry, the records of wire version 6 are not imported yet.
+    OwnPublicKey,
+    /// Present while private rooms are closed.
+    Closed,
+    /// Present from a restore that has carried the rooms over until the server has recovered.
+    CarriedOver,
+    Room(RoomId),
+    PendingMessage(u8, MessageId),
+}
+
+/// `None` deletes the entry.
+pub(super) fn put_entry<T: Serialize>(store: &mut Store, key: &EntryKey, value: Option<&T>) {
+    store.run_operation(|storage| storage.put_directory_entry(&encode_value(key), value.map(encode_value).as_deref()));
+}
+
+#[derive(Default)]
+struct StoredDirectory {
+    own_public_key: Option<Key>,
+    is_closed: bool,
+    is_carried_over: bool,
+    rooms: BTreeMap<RoomId, Room>,
+    pending_messages: Vec<(u8, MessageId)>,
+}
+
+impl StoredDirectory {
+    fn decode(entries: Vec<StateEntry>) -> Result<Self, StorageError> {
+        let mut stored = Self::default();
+        for (key, value) in entries {
+            let describe_error =
+                || StorageError::Damaged(format!("the directory entry with key {key:02x?} is invalid"));
+            match decode_value(&key).ok_or_else(describe_error)? {
+                EntryKey::OwnPublicKey => {
+                    stored.own_public_key = Some(decode_value(&value).ok_or_else(describe_error)?)
+                }
+                EntryKey::Closed => stored.is_closed = true,
+                EntryKey::CarriedOver => stored.is_carried_over = true,
+                EntryKey::Room(id) => drop(stored.rooms.insert(id, decode_value(&value).ok_or_else(describe_error)?)),
+                EntryKey::PendingMessage(hint, id) => stored.pending_messages.push((hint, id)),
+            }
+        }
+        Ok(stored)
+    }
+
+    fn take_table(&mut self, server: ServerId) -> RoomTable {
+        let mut table = RoomTable::new(server);
+        table.are_private_rooms_closed = self.is_closed;
+        std::mem::take(&mut self.rooms).into_values().for_each(|room| table.insert_room(room));
+        table
+    }
+}
+
+/// Returns the rooms in `entries` and `roster`, for a program that reads the database of `server` without running it.
+pub fn load_room_table(server: ServerId, roster: &Roster, entries: Vec<StateEntry>) -> Result<RoomTable, StorageError> {
+    let mut stored = StoredDirectory::decode(entries)?;
+    for seed in &roster.rooms {
+        stored.rooms.entry(seed.id).or_insert_with(|| Room::new(seed.id)).seed = Some(seed.clone());
+    }
+    Ok(stored.take_table(server))
+}
+
+/// Returns the entries to put into a backup, whose entries are `restored`, so that it lacks no removal or key of the
+/// database that it replaces. If that database's entries are unreadable, the result closes the private rooms.
+pub fn carry_over_entries(
+    restored: Vec<StateEntry>,
+    replaced: Option<Vec<StateEntry>>,
+) -> Result<Vec<StateEntry>, StorageError> {
+    let mut restored = StoredDirectory::decode(restored)?;
+    let replaced = replaced.and_then(|entries| StoredDirectory::decode(entries).ok()).unwrap_or_default();
+    let is_closed = replaced.is_closed || replaced.own_public_key.is_none();
+    let mut entries =
+        vec![(encode_value(if is_closed { &EntryKey::Closed } else { &EntryKey::CarriedOver }), Vec::new())];
+    for (id, later) in replaced.rooms {
+        let mut room = restored.rooms.remove(&id).unwrap_or_else(|| Room::new(id));
+        // The records of these marks may not have left the server, so they are sent again.
+        let mut restrictions = later.state.get_difference(&room.state);
+        restrictions.members.retain(|member| {
+            let revocations = [MarkKind::DISABLED, MarkKind::DEMOTED, MarkKind::MUTED];
+            !member.is_server() && (member.marks.has_active(&MarkKind::EXITS) || member.marks.has_active(&revocations))
+        });
+        restrictions.description = None;
+        room.local.unsent.merge(&restrictions);
+        room.state.merge(&later.state);
+        room.local.has_legacy_messages |= later.local.has_legacy_messages;
+        let new_keys = later.keys.iter().filter(|key| room.keys.iter().all(|known| known.secret != key.secret));
+        room.keys.extend(new_keys.map(|key| key.without_holders()).collect::<Vec<_>>());
+        if room.local.subscription.is_none() && later.local.subscription.is_some() && room.is_private() {
+            room.recover_subscription(&mut Default::default());
+        }
+        entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));
+    }
+    Ok(entries)
+}
+
+impl Directory {
+    pub fn load(now: Instant, config: &Config, store: &mut Store, rng: ChaCha12Rng) -> Result<Self, StorageError> {
+        let mut stored = StoredDirectory::decode(store.storage.load_directory_entries()?)?;
+        let private_keys = config.list_private_keys();
+        let pairwise_keys = PairwiseKeys::new(config.server, &private_keys, config.roster.clone());
+        let request_at = now.add_seconds(KEY_REQUEST_DELAY_S);
+        let mut directory = Self {
+            server: config.server,
+            federation: config.federation.clone(),
+            roster: config.roster.clone(),
+            accepts_any_user: config.accepts_any_user,
+            private_keys,
+            pairwise_keys,
+            rng,
+            table: stored.take_table(config.server),
+            is_carried_over: stored.is_carried_over && !stored.is_closed,
+            deadlines: Default::default(),
+            history_checks: Default::default(),
+            pending_messages: stored
+                .pending_messages
+                .iter()
+                .map(|&key| (key, PendingMessage { request_at, is_requested: false }))
+                .collect(),
+            stale_hints: Default::default(),
+            key_request_at: if stored.pending_messages.is_empty() { Instant::NEVER } else { request_at },
+            introduced_authors: Default::default(),
+            actions: Default::default(),
+        };
+        if stored.own_public_key.is_none() {
+            directory.import_legacy_records(store)?;
+        }
+        for room in directory.table.clone().list_rooms().filter(|room| room.local.subscription.is_some()) {
+            directory.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: true });
+            directory.schedule_history_check(now, room);
+        }
+        directory.record_own_public_key(store, stored.own_public_key);
+        directory.review_all_rooms(now, store);
+        Ok(directory)
+    }
+
+    fn import_legacy_records(&mut self, store: &mut Store) -> Result<(), StorageError> {
+        let mut rooms = BTreeMap::<RoomId, Room>::new();
+        for message in store.storage.read_legacy_records(self.server)? {
+            let copy_room = |id| rooms.get(&id).cloned().unwrap_or_else(|| self.copy_room(id));
+            if let Some(room) = legacy::apply_record(self.server, &message, copy_room) {
+                rooms.insert(room.id, room);
+            }
+        }
+        for mut room in rooms.into_values() {
+            legacy::finish_import(self.server, &mut room);
+            put_entry(store, &EntryKey::Room(room.id), Some(&room));
+            self.table.insert_room(room);
+        }
+        Ok(())
+    }
+
+    /// No other server has the keys of a room whose users are all local, so they are wrapped again for a new public key.
+    pub(super) fn record_own_public_key(&mut self, store: &mut Store, stored_key: Option<Key>) {
+        let public_key = self.pairwise_keys.get_own_public_key();
+        if stored_key == Some(public_key) {
+            return;
+        }
+        put_entry(store, &EntryKey::OwnPublicKey, Some(&public_key));
+        let is_local = |room: &&Arc<Room>| !room.keys.is_empty() && room.list_servers() == [self.server].into();
+        for room in self.table.clone().list_rooms().filter(is_local).filter(|_| stored_key.is_some()) {
+            let mut room = Room::clone(room);
+            room.local.outdated_servers.insert(self.server);
+            put_entry(store, &EntryKey::Room(room.id), Some(&room));
+            self.table.insert_room(room);
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! Decrypts the messages that the logs release, applies the records among them, and obtains missing keys.
+//!
+//! An origin sends a key before it uses it, so a message normally decrypts when it is released. After a disk loss or a
+//! change of server key it may not. It is then *pending*: it holds back nothing else, and is shown once its key arrives.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::keys::{Envelope, RoomCipher, RoomKey, Secret, get_fingerprint};
+use super::marks::MarkKind;
+use super::persistence::{EntryKey, put_entry};
+use super::record::{KeyGrant, Record, decode_value};
+use super::state::{RoomState, derive_direct_room};
+use super::{Access, Action, Directory, Outgoing, Room, UserId, legacy};
+use crate::message::{Delivery, Hint, HintKind, Message, MessageId, MessageKind, Priority, RoomId};
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// A key is requested this long after a message needed it, since the log that has it is probably on its way.
+pub(super) const KEY_REQUEST_DELAY_S: f64 = 600.0;
+/// The same for a message whose own copy of the key does not unwrap, which no other log will cure.
+const GRANT_REQUEST_DELAY_S: f64 = 10.0;
+/// An answer may be as useless as the grant that it replaces, so the requests for one origin and hint are limited.
+const MAX_UNANSWERED_REQUESTS: usize = 4;
+/// Stands for the hint of a pending [`Record::KeyRequest`]. No key has it.
+const REQUEST_HINT: u8 = u8::MAX;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct PendingMessage {
+    /// When to ask another server for the key. [`Instant::NEVER`] once that is done.
+    pub request_at: Instant,
+    pub is_requested: bool,
+}
+
+/// Why a message cannot be used yet, as its hint and the delay before its key is requested.
+type Obstacle = (u8, f64);
+
+impl Directory {
+    /// Returns whether `message` needs [`Self::receive_message`]. Any other is shown as it is.
+    pub fn is_relevant(message: &Message) -> bool {
+        message.addressing.is_encrypted()
+            || message.kind == MessageKind::Directory
+            || !(message.room.is_seeded() || message.room == RoomId::FEDERATION)
+    }
+
+    pub fn receive_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>, delivery: Delivery) {
+        self.actions.extend((message.kind == MessageKind::Directory).then(|| Action::Show(message.clone(), delivery)));
+        if let Err((hint, delay_s)) = self.process_message(now, store, message, delivery) {
+            let request_at = if hint == REQUEST_HINT { Instant::NEVER } else { now.add_seconds(delay_s) };
+            self.pending_messages
+                .entry((hint, message.id))
+                .or_insert(PendingMessage { request_at, is_requested: false });
+            self.key_request_at = self.key_request_at.min(request_at);
+            put_entry(store, &EntryKey::PendingMessage(hint, message.id), Some(&()));
+        }
+        // What follows a recovered key in its log was lost with it.
+        self.retry_pending_messages(now, store, |id| delivery == Delivery::Recovered && id.log == message.id.log);
+    }
+
+    pub(super) fn retry_pending_messages(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        is_recovered: impl Fn(MessageId) -> bool,
+    ) {
+        while let Some(hint) = self.stale_hints.pop_first() {
+            let pending = self.pending_messages.range((hint, MessageId::MIN)..);
+            for id in pending.take_while(|(key, _)| key.0 == hint).map(|(key, _)| key.1).collect::<Vec<_>>() {
+                let delivery = if is_recovered(id) { Delivery::Recovered } else { Delivery::History };
+                let message = store.read_message(id);
+                if message.is_none_or(|message| self.process_message(now, store, &message, delivery).is_ok()) {
+                    self.pending_messages.remove(&(hint, id));
+                    put_entry::<()>(store, &EntryKey::PendingMessage(hint, id), None);
+                }
+            }
+        }
+    }
+
+    /// Schedules another attempt at the messages that `room`'s keys may decrypt.
+    pub(super) fn mark_hints_stale(&mut self, room: &Room) {
+        if !self.pending_messages.is_empty() {
+            self.stale_hints.extend(room.keys.iter().map(RoomKey::get_hint).chain([REQUEST_HINT]));
+        }
+    }
+
+    /// A malformed or forged message is dropped.
+    fn process_message(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        message: &Arc<Message>,
+        delivery: Delivery,
+    ) -> Result<(), Obstacle> {
+        if !message.addressing.is_encrypted() {
+            if message.kind == MessageKind::Directory {
+                return self.apply_unencrypted_record(now, store, message);
+            }
+            self.actions.extend(self.preview_message(message).map(|message| Action::Show(message, delivery)));
+            return Ok(());
+        }
+        let Some(envelope) = Envelope::parse(message) else { return Ok(()) };
+        let (plaintext, secret) = match self.decrypt_message(message, &envelope) {
+            Some(result) => result,
+            None if envelope.wrapped_keys.is_empty() => return Err((envelope.hint, KEY_REQUEST_DELAY_S)),
+            None => self.decrypt_grant(message, &envelope).ok_or((envelope.hint, GRANT_REQUEST_DELAY_S))?,
+        };
+        let (origin, is_record) = (message.id.log.origin, message.kind == MessageKind::Directory);
+        let (mut room, state) = match is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten() {
+            Some(Record::Grant(grant, state)) => {
+                let Some(room) = self.find_granted_room(message, &grant, &state) else { return Ok(()) };
+                (accept_grant(room, message, grant, secret).ok_or((envelope.hint, KEY_REQUEST_DELAY_S))?, state)
+            }
+            _ if plaintext.room == RoomId::UNDISCLOSED => return Ok(()),
+            Some(Record::Private(state)) => (self.copy_room(plaintext.room), state),
+            _ => (self.copy_room(plaintext.room), RoomState::default()),
+        };
+
+        let key =
+            room.keys.iter_mut().find(|key| key.secret == secret).expect("the room has the key or was granted it");
+        if origin != self.server {
+            key.add_holder(origin);
+        }
+        if !plaintext.user.is_empty() {
+            room.state.edit_member(&UserId { server: origin, name: plaintext.user.clone() });
+        }
+        self.merge_private_state(&mut room, message, &state);
+        let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty();
+        self.save_room(now, store, room);
+        if message.kind == MessageKind::ROOM_HISTORY {
+            self.accept_history(&plaintext);
+        } else if !is_record {
+            self.actions.push_back(Action::Show(Arc::new(plaintext), delivery));
+        }
+        // If the invitation was destroyed, the answer to a key request replaces it.
+        if lacks_invitation { Err((envelope.hint, KEY_REQUEST_DELAY_S)) } else { Ok(()) }
+    }
+
+    /// Returns `message` as clients may read it, or `None` if it is forged or lacks its key. A record stays as it is.
+    pub fn preview_message(&self, message: &Arc<Message>) -> Option<Arc<Message>> {
+        if message.kind == MessageKind::Directory {
+            Some(message.clone())
+        } else if message.kind == MessageKind::ROOM_HISTORY {
+            None
+        } else if message.addressing.is_encrypted() {
+            Some(Arc::new(self.decrypt_message(message, &Envelope::parse(message)?)?.0))
+        } else {
+            let must_be_encrypted = |room: &Arc<Room>| room.is_private() && !room.local.has_legacy_messages;
+            let is_public_id =
+                message.room.is_created() || message.room.is_seeded() || message.room == RoomId::FEDERATION;
+            (is_public_id && !self.table.get_room(message.room).is_some_and(must_be_encrypted)).then(|| message.clone())
+        }
+    }
+
+    /// Tries the known keys. Returns the plaintext message, which names the key's room, and the key.
+    fn decrypt_message(&self, message: &Message, envelope: &Envelope) -> Option<(Message, Secret)> {
+        let origin = message.id.log.origin;
+        let rooms = || self.table.list_rooms_by_key_hint(envelope.hint);
+        let has_origin =
+            |room: &&Arc<Room>| room.keys.iter().any(|key| key.has_holder(origin)) || room.has_server(origin);
+        // A grant nearly always has a new key, and otherwise its room is found by its ID.
+        let unlikely_rooms = rooms().filter(|room| envelope.wrapped_keys.is_empty() && !has_origin(room));
+        rooms().filter(has_origin).chain(unlikely_rooms).find_map(|room| {
+            let mut keys = room.keys.iter().filter(|key| key.get_hint() == envelope.hint);
+            keys.find_map(|key| Some((decrypt_with_key(message, envelope, &key.secret, Some(room))?, key.secret)))
+        })
+    }
+
+    fn decrypt_grant(&mut self, message: &Message, envelope: &Envelope) -> Option<(Message, Secret)> {
+        let mut secrets = self.pairwise_keys.unwrap_secrets(self.server, message, envelope).into_iter();
+        secrets.find_map(|secret| Some((decrypt_with_key(message, envelope, &secret, None)?, secret)))
+    }
+
+    /// Returns `None` unless the grant's room can be private, and its origin can be in it.
+    fn find_granted_room(&self, message: &Message, grant: &KeyGrant, state: &RoomState) -> Option<Room> {
+        let id = match (u8::try_from(grant.room.0), Vec::from_iter(state.list_users()).as_slice()) {
+            (Ok(generation), [first, second]) => Some(derive_direct_room([&first.user, &second.user], generation))
+                .filter(|_| [first.user.server, second.user.server].contains(&message.id.log.origin))?,
+            _ => Some(grant.room).filter(|room| room.is_created() && !room.is_seeded())?,
+        };
+        Some(self.copy_room(id)).filter(|room| room.get_access() != Some(Access::Open))
+    }
+
+    fn merge_private_state(&mut self, room: &mut Room, message: &Message, state: &RoomState) {
+        let (origin, recipients) = (message.id.log.origin, &message.addressing.recipients);
+        let mut difference = state.get_difference(&room.state);
+        difference.description.take_if(|description| description.access == Access::Open);
+        if origin == self.server && state.description.is_some() && room.id.get_creator() != Some(origin) {
+            room.local.sponsored_servers.extend(recipients);
+        }
+        if difference.is_empty() {
+            return;
+        }
+        let own_entry = difference.find_member(&UserId::from_server(self.server));
+        let has_lost_subscription = own_entry.is_some_and(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]));
+        room.state.merge(&difference);
+        if has_lost_subscription {
+            room.recover_subscription(&mut self.actions);
+        }
+        let was_sent = |&server: &_| {
+            server == origin
+                || recipients.contains(&server)
+                || message.room == room.id && room.state.is_subscribed(server)
+        };
+        let missed_servers =
+            room.local.sponsored_servers.iter().filter(|server| origin != self.server && !was_sent(server));
+        let missed_servers: Vec<_> = missed_servers.copied().collect();
+        room.local.outdated_servers.extend(missed_servers);
+    }
+
+    fn apply_unencrypted_record(&mut self, now: Instant, store: &mut Store, message: &Message) -> Result<(), Obstacle> {
+        let origin = message.id.log.origin;
+        match Record::decode(&message.payload.bytes) {
+            Some(Record::Public(id, mut state)) if id.is_created() || id.is_seeded() => {
+                let mut room = self.copy_room(id);
+                let is_creator = id.get_creator() == Some(origin);
+                state.description.take_if(|description| description.access != Access::Open || !is_creator);
+                if !room.is_private() && message.room == RoomId::FEDERATION {
+                    room.state.merge(&state);
+                    self.save_room(now, store, room);
+                }
+            }
+            Some(Record::KeyRequest { fingerprint, message: id }) if origin != self.server => {
+                let entry = self.roster.get_server(origin);
+                entry.filter(|entry| get_fingerprint(&entry.public_key) == fingerprint).ok_or((REQUEST_HINT, 0.0))?;
+                let decrypt = |message: Arc<Message>| self.decrypt_message(&message, &Envelope::parse(&message)?);
+                let (plaintext, _) = store.read_message(id).and_then(decrypt).ok_or((REQUEST_HINT, 0.0))?;
+                let mut room = self.copy_room(plaintext.room);
+                room.local.outdated_servers.extend(room.get_description().map(|_| origin));
+                self.save_room(now, store, room);
+            }
+            Some(_) => {}
+            None => {
+                if let Some(room) = legacy::apply_record(self.server, message, |id| self.copy_room(id)) {
+                    self.save_room(now, store, room);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores and shows those messages in `history` that belong to its room and are not on their way anyway.
+    fn accept_history(&mut self, history: &Message) {
+        let messages: Vec<Arc<Message>> = decode_value(&history.payload.bytes).unwrap_or_default();
+        for message in messages.into_iter().filter(|_| history.id.log.origin != self.server) {
+            let is_due = message.id.log.origin == self.server || message.addressing.recipients.contains(&self.server);
+            let plaintext = match message.addressing.is_encrypted() {
+                true => self.preview_message(&message),
+                false => Some(message.clone()).filter(|message| message.kind == MessageKind::Text),
+            };
+            if let Some(plaintext) =
+                plaintext.filter(|plaintext| plaintext.room == history.room && plaintext.kind.expires() && !is_due)
+            {
+                self.actions.extend([Action::Store(message), Action::Show(plaintext, Delivery::History)]);
+            }
+        }
+    }
+
+    /// Asks for the keys of the pending messages whose delay has passed.
+    pub(super) fn request_keys(&mut self, now: Instant, store: &mut Store) {
+        let fingerprint = get_fingerprint(&self.pairwise_keys.get_own_public_key());
+        let mut unanswered_counts = BTreeMap::<_, usize>::new();
+        for (&(hint, id), _) in self.pending_messages.iter().filter(|(_, pending)| pending.is_requested) {
+            *unanswered_counts.entry((hint, id.log.origin)).or_default() += 1;
+        }
+        for (&(hint, id), pending) in self.pending_messages.iter_mut().filter(|(_, pending)| pending.request_at <= now)
+        {
+            let unanswered_count = unanswered_counts.entry((hint, id.log.origin)).or_default();
+            pending.request_at = Instant::NEVER;
+            let Some(message) = store.read_message(id).filter(|_| hint != REQUEST_HINT) else { continue };
+            // Messages of one origin and hint nearly always share a key, but each grant may be for another room.
+            let is_grant = Envelope::parse(&message).is_some_and(|envelope| !envelope.wrapped_keys.is_empty());
+            let holders =
+                if id.log.origin == self.server { message.addressing.recipients.clone() } else { vec![id.log.origin] };
+            if *unanswered_count >= if is_grant { MAX_UNANSWERED_REQUESTS } else { 1 } {
+                pending.request_at = now.add_seconds(KEY_REQUEST_DELAY_S * MAX_UNANSWERED_REQUESTS as f64);
+            } else if !holders.is_empty() {
+                (pending.is_requested, *unanswered_count) = (true, *unanswered_count + 1);
+                let record = Record::KeyRequest { fingerprint, message: id };
+                self.actions.push_back(Action::Send(Outgoing::from_record(
+                    RoomId::UNDISCLOSED,
+                    &record,
+                    Priority::Normal,
+                    holders,
+                )));
+            }
+        }
+        self.key_request_at =
+            self.pending_messages.values().map(|pending| pending.request_at).fold(Instant::NEVER, Instant::min);
+    }
+
+    /// Undoes [`Self::address_hint`] for a hint without a user. Returns `None` if this server cannot identify its room.
+    pub fn resolve_hint(&self, hint: &Hint) -> Option<Hint> {
+        let HintKind::Typing(id) = hint.kind else { return None };
+        let pseudonym = id.0 as u32;
+        self.table.list_rooms_by_key_hint(pseudonym.to_be_bytes()[0]).find_map(|room| {
+            let mut names = room.state.list_server_members(hint.origin).map(|member| &member.user.name);
+            let user = names.find(|name| room.keys.iter().any(|key| key.derive_pseudonym(name) == pseudonym))?.clone();
+            Some(Hint { user, kind: HintKind::Typing(room.id), ..hint.clone() })
+        })
+    }
+}
+
+/// `room` is that of the key, if it is known. The result names it, and otherwise no room.
+fn decrypt_with_key(message: &Message, envelope: &Envelope, secret: &Secret, room: Option<&Room>) -> Option<Message> {
+    let (cipher, no_author) = (RoomCipher::new(secret), Arc::default());
+    let (user, payload) = if [MessageKind::Directory, MessageKind::ROOM_HISTORY].contains(&message.kind) {
+        cipher.decrypt(message, envelope, Some(&no_author))?
+    } else {
+        let members = room?.state.list_server_members(message.id.log.origin);
+        let mut authors = members.map(|member| Some(&member.user.name)).chain([None, Some(&no_author)]);
+        authors.find_map(|author| cipher.decrypt(message, envelope, author))?
+    };
+    Some(Message { room: room.map_or(RoomId::UNDISCLOSED, |room| room.id), user, payload, ..message.clone() })
+}
+
+/// Adds the keys of `grant` to `room`. Returns `None` unless the room is new, or the origin is or was in it.
+fn accept_grant(mut room: Room, message: &Message, grant: KeyGrant, secret: Secret) -> Option<Room> {
+    let keys: Vec<_> =
+        grant.other_keys.into_iter().chain([RoomKey { secret, epoch: grant.epoch, holders: Vec::new() }]).collect();
+    let is_known = |room: &Room, key: &RoomKey| room.keys.iter().any(|known| known.secret == key.secret);
+    let is_member = room.state.list_server_members(message.id.log.origin).next().is_some();
+    if room.get_description().is_some() && !is_member && !keys.iter().any(|key| is_known(&room, key)) {
+        return None;
+    }
+    if room.keys.is_empty() && !room.local.has_legacy_messages {
+        // Any server can have sent an unencrypted record about this ID.
+        room.state = RoomState::default();
+    }
+    for key in keys {
+        if !is_known(&room, &key) {
+            room.keys.reserve_exact(1);
+            room.keys.push(key.without_holders());
+        }
+    }
+    Some(room)
+}

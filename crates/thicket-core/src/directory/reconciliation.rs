@@ -1,0 +1,245 @@
+//! Derives what has to follow from a room's state: answers to invitations, subscriptions and deferred records.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::keys::PairwiseKeys;
+use super::marks::MarkKind;
+use super::persistence::{EntryKey, put_entry};
+use super::room::Subscription;
+use super::state::{Member, RoomState};
+use super::{Action, Directory, Room, Roster, UserId};
+use crate::message::Priority;
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// The servers of a room subscribe to it once it has had more than this many. A list of recipients costs about 7 bits
+/// for each in every message, and a subscription costs a record in every tree and memory at every relay.
+const MAX_ADDRESSED_SERVERS: usize = 12;
+/// A server that joins an open room examines this many recent messages, divided among the room's servers.
+const RECENT_HISTORY_COUNT: usize = 2000;
+/// It stays subscribed to a small open room for that purpose for at least this long.
+const HISTORY_SUBSCRIPTION_S: f64 = 600.0;
+/// A positive answer to an invitation waits this long, since the user's join or reply can carry it.
+const ANSWER_DELAY_S: f64 = 30.0;
+/// The tag of the removal that every server derives from a retirement.
+const RETIREMENT_TAG: u64 = 1 << 21;
+
+impl Room {
+    /// Replaces the state by a later one that this server has derived, and queues the difference for the other servers.
+    pub(super) fn apply_own_state(&mut self, state: RoomState) {
+        self.local.unsent.merge(&state.get_difference(&self.state));
+        self.state = state;
+    }
+
+    /// Subscribes again, to a room whose messages have been skipped since a disk loss.
+    pub(super) fn recover_subscription(&mut self, actions: &mut VecDeque<Action>) {
+        actions.push_back(Action::SetSubscription { room: self.id, is_subscribed: true });
+        self.local.subscription.get_or_insert_default().is_recovering = true;
+    }
+}
+
+impl Directory {
+    /// Reconciles `room`, and stores it if it has changed.
+    pub(super) fn save_room(&mut self, now: Instant, store: &mut Store, mut room: Room) {
+        let previous = self.table.get_room(room.id).cloned();
+        if previous.as_deref() != Some(&room) {
+            self.reconcile_room(now, store, &mut room);
+            self.store_room(store, room, previous);
+        }
+    }
+
+    /// Like [`Self::save_room`], for a room that may be affected by a change outside it.
+    pub(super) fn review_room(&mut self, now: Instant, store: &mut Store, mut room: Room) {
+        self.reconcile_room(now, store, &mut room);
+        let previous = self.table.get_room(room.id).cloned();
+        self.store_room(store, room, previous);
+    }
+
+    fn store_room(&mut self, store: &mut Store, room: Room, previous: Option<Arc<Room>>) {
+        let get_size = |room: &Room| (room.keys.len(), room.state.members.len(), room.get_description().is_some());
+        if previous.as_deref().is_none_or(|previous| get_size(previous) != get_size(&room)) {
+            self.mark_hints_stale(&room);
+        }
+        if previous.as_deref() != Some(&room) {
+            put_entry(store, &EntryKey::Room(room.id), Some(&room));
+            self.table.insert_room(room);
+        }
+    }
+
+    fn reconcile_room(&mut self, now: Instant, store: &mut Store, room: &mut Room) {
+        for member in &mut room.state.members {
+            if member.is_present() && self.roster.get_server(member.user.server).is_some_and(|entry| entry.is_retired) {
+                member.marks.add(MarkKind::REMOVED, RETIREMENT_TAG);
+            }
+        }
+        let is_closed = room.is_private() && self.table.are_private_rooms_closed;
+        if room.is_private() && !is_closed {
+            self.review_local_members(store, room);
+        }
+        self.update_subscription(now, room, false);
+        if !is_closed && (!room.local.unsent.is_empty() || !room.local.outdated_servers.is_empty()) {
+            let is_negative =
+                |member: &Member| member.marks.count(&MarkKind::EXITS) + member.marks.count(&MarkKind::SUSPENSIONS) > 0;
+            let is_due = !room.local.outdated_servers.is_empty() || room.local.unsent.members.iter().any(is_negative);
+            self.deadlines.insert((now.add_seconds(if is_due { 0.0 } else { ANSWER_DELAY_S }), room.id));
+        }
+    }
+
+    /// Binds each new invitation to the account that has its name, and reports each user whom the room cannot reach.
+    pub(super) fn review_local_members(&mut self, store: &mut Store, room: &mut Room) {
+        let is_user = |member: &&Member| member.is_present() && !member.is_server() && room.get_description().is_some();
+        for mut member in room.state.list_server_members(self.server).filter(is_user).cloned().collect::<Vec<_>>() {
+            let account = self.find_account(store, &member.user.name);
+            if let Some(account) = account.filter(|_| !member.is_bound()) {
+                member.bind_account(account.id);
+            }
+            let problem = match account.filter(|account| member.belongs_to(account.id)) {
+                None if member.is_bound() => Some(MarkKind::ACCOUNT_LOST),
+                None => Some(MarkKind::UNKNOWN),
+                Some(account) => {
+                    // A restore can enable an account again, so only the operator's command ends `DISABLED`.
+                    member.marks.cancel(&[MarkKind::ACCOUNT_LOST]);
+                    account.is_disabled.then_some(MarkKind::DISABLED)
+                }
+            };
+            if let Some(kind) = problem.filter(|&kind| !member.marks.has_active(&[kind])) {
+                member.marks.add(kind, self.draw_tag());
+            }
+            if room.state.find_member(&member.user) != Some(&member) {
+                let mut state = room.state.clone();
+                state.edit_member(&member.user).marks.merge(&member.marks);
+                room.apply_own_state(state);
+            }
+        }
+    }
+
+    /// `is_requested` is whether a local user has just joined. Otherwise an open room's whole history is fetched.
+    pub(super) fn update_subscription(&mut self, now: Instant, room: &mut Room, is_requested: bool) {
+        let (is_present, is_private) = (room.has_server(self.server), room.is_private());
+        let is_large = !room.is_seeded() && room.state.list_known_servers().len() > MAX_ADDRESSED_SERVERS;
+        let is_open = room.get_description().is_some() && !is_private;
+        room.local.has_history &= is_present;
+        let is_needed = if room.is_seeded() {
+            let founding_rooms = self.federation.get_configured_rooms(self.server);
+            is_present && !founding_rooms.is_some_and(|rooms| rooms.contains(room.id))
+        } else if room.local.has_legacy_messages {
+            is_present || !is_open
+        } else {
+            // Without the description, an open room is known only from records that overtook the creator's.
+            is_present && (is_large || !is_private && !room.local.has_history)
+        };
+        if is_needed != room.local.subscription.is_some() {
+            self.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: is_needed });
+            let is_recovering = !is_open && (room.local.has_legacy_messages || self.table.are_private_rooms_closed);
+            room.local.subscription = is_needed.then(|| Subscription { is_recovering, ..Subscription::default() });
+        }
+        self.request_history(now, room, is_requested);
+        let may_declare = is_present && is_large && !(is_private && self.table.are_private_rooms_closed);
+        if may_declare && room.get_description().is_some() && !room.state.is_subscribed(self.server) {
+            let (mut state, exit_count) = (room.state.clone(), room.state.count_exits(self.server));
+            state.edit_member(&UserId::from_server(self.server)).marks.add(MarkKind::SUBSCRIBED, exit_count);
+            room.apply_own_state(state);
+        }
+    }
+
+    fn request_history(&mut self, now: Instant, room: &mut Room, is_requested: bool) {
+        let (is_seeded, is_private) = (room.is_seeded(), room.is_private());
+        let mut origins = if is_seeded { room.list_servers() } else { room.state.list_known_servers() };
+        origins.extend(room.id.get_creator());
+        let Some(subscription) = &mut room.local.subscription else { return };
+        // A server's messages in an open room follow its own record, so one that is learned of later needs no fetch.
+        let is_first_request = !is_private && !room.local.has_history && subscription.backfilled_origins.is_empty();
+        if !is_first_request && !subscription.is_recovering {
+            return;
+        }
+        let is_limited = !is_private && (is_requested || is_seeded);
+        let depth = if is_limited { RECENT_HISTORY_COUNT.div_ceil(origins.len()) as u32 } else { u32::MAX };
+        origins.retain(|origin| !subscription.backfilled_origins.contains(origin));
+        self.actions.extend(origins.iter().map(|&origin| Action::Backfill { origin, depth }));
+        subscription.backfilled_origins.extend(origins);
+        if is_first_request {
+            self.schedule_history_check(now, room);
+        }
+    }
+
+    pub(super) fn schedule_history_check(&mut self, now: Instant, room: &Room) {
+        if !room.is_private() && !room.is_seeded() && room.local.subscription.is_some() && !room.local.has_history {
+            self.history_checks.push_back((now.add_seconds(HISTORY_SUBSCRIPTION_S), room.id));
+        }
+    }
+
+    /// `is_backfilling` is whether the logs still lack part of any [`Action::Backfill`].
+    pub fn handle_timeout(&mut self, now: Instant, store: &mut Store, is_backfilling: impl Fn() -> bool) {
+        while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
+            self.deadlines.pop_first();
+            let mut room = self.copy_room(id);
+            if !(room.is_private() && self.table.are_private_rooms_closed) {
+                self.send_deferred_records(&mut room, Priority::Normal);
+                self.save_room(now, store, room);
+            }
+        }
+        while let Some((_, id)) = self.history_checks.pop_front_if(|(deadline, _)| *deadline <= now) {
+            let mut room = self.copy_room(id);
+            room.local.has_history |= !is_backfilling();
+            self.schedule_history_check(now, &room);
+            self.save_room(now, store, room);
+        }
+        if self.key_request_at <= now {
+            self.request_keys(now, store);
+        }
+        self.retry_pending_messages(now, store, |_| false);
+    }
+
+    pub fn set_roster(&mut self, now: Instant, store: &mut Store, roster: Arc<Roster>) {
+        if self.roster != roster {
+            let previous_key = self.pairwise_keys.get_own_public_key();
+            self.pairwise_keys = PairwiseKeys::new(self.server, &self.private_keys, roster.clone());
+            self.roster = roster;
+            self.record_own_public_key(store, Some(previous_key));
+            self.review_all_rooms(now, store);
+        }
+    }
+
+    /// Closes the private rooms, since the disk may lack leaves of local users, unless a restore has carried those over.
+    /// While they are closed, their users neither read nor write them, and this server sends nothing in them.
+    pub fn handle_rollback(&mut self, store: &mut Store) {
+        if !self.is_carried_over && !std::mem::replace(&mut self.table.are_private_rooms_closed, true) {
+            self.table.revision += 1;
+            put_entry(store, &EntryKey::Closed, Some(&()));
+        }
+    }
+
+    /// Returns whether to call [`Self::finish_recovery`] once the server has its own records.
+    pub fn is_recovering(&self) -> bool {
+        self.is_carried_over || self.table.are_private_rooms_closed
+    }
+
+    pub fn finish_recovery(&mut self, now: Instant, store: &mut Store) {
+        self.open_private_rooms(now, store);
+        self.is_carried_over = false;
+        put_entry::<()>(store, &EntryKey::CarriedOver, None);
+    }
+
+    /// Also keeps the rollback that the server is recovering from, or is yet to notice, from closing them again.
+    pub fn open_private_rooms(&mut self, now: Instant, store: &mut Store) {
+        if std::mem::take(&mut self.table.are_private_rooms_closed) {
+            (self.is_carried_over, self.table.revision) = (true, self.table.revision + 1);
+            put_entry::<()>(store, &EntryKey::Closed, None);
+            put_entry(store, &EntryKey::CarriedOver, Some(&()));
+            self.review_all_rooms(now, store);
+        }
+    }
+
+    pub(super) fn review_all_rooms(&mut self, now: Instant, store: &mut Store) {
+        for seed in self.roster.clone().rooms.iter().cloned() {
+            let room = self.copy_room(seed.id);
+            self.table.insert_room(Room { seed: Some(seed), ..room });
+        }
+        for room in self.table.clone().list_rooms() {
+            self.review_room(now, store, Room::clone(room));
+        }
+        self.stale_hints.extend(self.pending_messages.keys().map(|&(hint, _)| hint));
+        self.retry_pending_messages(now, store, |_| false);
+    }
+}

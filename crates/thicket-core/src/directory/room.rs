@@ -1,0 +1,201 @@
+//! One server's view of a room, and the questions that the application asks of it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::keys::RoomKey;
+use super::marks::MarkKind;
+use super::state::{Member, RoomState};
+use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
+use crate::message::{RoomId, ServerId};
+
+/// How a server gets the messages that name the room instead of their recipients.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Subscription {
+    /// The origins whose earlier messages have been requested.
+    pub backfilled_origins: Vec<ServerId>,
+    /// Whether origins that become known later need that too, as they do when a disk loss has erased the subscription.
+    pub is_recovering: bool,
+}
+
+/// What a server records about a room for itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct LocalState {
+    /// The part of the room's state that this server has produced by itself and not yet sent.
+    pub unsent: RoomState,
+    /// The servers that this one has sent the room's whole state. It passes on what other servers send without them.
+    pub sponsored_servers: BTreeSet<ServerId>,
+    /// The servers that are to be sent the room's whole state.
+    pub outdated_servers: BTreeSet<ServerId>,
+    pub subscription: Option<Subscription>,
+    /// Whether the room may have messages of wire version 6, which name no recipients.
+    pub has_legacy_messages: bool,
+    /// Whether this server has fetched the room's earlier messages since it joined.
+    pub has_history: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Room {
+    pub(super) id: RoomId,
+    pub(super) state: RoomState,
+    /// In the order in which this server learned them.
+    pub(super) keys: Vec<RoomKey>,
+    pub(super) local: LocalState,
+    #[serde(skip)]
+    pub(super) seed: Option<Arc<RoomSeed>>,
+}
+
+/// A user that a room lists.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberStatus {
+    pub user: UserId,
+    /// `None` in an open room unless the user was removed, since its other servers are not told who joins.
+    pub membership: Option<Membership>,
+    pub is_administrator: bool,
+    /// Whether the user was named as one who may post while the room is restricted.
+    pub is_poster: bool,
+    pub inviter: Option<UserId>,
+    /// Rises with each change to the user's membership or roles.
+    pub revision: u32,
+}
+
+impl Room {
+    pub(super) fn new(id: RoomId) -> Self {
+        Self { id, state: RoomState::default(), keys: Vec::new(), local: LocalState::default(), seed: None }
+    }
+
+    pub fn get_id(&self) -> RoomId {
+        self.id
+    }
+
+    /// Returns `None` until the creator's record or an invitation has arrived.
+    pub fn get_description(&self) -> Option<&Description> {
+        self.seed.as_ref().map(|seed| &seed.description).or(self.state.description.as_ref())
+    }
+
+    pub fn get_access(&self) -> Option<Access> {
+        self.get_description().map(|description| description.access)
+    }
+
+    /// Returns whether the coalition's key, and not the room's users, decides its servers and administrators.
+    pub fn is_seeded(&self) -> bool {
+        self.id.is_seeded()
+    }
+
+    /// A room of which only a key is known is private too.
+    pub fn is_private(&self) -> bool {
+        self.get_access().map_or(!self.keys.is_empty(), |access| access != Access::Open)
+    }
+
+    pub fn has_server(&self, server: ServerId) -> bool {
+        self.seed.as_ref().map_or_else(|| self.state.has_server(server), |seed| seed.servers.contains(&server))
+    }
+
+    /// Returns the servers at which a message sent now is due.
+    pub fn list_servers(&self) -> BTreeSet<ServerId> {
+        self.seed.as_ref().map_or_else(|| self.state.list_servers(), |seed| seed.servers.clone())
+    }
+
+    pub fn count_servers(&self) -> usize {
+        self.seed.as_ref().map_or_else(|| self.state.list_servers().len(), |seed| seed.servers.len())
+    }
+
+    /// Returns whether this server receives the room, or has received messages of it before its invitation.
+    pub fn is_received(&self, server: ServerId) -> bool {
+        let has_exited = |member: &Member| member.marks.has_active(&MarkKind::EXITS);
+        self.has_server(server) || !self.keys.is_empty() && !self.state.list_server_members(server).any(has_exited)
+    }
+
+    /// Returns `None` if `user` was never in this room, and in an open room for every user who is not removed.
+    pub fn get_membership(&self, user: &UserId) -> Option<Membership> {
+        self.find_user(user)?.get_membership(self.get_access()?)
+    }
+
+    /// Like [`Self::get_membership`], but `None` if the membership belongs to another account than `account`.
+    pub fn get_account_membership(&self, user: &UserId, account: AccountId) -> Option<Membership> {
+        self.get_membership(user).filter(|_| self.find_user(user).is_some_and(|member| member.belongs_to(account)))
+    }
+
+    fn find_user(&self, user: &UserId) -> Option<&Member> {
+        self.state.find_member(user).filter(|member| !member.is_server())
+    }
+
+    /// Returns whether an administrator has removed `user`, and has not invited the user since.
+    pub fn is_removed(&self, user: &UserId) -> bool {
+        !self.is_seeded_administrator(user)
+            && self.find_user(user).is_some_and(|member| member.marks.has_active(&[MarkKind::REMOVED]))
+    }
+
+    fn is_seeded_administrator(&self, user: &UserId) -> bool {
+        self.seed.as_ref().is_some_and(|seed| seed.administrators.contains(user))
+    }
+
+    /// While a room has no administrator, each joined user of an invite-only room acts as one, and so does each user of
+    /// the server that created an open room.
+    pub fn is_administrator(&self, user: &UserId) -> bool {
+        let is_joined = |member: &Member| member.get_membership(Access::InviteOnly) == Some(Membership::Joined);
+        let is_named = |member: &Member| member.has_role(Role::Administrator);
+        match self.get_access() {
+            _ if self.is_seeded() => self.is_seeded_administrator(user),
+            Some(Access::Open) if self.state.list_users().any(is_named) => self.find_user(user).is_some_and(is_named),
+            Some(Access::Open) => self.id.get_creator() == Some(user.server) && !self.is_removed(user),
+            Some(Access::InviteOnly) => self.find_user(user).is_some_and(|member| {
+                // An administrator whose account is lost or disabled keeps the room from passing to everybody.
+                let has_administrator = || self.state.list_users().any(|other| other.is_present() && is_named(other));
+                if is_named(member) { member.is_present() } else { is_joined(member) && !has_administrator() }
+            }),
+            Some(Access::Direct) | None => false,
+        }
+    }
+
+    /// Returns whether only administrators and named posters may post.
+    pub fn is_restricted(&self) -> bool {
+        self.state.marks.has_active(&[MarkKind::RESTRICTED])
+            || self.seed.as_ref().is_some_and(|seed| seed.is_restricted)
+                && self.state.marks.count(&[MarkKind::RESTRICTED]) == 0
+    }
+
+    /// Does not check that `user` has joined.
+    pub fn may_post(&self, user: &UserId) -> bool {
+        let is_poster = || self.find_user(user).is_some_and(|member| member.has_role(Role::Poster));
+        !self.is_removed(user) && (!self.is_restricted() || is_poster() || self.is_administrator(user))
+    }
+
+    /// Returns the other user of a direct room. `name` is the user of `server`, or `None` for any of them.
+    pub fn find_peer(&self, server: ServerId, name: Option<&str>) -> Option<&UserId> {
+        let users = self.state.list_users().filter(|_| self.get_access() == Some(Access::Direct));
+        let peers = users.map(|member| &member.user).filter(|user| user.server != server || Some(&*user.name) != name);
+        peers.min_by_key(|user| user.server == server)
+    }
+
+    /// Lists the past and present users of a private room, and those with a role or a removal in an open room.
+    pub fn list_members(&self) -> Vec<MemberStatus> {
+        let listed = self.state.list_users().filter(|member| !member.marks.is_empty()).map(|member| &member.user);
+        let users: BTreeSet<_> = listed.chain(self.seed.iter().flat_map(|seed| &seed.administrators)).collect();
+        let inviters: Vec<_> = users.iter().map(|&user| (user.get_inviter_tag(), user)).collect();
+        let describe_user = |user: &UserId| {
+            let marks = self.find_user(user).map(|member| member.marks.clone()).unwrap_or_default();
+            let find_inviter = |tag| inviters.iter().find(|(other, _)| *other == tag).map(|(_, user)| (*user).clone());
+            MemberStatus {
+                user: user.clone(),
+                membership: self.get_membership(user).filter(|_| !self.is_seeded_administrator(user)),
+                is_administrator: self.is_administrator(user),
+                is_poster: self.find_user(user).is_some_and(|member| member.has_role(Role::Poster)),
+                inviter: marks.list_active_tags(MarkKind::INVITED).find_map(find_inviter),
+                revision: marks.iter().map(|mark| 1 + u32::from(mark.is_cancelled)).sum(),
+            }
+        };
+        users.into_iter().map(describe_user).collect()
+    }
+
+    /// Returns whether two servers agree on everything that is replicated.
+    pub fn has_same_state(&self, other: &Self) -> bool {
+        let list_marked = |room: &Self| -> Vec<Member> {
+            room.state.members.iter().filter(|member| !member.marks.is_empty()).cloned().collect()
+        };
+        (&self.state.description, &self.state.marks) == (&other.state.description, &other.state.marks)
+            && list_marked(self) == list_marked(other)
+    }
+}

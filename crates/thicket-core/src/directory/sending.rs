@@ -1,0 +1,295 @@
+//! Addresses and encrypts what this server sends in a room, and sends the keys and the state that must precede it.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use rand::RngExt;
+use rustc_hash::FxBuildHasher;
+
+use super::keys::{Encryption, RoomKey, derive_epoch};
+use super::marks::MarkKind;
+use super::record::{KeyGrant, Record, encode_value};
+use super::state::RoomState;
+use super::{Access, Action, Directory, Plan, Room};
+use crate::message::{Draft, Hint, HintKind, Message, MessageKind, Priority, RoomId, ServerId};
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// With these limits a record fits in a message: it has at most this many wrapped keys, earlier keys and bytes of members.
+const MAX_GRANT_RECIPIENTS: usize = 128;
+const MAX_GRANTED_KEYS: usize = 64;
+const MAX_PART_BYTES: usize = 4000;
+/// A server that is invited to an existing room is sent at most this many of its latest messages, and this many bytes.
+const HISTORY_MESSAGE_COUNT: usize = 100;
+const HISTORY_BYTES: usize = 8000;
+
+/// A message that lacks only its ID.
+pub(crate) struct Outgoing {
+    pub draft: Draft,
+    recipients: Vec<ServerId>,
+    encryption: Option<Encryption>,
+}
+
+impl Outgoing {
+    pub(super) fn from_record(room: RoomId, record: &Record, priority: Priority, recipients: Vec<ServerId>) -> Self {
+        let (kind, payload) = (MessageKind::Directory, record.encode().into());
+        Self { draft: Draft { room, kind, priority, user: Arc::default(), payload }, recipients, encryption: None }
+    }
+}
+
+/// Splits `state` into parts that each fit in a record. The description is in the last, so a room is complete once described.
+fn split_state(state: RoomState) -> Vec<RoomState> {
+    let (mut parts, mut part, mut byte_count) = (Vec::new(), RoomState::default(), 0);
+    for member in state.members {
+        let member_bytes = encode_value(&member).len();
+        if byte_count > 0 && byte_count + member_bytes > MAX_PART_BYTES {
+            parts.push(std::mem::take(&mut part));
+            byte_count = 0;
+        }
+        byte_count += member_bytes;
+        part.members.push(member);
+    }
+    parts.push(RoomState { description: state.description, marks: state.marks, ..part });
+    parts
+}
+
+impl Directory {
+    /// Turns the message of `outgoing`, which now has its ID, into the form that is stored and sent.
+    pub fn finish_message(&mut self, outgoing: &Outgoing, message: &mut Message) {
+        message.addressing.recipients.clone_from(&outgoing.recipients);
+        if let Some(encryption) = &outgoing.encryption {
+            encryption.encrypt_message(&mut self.pairwise_keys, message);
+        }
+    }
+
+    /// Returns the room and the recipients that a message to all servers of `room` names.
+    fn get_destination(&self, room: &Room) -> (RoomId, Vec<ServerId>) {
+        if room.is_seeded() {
+            return (room.id, Vec::new());
+        }
+        let (subscribers, recipients): (Vec<_>, Vec<_>) =
+            self.list_other_servers(room).into_iter().partition(|&server| room.state.is_subscribed(server));
+        (if room.is_private() && subscribers.is_empty() { RoomId::UNDISCLOSED } else { room.id }, recipients)
+    }
+
+    fn list_other_servers(&self, room: &Room) -> Vec<ServerId> {
+        room.state.list_servers().into_iter().filter(|&server| server != self.server).collect()
+    }
+
+    /// Returns `draft`, which [`Self::check_draft`] has accepted, to be sent after the queued actions.
+    pub fn prepare_draft(&mut self, now: Instant, store: &mut Store, draft: Draft) -> Outgoing {
+        match self.table.get_room(draft.room).cloned() {
+            Some(room) if room.is_private() => {
+                let mut room = Room::clone(&room);
+                self.send_deferred_records(&mut room, draft.priority);
+                let is_author_known = !self.introduce_author(&room, &draft.user);
+                let outgoing = self.encrypt_for_room(&mut room, draft, is_author_known);
+                self.save_room(now, store, room);
+                outgoing
+            }
+            room => {
+                let recipients = room.map(|room| self.get_destination(&room).1).unwrap_or_default();
+                Outgoing { draft, recipients, encryption: None }
+            }
+        }
+    }
+
+    /// Records that the servers of `room` are told the name `author`. Returns `false` if they had been already.
+    fn introduce_author(&mut self, room: &Room, author: &Arc<str>) -> bool {
+        let servers_hash = FxBuildHasher.hash_one(room.state.list_servers());
+        self.introduced_authors.insert((room.id, author.clone()), servers_hash) != Some(servers_hash)
+    }
+
+    /// Makes the change of `plan`.
+    pub fn commit_plan(&mut self, now: Instant, store: &mut Store, plan: Plan) {
+        let Plan { mut room, state, author, priority } = plan;
+        let difference = state.get_difference(&room.state);
+        if difference.is_empty() {
+            return;
+        }
+        let is_new = room.get_description().is_none();
+        if room.is_seeded() || state.description.as_ref().is_some_and(|description| description.access == Access::Open)
+        {
+            room.apply_own_state(state);
+            self.update_subscription(now, &mut room, true);
+            self.send_unsent_state(&mut room, priority);
+            return self.save_room(now, store, room);
+        }
+
+        // The servers that were in the room get the change under the old key, so that a removed one learns of it too.
+        let previous_servers = room.state.list_servers();
+        room.local.unsent.merge(&difference);
+        if !is_new {
+            self.send_unsent_state(&mut room, priority);
+        }
+        (room.state, room.local.unsent) = (state, RoomState::default());
+        let new_servers: Vec<_> =
+            self.list_other_servers(&room).into_iter().filter(|server| !previous_servers.contains(server)).collect();
+        if is_new || !new_servers.is_empty() {
+            // Local invitees are answered first, so that the answers need no record of their own.
+            self.review_local_members(store, &mut room);
+            if is_new {
+                room.local.unsent = RoomState::default();
+            }
+            self.send_whole_state(&mut room, &new_servers, priority);
+        }
+        if !is_new && room.get_access() == Some(Access::InviteOnly) {
+            room.local.sponsored_servers.extend(&new_servers);
+            self.send_history(store, &mut room, &new_servers);
+        }
+        if difference.find_member(&self.get_local_user(&author)).is_some() {
+            self.introduce_author(&room, &author);
+        }
+        self.save_room(now, store, room);
+    }
+
+    pub(super) fn send_deferred_records(&mut self, room: &mut Room, priority: Priority) {
+        self.send_unsent_state(room, priority);
+        let mut servers = Vec::from_iter(std::mem::take(&mut room.local.outdated_servers));
+        servers.retain(|&server| room.has_server(server));
+        if !servers.is_empty() {
+            servers.retain(|&server| server != self.server);
+            self.send_whole_state(room, &servers, priority);
+        }
+    }
+
+    fn send_unsent_state(&mut self, room: &mut Room, priority: Priority) {
+        let unsent = std::mem::take(&mut room.local.unsent);
+        for part in if unsent.is_empty() { Vec::new() } else { split_state(unsent) } {
+            let outgoing = if room.is_private() {
+                let record = Outgoing::from_record(room.id, &Record::Private(part), priority, Vec::new());
+                self.encrypt_for_room(room, record.draft, true)
+            } else {
+                Outgoing::from_record(RoomId::FEDERATION, &Record::Public(room.id, part), priority, Vec::new())
+            };
+            self.actions.push_back(Action::Send(outgoing));
+        }
+    }
+
+    /// Returns `draft` for all servers of the private room `room`, after sending the key to those that may lack it.
+    fn encrypt_for_room(&mut self, room: &mut Room, draft: Draft, is_author_known: bool) -> Outgoing {
+        let (key_index, is_new_key) = self.choose_key(room);
+        let mut servers = self.list_other_servers(room);
+        servers.retain(|&server| !room.keys[key_index].has_holder(server));
+        if is_new_key || !servers.is_empty() {
+            let state = if room.get_access() == Some(Access::Direct) { room.state.clone() } else { select_exits(room) };
+            // Earlier keys serve only as a proof of membership here.
+            self.send_grant(room, key_index, 1, &servers, state, draft.priority);
+        }
+        let (wire_room, recipients) = self.get_destination(room);
+        let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known };
+        Outgoing { draft: Draft { room: wire_room, ..draft }, recipients, encryption: Some(encryption) }
+    }
+
+    /// Returns the index of the key to send with, and whether it is new.
+    fn choose_key(&mut self, room: &mut Room) -> (usize, bool) {
+        // A key of the present epoch must be unknown to every server that is not in the room, this one included.
+        let epoch = room.has_server(self.server).then(|| derive_epoch(&room.state, &self.roster));
+        let candidates = room.keys.iter().enumerate().filter(|(_, key)| epoch.is_none_or(|epoch| key.epoch == epoch));
+        if let Some((index, _)) = candidates.max_by_key(|(_, key)| epoch.map(|_| key.holders.len())) {
+            return (index, false);
+        }
+        room.keys.reserve_exact(1);
+        room.keys.push(RoomKey { secret: self.rng.random(), epoch: epoch.unwrap_or_default(), holders: Vec::new() });
+        (room.keys.len() - 1, true)
+    }
+
+    /// Sends `servers`, or for an empty list this server's own log, all that a new member needs.
+    fn send_whole_state(&mut self, room: &mut Room, servers: &[ServerId], priority: Priority) {
+        let (key_index, state) = (self.choose_key(room).0, room.state.clone());
+        self.send_grant(room, key_index, MAX_GRANTED_KEYS, servers, state, priority);
+    }
+
+    /// Sends `servers` the key at `key_index`, up to `other_key_count` other keys starting with the oldest, and `state`.
+    fn send_grant(
+        &mut self,
+        room: &mut Room,
+        key_index: usize,
+        other_key_count: usize,
+        servers: &[ServerId],
+        state: RoomState,
+        priority: Priority,
+    ) {
+        let (secret, epoch) = (room.keys[key_index].secret, room.keys[key_index].epoch);
+        let others = room.keys.iter().filter(|key| key.secret != secret);
+        let other_keys = others.clone().take(1).chain(others.skip(1).collect::<Vec<_>>().into_iter().rev());
+        let grant = KeyGrant {
+            room: room.id.get_direct_generation().map_or(room.id, |generation| RoomId(generation.into())),
+            epoch,
+            other_keys: other_keys.take(other_key_count).map(RoomKey::without_holders).collect(),
+        };
+        let parts = split_state(state);
+        for recipients in servers.chunks(MAX_GRANT_RECIPIENTS).chain(servers.is_empty().then_some(servers)) {
+            for (index, part) in parts.iter().cloned().enumerate() {
+                let record = if index == 0 { Record::Grant(grant.clone(), part) } else { Record::Private(part) };
+                self.actions.push_back(Action::Send(Outgoing {
+                    encryption: Some(Encryption { secret, wraps_key: index == 0, is_author_known: true }),
+                    ..Outgoing::from_record(RoomId::UNDISCLOSED, &record, priority, recipients.to_vec())
+                }));
+            }
+        }
+        servers.iter().for_each(|&server| room.keys[key_index].add_holder(server));
+    }
+
+    /// Sends `servers`, which have just been sent the whole state, the room's latest messages as their origins sent them.
+    fn send_history(&mut self, store: &mut Store, room: &mut Room, servers: &[ServerId]) {
+        if servers.is_empty() {
+            return;
+        }
+        let mut messages = store.run_operation(|storage| storage.read_room_history(room.id, HISTORY_MESSAGE_COUNT));
+        let mut byte_count = 0;
+        messages.retain(|message| {
+            let is_missed =
+                |server: &ServerId| *server != message.id.log.origin && !message.addressing.recipients.contains(server);
+            let message_bytes = encode_value(message).len();
+            let is_kept = servers.iter().any(is_missed) && byte_count + message_bytes <= HISTORY_BYTES;
+            byte_count += if is_kept { message_bytes } else { 0 };
+            is_kept
+        });
+        if messages.is_empty() {
+            return;
+        }
+        messages.reverse();
+        let key_index = self.choose_key(room).0;
+        let draft = Draft {
+            room: RoomId::UNDISCLOSED,
+            kind: MessageKind::ROOM_HISTORY,
+            priority: Priority::Normal,
+            user: Arc::default(),
+            payload: encode_value(&messages).into(),
+        };
+        let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known: true };
+        self.actions.push_back(Action::Send(Outgoing {
+            draft,
+            recipients: servers.to_vec(),
+            encryption: Some(encryption),
+        }));
+    }
+
+    /// Returns `hint` as it crosses the links, or `None` if no other server is to get it.
+    pub fn address_hint(&self, hint: Hint) -> Option<Hint> {
+        let HintKind::Typing(id) = hint.kind else { return Some(hint) };
+        let Some(room) = self.table.get_room(id) else { return id.is_seeded().then_some(hint) };
+        if !room.has_server(self.server) {
+            return None;
+        } else if !room.is_private() {
+            return Some(Hint { recipients: self.get_destination(room).1, ..hint });
+        }
+        let (epoch, recipients) = (derive_epoch(&room.state, &self.roster), self.list_other_servers(room));
+        let key = room.keys.iter().filter(|key| key.epoch == epoch).max_by_key(|key| key.holders.len())?;
+        let kind = HintKind::Typing(RoomId::from_creator(self.server, key.derive_pseudonym(&hint.user)));
+        (!recipients.is_empty()).then(|| Hint { user: Arc::default(), kind, recipients, ..hint })
+    }
+
+    /// Returns the servers whose congestion decides whether a send to `room` is refused, unless the room is configured.
+    pub fn list_room_servers(&self, room: RoomId) -> Option<BTreeSet<ServerId>> {
+        self.table.get_room(room).filter(|_| room.get_configured_index().is_none()).map(|room| room.list_servers())
+    }
+}
+
+/// Returns the members that determine the epoch of `room`.
+fn select_exits(room: &Room) -> RoomState {
+    let members = room.state.members.iter().filter(|member| member.marks.count(&MarkKind::EXITS) > 0);
+    RoomState { members: members.cloned().collect(), ..RoomState::default() }
+}

@@ -1,0 +1,251 @@
+//! The part of a room that its servers replicate. A record carries a part of such a state, and is merged into it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::marks::{MarkKind, Marks};
+use super::{ACCOUNT_ID_BITS, AccountId};
+use crate::message::{RoomId, ServerId};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UserId {
+    pub server: ServerId,
+    pub name: Arc<str>,
+}
+
+impl UserId {
+    /// Returns the key under which a room has the marks of `server` itself.
+    pub(super) fn from_server(server: ServerId) -> Self {
+        Self { server, name: Arc::default() }
+    }
+
+    fn hash_into(&self, hasher: Sha256) -> Sha256 {
+        hasher.chain_update(self.server.0.to_be_bytes()).chain_update([self.name.len() as u8]).chain_update(&*self.name)
+    }
+
+    /// Returns the tag that stands for this user in an invitation.
+    pub(super) fn get_inviter_tag(&self) -> u64 {
+        get_digest_prefix(self.hash_into(Sha256::new())) >> 50
+    }
+}
+
+pub(super) fn get_digest_prefix(hasher: Sha256) -> u64 {
+    u64::from_be_bytes(*hasher.finalize().first_chunk().expect("a SHA-256 digest has 32 bytes"))
+}
+
+/// Returns the ID that both users' servers derive for their direct room. A pair moves to the next `generation` when one
+/// of its names passes to a new account.
+pub(super) fn derive_direct_room(mut users: [&UserId; 2], generation: u8) -> RoomId {
+    users.sort();
+    let hasher =
+        users.iter().fold(Sha256::new_with_prefix("thicket direct room"), |hasher, user| user.hash_into(hasher));
+    RoomId::from_pair_hash(get_digest_prefix(hasher), generation)
+}
+
+/// Who may join a room. Rooms that are not open are *private*.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Access {
+    Open,
+    InviteOnly,
+    /// Two users. The invited one is joined without having to accept.
+    Direct,
+}
+
+/// What is fixed when a room is created.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Description {
+    /// Empty for a direct room.
+    pub name: String,
+    pub access: Access,
+    /// Whether every message in the room is urgent.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Membership {
+    Invited,
+    Joined,
+    Left,
+    /// An administrator removed the user, or the user's server is retired.
+    Removed,
+    /// The user's server has no such account, or has lost it.
+    Unknown,
+    /// The user's account is disabled.
+    Disabled,
+}
+
+impl Membership {
+    /// Returns whether the room's messages reach the user, or will once the user accepts.
+    pub fn is_reachable(self) -> bool {
+        matches!(self, Self::Invited | Self::Joined)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Member {
+    /// With an empty name, the server itself.
+    pub user: UserId,
+    pub marks: Marks,
+}
+
+impl Member {
+    pub fn is_server(&self) -> bool {
+        self.user.name.is_empty()
+    }
+
+    /// Returns whether this member makes its server receive the room.
+    pub fn is_present(&self) -> bool {
+        self.marks.has_active(&[MarkKind::INVITED, MarkKind::ACCEPTED]) && !self.marks.has_active(&MarkKind::EXITS)
+    }
+
+    /// Returns `None` if the user is known only as an author or by a role.
+    pub fn get_membership(&self, access: Access) -> Option<Membership> {
+        let invited = if access == Access::Direct { Membership::Joined } else { Membership::Invited };
+        let by_precedence = [
+            (MarkKind::REMOVED, Membership::Removed),
+            (MarkKind::LEFT, Membership::Left),
+            (MarkKind::UNKNOWN, Membership::Unknown),
+            (MarkKind::ACCOUNT_LOST, Membership::Unknown),
+            (MarkKind::DISABLED, Membership::Disabled),
+            (MarkKind::ACCEPTED, Membership::Joined),
+            (MarkKind::INVITED, invited),
+        ];
+        by_precedence.into_iter().find(|(kind, _)| self.marks.has_active(&[*kind])).map(|(_, membership)| membership)
+    }
+
+    pub fn is_bound(&self) -> bool {
+        self.marks.has_active(&[MarkKind::ACCOUNT])
+    }
+
+    /// Returns whether the membership belongs to `account` and to no other.
+    pub fn belongs_to(&self, account: AccountId) -> bool {
+        let is_account = |tag| tag & ((1 << ACCOUNT_ID_BITS) - 1) == u64::from(account.0);
+        self.is_bound() && self.marks.list_active_tags(MarkKind::ACCOUNT).all(is_account)
+    }
+
+    pub fn bind_account(&mut self, account: AccountId) {
+        if !self.belongs_to(account) {
+            let tag = self.marks.count(&[MarkKind::ACCOUNT]) << ACCOUNT_ID_BITS | u64::from(account.0);
+            self.marks.cancel(&[MarkKind::ACCOUNT]);
+            self.marks.add(MarkKind::ACCOUNT, tag);
+        }
+    }
+
+    pub fn accept_membership(&mut self) {
+        if !self.marks.has_active(&[MarkKind::ACCEPTED]) {
+            self.marks.add(MarkKind::ACCEPTED, self.marks.count(&[MarkKind::ACCEPTED]));
+        }
+    }
+
+    pub fn has_role(&self, role: Role) -> bool {
+        let [grant, revocation] = role.get_mark_kinds();
+        self.marks.has_active(&[grant]) && !self.marks.has_active(&[revocation, MarkKind::REMOVED])
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Invites, removes, assigns roles and may always post.
+    Administrator,
+    /// May post in a restricted room.
+    Poster,
+}
+
+impl Role {
+    /// Returns the kinds that grant and revoke the role.
+    pub(super) fn get_mark_kinds(self) -> [MarkKind; 2] {
+        match self {
+            Self::Administrator => [MarkKind::ADMINISTRATOR, MarkKind::DEMOTED],
+            Self::Poster => [MarkKind::POSTER, MarkKind::MUTED],
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RoomState {
+    pub description: Option<Description>,
+    pub marks: Marks,
+    /// In ascending order of user, except in a record that has not been merged.
+    pub members: Vec<Member>,
+}
+
+impl RoomState {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn find_member(&self, user: &UserId) -> Option<&Member> {
+        Some(&self.members[self.members.binary_search_by(|member| member.user.cmp(user)).ok()?])
+    }
+
+    /// Adds a member without marks if `user` has no entry.
+    pub fn edit_member(&mut self, user: &UserId) -> &mut Member {
+        let index = self.members.binary_search_by(|member| member.user.cmp(user)).unwrap_or_else(|index| {
+            self.members.reserve_exact(1);
+            self.members.insert(index, Member { user: user.clone(), marks: Marks::default() });
+            index
+        });
+        &mut self.members[index]
+    }
+
+    /// Lists the entries of `server` and its users.
+    pub fn list_server_members(&self, server: ServerId) -> impl Iterator<Item = &Member> + Clone {
+        let start = self.members.partition_point(|member| member.user.server < server);
+        self.members[start..].iter().take_while(move |member| member.user.server == server)
+    }
+
+    pub fn list_users(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| !member.is_server())
+    }
+
+    pub fn has_server(&self, server: ServerId) -> bool {
+        self.list_server_members(server).any(Member::is_present)
+    }
+
+    pub fn list_servers(&self) -> BTreeSet<ServerId> {
+        self.members.iter().filter(|member| member.is_present()).map(|member| member.user.server).collect()
+    }
+
+    /// Also lists the servers that have left.
+    pub fn list_known_servers(&self) -> BTreeSet<ServerId> {
+        self.members.iter().map(|member| member.user.server).collect()
+    }
+
+    pub fn count_exits(&self, server: ServerId) -> u64 {
+        self.list_server_members(server).map(|member| member.marks.count(&MarkKind::EXITS)).sum()
+    }
+
+    /// Returns whether `server` has declared a subscription since it last may have left.
+    pub fn is_subscribed(&self, server: ServerId) -> bool {
+        self.find_member(&UserId::from_server(server)).is_some_and(|member| {
+            member.marks.list_active_tags(MarkKind::SUBSCRIBED).any(|tag| tag == self.count_exits(server))
+        })
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.description = self.description.take().max(other.description.clone());
+        self.marks.merge(&other.marks);
+        for member in &other.members {
+            self.edit_member(&member.user).marks.merge(&member.marks);
+        }
+    }
+
+    /// Returns the least state whose merge into `base` has the same result as that of `self`.
+    pub fn get_difference(&self, base: &Self) -> Self {
+        let find_difference = |member: &Member| match base.find_member(&member.user) {
+            None => Some(member.clone()),
+            Some(known) => Some(Member { user: member.user.clone(), marks: member.marks.get_difference(&known.marks) })
+                .filter(|member| !member.marks.is_empty()),
+        };
+        Self {
+            description: self.description.clone().filter(|_| self.description > base.description),
+            marks: self.marks.get_difference(&base.marks),
+            members: self.members.iter().filter_map(find_difference).collect(),
+        }
+    }
+}

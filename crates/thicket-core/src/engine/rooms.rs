@@ -1,0 +1,127 @@
+//! Connects the directory to the logs, to admission and to the trees.
+
+use std::sync::Arc;
+
+use super::Engine;
+use crate::directory::{Action, Directory, Outgoing, Plan, RoomError};
+use crate::event::{Event, SendError};
+use crate::log::Insertion;
+use crate::message::{Draft, Hint, Message, MessageId, RoomId};
+use crate::storage::Store;
+use crate::time::Instant;
+
+impl Engine {
+    pub fn send_message(&mut self, now: Instant, store: &mut Store, draft: Draft) -> Result<MessageId, SendError> {
+        self.publish_written(now, store);
+        let invitation = self.directory.check_draft(store, &draft)?;
+        self.admit_draft(now, &draft, self.directory.list_room_servers(draft.room).into_iter().flatten().collect())?;
+        invitation.into_iter().for_each(|plan| self.directory.commit_plan(now, store, plan));
+        let outgoing = self.directory.prepare_draft(now, store, draft);
+        self.run_directory_actions(now, store);
+        let id = self.append_outgoing(store, outgoing);
+        self.publish_written(now, store);
+        Ok(id)
+    }
+
+    /// Makes the change that `plan_change` returns, unless the node is busy. Returns its room.
+    pub fn change_room(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        plan_change: impl FnOnce(&mut Directory, &mut Store) -> Result<Plan, RoomError>,
+    ) -> Result<RoomId, SendError> {
+        self.publish_written(now, store);
+        let plan = plan_change(&mut self.directory, store)?;
+        if let Some(draft) = plan.build_draft() {
+            let servers = if draft.room == RoomId::FEDERATION { Vec::new() } else { plan.list_servers() };
+            self.admit_draft(now, &draft, servers)?;
+        }
+        let room = plan.get_room();
+        self.directory.commit_plan(now, store, plan);
+        self.publish_written(now, store);
+        Ok(room)
+    }
+
+    /// `servers` is empty for a configured room, and for the federation room.
+    fn admit_draft(&mut self, now: Instant, draft: &Draft, servers: Vec<crate::ServerId>) -> Result<(), SendError> {
+        self.update_shedding(now);
+        if servers.is_empty() {
+            return self.admission.admit_draft(now, &self.config.federation, draft);
+        }
+        let room = self.admission.prices.register_servers(now, servers);
+        self.admission.admit_draft(now, &self.config.federation, &Draft { room, ..draft.clone() })
+    }
+
+    fn append_outgoing(&mut self, store: &mut Store, outgoing: Outgoing) -> MessageId {
+        let finish_message = |message: &mut Message| self.directory.finish_message(&outgoing, message);
+        self.logs.append_message_with(store, outgoing.draft.clone(), self.minute, finish_message)
+    }
+
+    pub(super) fn run_directory_actions(&mut self, now: Instant, store: &mut Store) {
+        while let Some(action) = self.directory.poll_action() {
+            match action {
+                Action::Send(outgoing) => drop(self.append_outgoing(store, outgoing)),
+                Action::Show(message, delivery) => self.show_message(store, message, delivery),
+                Action::Store(message) => self.store_forwarded_message(now, store, &message),
+                Action::SetSubscription { room, is_subscribed } => {
+                    let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);
+                    self.logs.set_membership(store, room, is_subscribed);
+                }
+                Action::Backfill { origin, depth } => self.logs.start_backfill(origin, depth),
+            }
+        }
+    }
+
+    fn store_forwarded_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>) {
+        // A message does not describe its log, and nobody can be waiting here for a log that is unknown.
+        let Some(log) = self.logs.find_log(message.id.log) else {
+            store.run_operation(|storage| storage.insert_message(message));
+            return;
+        };
+        if self.logs.store_message(store, log, message) == Insertion::New {
+            self.call_replicator(now, store, |replicator, view| replicator.forward_message(view, log, message, false));
+        }
+    }
+
+    /// Runs the directory's timers, and opens the private rooms once the server has its own records.
+    pub(super) fn update_directory(&mut self, now: Instant, store: &mut Store) {
+        self.publish_written(now, store);
+        if self.directory.is_recovering() && !self.is_catching_up() && self.logs.are_earlier_logs_complete() {
+            self.directory.finish_recovery(now, store);
+        }
+        if self.directory.get_timeout() <= now {
+            self.directory.handle_timeout(now, store, || self.logs.is_backfilling());
+        }
+        self.publish_written(now, store);
+    }
+
+    /// Decrypts the previews and the hints among the pending events, and drops those that cannot be decrypted.
+    pub(super) fn decrypt_events(&mut self) {
+        self.events.retain_mut(|event| {
+            let decrypted = match event {
+                Event::Held(message) => self.directory.preview_message(message).map(Event::Held),
+                Event::Hint(hint) if hint.user.is_empty() => self.directory.resolve_hint(hint).map(Event::Hint),
+                _ => return true,
+            };
+            decrypted.map(|decrypted| *event = decrypted).is_some()
+        });
+    }
+
+    pub fn list_held_messages(&mut self, store: &mut Store, limit: usize) -> Vec<Arc<Message>> {
+        let held = self.logs.list_held_messages(store, limit);
+        held.iter().filter_map(|message| self.directory.preview_message(message)).collect()
+    }
+
+    pub fn send_hint(&mut self, now: Instant, store: &mut Store, hint: Hint) {
+        let Some(hint) = self.directory.address_hint(hint) else { return };
+        self.hints.send_hint(&build_view!(self, now, store), hint);
+    }
+
+    /// Asks the servers that message `id` was sent to, or the subscribers of `room` if it is not stored.
+    pub fn request_receipts(&mut self, now: Instant, store: &mut Store, id: MessageId, room: RoomId) -> bool {
+        let message = store.read_message(id);
+        let (room, addressing) =
+            message.map(|message| (message.room, message.addressing.clone())).unwrap_or((room, Default::default()));
+        self.receipts.start_query(&build_view!(self, now, store), None, id, room, &addressing.recipients)
+    }
+}

@@ -1,0 +1,66 @@
+//! The part of the node's interface that creates, changes and lists rooms.
+
+use std::sync::Arc;
+
+use crate::directory::{AccountChange, Change, Description, RoomTable, Roster, UserId};
+use crate::event::SendError;
+use crate::message::RoomId;
+use crate::node::Node;
+use crate::storage::Storage;
+use crate::time::Instant;
+
+/// Every user name must be in the form that [`normalize_user_name`](crate::directory::normalize_user_name) returns.
+/// Like a message, a change is saved once [`Self::commit`] succeeds, and may be refused as busy.
+impl<S: Storage + 'static> Node<S> {
+    /// Creates a room for this server's user `author`. For a direct room, returns the pair's room if they have one.
+    pub fn create_room(
+        &mut self,
+        now: Instant,
+        author: &Arc<str>,
+        description: Description,
+        invitees: Vec<UserId>,
+    ) -> Result<RoomId, SendError> {
+        self.apply_timed_input(now, |engine, store| {
+            engine.change_room(now, store, |directory, store| {
+                directory.plan_creation(store, author, description, invitees)
+            })
+        })?
+    }
+
+    pub fn change_room(
+        &mut self,
+        now: Instant,
+        room: RoomId,
+        author: &Arc<str>,
+        change: Change,
+    ) -> Result<(), SendError> {
+        self.apply_timed_input(now, |engine, store| {
+            engine
+                .change_room(now, store, |directory, store| directory.plan_change(store, room, author, change))
+                .map(drop)
+        })?
+    }
+
+    /// Reports a change to what [`Storage::find_account`] returns for `name`. It is never refused as busy.
+    pub fn update_account(&mut self, now: Instant, name: &Arc<str>, change: AccountChange) {
+        self.apply_timed_input(now, |engine, store| engine.directory.update_account(now, store, name, change)).ok();
+    }
+
+    /// Ends the closure of private rooms that follows a rollback of the disk, before the node would end it by itself.
+    pub fn open_private_rooms(&mut self, now: Instant) {
+        self.apply_timed_input(now, |engine, store| engine.directory.open_private_rooms(now, store)).ok();
+    }
+
+    /// Replaces [`Config::roster`](crate::Config::roster) without a restart.
+    pub fn set_roster(&mut self, now: Instant, roster: Arc<Roster>) {
+        if self.config.roster != roster {
+            Arc::make_mut(&mut self.config).roster = roster.clone();
+            self.apply_timed_input(now, |engine, store| engine.directory.set_roster(now, store, roster)).ok();
+        }
+    }
+
+    /// Returns the rooms as of the inputs so far, or `None` while the node is stopped.
+    pub fn get_room_table(&self) -> Option<&RoomTable> {
+        Some(self.engine.as_ref().ok()?.directory.get_table())
+    }
+}

@@ -1,0 +1,91 @@
+//! The rooms that the federation file seeds.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use thicket_core::directory::{self, Access, Description, RoomSeed, UserId, normalize_user_name};
+use thicket_core::{RoomId, ServerId};
+
+use super::Roster;
+use crate::config::is_default;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RosterRoom {
+    pub name: String,
+    /// The names of the member servers.
+    pub servers: Vec<String>,
+    /// Whether every message in the room is urgent.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub urgent: bool,
+    /// Users as `USER@SERVER`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub administrators: Vec<String>,
+    /// Whether only the administrators may post, until one of them changes that or names others.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub restricted: bool,
+    /// 0 at the founding. Each signed update of this entry increases it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub version: u16,
+    /// What `servers` was at the founding, once `version` is not 0. It is absent if the room was added later.
+    /// Neighbours compare these lists, and the trees use them to route the room without any record.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub founding_servers: Option<Vec<String>>,
+}
+
+impl RosterRoom {
+    /// Returns `None` if the room was added after the founding.
+    pub(super) fn get_founding_servers(&self) -> Option<&Vec<String>> {
+        if self.version == 0 { Some(&self.servers) } else { self.founding_servers.as_ref() }
+    }
+}
+
+impl Roster {
+    /// Finds a seeded room by its exact name.
+    pub fn find_room(&self, name: &str) -> Option<RoomId> {
+        self.rooms.iter().position(|room| room.name == name).map(|index| self.get_room_id(index))
+    }
+
+    fn get_room_id(&self, index: usize) -> RoomId {
+        match self.rooms[index].get_founding_servers() {
+            Some(_) => RoomId::from_configured_index(index),
+            None => RoomId::from_seed_index(index),
+        }
+    }
+
+    /// Parses `USER@SERVER`, and normalizes the user's name.
+    pub fn parse_user(&self, address: &str) -> anyhow::Result<UserId> {
+        let (user, server) =
+            address.rsplit_once('@').ok_or_else(|| anyhow::anyhow!("{address:?} is not USER@SERVER"))?;
+        let id = self.find_server(server).ok_or_else(|| anyhow::anyhow!("server {server:?} is not in the roster"))?;
+        Ok(UserId { server: id, name: normalize_user_name(user)?.into() })
+    }
+
+    /// Returns what the protocol's directory needs of the roster. A retired server is in no room.
+    pub fn build_directory_roster(&self) -> directory::Roster {
+        let entries = self.servers.iter().zip((0..=u16::MAX).map(ServerId));
+        let active_ids: HashMap<_, _> =
+            entries.filter(|(entry, _)| !entry.retired).map(|(entry, id)| (&entry.name, id)).collect();
+        let is_active = |user: &UserId| self.get_server(user.server).is_some_and(|entry| !entry.retired);
+        let build_seed = |(index, room): (usize, &RosterRoom)| {
+            let administrators = room.administrators.iter().filter_map(|address| self.parse_user(address).ok());
+            Arc::new(RoomSeed {
+                id: self.get_room_id(index),
+                description: Description { name: room.name.clone(), access: Access::Open, is_urgent: room.urgent },
+                servers: room.servers.iter().filter_map(|name| active_ids.get(name).copied()).collect(),
+                administrators: administrators.filter(is_active).collect(),
+                is_restricted: room.restricted,
+            })
+        };
+        let convert_server = |entry: &super::RosterServer| directory::RosterServer {
+            public_key: entry.public_key.0,
+            version: entry.version,
+            is_retired: entry.retired,
+        };
+        directory::Roster {
+            servers: self.servers.iter().map(convert_server).collect(),
+            rooms: self.rooms.iter().enumerate().map(build_seed).collect(),
+        }
+    }
+}

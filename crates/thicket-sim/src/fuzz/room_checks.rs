@@ -1,0 +1,232 @@
+//! Checks the promises about rooms: states converge, a removal or leave stays in force, texts reach the servers at which
+//! they are due, and nobody else can read them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use thicket_core::directory::{Access, AccountId, Change, Membership, Room, UserId};
+use thicket_core::{Delivery, MessageId, RoomId, ServerId, Storage, TimelineEntry};
+
+use super::convergence::count_disk_losses;
+use crate::simulator::Simulator;
+
+/// A private text consists of this byte only.
+pub(super) const PRIVATE_TEXT_BYTE: u8 = b'p';
+/// Above this many servers, a room's messages follow subscriptions, which a server ends when it leaves.
+const MAX_ADDRESSED_SERVERS: usize = 12;
+
+/// What the origin of a text knew when it sent it.
+struct SentText {
+    room: RoomId,
+    is_private: bool,
+    servers: BTreeSet<ServerId>,
+    /// The users who had left or were removed, each with the revision of that state.
+    former_users: Vec<(UserId, u32)>,
+}
+
+#[derive(Default)]
+pub(super) struct RoomChecker {
+    pub rooms: Vec<RoomId>,
+    texts: BTreeMap<MessageId, SentText>,
+    /// The record of each leave or removal that no invitation or join has followed. An empty name stands for the server.
+    final_exits: BTreeMap<(RoomId, UserId), MessageId>,
+    /// The servers that were ever invited to each room or joined it, and those of them that had a leave or a removal.
+    entered_servers: BTreeSet<(RoomId, ServerId)>,
+    exited_servers: BTreeSet<(RoomId, ServerId)>,
+}
+
+fn find_room<'a>(simulator: &'a Simulator, server: ServerId, room: RoomId) -> Option<&'a Arc<Room>> {
+    simulator.get_node(server.0.into())?.get_room_table()?.get_room(room)
+}
+
+fn list_servers(simulator: &Simulator) -> impl Iterator<Item = ServerId> + use<> {
+    (0..simulator.get_scenario().nodes.len() as u16).map(ServerId)
+}
+
+fn list_shown_messages<'a>(
+    simulator: &'a Simulator,
+    server: ServerId,
+) -> impl Iterator<Item = (MessageId, Delivery)> + use<'a> {
+    simulator.get_disk(server.0.into()).contents.get_timeline().iter().filter_map(|entry| match *entry {
+        TimelineEntry::Message(id, delivery) => Some((id, delivery)),
+        TimelineEntry::Gap(_) => None,
+    })
+}
+
+/// Returns whether every copy of `id` was on a disk that is lost.
+fn is_destroyed(simulator: &Simulator, id: MessageId) -> bool {
+    count_disk_losses(simulator.get_scenario(), id.log.origin.0.into()) > 0
+        && !list_servers(simulator).any(|holder| simulator.get_disk(holder.0.into()).contents.has_message(id))
+}
+
+/// Lists the origins of which a message is known to have been destroyed. It may have been a key or any other record.
+fn list_origins_with_gaps(simulator: &Simulator) -> BTreeSet<ServerId> {
+    let entries =
+        list_servers(simulator).flat_map(|server| simulator.get_disk(server.0.into()).contents.get_timeline());
+    entries.filter_map(|entry| if let TimelineEntry::Gap(gap) = entry { Some(gap.log.origin) } else { None }).collect()
+}
+
+impl RoomChecker {
+    pub fn record_creation<'a>(&mut self, room: RoomId, users: impl Iterator<Item = &'a UserId>) {
+        self.rooms.extend((!self.rooms.contains(&room)).then_some(room));
+        users.for_each(|user| self.record_entry(room, user));
+    }
+
+    fn record_entry(&mut self, room: RoomId, user: &UserId) {
+        self.final_exits.remove(&(room, user.clone()));
+        self.entered_servers.insert((room, user.server));
+    }
+
+    /// `record` is the last message that the change stored. `room` is the author's view before it.
+    pub fn record_change(&mut self, room: &Room, author: UserId, change: Change, record: Option<MessageId>) {
+        let author = if room.is_private() { author } else { UserId { name: Arc::default(), ..author } };
+        let exited_user = match change {
+            Change::Invite(user) => return self.record_entry(room.get_id(), &user),
+            // In a private room a join cannot undo an exit, even one that the author's server has not heard of.
+            Change::Join if !room.is_private() => return self.record_entry(room.get_id(), &author),
+            Change::Remove(user) => user,
+            Change::Leave => author,
+            _ => return,
+        };
+        self.exited_servers.insert((room.get_id(), exited_user.server));
+        self.final_exits.extend(record.map(|record| ((room.get_id(), exited_user), record)));
+    }
+
+    pub fn record_text(&mut self, room: &Room, author: &UserId, id: MessageId) {
+        // A text invites the other user of a direct room again.
+        if let Some(peer) = room.find_peer(author.server, Some(&author.name)) {
+            self.record_entry(room.get_id(), peer);
+        }
+        let former_members = room.list_members().into_iter().filter(|member| {
+            room.is_private() && matches!(member.membership, Some(Membership::Left | Membership::Removed))
+        });
+        let former_users = former_members.map(|member| (member.user, member.revision)).collect();
+        let text =
+            SentText { room: room.get_id(), is_private: room.is_private(), servers: room.list_servers(), former_users };
+        self.texts.insert(id, text);
+    }
+
+    /// Checks that no user can now read a text whose origin knew of an exit that the user's own server lacks.
+    pub fn check_readers(&self, simulator: &Simulator) -> Result<(), String> {
+        for (id, text) in &self.texts {
+            for (user, revision) in &text.former_users {
+                let table = simulator.get_node(user.server.0.into()).and_then(|node| node.get_room_table());
+                let Some((table, room)) = table.zip(find_room(simulator, user.server, text.room)) else { continue };
+                if table.get_local_membership(room, &user.name, AccountId::SHARED) == Some(Membership::Joined)
+                    && room.list_members().iter().any(|member| member.user == *user && member.revision < *revision)
+                    && list_shown_messages(simulator, user.server).any(|(shown_id, _)| shown_id == *id)
+                    && list_origins_with_gaps(simulator).is_empty()
+                {
+                    return Err(format!(
+                        "{user:?} can read message {id}, whose origin knew revision {revision}: {room:?}"
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks what must hold once the faults are over and everything has arrived.
+    pub fn check_convergence(&self, simulator: &Simulator) -> Result<(), String> {
+        let gap_origins = list_origins_with_gaps(simulator);
+        for server in list_servers(simulator) {
+            let table = simulator.get_node(server.0.into()).and_then(|node| node.get_room_table());
+            if table.is_none_or(|table| table.are_private_rooms_closed()) {
+                return Err(format!("the private rooms of {server:?} are closed"));
+            }
+            for room in self.rooms.iter().filter_map(|&room| find_room(simulator, server, room)) {
+                self.check_room(simulator, server, room, &gap_origins)?;
+            }
+            let shown_ids: BTreeSet<_> = list_shown_messages(simulator, server).map(|(id, _)| id).collect();
+            let is_due = |(id, text): &(&MessageId, &SentText)| {
+                let is_large =
+                    self.entered_servers.iter().filter(|entry| entry.0 == text.room).count() >= MAX_ADDRESSED_SERVERS;
+                let may_be_unsubscribed =
+                    is_large && (self.exited_servers.contains(&(text.room, server)) || !gap_origins.is_empty());
+                let may_lack_key = text.is_private && !gap_origins.is_empty() && !self.has_reader(simulator, **id);
+                text.servers.contains(&server)
+                    && !may_be_unsubscribed
+                    && !may_lack_key
+                    && !is_destroyed(simulator, **id)
+            };
+            if let Some((id, text)) = self.texts.iter().filter(|(id, _)| !shown_ids.contains(id)).find(is_due) {
+                // Only the present members of a room are given a key that a lost disk has taken away.
+                let is_member =
+                    find_room(simulator, id.log.origin, text.room).is_some_and(|room| room.has_server(server));
+                if is_member || gap_origins.is_empty() {
+                    return Err(format!("{server:?} lacks message {id} of room {:x}", text.room.0));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn has_reader(&self, simulator: &Simulator, id: MessageId) -> bool {
+        list_shown_messages(simulator, id.log.origin).any(|(shown_id, _)| shown_id == id)
+    }
+
+    fn check_room(
+        &self,
+        simulator: &Simulator,
+        server: ServerId,
+        room: &Room,
+        gap_origins: &BTreeSet<ServerId>,
+    ) -> Result<(), String> {
+        let (id, is_open) = (room.get_id(), room.get_access() == Some(Access::Open));
+        if !is_open && !room.has_server(server) {
+            return Ok(());
+        }
+        for ((_, user), record) in self.final_exits.iter().filter(|((other, _), _)| *other == id) {
+            let is_present = match user.name.is_empty() {
+                true => room.has_server(user.server),
+                false if is_open => !room.is_removed(user),
+                false => room.get_membership(user).is_some_and(Membership::is_reachable),
+            };
+            if is_present && !is_destroyed(simulator, *record) && (gap_origins.is_empty() || is_open) {
+                return Err(format!("at {server:?}, {user:?} is back in room {:x} after the exit in {record}", id.0));
+            }
+        }
+        let peers = if is_open { list_servers(simulator).collect() } else { room.list_servers() };
+        let differs = |&peer: &ServerId| find_room(simulator, peer, id).is_none_or(|other| !other.has_same_state(room));
+        match peers.into_iter().find(differs).filter(|_| is_open || gap_origins.is_empty()) {
+            Some(peer) => {
+                Err(format!("{server:?} has {room:?}, but {peer:?} has {:?}", find_room(simulator, peer, id)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Checks the order of each timeline, and that a private text is encrypted on every disk and shown only in its room.
+    pub fn check_history(&self, simulator: &Simulator) -> Result<(), String> {
+        let has_disk_loss = simulator.get_scenario().faults.iter().any(|fault| fault.is_disk_loss());
+        for server in list_servers(simulator) {
+            let mut last_sequences = BTreeMap::new();
+            for (id, delivery) in list_shown_messages(simulator, server) {
+                if delivery == Delivery::InOrder && last_sequences.insert(id.log, id.sequence) >= Some(id.sequence) {
+                    return Err(format!("{server:?} shows message {id} out of order"));
+                }
+                let Some(text) = self.texts.get(&id).filter(|text| text.is_private) else { continue };
+                if !self.entered_servers.contains(&(text.room, server)) {
+                    return Err(format!(
+                        "{server:?} shows message {id} of room {:x}, which it was never in",
+                        text.room.0
+                    ));
+                }
+                let has_exit = self.exited_servers.contains(&(text.room, server));
+                if text.servers.contains(&server) && delivery != Delivery::InOrder && !has_disk_loss && !has_exit {
+                    return Err(format!("{server:?} shows message {id} as {delivery:?}, although no disk was lost"));
+                }
+            }
+            let mut disk = simulator.get_disk(server.0.into()).contents.clone();
+            for id in self.texts.iter().filter(|(_, text)| text.is_private).map(|(id, _)| id) {
+                let messages =
+                    disk.read_messages(id.log, id.sequence..id.sequence + 1, 1).map_err(|error| error.to_string())?;
+                let has_plaintext = |bytes: &[u8]| bytes.windows(8).any(|window| window == [PRIVATE_TEXT_BYTE; 8]);
+                if messages.iter().any(|message| !message.user.is_empty() || has_plaintext(&message.payload.bytes)) {
+                    return Err(format!("{server:?} would relay message {id} unencrypted"));
+                }
+            }
+        }
+        Ok(())
+    }
+}

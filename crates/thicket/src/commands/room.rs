@@ -1,0 +1,42 @@
+//! `thicket room`: the rooms of a running or stopped server.
+
+use anyhow::Result;
+use thicket_core::directory::Access;
+use thicket_server::accounts::Accounts;
+
+use super::operator_client::ConfigArgument;
+use crate::output::print_line;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the rooms with their identifiers, servers and administrators
+    List(ConfigArgument),
+    /// Open the private rooms after a restore, without waiting for the server to recover its own records
+    ///
+    /// Users who left a private room after the backup was made can then read it until those records are back.
+    OpenPrivate(ConfigArgument),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::List(config) => {
+                for room in Accounts::open(&config.load_config()?)?.list_rooms()? {
+                    let access = match room.access {
+                        Access::Open => "open",
+                        Access::InviteOnly => "invite_only",
+                        Access::Direct => "direct",
+                    };
+                    let (servers, administrators) = (room.servers.join(","), room.administrators.join(","));
+                    let (identifier, name) = (room.identifier, room.name);
+                    print_line!("{identifier}\t{name}\t{access}\tservers={servers}\tadministrators={administrators}")?;
+                }
+                Ok(())
+            }
+            Self::OpenPrivate(config) => match Accounts::open(&config.load_config()?)?.open_private_rooms()? {
+                true => print_line!("the server opens its private rooms within a second, or at its next start"),
+                false => print_line!("the private rooms are not closed"),
+            },
+        }
+    }
+}
