@@ -11,7 +11,7 @@ use thicket_store::{has_roster_message, list_roster_payloads};
 
 use super::{Driver, NodeHandle};
 use crate::config::ResolvedConfig;
-use crate::roster::RosterUpdate;
+use crate::roster::Update;
 
 impl Driver {
     /// Recomputes the roster, and restarts the protocol if a neighbour changed. No transaction may be open.
@@ -57,7 +57,7 @@ impl NodeHandle {
     }
 
     /// Fails if one of `updates` is new and conflicts with the roster.
-    pub(crate) async fn check_roster_updates(&self, updates: &[(RosterUpdate, Vec<u8>)]) -> Result<()> {
+    pub(crate) async fn check_roster_updates(&self, updates: &[(Update, Vec<u8>)]) -> Result<()> {
         let (stored, roster) = self
             .call_driver(|driver, _| {
                 (driver.node.get_storage_mut().read(list_roster_payloads), driver.roster.borrow().clone())
@@ -66,7 +66,7 @@ impl NodeHandle {
             .0;
         let stored = stored?;
         let mut new_updates = updates.iter().filter(|(_, payload)| !stored.contains(payload));
-        new_updates.try_for_each(|(update, _)| roster.check_conflicts(update))
+        new_updates.try_for_each(|(update, _)| roster.check_update(update))
     }
 
     /// Sends a verified update to every server. Returns `false` if the federation already carries it.

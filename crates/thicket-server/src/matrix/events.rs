@@ -166,6 +166,19 @@ pub fn format_member(room: RoomId, address: &UserAddress, membership: Membership
     format_state_event(room, "m.room.member", &user_id, sender, content)
 }
 
+/// Names the inviter as the sender of an invitation. Clients ignore an event whose ID they have seen, so a membership
+/// that recurs gets a new ID.
+pub fn format_listed_member(room: RoomId, member: &MemberView) -> Event {
+    let mut event = format_member(room, &member.address, member.membership);
+    if let (Membership::Invited, Some(inviter)) = (member.membership, &member.inviter) {
+        event.sender = format_address(inviter);
+    }
+    if member.revision > 0 {
+        event.event_id = format!("{}-{}", event.event_id, member.revision);
+    }
+    event
+}
+
 /// Returns the senders of `entries`. An open room's remote members are known only through what they send.
 pub fn list_senders(entries: &[Arc<Entry>]) -> BTreeSet<UserAddress> {
     let get_sender = |entry: &Arc<Entry>| match &entry.item {
@@ -196,7 +209,7 @@ pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Event> 
     let settings = settings.map(|(event_type, content)| {
         format_state_event(room.id, event_type, "", SYSTEM_USER_ID, Content::Setting(content))
     });
-    settings.chain(members.iter().map(|member| format_member(room.id, &member.address, member.membership))).collect()
+    settings.chain(members.iter().map(|member| format_listed_member(room.id, member))).collect()
 }
 
 pub fn format_presence(status: Presence) -> Value {

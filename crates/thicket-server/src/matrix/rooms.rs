@@ -10,7 +10,7 @@ use serde_json::{Map, Value, json};
 use thicket_core::Priority;
 use thicket_core::directory::{Access, Change, Description, Membership};
 
-use super::events::{PRIORITY_KEY, format_display_name, format_member, format_room_state, list_senders};
+use super::events::{PRIORITY_KEY, format_display_name, format_listed_member, format_room_state, list_senders};
 use super::ids::{format_address, format_room_id, parse_room_id, resolve_user_id};
 use super::power_levels::PowerLevels;
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature};
@@ -179,7 +179,7 @@ async fn load_room(service: &Arc<Service>, session: &Session, room_id: &str) -> 
 
 async fn list_members(State(service): ServiceState, Client(session): Client, Path(room_id): Path<String>) -> Reply {
     let (room, members) = load_room(&service, &session, &room_id).await?;
-    let events = members.iter().map(|member| format_member(room.id, &member.address, member.membership));
+    let events = members.iter().map(|member| format_listed_member(room.id, member));
     Ok(Json(json!({"chunk": events.collect::<Vec<_>>()})))
 }
 

@@ -122,9 +122,9 @@ async fn post_roster_updates(State(node): State<NodeHandle>, body: String) -> Ht
         let outcome = match node.publish_roster_update(payload).await {
             Ok(true) => "sent",
             Ok(false) => "already sent",
-            Err(error) => return Err((StatusCode::SERVICE_UNAVAILABLE, format!("{}: {error:#}\n", update.entry))),
+            Err(error) => return Err((StatusCode::SERVICE_UNAVAILABLE, format!("{update}: {error:#}\n"))),
         };
-        writeln!(response, "{}: {outcome}", update.entry).expect("writing to a string succeeds");
+        writeln!(response, "{update}: {outcome}").expect("writing to a string succeeds");
     }
     Ok(response)
 }

@@ -80,8 +80,14 @@ pub struct Link {
 #[serde(deny_unknown_fields)]
 pub struct Room {
     pub name: String,
-    /// `None` means every camp that founds the federation.
+    /// `None` means every camp, including those that are added later.
     pub camps: Option<Vec<String>>,
+    /// Users as `USER@CAMP`.
+    #[serde(default)]
+    pub administrators: Vec<String>,
+    /// Whether only the administrators may post, until one of them changes that or names others.
+    #[serde(default)]
+    pub restricted: bool,
     #[serde(default)]
     pub urgent: bool,
     /// The room's fraction of all messages. Only planning uses it.

@@ -6,6 +6,7 @@ mod file;
 mod nets;
 pub mod planning;
 mod rebuild;
+mod rooms;
 mod spreadsheet;
 
 use std::collections::HashMap;
@@ -37,6 +38,8 @@ pub struct ProvisionSummary {
     pub is_new_federation: bool,
     /// The entries that this run added to an existing roster or changed in it.
     pub changed_entries: Vec<RosterServer>,
+    /// The same for its rooms.
+    pub changed_rooms: Vec<RosterRoom>,
     /// The camps whose configuration file is new or changed.
     pub changed_camps: Vec<String>,
 }
@@ -77,6 +80,7 @@ pub fn provision_federation(
             summary.changed_entries.extend(update_entry(&mut roster, entry));
         }
     }
+    summary.changed_rooms = rooms::update_rooms(file, &mut roster, summary.is_new_federation)?;
     roster.find_problems().into_result()?;
     if summary.is_new_federation {
         roster.layout = plan_roster_layout(&roster, &configs)?;
@@ -109,21 +113,13 @@ fn plan_roster_layout(roster: &Roster, configs: &[ServerConfig]) -> Result<Optio
     Ok(plan_layout(&roster.build_federation()?, &links_by_server))
 }
 
-/// Returns a roster with the settings and rooms of `file`, and no servers.
+/// Returns a roster with the settings of `file`, and no servers or rooms.
 fn build_empty_roster(file: &FederationFile, coalition_key: PublicKey) -> Roster {
-    let list_all_camps = || file.list_active_camps().map(|camp| camp.name.clone()).collect();
-    let convert_room = |room: &Room| RosterRoom {
-        name: room.name.clone(),
-        servers: room.camps.clone().unwrap_or_else(list_all_camps),
-        urgent: room.urgent,
-        ..RosterRoom::default()
-    };
     let defaults = Roster::default();
     Roster {
         coalition_key: Some(coalition_key),
         tree_count: file.tree_count.unwrap_or(defaults.tree_count),
         redundancy: file.redundancy.unwrap_or(defaults.redundancy),
-        rooms: file.rooms.iter().map(convert_room).collect(),
         ..defaults
     }
 }
@@ -144,19 +140,6 @@ fn find_forbidden_changes(file: &FederationFile, roster: &Roster) -> Problems {
         if roster.find_entry(&camp.name).is_some_and(|entry| entry.retired) {
             problems.add_problem(format!("camp {:?} is retired permanently; add it under a new name", camp.name));
         }
-    }
-    let is_same_room = |room: &Room, fixed: &RosterRoom| {
-        let collect_set = |names: &[String]| names.iter().cloned().collect::<std::collections::BTreeSet<_>>();
-        let has_same_camps = room.camps.as_ref().is_none_or(|camps| collect_set(camps) == collect_set(&fixed.servers));
-        room.name == fixed.name && room.urgent == fixed.urgent && has_same_camps
-    };
-    let changed_rooms = file.rooms.iter().filter(|room| !roster.rooms.iter().any(|fixed| is_same_room(room, fixed)));
-    let removed_rooms = roster.rooms.iter().filter(|fixed| file.rooms.iter().all(|room| room.name != fixed.name));
-    for name in changed_rooms.map(|room| &room.name).chain(removed_rooms.map(|room| &room.name)) {
-        problems.add_problem(format!(
-            "room {name:?} was added, changed or removed, but rooms are fixed at the founding; \
-             users create and join rooms at run time"
-        ));
     }
     problems
 }

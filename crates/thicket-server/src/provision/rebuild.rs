@@ -62,7 +62,9 @@ pub fn rebuild_directory(exports: &[ServerExport], output_directory: &Path) -> R
 /// Applies every export's updates to the latest of their roster files.
 fn merge_rosters(exports: &[ServerExport]) -> Result<Roster> {
     let count_changes = |roster: &&Roster| {
-        (roster.founding_key.is_some(), roster.servers.iter().map(|entry| u32::from(entry.version)).sum::<u32>())
+        let versions =
+            roster.servers.iter().map(|entry| entry.version).chain(roster.rooms.iter().map(|room| room.version));
+        (roster.founding_key.is_some(), versions.map(u64::from).sum::<u64>())
     };
     let latest = exports.iter().map(|export| &export.roster).max_by_key(count_changes);
     let mut roster = latest.context("no export was given")?.clone();
@@ -99,9 +101,12 @@ fn build_federation_file(roster: &Roster, exports: &[ServerExport]) -> Result<Ta
     }
     let rooms = roster.rooms.iter().map(|room| {
         let (name, camps, urgent) = (room.name.clone(), room.servers.clone(), room.urgent);
+        let (administrators, restricted) = (room.administrators.clone(), room.restricted);
         toml::toml! { name = name
         camps = camps
-        urgent = urgent }
+        urgent = urgent
+        administrators = administrators
+        restricted = restricted }
     });
     Ok(Table::from_iter([
         ("tree_count".to_owned(), Value::try_from(roster.tree_count)?),

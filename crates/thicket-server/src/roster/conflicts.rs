@@ -13,7 +13,7 @@ use thicket_core::ServerId;
 use super::{Roster, RosterServer, RosterUpdate};
 use crate::keys::PublicKey;
 
-const REBUILD_ADVICE: &str =
+pub(super) const REBUILD_ADVICE: &str =
     "rebuild the coordinator's directory with `thicket roster export` and `thicket roster rebuild`";
 
 /// A server ID that signed entries give to several names.

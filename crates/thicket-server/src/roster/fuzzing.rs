@@ -3,7 +3,7 @@
 use ed25519_dalek::SigningKey;
 
 use super::update::sign_body;
-use super::{Roster, RosterServer};
+use super::{RoomUpdate, Roster, RosterServer, Update};
 use crate::keys::{CoalitionKey, PublicKey};
 
 const RETIRED_OFFSET: usize = 4;
@@ -17,12 +17,13 @@ pub fn check_signed_update(body: &[u8]) {
     let payload = sign_body(body, &key);
     let result = roster.verify_update(&payload);
     assert_eq!(result.is_ok(), body.get(NAME_OFFSET..).is_some_and(|name| str::from_utf8(name).is_ok()));
-    if let Ok(update) = result {
+    if let Ok(Update::Server(update)) = result {
         let mut canonical_body = body.to_vec();
         canonical_body[RETIRED_OFFSET] = body[RETIRED_OFFSET].min(1);
         assert_eq!(update.sign_payload(&key), sign_body(&canonical_body, &key));
     }
     roster.apply_updates(&[payload]);
+    roster.apply_room_updates(Vec::from_iter(RoomUpdate::parse_body(body)));
     _ = roster.find_problems();
 }
 

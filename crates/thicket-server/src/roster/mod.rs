@@ -3,6 +3,7 @@
 mod conflicts;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod room_update;
 mod rooms;
 mod update;
 
@@ -12,17 +13,18 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use conflicts::Dispute;
+pub use room_update::RoomUpdate;
 pub use rooms::RosterRoom;
 use serde::{Deserialize, Serialize};
 use thicket_core::{DEFAULT_TREE_COUNT, Federation, Layout, ServerId};
 use thicket_store::ServerIdentity;
-pub use update::{RosterUpdate, format_update_file, parse_update_file};
+pub use update::{RosterUpdate, Update, format_update_file, parse_update_file};
 
 use crate::files::{read_toml, write_toml};
 use crate::keys::PublicKey;
 use crate::problems::Problems;
 
-/// The content of `roster.toml`. Signed updates change `servers` at run time; the other settings are fixed.
+/// The content of `roster.toml`. Signed updates change `servers` and `rooms` at run time; the other settings are fixed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Roster {
@@ -165,7 +167,7 @@ impl Roster {
         let rooms = self.rooms.iter().map(resolve_members).filter_map(Result::transpose).collect::<Result<_>>()?;
         let federation = Federation::new(rooms, self.tree_count, self.redundancy)?.with_layout(self.layout.clone())?;
         let founders = self.servers[..federation.get_founder_count()].iter().map(|server| server.name.as_str());
-        let founding_rooms = self.rooms.iter().filter(|room| room.get_founding_servers().is_some());
+        let founding_rooms = self.rooms.iter().filter(|room| room.is_founding());
         Ok(federation.with_names(founders.chain(founding_rooms.map(|room| room.name.as_str()))))
     }
 }

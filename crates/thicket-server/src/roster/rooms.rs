@@ -39,9 +39,23 @@ impl RosterRoom {
     pub(super) fn get_founding_servers(&self) -> Option<&Vec<String>> {
         if self.version == 0 { Some(&self.servers) } else { self.founding_servers.as_ref() }
     }
+
+    pub(super) fn is_founding(&self) -> bool {
+        self.get_founding_servers().is_some()
+    }
 }
 
 impl Roster {
+    /// Replaces the room at `index`, keeping its founding servers, or appends `room` if there is none.
+    pub(crate) fn put_room(&mut self, index: usize, room: RosterRoom) {
+        match self.rooms.get_mut(index) {
+            Some(current) => {
+                *current = RosterRoom { founding_servers: current.get_founding_servers().cloned(), ..room }
+            }
+            None => self.rooms.push(room),
+        }
+    }
+
     /// Finds a seeded room by its exact name.
     pub fn find_room(&self, name: &str) -> Option<RoomId> {
         self.rooms.iter().position(|room| room.name == name).map(|index| self.get_room_id(index))

@@ -4,17 +4,43 @@
 //! any order, and a lost one never blocks the retirement of another server.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, VerifyingKey};
 use thicket_core::ServerId;
 
 use super::conflicts::merge_entries;
-use super::{Roster, RosterServer};
+use super::{RoomUpdate, Roster, RosterServer};
 use crate::keys::{CoalitionKey, PublicKey};
 
 /// Signed before the body, so that a signature is valid for no other purpose or format.
 const SIGNATURE_CONTEXT: &[u8] = b"thicket roster update 1";
+const ROOM_SIGNATURE_CONTEXT: &[u8] = b"thicket room update 1";
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Update {
+    Server(RosterUpdate),
+    Room(RoomUpdate),
+}
+
+impl fmt::Display for Update {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Server(update) => update.entry.fmt(formatter),
+            Self::Room(update) => update.fmt(formatter),
+        }
+    }
+}
+
+impl Update {
+    fn sign_payload(&self, key: &CoalitionKey) -> Vec<u8> {
+        match self {
+            Self::Server(update) => update.sign_payload(key),
+            Self::Room(update) => append_signature(ROOM_SIGNATURE_CONTEXT, &update.encode_body(), key),
+        }
+    }
+}
 
 /// Encoded as: server index (2 bytes), version (2), retired (1), public key (32), name, signature (64).
 #[derive(Clone, Debug, PartialEq)]
@@ -46,39 +72,69 @@ impl RosterUpdate {
     }
 }
 
-/// Returns `body` followed by its signature.
+/// Returns `body` followed by its signature as the update of a server.
 pub(super) fn sign_body(body: &[u8], key: &CoalitionKey) -> Vec<u8> {
-    [body, &key.0.sign(&[SIGNATURE_CONTEXT, body].concat()).to_bytes()].concat()
+    append_signature(SIGNATURE_CONTEXT, body, key)
+}
+
+fn append_signature(context: &[u8], body: &[u8], key: &CoalitionKey) -> Vec<u8> {
+    [body, &key.0.sign(&[context, body].concat()).to_bytes()].concat()
 }
 
 impl Roster {
     /// Decodes `payload` if this roster's `coalition_key` signed it.
-    pub fn verify_update(&self, payload: &[u8]) -> Result<RosterUpdate> {
+    pub fn verify_update(&self, payload: &[u8]) -> Result<Update> {
         let key = self.coalition_key.context("the roster has no coalition_key, so it accepts no update")?;
         let (body, signature) = payload.split_last_chunk::<SIGNATURE_LENGTH>().context("the update is truncated")?;
-        let verification = VerifyingKey::from_bytes(&key.0)
-            .and_then(|key| key.verify_strict(&[SIGNATURE_CONTEXT, body].concat(), &Signature::from_bytes(signature)));
-        ensure!(verification.is_ok(), "the update is altered, or is not signed by coalition_key {key}");
+        let is_signed = |context: &[u8]| {
+            VerifyingKey::from_bytes(&key.0)
+                .and_then(|key| key.verify_strict(&[context, body].concat(), &Signature::from_bytes(signature)))
+                .is_ok()
+        };
+        if !is_signed(SIGNATURE_CONTEXT) {
+            ensure!(
+                is_signed(ROOM_SIGNATURE_CONTEXT),
+                "the update is altered, or is not signed by coalition_key {key}"
+            );
+            return RoomUpdate::parse_body(body).map(Update::Room).context("the update is signed but malformed");
+        }
         let update = RosterUpdate::parse_body(body).context("the update is signed but malformed")?;
-        // Rooms list their servers by name, so no server could start with such a roster.
+        // Neighbours compare the names of the founders.
         if let Some(RosterServer { name, .. }) =
             self.get_server(update.server).filter(|old| old.name != update.entry.name)
         {
-            let is_listed = self.rooms.iter().any(|room| room.servers.contains(name));
+            let is_listed =
+                self.rooms.iter().filter_map(|room| room.get_founding_servers()).flatten().any(|listed| listed == name);
             ensure!(
                 !is_listed,
                 "the update renames {name:?}, which is in a configured room, to {:?}",
                 update.entry.name
             );
         }
-        Ok(update)
+        Ok(Update::Server(update))
+    }
+
+    /// Fails if `update`, which this roster has not applied, was signed without knowledge of one that it has.
+    pub fn check_update(&self, update: &Update) -> Result<()> {
+        match update {
+            Update::Server(update) => self.check_conflicts(update),
+            Update::Room(update) => self.check_room_conflicts(update),
+        }
     }
 
     /// Applies the valid updates among `payloads`. One that adds a server has no effect while a lower index is missing.
     pub fn apply_updates(&mut self, payloads: &[Vec<u8>]) {
-        let mut entries = BTreeMap::<_, Vec<_>>::new();
-        for RosterUpdate { server, entry } in payloads.iter().filter_map(|payload| self.verify_update(payload).ok()) {
-            entries.entry(server).or_insert_with(|| Vec::from_iter(self.get_server(server).cloned())).push(entry);
+        let (mut entries, mut room_updates) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for update in payloads.iter().filter_map(|payload| self.verify_update(payload).ok()) {
+            match update {
+                Update::Server(RosterUpdate { server, entry }) => {
+                    entries
+                        .entry(server)
+                        .or_insert_with(|| Vec::from_iter(self.get_server(server).cloned()))
+                        .push(entry);
+                }
+                Update::Room(update) => room_updates.push(update),
+            }
         }
         for (server, entries) in entries {
             let index = usize::from(server.0);
@@ -86,26 +142,31 @@ impl Roster {
                 break;
             };
             match self.servers.get_mut(index) {
-                Some(current) => *current = entry,
+                Some(current) => {
+                    let listed_names = self.rooms.iter_mut().flat_map(|room| &mut room.servers);
+                    listed_names.filter(|name| **name == current.name).for_each(|name| name.clone_from(&entry.name));
+                    *current = entry;
+                }
                 None => self.servers.push(entry),
             }
             self.disputes.extend(dispute);
         }
+        self.apply_room_updates(room_updates);
     }
 }
 
 /// Returns the text of an update file: every entry of `roster` that changed after the federation was founded.
 pub fn format_update_file(roster: &Roster, key: &CoalitionKey) -> String {
     let changed_entries = roster.servers.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.version > 0);
-    let format_update = |(entry, index): (&RosterServer, u16)| {
-        let payload = RosterUpdate { server: ServerId(index), entry: entry.clone() }.sign_payload(key);
-        format!("# {entry}\n{}\n", hex::encode(payload))
-    };
-    changed_entries.map(format_update).collect()
+    let servers = changed_entries
+        .map(|(entry, index)| Update::Server(RosterUpdate { server: ServerId(index), entry: entry.clone() }));
+    let changed_rooms = roster.rooms.iter().zip(0..=u16::MAX).filter(|(room, _)| room.version > 0);
+    let rooms = changed_rooms.filter_map(|(_, index)| roster.build_room_update(index)).map(Update::Room);
+    servers.chain(rooms).map(|update| format!("# {update}\n{}\n", hex::encode(update.sign_payload(key)))).collect()
 }
 
 /// Returns each update in `text` with its payload. A line is blank, a `#` comment, or a payload in hexadecimal.
-pub fn parse_update_file(text: &str, roster: &Roster) -> Result<Vec<(RosterUpdate, Vec<u8>)>> {
+pub fn parse_update_file(text: &str, roster: &Roster) -> Result<Vec<(Update, Vec<u8>)>> {
     let mut updates = Vec::new();
     for (index, line) in text.lines().map(str::trim).enumerate() {
         if line.is_empty() || line.starts_with('#') {

@@ -19,6 +19,7 @@ mod previews;
 mod provisioning;
 mod reading;
 mod restored_rooms;
+mod room_authority;
 mod rooms;
 mod roster_conflicts;
 mod storage;

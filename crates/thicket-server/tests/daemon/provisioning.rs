@@ -57,7 +57,9 @@ fn camp_with_own_key_is_appended_wherever_it_is_listed() {
     let public_key = ServerKey::generate().get_public_key();
     deployment.provision_text(&format!("[[camps]]\nname = 'east'\npublic_key = '{public_key}'\n{FEDERATION}")).unwrap();
     let roster = Roster::load(&deployment.get_path("camps/east/roster.toml")).unwrap();
-    assert_eq!((&roster.servers[..2], &roster.rooms), (&founding_roster.servers[..], &founding_roster.rooms));
+    assert_eq!(roster.servers[..2], founding_roster.servers);
+    assert_eq!(roster.rooms[0].founding_servers.as_ref(), Some(&founding_roster.rooms[0].servers));
+    assert_eq!(roster.rooms[0].servers, ["east", "hq", "007"]);
     assert_eq!(roster.servers[2].public_key, public_key);
     assert!(!deployment.get_path("camps/east/server.key").exists());
 }
@@ -89,7 +91,11 @@ fn change_that_running_servers_cannot_follow_is_refused() {
     let deployment = Deployment::new(FEDERATION);
     for (text, expected) in [
         (format!("redundancy = 2\n{FEDERATION}"), "redundancy is 2, but must be 1"),
-        (format!("{FEDERATION}camps = ['hq']"), r#"room "operations""#),
+        (FEDERATION.replace("operations", "logistics"), r#"room "operations" is missing"#),
+        (format!("{FEDERATION}[[rooms]]\nname = '0perations'"), r#"looks like that of room "operations""#),
+        (format!("{FEDERATION}restricted = true"), "non-empty if restricted is true"),
+        (format!("{FEDERATION}administrators = ['amina']"), r#""amina" is not USER@SERVER"#),
+        (format!("{FEDERATION}camps = ['hq']\nadministrators = ['amina@007']"), "one of the room's camps"),
         (FEDERATION.replace("007", "008"), r#"camp "007" is missing"#),
     ] {
         assert_contains(deployment.provision_text(&text).unwrap_err(), &[expected]);

@@ -8,17 +8,17 @@ use crate::federation::{build_chain, start_chain_servers};
 use crate::support::*;
 
 /// Returns the servers `hq`, `relay` and `field`, and their users `amina`, `kofi` and `jean`.
-async fn start_camps(deployment: &Deployment) -> ([Server; 3], [Client; 3]) {
+pub async fn start_camps(deployment: &Deployment) -> ([Server; 3], [Client; 3]) {
     let servers = start_chain_servers(deployment).await;
     let clients = std::array::from_fn(|index| Client::add_user(&servers[index], ["amina", "kofi", "jean"][index]));
     (servers, clients)
 }
 
-async fn create_room(client: &Client, settings: Value) -> String {
+pub async fn create_room(client: &Client, settings: Value) -> String {
     get_string(&client.call_api("POST /v1/rooms", settings).await, "room")
 }
 
-async fn wait_for_membership(client: &Client, room: &str, expected: &str) {
+pub async fn wait_for_membership(client: &Client, room: &str, expected: &str) {
     let is_expected = |entry: &Value| entry["room"] == room && entry["membership"] == expected;
     client.wait_for_reply("/v1/rooms", |list| list["rooms"].as_array().unwrap().iter().any(is_expected)).await;
 }

@@ -34,9 +34,13 @@ impl Command {
                 print_line!("  {}", directory.join(CAMPS_DIRECTORY_NAME).join(name).display())?;
             }
         }
-        if !summary.changed_entries.is_empty() {
+        if !summary.changed_entries.is_empty() || !summary.changed_rooms.is_empty() {
             print_line!("Signed these roster updates:")?;
             summary.changed_entries.iter().try_for_each(|entry| print_line!("  {entry}"))?;
+            summary
+                .changed_rooms
+                .iter()
+                .try_for_each(|room| print_line!("  room {} version {}", room.name, room.version))?;
             print_line!("On any running server: thicket roster apply {}", directory.join(UPDATE_FILE_NAME).display())?;
         } else if summary.changed_camps.is_empty() {
             print_line!("Nothing changed.")?;

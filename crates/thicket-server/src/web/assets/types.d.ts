@@ -12,16 +12,26 @@ interface Room {
   name: string;
   access: "open" | "invite_only" | "direct";
   urgent: boolean;
-  membership: "invited" | "joined" | "left";
+  membership: "invited" | "joined" | "left" | "removed";
+  peer_membership?: Exclude<Member["membership"], "invited">;
+  restricted: boolean;
+  administrator: boolean;
+  may_post: boolean;
   server_count: number;
   reachable_server_count: number;
   unread_count: number;
   unread_urgent_count: number;
 }
 
+interface Member extends UserAddress {
+  membership: Room["membership"] | "unknown" | "disabled";
+  administrator: boolean;
+  poster: boolean;
+}
+
 interface RoomDetails extends Room {
   servers: string[];
-  members: (UserAddress & { membership: Room["membership"] })[];
+  members: Member[];
 }
 
 interface Message {
@@ -72,6 +82,7 @@ interface ServerStatus {
   unreachable_servers: string[];
   shedding: boolean;
   storage_error: string | null;
+  private_rooms_closed: boolean;
 }
 
 interface Delivery {

@@ -31,6 +31,7 @@ function listWarnings() {
     status.behind_s && getText("status.behind", { minutes: countMinutes(status.behind_s) }),
     status.catching_up && describeCatchUp(status),
     status.shedding && getText("status.overload"),
+    status.private_rooms_closed && getText("error.private_rooms_closed"),
   ].filter(Boolean);
 }
 

@@ -11,6 +11,7 @@ import { renderTimeline } from "./timeline.js";
 
 /** @param {Room} room */
 function renderJoinPanel(room) {
+  if (room.membership === "removed") return html`<div id="join-panel"><p>${getText("error.removed")}</p></div>`;
   const [actionName, isInvited] = [`membership ${room.room}`, room.membership === "invited"];
   const handleClick = (/** @type {"join" | "leave"} */ action) => () =>
     runAction(actionName, () => changeMembership(room, action));
@@ -28,6 +29,27 @@ function renderJoinPanel(room) {
 function renderReachability({ reachable_server_count: reachable, server_count: count }) {
   if (reachable >= count) return nothing;
   return html`<p id="reachability" role="status">${getText("room.reachable", { reachable, count })}</p>`;
+}
+
+/** @param {Room} room */
+function renderPeerWarning({ peer_membership: membership, name }) {
+  if (!membership || membership === "joined") return nothing;
+  const key = membership === "unknown" || membership === "disabled" ? "room.peer_unknown" : "room.peer_left";
+  return html`<p id="peer-warning" role="status">${getText(key, { user: name })}</p>`;
+}
+
+/**
+ * @param {Room} room
+ * @param {Timeline} timeline
+ */
+function renderConversation(room, timeline) {
+  const notice = html`<p id="posting-notice">${getText("error.not_poster")}</p>`;
+  return [
+    renderReachability(room),
+    renderPeerWarning(room),
+    renderTimeline(room, timeline),
+    room.may_post ? renderComposer(room) : notice,
+  ];
 }
 
 /** @param {Room} room */
@@ -50,6 +72,6 @@ export function renderRoom(room) {
       </div>
       ${timeline ? detailsButton : nothing}
     </header>
-    ${timeline ? [renderReachability(room), renderTimeline(room, timeline), renderComposer(room)] : renderJoinPanel(room)}
+    ${timeline ? renderConversation(room, timeline) : renderJoinPanel(room)}
   </section>`;
 }

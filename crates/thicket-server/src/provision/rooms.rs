@@ -1,0 +1,78 @@
+//! Brings the roster's rooms in line with the federation file.
+
+use std::collections::BTreeSet;
+
+use thicket_core::directory::{are_confusable, normalize_room_name};
+
+use super::{FederationFile, Room};
+use crate::problems::Problems;
+use crate::roster::{Roster, RosterRoom};
+
+/// Adds and changes the rooms of `roster`, which has all its servers. Returns those that need a signed update.
+pub(super) fn update_rooms(
+    file: &FederationFile,
+    roster: &mut Roster,
+    is_founding: bool,
+) -> Result<Vec<RosterRoom>, Problems> {
+    let (mut problems, mut changed_rooms) = (Problems::default(), Vec::new());
+    for room in roster.rooms.iter().filter(|room| file.rooms.iter().all(|listed| listed.name != room.name)) {
+        problems.add_problem(format!("room {:?} is missing; to close it, set camps = []", room.name));
+    }
+    for room in &file.rooms {
+        let mut entry = build_entry(file, room);
+        let index = roster.rooms.iter().position(|current| current.name == room.name).unwrap_or(roster.rooms.len());
+        problems.add_problems(format_args!("room {:?}", room.name), find_problems(&entry, roster, index));
+        match roster.rooms.get(index) {
+            Some(current) if is_unchanged(roster, current, &entry) => continue,
+            Some(current) => entry.version = current.version.saturating_add(1),
+            None => entry.version = u16::from(!is_founding),
+        }
+        changed_rooms.extend((!is_founding).then(|| entry.clone()));
+        roster.put_room(index, entry);
+    }
+    problems.into_result().map(|()| changed_rooms)
+}
+
+fn build_entry(file: &FederationFile, room: &Room) -> RosterRoom {
+    let list_all_camps = || file.list_active_camps().map(|camp| camp.name.clone()).collect();
+    RosterRoom {
+        name: room.name.clone(),
+        servers: room.camps.clone().unwrap_or_else(list_all_camps),
+        urgent: room.urgent,
+        administrators: room.administrators.clone(),
+        restricted: room.restricted,
+        ..RosterRoom::default()
+    }
+}
+
+/// Ignores retired camps: their retirement already removes them from every room.
+fn is_unchanged(roster: &Roster, current: &RosterRoom, entry: &RosterRoom) -> bool {
+    let describe_room = |room: &RosterRoom| {
+        let is_active = |name: &&String| roster.find_entry(name).is_some_and(|server| !server.retired);
+        let servers = BTreeSet::from_iter(room.servers.iter().filter(is_active).cloned());
+        (servers, room.urgent, room.restricted, BTreeSet::from_iter(room.administrators.clone()))
+    };
+    describe_room(current) == describe_room(entry)
+}
+
+/// Checks `entry`, which is to be stored at `index` of the rooms of `roster`.
+fn find_problems(entry: &RosterRoom, roster: &Roster, index: usize) -> Problems {
+    let mut problems = Problems::default();
+    if index == roster.rooms.len() {
+        problems.record_error("name", normalize_room_name(&entry.name));
+        if let Some(other) = roster.rooms.iter().find(|other| are_confusable(&other.name, &entry.name)) {
+            problems.add_problem(format!("the name looks like that of room {:?}", other.name));
+        }
+    }
+    for address in &entry.administrators {
+        if let Some(user) = problems.record_error("administrators", roster.parse_user(address)) {
+            let is_listed = roster
+                .get_server(user.server)
+                .is_some_and(|server| server.retired || entry.servers.contains(&server.name));
+            problems.check_value(is_listed, "an entry of administrators", address, "a user of one of the room's camps");
+        }
+    }
+    let has_poster = !entry.restricted || !entry.administrators.is_empty();
+    problems.check_value(has_poster, "administrators", &entry.administrators, "non-empty if restricted is true");
+    problems
+}
