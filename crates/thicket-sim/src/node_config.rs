@@ -1,6 +1,6 @@
 //! Derives each node's protocol configuration from a scenario.
 //!
-//! Node `i` is `ServerId(i)`, room `i` is `RoomId::from_configured_index(i)`, and a node's links are in the order of
+//! Node `i` is `ServerId(i)`, configured room `i` is `RoomId::from_configured_index(i)`, and a node's links are in the order of
 //! [`Scenario::list_links_by_node`], its nets in that of [`Media::list_nets`].
 //! The layout follows from the nominal links, as in provisioning. A node is not told the loss rates, the faults or the workload.
 
@@ -29,7 +29,8 @@ pub fn build_node_configs(
             requirement: format!("at most {}", u16::MAX),
         });
     }
-    let rooms = scenario.rooms.iter().map(|room| room.nodes.iter().map(|&node| ServerId(node as u16)).collect());
+    let rooms =
+        scenario.list_configured_rooms().map(|room| room.nodes.iter().map(|&node| ServerId(node as u16)).collect());
     let federation = Arc::new(Federation::new(rooms.collect(), tree_count, redundancy)?);
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let private_keys: Vec<Key> = scenario.nodes.iter().map(|_| rng.random()).collect();

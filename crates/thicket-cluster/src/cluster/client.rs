@@ -1,5 +1,6 @@
 //! The HTTP clients of one node: one performs its workload in order, and one reads everything that it shows.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,10 +19,11 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::room_client::{RoomAgent, fetch_room_name};
 use thicket_sim::scenario::{ActionKind, Scenario};
 
 /// In real time, so that a high time scale does not turn a slow fsync into an `error`.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Shorter than the server's, so that no request is written to a connection that the server is closing.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,6 +56,8 @@ pub(super) struct MessageJson {
     pub body: String,
     #[serde(default)]
     pub recovered: bool,
+    #[serde(default)]
+    pub history: bool,
 }
 
 #[derive(Deserialize)]
@@ -61,28 +65,32 @@ struct SavedJson {
     message_id: String,
 }
 
-struct QueuedRequest {
-    line: usize,
-    request: RequestBuilder,
-    deadline: Instant,
+pub(super) struct QueuedRequest {
+    pub line: usize,
+    pub request: RequestBuilder,
+    pub deadline: Instant,
 }
 
 /// What the tasks of one node's clients share.
-struct Connection {
+pub(super) struct Connection {
     node: usize,
     http_client: reqwest::Client,
     base_url: Url,
     token: String,
     events: mpsc::UnboundedSender<(usize, ClientEvent)>,
     /// Whether the node has a process, which may not be listening yet.
-    is_running: AtomicBool,
+    pub is_running: AtomicBool,
 }
 
 /// Dropping it aborts its tasks.
 pub(super) struct NodeClient {
     connection: Arc<Connection>,
     requests: mpsc::UnboundedSender<QueuedRequest>,
-    _request_task: JoinSet<()>,
+    /// The sends of each run-time room wait here for the node's join.
+    room_queues: BTreeMap<usize, mpsc::UnboundedSender<QueuedRequest>>,
+    /// The receivers for the rooms that are not yet due to be created.
+    unstarted_rooms: BTreeMap<usize, mpsc::UnboundedReceiver<QueuedRequest>>,
+    request_tasks: JoinSet<()>,
     stream_task: JoinSet<()>,
     stream_id: u64,
 }
@@ -111,12 +119,20 @@ impl NodeClient {
         let (token, is_running) = (token.to_owned(), AtomicBool::new(false));
         let connection = Arc::new(Connection { node, http_client, base_url, token, events, is_running });
         let (requests, receiver) = mpsc::unbounded_channel();
-        let request_task = JoinSet::from_iter([connection.clone().perform_requests(receiver)]);
-        Self { connection, requests, _request_task: request_task, stream_task: JoinSet::new(), stream_id: 0 }
+        let request_tasks = JoinSet::from_iter([connection.clone().perform_requests(receiver)]);
+        Self {
+            connection,
+            requests,
+            room_queues: BTreeMap::new(),
+            unstarted_rooms: BTreeMap::new(),
+            request_tasks,
+            stream_task: JoinSet::new(),
+            stream_id: 0,
+        }
     }
 
     /// Queues the action at `line`. One request is open at a time, which defines the node's send order.
-    pub fn enqueue_action(&self, scenario: &Scenario, line: usize) {
+    pub fn enqueue_action(&mut self, scenario: &Scenario, line: usize) {
         let action = &scenario.workload[line];
         let get_room = |room: usize| scenario.rooms[room].name.as_str();
         let (method, path, body) = match action.kind {
@@ -127,7 +143,29 @@ impl NodeClient {
             ActionKind::Presence { status } => (Method::PUT, vec!["presence"], json!({"status": status})),
         };
         let request = self.connection.build_request(method, &path, &[("user", &action.user)]).json(&body);
-        let _ = self.requests.send(QueuedRequest { line, request, deadline: Instant::now() + REQUEST_TIMEOUT });
+        let queue = match action.kind {
+            ActionKind::Message { room, .. } if scenario.rooms[room].created_at_s.is_some() => {
+                self.get_room_queue(room)
+            }
+            _ => &self.requests,
+        };
+        let _ = queue.send(QueuedRequest { line, request, deadline: Instant::now() + REQUEST_TIMEOUT });
+    }
+
+    fn get_room_queue(&mut self, room: usize) -> &mpsc::UnboundedSender<QueuedRequest> {
+        self.room_queues.entry(room).or_insert_with(|| {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            self.unstarted_rooms.insert(room, receiver);
+            sender
+        })
+    }
+
+    /// Starts to create or join the run-time room `room`.
+    pub fn start_room(&mut self, room: usize, agent: RoomAgent) {
+        self.get_room_queue(room);
+        if let Some(sends) = self.unstarted_rooms.remove(&room) {
+            self.request_tasks.spawn(agent.run_until_closed(self.connection.clone(), sends, self.requests.clone()));
+        }
     }
 
     /// Reads the messages of a new process after `cursor`, or from the start of its timeline.
@@ -153,7 +191,7 @@ impl NodeClient {
 }
 
 impl Connection {
-    fn build_request(&self, method: Method, path: &[&str], query: &[(&str, &str)]) -> RequestBuilder {
+    pub fn build_request(&self, method: Method, path: &[&str], query: &[(&str, &str)]) -> RequestBuilder {
         let mut url = self.base_url.clone();
         url.path_segments_mut().expect("an HTTP URL has a path").extend(path);
         url.query_pairs_mut().extend_pairs(query);
@@ -200,6 +238,7 @@ impl Connection {
 
     /// Reconnects when the stream breaks, and returns only if the node refuses the request or sends an invalid event.
     async fn follow_stream(&self, stream_id: u64, mut cursor: Option<String>) -> Result<std::convert::Infallible> {
+        let mut room_names = BTreeMap::<String, String>::new();
         loop {
             let request = self.build_request(Method::GET, &["events"], &[("after", cursor.as_deref().unwrap_or("0"))]);
             if let Ok(mut response) = self.send_request(request).await {
@@ -209,7 +248,12 @@ impl Connection {
                 }
                 let mut decoder = SseDecoder::new();
                 while let Ok(Some(chunk)) = response.chunk().await {
-                    for message in decode_messages(&mut decoder, &chunk)? {
+                    for mut message in decode_messages(&mut decoder, &chunk)? {
+                        let room = &mut message.message.room;
+                        if !room_names.contains_key(room) {
+                            room_names.insert(room.clone(), fetch_room_name(self, room).await);
+                        }
+                        *room = room_names[room].clone();
                         cursor = Some(message.cursor.clone());
                         self.emit_event(ClientEvent::Stream { stream_id, message: Ok(message) });
                     }

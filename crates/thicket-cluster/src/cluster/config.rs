@@ -22,7 +22,11 @@ pub fn build_roster(scenario: &Scenario, keys: &[ServerKey]) -> Roster {
     };
     let servers =
         scenario.nodes.iter().zip(keys).map(|(node, key)| RosterServer::new(&node.name, key.get_public_key()));
-    Roster { servers: servers.collect(), rooms: scenario.rooms.iter().map(build_room).collect(), ..Roster::default() }
+    Roster {
+        servers: servers.collect(),
+        rooms: scenario.list_configured_rooms().map(build_room).collect(),
+        ..Roster::default()
+    }
 }
 
 /// Returns the configuration of `node`, which uses `address` for both its clients (TCP) and its links (UDP).

@@ -9,6 +9,7 @@ mod node;
 pub mod ports;
 pub(crate) mod process;
 mod record;
+mod room_client;
 mod runner;
 mod setup;
 mod trace;

@@ -53,6 +53,8 @@ pub(super) struct ShownMessage {
     pub body_crc32: u32,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recovered: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub history: bool,
     /// Resumes the node's event stream after this message.
     pub cursor: String,
 }
@@ -162,8 +164,11 @@ impl Record {
                 ref user,
                 body_crc32,
                 recovered,
+                history,
                 ..
-            }) => HistoryEvent::Deliver(Delivery { node, message_id, origin, room, user, body_crc32, recovered }),
+            }) => {
+                HistoryEvent::Deliver(Delivery { node, message_id, origin, room, user, body_crc32, recovered, history })
+            }
             Event::Held { node, ref message_id } => HistoryEvent::Held { node, message_id },
             Event::Shedding { node, active } => HistoryEvent::Shedding { node, active },
             Event::Fault { index, node } => HistoryEvent::Fault { index, node },

@@ -13,6 +13,7 @@ use super::nets::NetEvent;
 use super::node::ManagedNode;
 use super::ports::PortReservation;
 use super::record::{Event, HostEvent, Record, RecordQueue, ShownMessage, Totals};
+use super::room_client::RoomAgent;
 use super::setup::Setup;
 use super::{ClusterFigures, ClusterOptions};
 use crate::emulator::{Emulator, EmulatorOptions, LagHistogram, Offer, ReachabilityChange, ScenarioClock, Tunnel};
@@ -21,8 +22,8 @@ use thicket_sim::history::compute_body_crc32;
 use thicket_sim::link_model::{LinkCounters, MediaCounters};
 use thicket_sim::progress::create_progress_bar;
 use thicket_sim::scenario::{
-    ActionKind, FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, Scenario, ScenarioNames,
-    convert_us_to_seconds,
+    ActionKind, FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, RoomUser, Scenario, ScenarioNames,
+    convert_seconds_to_us, convert_us_to_seconds,
 };
 
 /// The real time between two reads of the nodes' traces. A record is released one interval after its time.
@@ -72,6 +73,11 @@ pub(super) struct Runner<'a> {
     /// The time and the node of each disk loss whose process is not paused yet.
     disk_losses: BTreeSet<(u64, usize)>,
     remaining_lines: Range<usize>,
+    /// The time and the index of each run-time room that is not yet due to be created.
+    room_creations: BTreeSet<(u64, usize)>,
+    room_users: Vec<Vec<RoomUser<'a>>>,
+    /// The unanswered sends in run-time rooms.
+    delayed_lines: BTreeSet<usize>,
     queue: RecordQueue,
     client_lag: LagHistogram,
     figures: ClusterFigures,
@@ -99,6 +105,8 @@ impl<'a> Runner<'a> {
             }
             _ => None,
         });
+        let rooms = scenario.rooms.iter().enumerate();
+        let room_creations = rooms.filter_map(|(index, room)| Some((convert_seconds_to_us(room.created_at_s?), index)));
         Ok(Self {
             scenario,
             names: ScenarioNames::new(scenario),
@@ -111,6 +119,9 @@ impl<'a> Runner<'a> {
             started_faults: resume.started_faults,
             disk_losses: disk_losses.collect(),
             remaining_lines: actions.partition_point(|action| action.at_us < resume.start_us)..actions.len(),
+            room_creations: room_creations.collect(),
+            room_users: scenario.list_room_users(),
+            delayed_lines: BTreeSet::new(),
             queue: RecordQueue::default(),
             client_lag: LagHistogram::default(),
             figures: ClusterFigures { time_scale: options.time_scale, ..ClusterFigures::default() },
@@ -125,6 +136,9 @@ impl<'a> Runner<'a> {
         };
         self.record_statuses().await?;
         let time_us = self.clock.get_now_us();
+        for line in std::mem::take(&mut self.delayed_lines) {
+            self.queue.push_event(time_us, Event::Error { node: self.scenario.workload[line].node, line });
+        }
         let kill_results: Vec<_> = self.nodes.values_mut().map(|node| node.kill_process(time_us)).collect();
         // The emulator may not have read the last offers yet.
         tokio::time::sleep(COLLECTION_INTERVAL).await;
@@ -146,7 +160,12 @@ impl<'a> Runner<'a> {
         let (mut next_collection_us, mut collection_count) = (0, 0);
         loop {
             let next_action_us = self.remaining_lines.clone().next().map(|line| self.scenario.workload[line].at_us);
-            let timeouts_us = [next_action_us, self.faults.poll_timeout(), self.pause_before_disk_losses()?];
+            let timeouts_us = [
+                next_action_us,
+                self.room_creations.first().map(|entry| entry.0),
+                self.faults.poll_timeout(),
+                self.pause_before_disk_losses()?,
+            ];
             let wake_us = timeouts_us.into_iter().flatten().fold(next_collection_us, u64::min);
             let client_event =
                 tokio::time::timeout(self.clock.get_real_delay(wake_us), self.client_events.recv()).await;
@@ -245,10 +264,22 @@ impl<'a> Runner<'a> {
     }
 
     fn perform_actions(&mut self, now_us: u64) {
+        while let Some(&(_, room)) = self.room_creations.first().filter(|(time_us, _)| *time_us <= now_us) {
+            self.room_creations.pop_first();
+            for (&index, node) in
+                self.nodes.iter_mut().filter(|(index, _)| self.scenario.rooms[room].nodes.contains(index))
+            {
+                node.client.start_room(room, RoomAgent::new(self.scenario, room, &self.room_users[room], index));
+            }
+        }
         let workload = &self.scenario.workload;
         for line in self.remaining_lines.clone().take_while(|&line| workload[line].at_us <= now_us) {
             self.remaining_lines.start = line + 1;
-            if let Some(node) = self.nodes.get(&workload[line].node) {
+            if let Some(node) = self.nodes.get_mut(&workload[line].node) {
+                if matches!(workload[line].kind, ActionKind::Message { room, .. } if self.scenario.rooms[room].created_at_s.is_some())
+                {
+                    self.delayed_lines.insert(line);
+                }
                 self.client_lag.add_sample(workload[line].at_us, now_us);
                 node.client.enqueue_action(self.scenario, line);
             }
@@ -269,6 +300,7 @@ impl<'a> Runner<'a> {
 
     fn record_reply(&mut self, mut time_us: u64, index: usize, line: usize, reply: Reply) -> Result<()> {
         let action = &self.scenario.workload[line];
+        self.delayed_lines.remove(&line);
         let event = match reply {
             Reply::HintAccepted => return Ok(()),
             Reply::Saved { message_id } => Event::Ack { node: index, line, message_id },
@@ -301,6 +333,7 @@ impl<'a> Runner<'a> {
             room: self.names.rooms.resolve_name("room", &message.room).map_err(|text| anyhow!(text))?,
             body_crc32: compute_body_crc32(&message.body),
             recovered: message.recovered,
+            history: message.history,
             message_id: message.message_id,
             user: message.user,
             cursor,

@@ -42,8 +42,11 @@ struct ScenarioJson {
 impl ScenarioJson {
     fn from_scenario(scenario: &Scenario) -> Self {
         let get_name = |node: usize| scenario.nodes[node].name.clone();
-        let convert_room =
-            |room: &Room| Room { name: room.name.clone(), nodes: room.nodes.iter().copied().map(get_name).collect() };
+        let convert_room = |room: &Room| Room {
+            name: room.name.clone(),
+            nodes: room.nodes.iter().copied().map(get_name).collect(),
+            created_at_s: room.created_at_s,
+        };
         Self {
             version: FORMAT_VERSION,
             name: scenario.name.clone(),
@@ -71,7 +74,7 @@ impl ScenarioJson {
         })?;
         let rooms = convert_list("rooms", self.rooms, |room| {
             let nodes = room.nodes.iter().map(|name| node_names.resolve_name("an entry of nodes", name));
-            Ok(Room { nodes: nodes.collect::<Result<_, _>>()?, name: room.name })
+            Ok(Room { nodes: nodes.collect::<Result<_, _>>()?, name: room.name, created_at_s: room.created_at_s })
         })?;
         let Self { name, duration_s, drain_s, tree_count, redundancy, nodes, nets, .. } = self;
         let mut scenario = Scenario {

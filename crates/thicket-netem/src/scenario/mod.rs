@@ -18,7 +18,7 @@ use std::path::PathBuf;
 pub use fault::{Fault, FaultKind, LinkDegradation, NodeFault, NodeSelector};
 pub use names::{NameIndex, ScenarioNames};
 pub use net::{Media, Medium, Net, NetMembers, PERSISTENCE_RANGE, SLOT_RANGE_MS};
-pub use topology::{Budget, Fade, HalfDuplex, Link, Modem, Node, Position, Room};
+pub use topology::{Budget, Fade, HalfDuplex, Link, Modem, Node, Position, Room, RoomUser};
 pub use validation::ValidationError;
 pub use workload::{Action, ActionKind, MAX_BODY_BYTES, PresenceStatus, Priority};
 
@@ -58,6 +58,34 @@ impl Scenario {
     pub fn get_actions(&self) -> &[Action] {
         let duration_us = self.get_duration_us();
         &self.workload[..self.workload.partition_point(|action| action.at_us <= duration_us)]
+    }
+
+    /// Lists the rooms that are in the nodes' configurations.
+    pub fn list_configured_rooms(&self) -> impl Iterator<Item = &Room> {
+        self.rooms.iter().filter(|room| room.created_at_s.is_none())
+    }
+
+    /// Returns the users of each run-time room, its creator first: those who send there, and one for each node that has none.
+    pub fn list_room_users(&self) -> Vec<Vec<RoomUser<'_>>> {
+        let mut users_by_room = vec![Vec::new(); self.rooms.len()];
+        for action in self.get_actions() {
+            let user = RoomUser { node: action.node, name: &action.user };
+            if let ActionKind::Message { room, .. } = action.kind
+                && self.rooms[room].created_at_s.is_some()
+                && !users_by_room[room].contains(&user)
+            {
+                users_by_room[room].push(user);
+            }
+        }
+        for (room, users) in self.rooms.iter().zip(&mut users_by_room).filter(|(room, _)| room.created_at_s.is_some()) {
+            for &node in &room.nodes {
+                if users.iter().all(|user| user.node != node) {
+                    users.push(RoomUser { node, name: "staff" });
+                }
+            }
+            users.sort_by_key(|user| user.node != room.nodes[0]);
+        }
+        users_by_room
     }
 
     pub fn get_duration_us(&self) -> u64 {
@@ -107,6 +135,9 @@ impl Scenario {
         }
         for action in &mut self.workload {
             action.at_us = (action.at_us as f64 / rate_scale).ceil() as u64;
+        }
+        for created_at_s in self.rooms.iter_mut().filter_map(|room| room.created_at_s.as_mut()) {
+            *created_at_s /= rate_scale;
         }
         Ok(())
     }

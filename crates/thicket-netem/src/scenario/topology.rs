@@ -203,6 +203,17 @@ impl Link {
 pub struct Room<NodeId = usize> {
     pub name: String,
     pub nodes: Vec<NodeId>,
+    /// When a user of the first node creates the room and invites a user of each other node. Without it, the room is in every
+    /// node's configuration.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created_at_s: Option<f64>,
+}
+
+/// A user whom the creator of a run-time room invites, or that creator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RoomUser<'a> {
+    pub node: usize,
+    pub name: &'a str,
 }
 
 fn get_constant<const VALUE: u32>() -> u32 {

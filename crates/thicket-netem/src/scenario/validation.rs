@@ -46,7 +46,12 @@ impl Scenario {
         check_list("links", &self.links, |link| check_link(link, &self.nodes).and(self.check_net_name(link)))?;
         let nets = self.nets.iter().zip(Media::new(self).nets);
         check_list("nets", nets, |(net, members)| self.check_net(net, &members))?;
-        check_list("rooms", &self.rooms, |room| self.check_node_set(&room.nodes))?;
+        check_list("rooms", &self.rooms, |room| match room.created_at_s {
+            Some(time_s) if !(0.0..1e9).contains(&time_s) => {
+                Err(format!("created_at_s is {time_s}, expected at least 0 and less than 1e9"))
+            }
+            _ => self.check_node_set(&room.nodes),
+        })?;
         check_list("faults", &self.faults, |fault| self.check_fault(fault))?;
         let mut validator = ActionValidator::new(self);
         check_list("workload", &self.workload, |action| validator.validate_action(action))

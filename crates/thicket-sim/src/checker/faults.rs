@@ -88,11 +88,15 @@ impl<'a> FaultTimeline<'a> {
         self.faults_by_node[send.content.origin].iter().any(|(fault, kind)| {
             let is_absent_from_disk = match *kind {
                 NodeFault::Wipe => true,
-                NodeFault::Restore { snapshot_at_s } => send.sent_s > snapshot_at_s - SNAPSHOT_TOLERANCE_S,
+                NodeFault::Restore { snapshot_at_s } => send.saved_s > snapshot_at_s - SNAPSHOT_TOLERANCE_S,
                 _ => false,
             };
             is_absent_from_disk && (send.sent_s..=time_s).contains(&fault.at_s)
         })
+    }
+
+    pub(super) fn has_lost_disk(&self, node: usize, time_s: f64) -> bool {
+        self.faults_by_node[node].iter().any(|(fault, _)| fault.is_disk_loss() && fault.at_s <= time_s)
     }
 
     /// Returns the components that remain under the permanent faults.

@@ -27,6 +27,8 @@ impl Content {
 pub(super) struct SentMessage {
     pub(super) content: Content,
     pub(super) sent_s: f64,
+    /// Later than `sent_s` only for a send that waited for a join.
+    pub(super) saved_s: f64,
     pub(super) is_urgent: bool,
     /// The number of earlier acknowledgements, which defines send order. `None` if it was not acknowledged.
     pub(super) ack_index: Option<u32>,
@@ -40,6 +42,7 @@ impl SentMessage {
         Some(Self {
             content: Content { origin: action.node, room, user_crc32, body_crc32: compute_body_crc32(body) },
             sent_s: convert_us_to_seconds(action.at_us),
+            saved_s: convert_us_to_seconds(action.at_us),
             is_urgent: priority == Priority::Urgent,
             ack_index: None,
         })

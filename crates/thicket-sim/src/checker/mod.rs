@@ -71,7 +71,7 @@ impl<'a> Context<'a> {
 /// A history event that changes what a node shows.
 #[derive(Clone, Copy)]
 enum DisplayEvent {
-    Deliver { node: usize, message: usize, content: Content, recovered: bool },
+    Deliver { node: usize, message: usize, content: Content, recovered: bool, history: bool },
     Held { node: usize, message: usize },
     Fault { index: usize },
 }
@@ -117,16 +117,20 @@ impl<'a> Checker<'a> {
     pub fn record_history(&mut self, record: &HistoryRecord) {
         let time_us = truncate_to_milliseconds(record.time_us);
         match record.event {
-            HistoryEvent::Ack { node, line, message_id } => self.record_reply(node, line, Reply::Ack { message_id }),
-            HistoryEvent::Busy { node, line } => self.record_reply(node, line, Reply::Busy),
-            HistoryEvent::Error { node, line } => self.record_reply(node, line, Reply::Error),
+            HistoryEvent::Ack { node, line, message_id } => {
+                self.record_reply(time_us, node, line, Reply::Ack { message_id })
+            }
+            HistoryEvent::Busy { node, line } => self.record_reply(time_us, node, line, Reply::Busy),
+            HistoryEvent::Error { node, line } => self.record_reply(time_us, node, line, Reply::Error),
             HistoryEvent::Deliver(delivery) => {
                 let (node, message) = (delivery.node, self.context.messages.intern_id(delivery.message_id));
                 if let Some(frames) = self.frames.as_mut().filter(|_| node != delivery.origin) {
                     frames.record_display(Observation { time_us, node, message });
                 }
-                let (content, recovered) = (Content::from_delivery(&delivery), delivery.recovered);
-                self.pending_events.push_back((time_us, DisplayEvent::Deliver { node, message, content, recovered }));
+                let (content, recovered, history) =
+                    (Content::from_delivery(&delivery), delivery.recovered, delivery.history);
+                self.pending_events
+                    .push_back((time_us, DisplayEvent::Deliver { node, message, content, recovered, history }));
             }
             HistoryEvent::Held { node, message_id } => {
                 let message = self.context.messages.intern_id(message_id);
@@ -233,8 +237,8 @@ impl<'a> Checker<'a> {
         }
     }
 
-    fn record_reply(&mut self, node: usize, line: usize, reply: Reply) {
-        if let Some(message) = self.replies.record_reply(&mut self.context, node, line, reply) {
+    fn record_reply(&mut self, time_us: u64, node: usize, line: usize, reply: Reply) {
+        if let Some(message) = self.replies.record_reply(&mut self.context, time_us, node, line, reply) {
             self.deliveries.record_ack(message);
             self.timing.record_ack(&self.context, message);
         }
@@ -262,9 +266,11 @@ impl<'a> Checker<'a> {
     fn apply_event(&mut self, time_us: u64, event: DisplayEvent) {
         self.deliveries.take_snapshots(&self.context, time_us);
         match event {
-            DisplayEvent::Deliver { node, message, content, recovered } => {
+            DisplayEvent::Deliver { node, message, content, recovered, history } => {
                 self.timing.record_display(&self.context, time_us, node, message, true);
-                if let Err(kind) = self.check_delivery(Observation { time_us, node, message }, &content, recovered) {
+                if let Err(kind) =
+                    self.check_delivery(Observation { time_us, node, message }, &content, recovered, history)
+                {
                     self.context.report_message(kind, time_us, node, message);
                 }
             }
@@ -281,6 +287,7 @@ impl<'a> Checker<'a> {
         display: Observation,
         content: &Content,
         recovered: bool,
+        history: bool,
     ) -> Result<(), ViolationKind> {
         let Observation { time_us, node, message } = display;
         let send = match self.context.messages.get_send(message) {
@@ -292,6 +299,11 @@ impl<'a> Checker<'a> {
             }
         };
         self.deliveries.record_delivery(node, message, &send, content)?;
+        // A room that the node had forgotten comes back outside the order.
+        let is_run_time_room = self.context.scenario.rooms[send.content.room].created_at_s.is_some();
+        if history && is_run_time_room && self.context.faults.has_lost_disk(node, convert_us_to_seconds(time_us)) {
+            return Ok(());
+        }
         if !self.deliveries.advance_order(node, &send) {
             if !(recovered && self.context.faults.is_erased_at_origin(&send, convert_us_to_seconds(time_us))) {
                 return Err(ViolationKind::OutOfOrder);

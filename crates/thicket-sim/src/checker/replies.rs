@@ -28,7 +28,7 @@ pub(super) struct ReplyChecker {
     is_line_answered: Vec<bool>,
     /// Each node's message lines, from the first that has no reply.
     open_lines_by_node: Vec<VecDeque<usize>>,
-    failed_lines: Vec<usize>,
+    failed_lines: Vec<(usize, SentMessage)>,
     /// Failed sends that no delivery has matched yet. Each may have been saved, under one ID.
     unclaimed_failures: FxHashMap<Content, VecDeque<SentMessage>>,
     refused_contents: FxHashSet<Content>,
@@ -57,6 +57,7 @@ impl ReplyChecker {
     pub(super) fn record_reply(
         &mut self,
         context: &mut Context,
+        time_us: u64,
         node: usize,
         line: usize,
         reply: Reply,
@@ -64,7 +65,7 @@ impl ReplyChecker {
         let node_name = &context.scenario.nodes[node].name;
         let describe_reply = || format!("node={node_name} line={line}");
         let action = context.actions.get(line).filter(|action| action.node == node);
-        let Some(send) = action.and_then(SentMessage::from_action) else {
+        let Some(mut send) = action.and_then(SentMessage::from_action) else {
             let describe_record = || format!("line {line} is not a message of node {node_name}");
             context.violations.add_violation(ViolationKind::InvalidRecord, describe_record);
             return None;
@@ -74,6 +75,9 @@ impl ReplyChecker {
             return None;
         }
         while self.open_lines_by_node[node].pop_front_if(|line| self.is_line_answered[*line]).is_some() {}
+        if context.scenario.rooms[send.content.room].created_at_s.is_some() {
+            send.saved_s = convert_us_to_seconds(time_us);
+        }
         let ack_index = self.totals.ack as u32;
         self.count_reply(&send, reply);
 
@@ -94,7 +98,7 @@ impl ReplyChecker {
                 }
             }
             Reply::Error => {
-                self.failed_lines.push(line);
+                self.failed_lines.push((line, send));
                 self.unclaimed_failures.entry(send.content).or_default().push_back(send);
             }
         }
@@ -126,10 +130,17 @@ impl ReplyChecker {
         for &line in self.open_lines_by_node.iter().flatten().filter(|&&line| !self.is_line_answered[line]) {
             violations.add_violation(ViolationKind::NoReply, || describe_line(line));
         }
-        for &line in &self.failed_lines {
-            let sent_s = convert_us_to_seconds(actions[line].at_us);
-            let mut near_faults = faults.iter_faults_near(actions[line].node, sent_s, RESTART_TOLERANCE_S);
-            if near_faults.all(|fault| matches!(fault, NodeFault::ClockJump { .. })) {
+        let final_components = faults.find_final_components();
+        for &(line, SentMessage { content, sent_s, saved_s, .. }) in &self.failed_lines {
+            let mut near_faults = [sent_s, saved_s]
+                .into_iter()
+                .flat_map(|time_s| faults.iter_faults_near(content.origin, time_s, RESTART_TOLERANCE_S));
+            let room = &scenario.rooms[content.room];
+            let may_lack_invitation =
+                |&node: &usize| faults.has_lost_disk(node, saved_s) || !final_components.is_in_main(node);
+            let is_room_destroyed =
+                room.created_at_s.is_some() && [room.nodes[0], content.origin].iter().any(may_lack_invitation);
+            if near_faults.all(|fault| matches!(fault, NodeFault::ClockJump { .. })) && !is_room_destroyed {
                 violations.add_violation(ViolationKind::ErrorWithoutFault, || describe_line(line));
             }
         }

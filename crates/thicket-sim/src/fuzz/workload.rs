@@ -21,7 +21,7 @@ pub(super) fn draw_rooms(rng: &mut FuzzRng, node_count: usize) -> Vec<Room> {
         nodes.shuffle(rng);
         let any_size = rng.random_range(1..=node_count);
         nodes.truncate(choose_value(rng, &[2, 3, any_size, any_size, node_count]));
-        Room { name: format!("r{index}"), nodes }
+        Room { name: format!("r{index}"), nodes, created_at_s: None }
     };
     (0..room_count).map(draw_room).collect()
 }

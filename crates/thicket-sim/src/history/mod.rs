@@ -57,6 +57,8 @@ pub struct Delivery<'a> {
     pub body_crc32: u32,
     /// Shown out of order, after the origin lost its disk.
     pub recovered: bool,
+    /// The node got the message's room or key only after later messages of its origin.
+    pub history: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -27,6 +27,8 @@ struct HistoryJson<'a> {
     body_crc32: Option<u32>,
     #[serde(default)]
     recovered: bool,
+    #[serde(default)]
+    history: bool,
     active: Option<bool>,
     count: Option<u64>,
     index: Option<usize>,
@@ -67,6 +69,7 @@ impl HistoryJson<'_> {
                 user: require_text(&self.user, "user")?,
                 body_crc32: require_field(self.body_crc32, "body_crc32")?,
                 recovered: self.recovered,
+                history: self.history,
             }),
             "ack" => HistoryEvent::Ack { node: get_node()?, line: get_line()?, message_id: get_message_id()? },
             "busy" => HistoryEvent::Busy { node: get_node()?, line: get_line()? },

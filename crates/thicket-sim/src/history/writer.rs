@@ -71,6 +71,9 @@ impl<Output: Write> RecordWriter<Output> {
                 line.add_json("room", &self.room_names[delivery.room]);
                 line.add_value("user", delivery.user)?;
                 line.add_integer("body_crc32", delivery.body_crc32);
+                if delivery.history {
+                    line.add_value("history", true)?;
+                }
                 if delivery.recovered {
                     line.add_value("recovered", true)?;
                 }

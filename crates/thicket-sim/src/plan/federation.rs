@@ -201,7 +201,7 @@ impl FederationModel {
         for (name, nodes, share, is_urgent) in entries {
             let weight = share.unwrap_or(remaining_share * count_staff(&nodes) / remaining_staff.max(1.0));
             self.traffic.rooms.push(RoomTraffic { weight, is_urgent });
-            self.topology.rooms.push(Room { name, nodes });
+            self.topology.rooms.push(Room { name, nodes, created_at_s: None });
         }
     }
 }

@@ -3,8 +3,8 @@
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use thicket_core::{
-    Delivery, Draft, Event, HintKind, Instant, Message, MessageId, MessageKind, Node, Presence, Priority, RoomId,
-    SendError, Transmit,
+    Delivery, Draft, Event, HintKind, Instant, Message, MessageId, MessageKind, Node, Presence, Priority, SendError,
+    Transmit,
 };
 
 use super::observations::Observation;
@@ -140,6 +140,9 @@ impl Simulator<'_> {
     }
 
     pub(super) fn perform_action(&mut self, line: usize) -> Result<(), SimulationError> {
+        if self.delay_until_join(line) {
+            return Ok(());
+        }
         let action = &self.scenario.workload[line];
         let user = action.user.as_str().into();
         let hint_kind = match action.kind {
@@ -149,15 +152,18 @@ impl Simulator<'_> {
                     scenario::Priority::Normal => Priority::Normal,
                 };
                 let member_count = self.scenario.rooms[room].nodes.len();
-                let (room, payload) =
-                    (RoomId::from_configured_index(room), self.text.get_payload(action.node, body).clone());
+                let room = self.rooms.get_id(room).expect("the user has joined the room");
+                let payload = self.text.get_payload(action.node, body).clone();
                 return self.send_message(
                     line,
                     member_count,
                     Draft { room, kind: MessageKind::Text, priority, user, payload },
                 );
             }
-            ActionKind::Typing { room } => HintKind::Typing(RoomId::from_configured_index(room)),
+            ActionKind::Typing { room } => match self.rooms.get_id(room) {
+                Some(room) => HintKind::Typing(room),
+                None => return Ok(()),
+            },
             ActionKind::Presence { status: PresenceStatus::Online } => HintKind::Presence(Presence::Online),
             ActionKind::Presence { status: PresenceStatus::Unavailable } => HintKind::Presence(Presence::Unavailable),
             ActionKind::Presence { status: PresenceStatus::Offline } => HintKind::Presence(Presence::Offline),
@@ -219,6 +225,9 @@ impl Simulator<'_> {
     }
 
     fn observe_event(&mut self, node: usize, event: Event) {
+        if matches!(&event, Event::Shown(message, _) if message.kind == MessageKind::Directory) {
+            self.rooms.schedule_review(self.now_us, node);
+        }
         if let Event::GapDeclared(gap) = event {
             self.check_declared_gap(node, gap);
         }
@@ -279,8 +288,8 @@ impl Simulator<'_> {
             Event::Held(message) if message.kind == MessageKind::Directory => {
                 self.delays.record_held_change(node, message.id)
             }
-            // The history has only the scenario's rooms. `fuzz::rooms` checks those created at run time.
-            Event::Shown(message, _) | Event::Held(message) if message.room.is_created() => {}
+            // The history has only the scenario's rooms. `fuzz::rooms` checks its own.
+            Event::Shown(message, _) | Event::Held(message) if self.rooms.find_index(message.room).is_none() => {}
             Event::Shown(message, delivery) if message.kind == MessageKind::Text => {
                 self.record_delivery(node, &message, delivery);
             }
@@ -307,10 +316,11 @@ impl Simulator<'_> {
             node,
             message_id: intern_id(&mut self.id_strings, message.id),
             origin: message.id.log.origin.0.into(),
-            room: message.room.get_configured_index().expect("the workload uses only configured rooms"),
+            room: self.rooms.find_index(message.room).expect("the room is the scenario's"),
             user: &message.user,
             body_crc32: self.text.get_decoded_crc32(message.id.log.origin.0.into(), &message.payload),
             recovered: delivery == Delivery::Recovered,
+            history: delivery == Delivery::History,
         };
         self.recorder.record_history(self.now_us, HistoryEvent::Deliver(delivery));
     }

@@ -13,6 +13,7 @@ mod healthy_path;
 mod nets;
 mod observations;
 mod receiver_wait;
+mod rooms;
 mod text;
 mod totals;
 mod tree_history;
@@ -132,6 +133,7 @@ enum EventSource {
     Fault,
     Arrival,
     Timer,
+    RoomReview,
     Action,
     ClientTimeout,
 }
@@ -157,6 +159,7 @@ pub struct Simulator<'a> {
     remaining_lines: std::ops::Range<usize>,
     /// Workload lines that wait for a paused node, oldest first.
     blocked_lines: VecDeque<usize>,
+    rooms: rooms::RoomDriver<'a>,
     text: TextCache<'a>,
     /// The text form of each message ID, so that it is formatted once.
     id_strings: FxHashMap<MessageId, Box<str>>,
@@ -229,6 +232,7 @@ impl<'a> Simulator<'a> {
             timers: EventQueue::default(),
             remaining_lines: 0..scenario.get_actions().len(),
             blocked_lines: VecDeque::new(),
+            rooms: rooms::RoomDriver::new(scenario),
             text: TextCache::new(scenario, options.raw_text)?,
             id_strings: FxHashMap::default(),
             observations: Vec::new(),
@@ -287,6 +291,7 @@ impl<'a> Simulator<'a> {
                 EventSource::Fault => self.process_fault_step()?,
                 EventSource::Arrival => self.process_arrival()?,
                 EventSource::Timer => self.process_timer()?,
+                EventSource::RoomReview => self.process_room_review()?,
                 EventSource::Action => self.process_action()?,
                 EventSource::ClientTimeout => self.process_client_timeout(),
             }
@@ -384,7 +389,8 @@ impl<'a> Simulator<'a> {
     }
 
     /// Runs the final checks and closes the files.
-    pub fn finish(self) -> Result<CheckResult, FileError> {
+    pub fn finish(mut self) -> Result<CheckResult, FileError> {
+        self.fail_delayed_sends();
         self.recorder.finish()
     }
 
@@ -396,6 +402,7 @@ impl<'a> Simulator<'a> {
             (self.links.poll_timeout(), EventSource::Arrival),
             (self.timers.peek().map(|(time_us, _)| time_us), EventSource::Timer),
             (self.remaining_lines.clone().next().map(get_action_us), EventSource::Action),
+            (self.rooms.poll_timeout(), EventSource::RoomReview),
             (client_timeout_us, EventSource::ClientTimeout),
         ];
         candidates.into_iter().filter_map(|(time_us, source)| Some((time_us?, source))).min()

@@ -32,7 +32,16 @@ pub struct Run {
 
 pub fn build_delivery(node: usize, line: usize) -> Delivery<'static> {
     let (message_id, body_crc32) = (MESSAGE_IDS[line], compute_body_crc32(MESSAGE_IDS[line]));
-    Delivery { node, message_id, origin: ORIGIN, room: line, user: "amina", body_crc32, recovered: false }
+    Delivery {
+        node,
+        message_id,
+        origin: ORIGIN,
+        room: line,
+        user: "amina",
+        body_crc32,
+        recovered: false,
+        history: false,
+    }
 }
 
 impl Run {
@@ -46,7 +55,9 @@ impl Run {
             duration_s: 1e6,
             nodes: ["origin", "member", "outsider"].map(Node::new).to_vec(),
             links: (0..3).map(|a| Link::new(format!("link-{a}"), a, (a + 1) % 3, 800, 1000)).collect(),
-            rooms: ["north", "south"].map(|name| Room { name: name.to_owned(), nodes: vec![ORIGIN, MEMBER] }).to_vec(),
+            rooms: ["north", "south"]
+                .map(|name| Room { name: name.to_owned(), nodes: vec![ORIGIN, MEMBER], created_at_s: None })
+                .to_vec(),
             workload: vec![build_action(0, Priority::Normal), build_action(1, Priority::Urgent)],
             ..Scenario::default()
         };

@@ -35,6 +35,7 @@ impl Benchmark {
         let build_room = |relay| Room {
             name: format!("region{relay}"),
             nodes: (relay..relay + 10).chain([RETURNING_NODE]).chain(SUPPLIERS).collect(),
+            created_at_s: None,
         };
         scenario.rooms = relays.map(build_room).collect();
 
