@@ -35,8 +35,11 @@ pub(super) struct StoredRooms<'a> {
 impl<'a> StoredRooms<'a> {
     pub fn load(connection: &Connection, roster: &'a Roster, server_name: &str) -> Result<Self> {
         let server = roster.get_identity(server_name)?.id;
-        let table =
-            load_room_table(server, &roster.build_directory_roster(), rooms::load_directory_entries(connection)?)?;
+        let table = load_room_table(
+            server,
+            &roster.build_directory_roster(server),
+            rooms::load_directory_entries(connection)?,
+        )?;
         Ok(Self { table, roster, server })
     }
 

@@ -43,7 +43,7 @@ impl ResolvedConfig {
             private_key: files.key.0,
             previous_private_key: files.previous_key.as_ref().map(|key| key.0),
             federation,
-            roster: Arc::new(roster.build_directory_roster()),
+            roster: Arc::new(roster.build_directory_roster(server)),
             accepts_any_user: config.client.service_token_file.is_some(),
             links,
             modems,

@@ -76,12 +76,15 @@ impl Roster {
         Ok(UserId { server: id, name: normalize_user_name(user)?.into() })
     }
 
-    /// Returns what the protocol's directory needs of the roster. A retired server is in no room.
-    pub fn build_directory_roster(&self) -> directory::Roster {
-        let entries = self.servers.iter().zip((0..=u16::MAX).map(ServerId));
+    /// Returns what the directory of `server` needs of the roster. A retired server is in no room, except in its own view, so
+    /// that its users keep their history.
+    pub fn build_directory_roster(&self, server: ServerId) -> directory::Roster {
+        let mut servers = self.servers.clone();
+        servers.get_mut(usize::from(server.0)).into_iter().for_each(|entry| entry.retired = false);
+        let entries = servers.iter().zip((0..=u16::MAX).map(ServerId));
         let active_ids: HashMap<_, _> =
             entries.filter(|(entry, _)| !entry.retired).map(|(entry, id)| (&entry.name, id)).collect();
-        let is_active = |user: &UserId| self.get_server(user.server).is_some_and(|entry| !entry.retired);
+        let is_active = |user: &UserId| servers.get(usize::from(user.server.0)).is_some_and(|entry| !entry.retired);
         let build_seed = |(index, room): (usize, &RosterRoom)| {
             let administrators = room.administrators.iter().filter_map(|address| self.parse_user(address).ok());
             Arc::new(RoomSeed {
@@ -98,7 +101,7 @@ impl Roster {
             is_retired: entry.retired,
         };
         directory::Roster {
-            servers: self.servers.iter().map(convert_server).collect(),
+            servers: servers.iter().map(convert_server).collect(),
             rooms: self.rooms.iter().enumerate().map(build_seed).collect(),
         }
     }

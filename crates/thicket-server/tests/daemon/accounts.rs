@@ -76,7 +76,7 @@ async fn only_a_service_token_acts_for_other_users() {
         let request_line = format!("POST /v1/rooms/operations/messages?{query}");
         assert_eq!(client.send_request(&request_line, json!({"body": "bridged"})).await.0, expected);
     }
-    assert_eq!(service.wait_for_bodies("operations", &["bridged"]).await["messages"][0]["user"], "Kofi");
+    assert_eq!(service.wait_for_bodies("operations", &["bridged"]).await["messages"][0]["user"], "kofi");
 }
 
 #[test]

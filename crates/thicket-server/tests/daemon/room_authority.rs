@@ -12,7 +12,7 @@ use crate::support::*;
 async fn fetch_reason(client: &Client, request_line: &str, body: Value) -> String {
     let (status, reply) = client.send_request(request_line, body).await;
     assert!(status >= 400, "{request_line} returned {status}: {reply}");
-    get_string(&reply["error"], "reason")
+    get_string(&reply, "reason")
 }
 
 #[tokio::test]

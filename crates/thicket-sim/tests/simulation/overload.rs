@@ -97,7 +97,7 @@ fn noisy_user_leaves_capacity_to_other_users_and_servers_at_either_priority() {
 }
 
 #[test]
-fn congestion_spares_records_and_rooms_elsewhere() {
+fn congestion_spares_roster_updates_and_rooms_elsewhere() {
     let mut scenario = build_bottleneck();
     // Slower links beyond the bottleneck keep the roots of the trees before it.
     scenario.links.iter_mut().filter(|link| link.a == 6).for_each(|link| link.bps = 300);
@@ -109,7 +109,9 @@ fn congestion_spares_records_and_rooms_elsewhere() {
 
     let draft = build_draft("noisy", 200);
     assert_eq!((0..2).find_map(|_| find_busy_reason(&mut simulator, 1, draft.clone())), Some(BusyReason::Congestion));
-    assert_eq!(find_busy_reason(&mut simulator, 1, Draft { kind: MessageKind::Directory, ..draft.clone() }), None);
+    for (kind, expected) in [(MessageKind::Directory, Some(BusyReason::Congestion)), (MessageKind::Roster, None)] {
+        assert_eq!(find_busy_reason(&mut simulator, 1, Draft { kind, ..draft.clone() }), expected);
+    }
     assert_eq!(find_busy_reason(&mut simulator, 1, Draft { room: RoomId::from_configured_index(2), ..draft }), None);
 }
 

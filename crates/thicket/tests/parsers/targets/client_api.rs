@@ -36,6 +36,7 @@ impl ApiTarget {
         provision_federation(&federation, directory.path(), &get_path("coalition.key")).unwrap();
         let config = ServerConfig::load(&get_path("camps/hq/thicket.toml")).unwrap();
         Accounts::open(&config).unwrap().add_user("amina", Some("password"), &["ops".to_owned()]).unwrap();
+        Accounts::open(&config).unwrap().add_user("jean", None, &[]).unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let mut target = Self {
             token: create_token(&config),

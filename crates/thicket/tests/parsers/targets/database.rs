@@ -18,14 +18,13 @@ const PAGE_BYTES: usize = 4096;
 
 /// Rows for the tables that are empty in the fixture.
 const ADDITIONAL_ROWS: &str = "
-    REPLACE INTO users VALUES ('amina', 'hash', 0);
+    REPLACE INTO users VALUES ('amina', 'hash', 0, 1);
     REPLACE INTO tokens VALUES (x'01', 'amina', 'phone');
     REPLACE INTO room_members VALUES ('amina', 1);
     REPLACE INTO read_ranges VALUES ('amina', 1, 0, 2);
     REPLACE INTO account_data VALUES ('amina', 'type', '{}');
     REPLACE INTO sent_messages SELECT log, sequence, 'amina', '', id, 0, 0 FROM messages WHERE kind = 0;
     REPLACE INTO decoded_bodies SELECT position, 'body' FROM timeline;
-    REPLACE INTO fetched_origins VALUES (1, 1);
     REPLACE INTO age_checkpoints VALUES (600, 1);
     INSERT INTO timeline (room, shown_at_ms, gap_log, gap_start, gap_end) VALUES (-1, 0, 1, 1, 2)";
 

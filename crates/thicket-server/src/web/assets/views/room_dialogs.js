@@ -104,9 +104,11 @@ function renderDetails(room, sendRequest) {
   const renderMember = (/** @type {Member} */ member) =>
     html`<li>
       ${renderUser(member)} ${describeMember(member)}
-      ${isManaged && formatAddress(member) !== formatAddress(store.identity)
-        ? html`<div class="member-controls">${renderMemberControls(room, member, sendRequest)}</div>`
-        : nothing}
+      ${
+        isManaged && formatAddress(member) !== formatAddress(store.identity)
+          ? html`<div class="member-controls">${renderMemberControls(room, member, sendRequest)}</div>`
+          : nothing
+      }
     </li>`;
   const restriction = html`<label class="choice">
     <input
@@ -140,7 +142,8 @@ function renderAdministratorButtons(room) {
       callApi("POST", `${getRoomPath(room.room)}/${action}`, { user, ...fields });
     return html`<button id=${id} @click=${() => promptForUser(title, sendRequest)}>${getText(label)}</button>`;
   };
-  if (room.access === "invite_only") return renderButton("invite", "details.invite_title", "invite", {}, "details.invite");
+  if (room.access === "invite_only")
+    return renderButton("invite", "details.invite_title", "invite", {}, "details.invite");
   if (room.access === "direct") return nothing;
   return [
     renderButton("add-poster", "details.add_poster", "roles", { poster: true }),
