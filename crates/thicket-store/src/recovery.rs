@@ -64,6 +64,9 @@ pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairR
     if report.is_rolled_back {
         revoke_all_tokens(connection)?;
     }
+    if report.is_rolled_back || report.incomplete_tables.contains("directory") {
+        carry_over_rooms(None, connection)?;
+    }
     begin_recovery(connection)
 }
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use rusqlite::{Connection, params};
 use thicket_core::directory::Account;
-use thicket_core::{Delivery, Gap, LogId, Message, MessageKind, Priority, RoomId, ServerId, StateEntry, Storage, StorageError};
+use thicket_core::{
+    Delivery, Gap, LogId, Message, MessageKind, Priority, RoomId, ServerId, StateEntry, Storage, StorageError,
+};
 
 use crate::client::{accounts, rooms};
 use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space};

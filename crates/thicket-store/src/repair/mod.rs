@@ -120,7 +120,8 @@ impl Repair {
         if self.report.incomplete_tables.contains("state") && !has_lost_only_log_states(&source) {
             self.report.lost_message_count = None;
         }
-        if self.report.lost_message_count.is_none() {
+        // It then also passes every room record to the directory again.
+        if self.report.lost_message_count.is_none() || self.report.incomplete_tables.contains("directory") {
             self.target.execute("DELETE FROM state", [])?;
         }
         recovery::secure_repaired_database(&self.target, &self.report)?;
