@@ -16,7 +16,7 @@ impl Engine {
         };
         LinkProfile {
             sustained_bps: path.get_sustained_bps(),
-            latency_s: path.get_config().latency.as_secs_f64(),
+            latency_s: path.get_effective_latency_s(),
             empty_frame_bits: path.get_empty_frame_bits(),
             frame_overhead_bits: path.get_frame_overhead_bits(),
             preamble_s: path.get_preamble_s(),

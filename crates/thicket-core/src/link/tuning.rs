@@ -179,6 +179,10 @@ pub const SHORT_FRAME_TRIAL_COUNT: u32 = 4;
 pub const FITTED_LENGTH_FACTOR: f64 = 1.2;
 /// The rate of a link is reduced for its loss only where a smaller share of its frames arrives.
 pub const ORDINARY_DELIVERY_PROBABILITY: f64 = 0.85;
+pub const RADIO_DELIVERY_PROBABILITY: f64 = 0.7;
+/// Each transmission of a frame beyond this mean number counts as this many latencies in the choice of a parent.
+pub const ORDINARY_SEND_COUNT: f64 = 1.12;
+pub const RESEND_LATENCIES: f64 = 8.0;
 /// The target length of a frame, as airtime.
 pub const TARGET_FRAME_S: f64 = 3.0;
 /// The least target length of a frame, as a multiple of an empty frame.

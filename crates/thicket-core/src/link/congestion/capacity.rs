@@ -45,7 +45,10 @@ impl PathEstimate {
         let throttle = self.throttle.get_reduced_share().zip(self.peer_modem);
         let throttled_bps = throttle.map_or(f64::INFINITY, |(share, modem)| share * f64::from(modem.line_bps));
         let delivered_share = self.loss.get_delivery_probability(self.get_wire_bits(self.get_target_frame_bytes()));
-        let loss_factor = (delivered_share / ORDINARY_DELIVERY_PROBABILITY).min(1.0);
+        // The rate of a radio's modem already has a reserve for loss.
+        let ordinary_share =
+            if self.is_half_duplex() { RADIO_DELIVERY_PROBABILITY } else { ORDINARY_DELIVERY_PROBABILITY };
+        let loss_factor = (delivered_share / ordinary_share).min(1.0);
         (self.bps * frame_s / (frame_s + gap_s)).min(self.budget_bps).min(self.paced_bps).min(throttled_bps)
             * mtu_factor
             * loss_factor
@@ -61,6 +64,13 @@ impl PathEstimate {
         let efficiency = get_goodput(bytes, self.get_preamble_s()) / get_goodput(ORDINARY_MTU_BYTES, 0.0);
         let loss = if self.is_half_duplex() { RADIO_RESERVE + RADIO_BIT_ERROR_RATE * 8.0 * bytes as f64 } else { 0.0 };
         modem_bps * efficiency.min(1.0) * (1.0 - loss)
+    }
+
+    /// Returns the latency of a link without loss that would delay the slowest messages as much as this one does.
+    pub fn get_effective_latency_s(&self) -> f64 {
+        let send_count = 1.0 / self.loss.get_delivery_probability(self.get_wire_bits(TYPICAL_FRAME_BYTES));
+        let resend_count = if self.is_half_duplex() { 0.0 } else { (send_count - ORDINARY_SEND_COUNT).max(0.0) };
+        self.config.latency.as_secs_f64() * (1.0 + RESEND_LATENCIES * resend_count)
     }
 
     pub fn get_empty_frame_bits(&self) -> f64 {
