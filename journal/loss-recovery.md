@@ -92,3 +92,26 @@ followed by a tail probe, a request and an acknowledgement. Without the probe an
 Together with the damping of the trees it is 1.2% at 300 servers and 1.1% at 30. Without traffic, the `uplink` and `radio`
 topologies use 1.4% and 1.6% at 30 servers. At 300 they used 3.6% and 4.4% between 2,100 and 4,200 s, after 9,352 and
 3,126 parent moves since the start. Whether they fall below 2% later was not measured.
+
+## A second attempt at the tail of `peak`
+
+At 300 servers, loss recovery was 10 to 12 s of the 44 to 48 s of the slowest 1%, and half of the links that caused it were under 20%
+busy. They carry a message toward the root, where its loss delays every member of the room, and an isolated frame has no partner for
+parity. So such a frame was sent as two halves and their XOR, with one tag for all three (commit b3519c8, removed in 37d451d).
+
+| Four seeds, 30 minutes of traffic | p50 | p99 | Loss recovery in the slowest 1% | Wire MB |
+| --- | --- | --- | --- | --- |
+| Without shards | 16.8 | 40.0 | 10.7 | 71.7 |
+| Shards for frames under one latency of airtime | 17.1 | 39.4 | 7.6 | 74.3 |
+| Under two latencies | 17.0 | 39.9 | 7.7 | 74.5 |
+| The same, only on links under 25% busy | 17.0 | 39.5 | 7.1 | 74.0 |
+
+The 3 s that recovery lost came back as the wait for the second shard and as queueing. Half a second was not worth 4% of the bytes and
+datagrams that cannot be authenticated alone.
+
+Ten other settings were each tried alone on the same seeds, and all gave a p99 between 39.9 and 40.5 s: parity for frames of up to 0.5 or
+2 latencies, up to 55% or 90% utilization, or on links without loss; frames of 1.5 s or of 4.5 empty frames; tail probes after 0.7
+intervals, or sooner after parity; and requests after 5 intervals. Propagation is 20 s of that tail and serialization 9 s, so the rest
+is for the trees and the text model.
+
+The rate estimator described above has been replaced; see [link-conditions.md](link-conditions.md).

@@ -50,6 +50,8 @@ pub struct Links {
     /// The links that have a session or try to get one; see `peer_selection`.
     active: SmallVec<[LinkId; 8]>,
     selection: PeerSelection,
+    /// Whether any link or modem has a budget. Without one, scheduling need not look for allowances.
+    has_budget: bool,
 }
 
 impl Links {
@@ -66,6 +68,8 @@ impl Links {
             cached_turns,
             active: SmallVec::new(),
             selection: PeerSelection::new(now),
+            has_budget: config.links.iter().any(|link| link.budget.is_some())
+                || config.modems.iter().any(|modem| modem.budget.is_some()),
         }
     }
 
@@ -143,14 +147,17 @@ impl Links {
         get_urgent_time: impl Fn(LinkId) -> Instant,
     ) -> Option<(Instant, LinkId)> {
         let candidates = self.active.iter().map(|&link| {
-            let allowed = self.get_allowance_times(link);
+            let allowed = if self.has_budget { self.get_allowance_times(link) } else { Default::default() };
             let mut data_at = get_data_time(link).max(allowed.normal_at);
             if allowed.urgent_at < allowed.normal_at {
                 data_at = data_at.min(get_urgent_time(link).max(allowed.urgent_at));
             }
             let CachedTurn { modem, turn: (send_at, rank), .. } = self.get_turn(link, data_at);
-            let send_at =
-                send_at.max(allowed.frame_at).max(if self[link].is_dialing() { allowed.dial_at } else { now });
+            let send_at = send_at.max(allowed.frame_at).max(if allowed.dial_at > now && self[link].is_dialing() {
+                allowed.dial_at
+            } else {
+                now
+            });
             let modem_ready_at = modem.map_or(now, |index| self.modems[index].pacer.get_ready_time().max(now));
             (send_at.max(modem_ready_at), rank, link)
         });
