@@ -3,6 +3,7 @@
 use crate::scenario::{Action, ActionKind, Scenario, convert_us_to_seconds};
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use thicket_codec::Model;
 
@@ -49,12 +50,11 @@ impl Workload {
         let span_us = actions[actions.len() - 1].at_us - actions[0].at_us;
         ensure!(span_us > 0, "all {message_count} messages have the same at_ms, which defines no rate");
         let period_us = span_us + span_us / (message_count as u64 - 1);
-        let measure_body = |body| Ok(Model::get_builtin().encode(body)?.bit_count.div_ceil(8));
+        let measure_body = |body| Ok((body, Model::get_builtin().encode(body)?.bit_count.div_ceil(8)));
+        let bodies: FxHashSet<&str> = actions.iter().filter_map(get_body).collect();
+        let bytes_by_body: FxHashMap<_, _> = bodies.into_par_iter().map(measure_body).collect::<Result<_>>()?;
         Ok(Self {
-            coded_bytes: actions
-                .par_iter()
-                .map(|action| get_body(action).map_or(Ok(0), measure_body))
-                .collect::<Result<_>>()?,
+            coded_bytes: actions.iter().map(|action| get_body(action).map_or(0, |body| bytes_by_body[body])).collect(),
             topology: Scenario { faults: Vec::new(), workload: Vec::new(), ..scenario },
             actions,
             period_us,

@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use crate::scenario::{
     Action, ActionKind, Budget, Link, Modem, Priority, Room, Scenario, ValidationError, convert_seconds_to_us,
 };
-pub use text::read_corpus;
+pub use text::{generate_corpus, read_corpus};
 use topology::District;
 use traffic::{LoadProfile, TrafficModel};
 pub use traffic::{RoomTraffic, TrafficPlan};

@@ -5,8 +5,8 @@
 
 use std::path::Path;
 
-use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
 
 use super::Random;
 use crate::input::{FileError, read_lines};
@@ -35,6 +35,13 @@ pub fn read_corpus(path: &Path) -> Result<Vec<String>, FileError> {
         return Err(FileError::from_message(path, "the corpus is empty, expected one message on each line"));
     }
     Ok(bodies)
+}
+
+/// Returns `line_count` bodies from the templates, the same ones at every call.
+pub fn generate_corpus(line_count: usize) -> Vec<String> {
+    let mut rng = Random::seed_from_u64(0);
+    let mut bodies = BodySource::new(&[], &mut rng);
+    (0..line_count).map(|_| bodies.draw_body(&mut rng)).collect()
 }
 
 pub(super) enum BodySource<'a> {

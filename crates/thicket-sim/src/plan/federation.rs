@@ -9,7 +9,9 @@ use thicket_server::provision::planning::{Hours, LinkPlanning, SECONDS_PER_DAY};
 use thicket_server::provision::{self, FederationFile};
 
 use super::PlanOptions;
-use crate::generator::{GeneratorOptions, RoomTraffic, TrafficPlan, WARMUP_S, generate_planned_traffic};
+use crate::generator::{
+    GeneratorOptions, RoomTraffic, TrafficPlan, WARMUP_S, generate_corpus, generate_planned_traffic,
+};
 use crate::input::parse_json;
 use crate::scenario::{
     Budget, Fade, Fault, FaultKind, Link, NameIndex, Net, Node, NodeFault, NodeSelector, Position, Room, Scenario,
@@ -19,6 +21,8 @@ use crate::scenario::{
 const DEFAULT_STAFF_COUNT: u32 = 40;
 /// Five messages a second among 12,000 staff.
 const DEFAULT_MESSAGES_PER_STAFF_S: f64 = 1.0 / 2400.0;
+/// Each message is coded alone, so repeating these bodies saves the time of coding but no bits.
+const CORPUS_LINE_COUNT: usize = 2000;
 const HOUR_S: f64 = 3600.0;
 const DAY_S: f64 = SECONDS_PER_DAY as f64;
 const MIN_IDLE_SAMPLE_S: f64 = 6.0 * HOUR_S;
@@ -61,7 +65,7 @@ impl FederationModel {
             seed,
             messages_per_s: Some(options.messages_per_s.unwrap_or(staff_count * DEFAULT_MESSAGES_PER_STAFF_S)),
             duration_s: Some(WARMUP_S + options.duration_s.unwrap_or(self.get_period_s())),
-            corpus: options.corpus.clone(),
+            corpus: if options.corpus.is_empty() { generate_corpus(CORPUS_LINE_COUNT) } else { options.corpus.clone() },
             ..GeneratorOptions::default()
         };
         let mut scenario = generate_planned_traffic(self.topology.clone(), &self.traffic, &options)?;

@@ -148,7 +148,7 @@ impl fmt::Display for SimulatorFigures {
         let ProtocolTotals { sent_bits, sent_frames, lost_frames, resent_messages, repairs, moves, .. } = self.totals;
         let percent_per_bit = 100.0 / sent_bits.get_total().max(1) as f64;
         let shares = sent_bits.iter().map(|(name, bits)| format!("{name} {:.1}%", bits as f64 * percent_per_bit));
-        writeln!(formatter, "wire bits: {}", shares.collect::<Vec<_>>().join(", "))?;
+        writeln!(formatter, "wire bits on links: {}", shares.collect::<Vec<_>>().join(", "))?;
         writeln!(
             formatter,
             "per crossing: {:.1} text bits, {:.1} header bits; per frame: {:.1} bytes of header, acknowledgement and tag",
@@ -158,6 +158,21 @@ impl fmt::Display for SimulatorFigures {
             formatter,
             "frames: {sent_frames}, {lost_frames} lost; resends: {resent_messages}; repairs: {repairs}; moves: {moves}"
         )?;
+        if let ProtocolTotals {
+            net_frames: frames @ 1..,
+            net_source_symbols,
+            net_repair_symbols,
+            net_sessions,
+            net_terms,
+            ..
+        } = self.totals
+        {
+            let symbols = format!("{net_source_symbols} source and {net_repair_symbols} repair symbols");
+            writeln!(
+                formatter,
+                "on nets: {frames} frames, {symbols}; joins: {net_sessions}; coordinator terms: {net_terms}"
+            )?;
+        }
         if let Some(NamedAmount { name, amount }) = &self.busiest_transmitter {
             writeln!(formatter, "busiest transmitter in the traffic period: {name}, {:.2}%", 100.0 * amount)?;
         }

@@ -24,6 +24,12 @@ pub struct ProtocolTotals {
     pub repairs: u64,
     pub moves: u64,
     pub duplicate_messages: u64,
+    /// These are from [`thicket_core::NetCounters`].
+    pub net_frames: u64,
+    pub net_source_symbols: u64,
+    pub net_repair_symbols: u64,
+    pub net_sessions: u64,
+    pub net_terms: u64,
 }
 
 impl ProtocolTotals {
@@ -51,6 +57,13 @@ impl ProtocolTotals {
             self.late_frames += counters.late_frames;
             self.malformed_frames += counters.malformed_frames;
             self.established_sessions += counters.established_sessions;
+        }
+        for counters in status.nets.iter().map(|net| &net.counters) {
+            self.net_frames += counters.sent_frames;
+            self.net_source_symbols += counters.source_symbols;
+            self.net_repair_symbols += counters.repair_symbols;
+            self.net_sessions += counters.session_count;
+            self.net_terms += counters.term_count;
         }
         self.repairs += status.counters.repairs;
         self.moves += status.counters.moves;

@@ -3,7 +3,7 @@ use std::fs;
 use nix::sys::signal::{Signal, kill};
 use serde_json::json;
 use thicket_sim::checker::check_files;
-use thicket_sim::scenario::{FaultKind, NodeSelector, Scenario, convert_us_to_seconds};
+use thicket_sim::scenario::{FaultKind, Net, NodeSelector, Scenario, convert_us_to_seconds};
 
 use crate::support::{Program, RING_SIZE, create_scenario, list_node_processes, read_json, wait_until};
 
@@ -51,6 +51,29 @@ fn keeps_promises_under_every_fault_kind() {
     let figures = &read_json(directory.path().join("out/report.json"))["protocol"]["cluster"];
     assert!(figures["emulator_lag"]["count"].as_u64() > Some(0));
     assert!(figures["nodes"]["n2"]["peak_private_bytes"].as_u64() > Some(0));
+}
+
+#[test]
+fn delivers_over_a_net_and_traces_its_frames() {
+    let directory = create_scenario(120, json!([]));
+    let mut scenario = Scenario::load(&directory.path().join("scenario.json")).unwrap();
+    // Stations n1 and n2 hear each other and n0 or n3, which also have links.
+    for link in scenario.links.iter_mut().filter(|link| ["l01", "l12", "l23", "l03"].contains(&link.name.as_str())) {
+        (link.net, link.latency_ms) = (Some("valley".to_owned()), 300);
+    }
+    scenario.nets.push(Net::new("valley"));
+    scenario.save(directory.path()).unwrap();
+
+    Program::spawn(directory.path(), "cluster run scenario.json --out out --time-scale 20 --trace").expect_success();
+
+    let result = check_files(&scenario, &directory.path().join("out"), 1).unwrap();
+    assert!(result.violations.is_empty() && result.undelivered_count == 0 && result.replies.ack >= 20, "{result:?}");
+    let frames = fs::read_to_string(directory.path().join("out/frames.jsonl")).unwrap();
+    assert!(
+        [r#""event":"transmit","net":"valley""#, r#""unasked":["#, r#""event":"arrive","link":"l01""#]
+            .iter()
+            .all(|text| frames.contains(text))
+    );
 }
 
 #[test]
