@@ -8,6 +8,7 @@
 //! The [`Replicator`] has a [`Peer`] for each session, and does what involves several of them. It reads the other modules
 //! through a [`View`], and changes them only by [`Action`]s.
 
+mod announcements;
 mod fragments;
 mod offers;
 mod peer;
@@ -100,6 +101,10 @@ impl Replicator {
     /// Brings the requests and the answers up to date with `changed_logs`, which are in ascending order, and with the bit set
     /// `changed_trees`.
     pub fn review_logs(&mut self, view: &View, mut changed_logs: Vec<LogIndex>, changed_trees: u32) {
+        for peer in self.peers.values_mut() {
+            let has_waiting_data = peer.get_waiting_time() != Instant::NEVER;
+            peer.deferred_names.release_names(view, &mut peer.session, has_waiting_data);
+        }
         if changed_trees != 0 {
             for log in view.list_tree_logs(changed_trees) {
                 self.peers.values_mut().for_each(|peer| peer.subscriptions.schedule_due_scans(view, log, true));
@@ -111,7 +116,7 @@ impl Replicator {
         for log in changed_logs {
             self.announce_log(view, log);
             let unavailable = view.logs[log].get_unavailable();
-            for Peer { session, subscriptions, scheduler } in self.peers.values_mut().map(Box::as_mut) {
+            for Peer { session, subscriptions, scheduler, .. } in self.peers.values_mut().map(Box::as_mut) {
                 if !unavailable.is_empty() {
                     subscriptions.report_gaps(view, session, log, &unavailable, scheduler.list_unresolved(log));
                 }
@@ -134,7 +139,7 @@ impl Replicator {
                 if view.logs[log].state.declared_end.is_some() {
                     peer.subscriptions.share_extent(view, &mut peer.session, log);
                 } else {
-                    peer.session.name_log(view, log);
+                    peer.deferred_names.announce_log(view, &mut peer.session, log, tree);
                 }
             }
         }
@@ -220,7 +225,7 @@ impl Replicator {
     pub fn fill_frame(&mut self, view: &View, link: LinkId, frame: &mut FrameBuilder) -> FrameContents {
         let peer =
             self.peers.get_mut(&link).filter(|peer| peer.get_waiting_time() != Instant::NEVER && frame.limit_bits > 0);
-        let Some(Peer { session, subscriptions, scheduler }) = peer.map(Box::as_mut) else {
+        let Some(Peer { session, subscriptions, scheduler, .. }) = peer.map(Box::as_mut) else {
             return FrameContents::default();
         };
         FrameFiller::new(view, session, subscriptions, scheduler, frame).fill_frame()
@@ -228,7 +233,7 @@ impl Replicator {
 
     /// Acts on the peer's verdicts on this node's frames, each a frame number and whether it was lost.
     pub fn handle_outcomes(&mut self, view: &View, link: LinkId, outcomes: &[(u64, bool)]) {
-        if let Some(Peer { session, subscriptions, scheduler }) = self.peers.get_mut(&link).map(Box::as_mut) {
+        if let Some(Peer { session, subscriptions, scheduler, .. }) = self.peers.get_mut(&link).map(Box::as_mut) {
             scheduler.handle_outcomes(view, session, subscriptions, outcomes);
             subscriptions.resume_answers(view, session);
         }

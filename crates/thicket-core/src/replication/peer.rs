@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::announcements::DeferredNames;
 use super::fragments::Reassembler;
 use super::scheduler::Scheduler;
 use super::session::{Session, StreamTarget};
@@ -20,6 +21,7 @@ pub struct Peer {
     pub session: Session,
     pub subscriptions: Subscriptions,
     pub scheduler: Scheduler,
+    pub deferred_names: DeferredNames,
 }
 
 /// Returns what this node and its requesters lack of one replica of a log, apart from `excluded`.
@@ -33,6 +35,7 @@ impl Peer {
             session: Session::new(link, reassembler),
             subscriptions: Subscriptions::new(link, redundancy),
             scheduler: Scheduler::default(),
+            deferred_names: DeferredNames::default(),
         }
     }
 

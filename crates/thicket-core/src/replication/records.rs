@@ -15,7 +15,7 @@ impl Replicator {
     /// The caller adds the log of a `Name` to the logs first.
     pub fn handle_record(&mut self, view: &View, link: LinkId, record: LogRecord) -> DecodeResult<()> {
         let Some(peer) = self.peers.get_mut(&link) else { return Ok(()) };
-        let Peer { session, subscriptions, scheduler } = &mut **peer;
+        let Peer { session, subscriptions, scheduler, .. } = &mut **peer;
         let get_key = |target: StreamTarget| SubscriptionKey { log: target.log, replica: target.replica };
         match record {
             LogRecord::Name { log, .. } => {

@@ -10,6 +10,14 @@ pub const MAX_SPAN_DISTANCE: u32 = 16;
 pub const MIN_DIGEST_LOGS: usize = 3;
 /// The typical length of a `Name` record.
 pub const NAME_BITS: f64 = 48.0;
+/// Names wait while a link's unacknowledged records would take this long as names, and are at least the minimum.
+pub const NAME_BACKLOG_S: f64 = 20.0;
+pub const MIN_NAME_BACKLOG: u64 = 32;
+/// The name of a longer log never waits.
+pub const MAX_DEFERRED_LOG_LENGTH: u32 = 128;
+/// A link without idle airtime still sends this many waiting names after each timeout.
+pub const OVERDUE_NAME_COUNT: u64 = 8;
+pub const NAME_RELEASE_TIMEOUT_S: f64 = 30.0;
 
 // Answers
 

@@ -80,6 +80,10 @@ impl Session {
         self.queued_record_count = 0;
     }
 
+    pub fn has_name(&self, log: LogIndex) -> bool {
+        self.names.contains_key(&log)
+    }
+
     /// Returns the name of `log`, after sending a `Name` if it has none.
     pub fn name_log(&mut self, view: &View, log: LogIndex) -> LogName {
         if let Some(&name) = self.names.get(&log) {
