@@ -153,7 +153,9 @@ impl Signal {
     /// Recomputes the levels from the queues and the neighbours' tables, and returns the records that are due.
     pub fn update_levels(&mut self, view: &View, replicator: &Replicator) -> Vec<(LinkId, Record)> {
         let (own_tree, mut records) = (view.get_tree(view.logs.get_current(), 0), Vec::new());
-        self.outbound_delay_s = self.get_outbound_delay_s(view, replicator, own_tree);
+        self.outbound_delay_s = (self.get_outbound_delay_s(view, replicator, own_tree)
+            - view.forest.get_outage_backlog_s(view.now))
+        .max(0.0);
         let reports = self.collect_reports(view);
         self.server_levels.0.clear();
         reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
@@ -191,9 +193,11 @@ impl Signal {
     /// A level counts only if it comes from the server's direction in the tree, so it cannot circle, and it disappears
     /// when the server does.
     fn collect_reports(&self, view: &View) -> Vec<(usize, u8, Option<LinkId>)> {
+        let outage_s = view.forest.get_outage_backlog_s(view.now);
         let delays = (0..self.tree_count).map(|tree| get_delay_s(self.get_parent_level(view, tree, tree)));
-        let square_sum: f64 =
-            delays.map(|delay_s| if delay_s < BEHIND_DELAY_S { delay_s * delay_s } else { f64::INFINITY }).sum();
+        let square_sum: f64 = delays
+            .map(|delay_s| if delay_s < BEHIND_DELAY_S { (delay_s - outage_s).max(0.0).powi(2) } else { f64::INFINITY })
+            .sum();
         let own_index = usize::from(view.config.server.0);
         let own_level =
             update_level(self.server_levels.get_level(own_index), (square_sum / self.tree_count as f64).sqrt());

@@ -161,6 +161,8 @@ pub struct Forest {
     next_check_at: Instant,
     started_at: Instant,
     rebalance_count: usize,
+    /// A result of [`Self::get_outage_backlog_s`], and its time.
+    outage_backlog: (f64, Instant),
     /// Since when [`Self::is_in_minority`] holds, and when it last ended after more than [`LONG_PARTITION_S`].
     minority_since: Option<Instant>,
     rejoined_at: Instant,
@@ -200,6 +202,7 @@ impl Forest {
             next_check_at: now,
             started_at: now,
             rebalance_count: 0,
+            outage_backlog: (0.0, now),
             minority_since: None,
             rejoined_at: now,
             delayed_share: 0.0,

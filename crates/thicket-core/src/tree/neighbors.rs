@@ -10,7 +10,7 @@ use super::{ALL_TREES, Action, Forest, LinkProfile};
 use crate::message::{LinkId, RoomId, ServerId};
 use crate::time::Instant;
 use crate::wire::bits::{DecodeResult, check_below};
-use crate::wire::control::{Load, Root, Summary, TreeRecord};
+use crate::wire::control::{Load, Root, Stall, Summary, TreeRecord};
 
 /// The limit on the run-time rooms that a peer mentions in one session, which bounds what it can make this node allocate.
 const MAX_GRAFTED_ROOMS: usize = 1 << 18;
@@ -21,8 +21,7 @@ pub(super) struct Route {
     pub root: Option<Root>,
     pub summary: Option<Summary>,
     pub rank: u32,
-    /// See `stalls`.
-    pub stall_level: u8,
+    pub stall: Stall,
     /// The rank that the other end has asked for with an unanswered `Raise`, or 0. A `Root` or a first `Graft` cancels it.
     pub requested_rank: u32,
 }

@@ -47,6 +47,11 @@ impl LinkProfile {
         self.preamble_s + self.empty_frame_bits / modem_bps
     }
 
+    /// Returns whether the link shares its airtime neither with the other direction nor with other links.
+    pub(super) fn is_dedicated(&self) -> bool {
+        !self.is_half_duplex && self.modem.is_none() && self.peer_modem.is_none()
+    }
+
     pub(super) fn get_modem_index(&self) -> Option<usize> {
         self.modem.map(|modem| modem.index)
     }

@@ -3,13 +3,15 @@
 //! A `Summary` describes the usual delay of a path and can wait for airtime. A stall is large and brief, so it has a short
 //! record of its own that is sent at once. Every node below the stall can then use its spare links in the same seconds.
 
+use smallvec::SmallVec;
+
 use super::tuning::*;
 use super::{Action, Forest};
 use crate::message::LinkId;
 use crate::time::Instant;
-use crate::wire::control::{Record, STALL_LEVEL_COUNT};
+use crate::wire::control::{Record, STALL_LEVEL_COUNT, Stall};
 
-pub(super) fn decode_stall_s(level: u8) -> f64 {
+fn decode_stall_s(level: u8) -> f64 {
     if level == 0 { 0.0 } else { FIRST_STALL_S * f64::from(1 << (level - 1)) }
 }
 
@@ -28,14 +30,28 @@ impl Forest {
     /// Returns the stall on the path from the root of tree `index` through the neighbour on `link`.
     pub(super) fn get_stall_s(&self, index: usize, link: LinkId) -> f64 {
         let neighbor = &self.neighbors[&link];
-        decode_stall_s(neighbor.routes[index].stall_level).max(neighbor.estimate_stall_s())
+        decode_stall_s(neighbor.routes[index].stall.level).max(neighbor.estimate_stall_s())
     }
 
-    pub fn handle_stall(&mut self, link: LinkId, trees: u32, level: u8) {
+    /// Returns the length of the outage that stalls this node's path in tree `index`, or 0.
+    fn estimate_path_outage_s(&self, index: usize) -> f64 {
+        let Some(neighbor) = self.trees[index].parent.map(|parent| &self.neighbors[&parent]) else { return 0.0 };
+        let Stall { level, is_outage } = neighbor.routes[index].stall;
+        let upstream_s = if is_outage { FAILOVER_S + decode_stall_s(level) / SILENCE_STALL_FACTOR } else { 0.0 };
+        upstream_s.max(neighbor.remaining_silence_s)
+    }
+
+    /// Returns the queueing delay on this node's paths that their recent outages can explain. It is no sign of an overload.
+    pub fn get_outage_backlog_s(&self, now: Instant) -> f64 {
+        let (backlog_s, updated_at) = self.outage_backlog;
+        (backlog_s - OUTAGE_BACKLOG_DECAY * now.get_seconds_since(updated_at)).max(0.0)
+    }
+
+    pub fn handle_stall(&mut self, link: LinkId, trees: u32, stall: Stall) {
         let Some(neighbor) = self.neighbors.get_mut(&link) else { return };
         for (index, route) in neighbor.routes.iter_mut().enumerate() {
             if trees >> index & 1 == 1 {
-                route.stall_level = level;
+                route.stall = stall;
             }
         }
         self.stale_trees |= trees;
@@ -43,6 +59,8 @@ impl Forest {
 
     /// Moves the trees whose path is stalled to other neighbours, the most useful move first, while any is useful.
     pub(super) fn leave_stalled_parents(&mut self, now: Instant) {
+        let outage_s = (0..self.trees.len()).map(|index| self.estimate_path_outage_s(index)).fold(0.0, f64::max);
+        self.outage_backlog = (self.get_outage_backlog_s(now).max(OUTAGE_BACKLOG_FACTOR * outage_s), now);
         loop {
             let is_stalled = |&index: &usize| {
                 let tree = &self.trees[index];
@@ -83,27 +101,34 @@ impl Forest {
     pub(super) fn advertise_stalls(&mut self, now: Instant) {
         let get_own_stall_s =
             |index: usize| self.trees[index].parent.map_or(0.0, |parent| self.get_stall_s(index, parent));
-        let stalls_s: smallvec::SmallVec<[f64; 16]> = (0..self.trees.len()).map(get_own_stall_s).collect();
+        let stalls_s: SmallVec<[(f64, bool); 16]> = (0..self.trees.len())
+            .map(|index| (get_own_stall_s(index), self.estimate_path_outage_s(index) > 0.0))
+            .collect();
         // In a general overload a move only shifts a queue, and costs bytes.
         let queue_factor = QUEUE_STALL_FACTOR * (1.0 - self.delayed_share / MAX_QUEUE_STALL_DELAYED_SHARE).max(0.0);
         for (&link, neighbor) in self.neighbors.iter_mut() {
             if neighbor.silent_since.is_some() || now < neighbor.next_stall_at {
                 continue;
             }
-            let (profile, mut trees_by_level) = (&self.links[&link], [0; STALL_LEVEL_COUNT as usize]);
-            let queue_stall_s = if profile.is_half_duplex { 0.0 } else { queue_factor * profile.drain_s };
+            let (profile, mut changes) = (&self.links[&link], SmallVec::<[(u32, Stall); 2]>::new());
+            let queue_stall_s = if profile.is_dedicated() { queue_factor * profile.drain_s } else { 0.0 };
             for (index, route) in
                 neighbor.advertised_routes.iter_mut().enumerate().filter(|(_, route)| route.root.is_some())
             {
-                let level = update_level(route.stall_level, stalls_s[index].max(queue_stall_s));
-                if std::mem::replace(&mut route.stall_level, level) != level {
-                    trees_by_level[usize::from(level)] |= 1 << index;
+                let (stall_s, is_outage) = stalls_s[index];
+                let level = update_level(route.stall.level, stall_s.max(queue_stall_s));
+                let stall = Stall { level, is_outage: is_outage && level > 0 };
+                if std::mem::replace(&mut route.stall, stall) != stall {
+                    match changes.iter_mut().find(|(_, other)| *other == stall) {
+                        Some((trees, _)) => *trees |= 1 << index,
+                        None => changes.push((1 << index, stall)),
+                    }
                 }
             }
-            for (level, trees) in (0..).zip(trees_by_level).filter(|&(_, trees)| trees != 0) {
+            for (trees, stall) in changes {
                 neighbor.next_stall_at =
                     neighbor.next_stall_at.max(now).add_seconds(STALL_BITS / (STALL_BUDGET * profile.sustained_bps));
-                self.actions.push(Action::Send(link, Record::Stall { trees, level }));
+                self.actions.push(Action::Send(link, Record::Stall(trees, stall)));
             }
         }
     }

@@ -222,7 +222,7 @@ pub const MOVED_TIMEOUT_S: f64 = 60.0;
 /// The stall of a silent link is its expected rest, less the time that a change of parent takes, times the factor.
 pub const FAILOVER_S: f64 = 20.0;
 pub const SILENCE_STALL_FACTOR: f64 = 4.0;
-/// The stall of a full-duplex link with a queue is the time to send it, times this. On a radio a move costs too much.
+/// The stall of a dedicated link with a queue is the time to send it, times this. Elsewhere a move may not avoid the queue.
 pub const QUEUE_STALL_FACTOR: f64 = 0.6;
 /// That factor falls to 0 as the share of all servers that are delayed rises to this.
 pub const MAX_QUEUE_STALL_DELAYED_SHARE: f64 = 0.25;
@@ -233,6 +233,9 @@ pub const STALL_ENTRY_SHARE: f64 = 0.85;
 pub const STALL_EXIT_SHARE: f64 = 0.6;
 /// A node leaves a stalled path only for one with at most this share of the stall.
 pub const MAX_STALL_RATIO: f64 = 0.6;
+/// An outage explains a queueing delay of this multiple of its length, which then falls by the decay in each second.
+pub const OUTAGE_BACKLOG_FACTOR: f64 = 1.3;
+pub const OUTAGE_BACKLOG_DECAY: f64 = 0.15;
 /// The size of a `Stall` record, and the share of a link's rate that these records may use.
 pub const STALL_BITS: f64 = 30.0;
 pub const STALL_BUDGET: f64 = 0.05;

@@ -3,7 +3,9 @@
 use super::WIRE_VERSION;
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
 use super::congestion::{read_level_changes, write_level_changes};
-use super::control::{Load, LogName, LogRecord, ModemSharing, Record, Root, STALL_LEVEL_COUNT, Summary, TreeRecord};
+use super::control::{
+    Load, LogName, LogRecord, ModemSharing, Record, Root, STALL_LEVEL_COUNT, Stall, Summary, TreeRecord,
+};
 use super::descriptor::LogDescriptor;
 use super::fields::{
     read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, write_created_room,
@@ -69,9 +71,10 @@ impl BatchCoder {
                 encode_tree_record(record, writer);
             }
             Record::Spending(record) => record.encode(writer),
-            Record::Stall { trees, level } => {
+            Record::Stall(trees, stall) => {
                 writer.write_bits(*trees, self.tree_count);
-                writer.write_bounded((*level).into(), STALL_LEVEL_COUNT.into());
+                writer.write_bounded(stall.level.into(), STALL_LEVEL_COUNT.into());
+                writer.write_flag(stall.is_outage);
             }
             Record::Load(load) => encode_load(load, writer),
             Record::Congestion(changes) => write_level_changes(changes, writer),
@@ -185,7 +188,8 @@ impl BatchCoder {
             }
             type_code::STALL => {
                 let trees = reader.read_bits(self.tree_count)?;
-                return Ok(Record::Stall { trees, level: reader.read_bounded(STALL_LEVEL_COUNT.into())? as u8 });
+                let level = reader.read_bounded(STALL_LEVEL_COUNT.into())? as u8;
+                return Ok(Record::Stall(trees, Stall { level, is_outage: reader.read_flag()? }));
             }
             type_code::LOAD => return decode_load(reader).map(Record::Load),
             type_code::EXTENT => {

@@ -24,10 +24,7 @@ pub enum Record {
     Tree(usize, TreeRecord),
     Load(Load),
     /// The path from the root through the sender has this stall in each tree of the bit set; see `tree::stalls`.
-    Stall {
-        trees: u32,
-        level: u8,
-    },
+    Stall(u32, Stall),
     Log(LogRecord),
     Congestion(LevelChanges),
     Receipt(MessageId, ReceiptRecord),
@@ -91,6 +88,15 @@ pub struct Root {
 }
 
 pub const STALL_LEVEL_COUNT: u8 = 8;
+
+/// A delay on a path that is far above its usual one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stall {
+    /// A logarithm below [`STALL_LEVEL_COUNT`], or 0 for no stall.
+    pub level: u8,
+    /// Whether the cause is a silent link, not a queue.
+    pub is_outage: bool,
+}
 
 /// The value of [`Summary::marginal_share`] for a share of 1.
 pub const MAX_MARGINAL_SHARE: f64 = 7.0;

@@ -63,7 +63,7 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Tree(_, TreeRecord::Confirm) => CONFIRM,
         Record::Tree(_, TreeRecord::Raise(_)) => RAISE,
         Record::Tree(_, TreeRecord::Rank(_)) => RANK,
-        Record::Stall { .. } => STALL,
+        Record::Stall(..) => STALL,
         Record::Load(_) => LOAD,
         Record::Log(LogRecord::Extent { .. }) => EXTENT,
         Record::Log(LogRecord::NameDigest { .. }) => NAME_DIGEST,

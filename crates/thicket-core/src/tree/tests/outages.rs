@@ -74,3 +74,16 @@ fn unreliable_link_is_avoided_for_slower_one() {
     network.advance_time(300.0);
     assert_eq!(network.count_trees_on_link(3, SPARE_LINK), TREE_COUNT);
 }
+
+#[test]
+fn backlog_of_outage_is_explained_below_it_for_a_limited_time() {
+    let mut network = build_network(100, 3, 100.0, 120.0);
+    network.set_link_cut(FADING_LINK, true);
+    network.advance_time(100.0);
+    network.set_link_cut(FADING_LINK, false);
+    let list_explained =
+        |network: &Network| [2, 3, 4].map(|server| network.forests[server].get_outage_backlog_s(network.now) > 100.0);
+    assert_eq!(list_explained(&network), [false, true, true]);
+    network.advance_time(1200.0);
+    assert_eq!(network.forests[4].get_outage_backlog_s(network.now), 0.0);
+}
