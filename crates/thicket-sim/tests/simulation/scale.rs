@@ -68,3 +68,21 @@ fn repairs_trees_over_thin_link_without_receiving_names() {
     // A `Name` takes 46 bits.
     assert_at_most((count_control_bits(&simulator) - initial_bits) / SERVER_COUNT as f64, 20.0);
 }
+
+#[test]
+fn cold_start_does_not_hold_message_behind_names_of_other_logs() {
+    let (thin_node, sent_s) = (200, 90.0);
+    let edges = (1..thin_node).map(|node| (node / 14, node)).chain([(0, thin_node)]);
+    let mut scenario = build_network(9600, edges);
+    scenario.links[thin_node - 1].bps = 100;
+    let origins = [60, 120, 180];
+    for origin in origins {
+        scenario.add_message(sent_s, origin, &format!("from {origin}"));
+    }
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, sent_s + 75.0);
+    for origin in origins {
+        assert_at_most(events.find_shown_time_s(thin_node, &format!("from {origin}")), sent_s + 75.0);
+    }
+}
