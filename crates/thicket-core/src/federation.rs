@@ -155,16 +155,6 @@ impl Federation {
         room.get_seed_index().filter(|&index| index < self.rooms.len()).map_or(room, RoomId::from_configured_index)
     }
 
-    /// Returns `rooms` without the other servers, and without the configured rooms that have none of `servers` as a member.
-    pub(crate) fn restrict_rooms(&self, rooms: &RoomSet, servers: &[ServerId]) -> RoomSet {
-        let mut restricted = rooms.get_created_rooms();
-        let configured = servers.iter().filter_map(|&server| self.get_configured_rooms(server));
-        configured.for_each(|server_rooms| restricted.union_with(server_rooms));
-        servers.iter().for_each(|&server| restricted.insert_server(server));
-        restricted.intersect_with(rooms);
-        restricted
-    }
-
     /// Returns, by configured room, the share of its members whose messages travel on `tree`.
     pub(crate) fn get_member_shares(&self, tree: usize) -> &[f32] {
         let compute_shares = || {

@@ -59,11 +59,6 @@ impl RoomSet {
         Self { servers: self.servers.clone(), ..Self::default() }
     }
 
-    /// Returns the rooms of the set that were created at run time.
-    pub fn get_created_rooms(&self) -> Self {
-        Self { created: self.created.clone(), ..Self::default() }
-    }
-
     pub fn is_superset(&self, other: &Self) -> bool {
         self.is_universal
             || std::ptr::eq(self, other)

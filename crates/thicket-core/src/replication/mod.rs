@@ -120,7 +120,6 @@ impl Replicator {
                 if !unavailable.is_empty() {
                     subscriptions.report_gaps(view, session, log, &unavailable, scheduler.list_unresolved(log));
                 }
-                subscriptions.answer_scopes(view, session, log);
                 subscriptions.schedule_due_scans(view, log, false);
             }
             view.list_replicas().for_each(|replica| self.update_requests(view, SubscriptionKey { log, replica }));
@@ -180,7 +179,7 @@ impl Replicator {
             let channel = peer.subscriptions.find_channel(key.log);
             let requested =
                 channel.map(|channel| channel.subscriptions[key.replica].requested.clone()).unwrap_or_default();
-            let spans = collect_needs(view, &self.peers, key, &requested).into_spans(view, is_unfiltered, &requested);
+            let spans = collect_needs(view, &self.peers, key, &requested).into_spans(is_unfiltered, &requested);
             if let Some(peer) = self.peers.get_mut(&link).filter(|_| !spans.is_empty()) {
                 let target = StreamTarget { log: key.log, replica: key.replica, is_unfiltered };
                 peer.subscriptions.request_spans(view, &mut peer.session, target, spans);
@@ -249,11 +248,10 @@ impl Replicator {
         self.offers.offer_messages(view, &mut self.peers, unsent);
     }
 
-    /// Asks the suppliers for the answers that they have deferred, and gives the overdue partial answers.
+    /// Asks the suppliers for the answers that they have deferred.
     pub fn audit_requests(&mut self, view: &View) {
         for peer in self.peers.values_mut() {
             peer.subscriptions.request_deferred_answers(view, &mut peer.session);
-            peer.subscriptions.review_scopes(&mut peer.session);
         }
     }
 

@@ -25,7 +25,7 @@ pub struct Peer {
 }
 
 /// Returns what this node and its requesters lack of one replica of a log, apart from `excluded`.
-pub fn collect_needs<'a>(view: &'a View, peers: &'a Peers, key: SubscriptionKey, excluded: &RangeSet) -> Needs<'a> {
+pub fn collect_needs(view: &View, peers: &Peers, key: SubscriptionKey, excluded: &RangeSet) -> Needs {
     Needs::collect(view, key, peers.values().filter_map(|peer| peer.subscriptions.find_channel(key.log)), excluded)
 }
 

@@ -27,10 +27,9 @@ impl Replicator {
             LogRecord::Open { log, replica, is_unfiltered } => {
                 session.handle_open(view, StreamTarget { log: session.resolve_name(log)?, replica, is_unfiltered })?;
             }
-            LogRecord::Want { stream, missing, servers } => {
+            LogRecord::Want { stream, missing } => {
                 let target = session.compressor.get_target(stream)?;
                 subscriptions.handle_want(view, session, stream, target, &missing);
-                subscriptions.set_pending_scope(view, get_key(target), missing.get_span(), servers)?;
                 scheduler.enqueue_recent_messages(view, subscriptions.get_channel(target.log), target.replica);
             }
             LogRecord::Cancel { stream } => {
@@ -38,7 +37,6 @@ impl Replicator {
                 subscriptions.handle_cancel(session, key);
                 scheduler.cancel_subscription(key);
             }
-            LogRecord::Covered { scope, sequences } => subscriptions.handle_covered(session, scope, &sequences),
             LogRecord::Skipped { stream, sequences, rooms } => {
                 check_below("end of skipped sequences", sequences.get_span().end, OPEN_END as usize)?;
                 check_below("stream", stream, session.decompressor.get_stream_count())?;

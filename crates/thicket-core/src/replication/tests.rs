@@ -6,7 +6,7 @@ use crate::message::{Draft, LogId, MessageId, MessageKind, Priority, ServerId};
 use crate::range_set::OPEN_END;
 use crate::storage::{MemoryStorage, Store, StoredState};
 use crate::tree::Forest;
-use crate::wire::bits::{DecodeError, DecodeResult};
+use crate::wire::bits::DecodeResult;
 use crate::wire::control::{LogName, TreeRecord};
 use crate::wire::descriptor::LogDescriptor;
 
@@ -74,12 +74,8 @@ impl Fixture {
         self.call(|replicator, view| replicator.handle_record(view, CHILD, record))
     }
 
-    fn receive_want(&mut self, missing: impl Into<RangeSet>, server_count: u16) -> DecodeResult<()> {
-        self.receive(LogRecord::Want {
-            stream: 0,
-            missing: missing.into(),
-            servers: (1..=server_count).map(ServerId).collect(),
-        })
+    fn receive_want(&mut self, missing: impl Into<RangeSet>) {
+        self.receive(LogRecord::Want { stream: 0, missing: missing.into() }).unwrap();
     }
 
     fn take_records(&mut self) -> Vec<LogRecord> {
@@ -118,7 +114,7 @@ const NAME: LogName = LogName { is_own: false, index: 0 };
 fn answer_skips_other_rooms_but_not_unknown_numbers() {
     for (start, expected) in [(0, 2..4), (2, 2..4), (3, 3..4)] {
         let mut fixture = Fixture::new(&[(0, OTHER_ROOM), (2, OTHER_ROOM), (3, CHILD_ROOM)]);
-        fixture.receive_want(start..OPEN_END, 0).unwrap();
+        fixture.receive_want(start..OPEN_END);
         assert_eq!(fixture.find_next_answer(), Some((expected, true)));
     }
 }
@@ -126,7 +122,7 @@ fn answer_skips_other_rooms_but_not_unknown_numbers() {
 #[test]
 fn filtered_range_at_open_end_waits_until_peer_needs_it() {
     let mut fixture = Fixture::new(&[(0, OTHER_ROOM), (1, OTHER_ROOM)]);
-    fixture.receive_want(0..OPEN_END, 0).unwrap();
+    fixture.receive_want(0..OPEN_END);
     assert_eq!(fixture.find_next_answer(), None);
     fixture.receive(LogRecord::Extent { log: CHILD_NAME, end: 2 }).unwrap();
     assert_eq!(fixture.find_next_answer(), Some((0..2, false)));
@@ -135,7 +131,7 @@ fn filtered_range_at_open_end_waits_until_peer_needs_it() {
 #[test]
 fn message_that_peer_holds_is_not_sent_until_it_asks_for_a_repair() {
     let mut fixture = Fixture::new(&[(1, CHILD_ROOM), (2, OTHER_ROOM)]);
-    fixture.receive_want(RangeSet::from_iter([0, 2]), 0).unwrap();
+    fixture.receive_want(RangeSet::from_iter([0, 2]));
     assert_eq!(fixture.find_next_answer(), Some((1..3, false)));
     fixture.receive(LogRecord::Repair { log: CHILD_NAME, sequences: (1..3).into() }).unwrap();
     assert_eq!(fixture.find_next_answer(), Some((1..2, true)));
@@ -147,7 +143,7 @@ fn message_that_peer_holds_is_not_sent_until_it_asks_for_a_repair() {
 fn gap_lists_only_unstored_messages_and_precedes_all_answers() {
     let mut fixture = Fixture::new(&[(2, CHILD_ROOM), (5, CHILD_ROOM)]);
     fixture.logs.mark_unavailable(&mut fixture.store, fixture.log, &(1..5).into());
-    fixture.receive_want(2..OPEN_END, 0).unwrap();
+    fixture.receive_want(2..OPEN_END);
     assert_eq!(fixture.review_log(), [LogRecord::Gap { log: NAME, sequences: (3..5).into() }]);
     assert_eq!((fixture.find_next_answer(), fixture.review_log()), (None, Vec::new()));
 }
@@ -167,22 +163,6 @@ fn origin_declares_lost_only_what_has_no_known_copy() {
     assert_eq!(fixture.advance_searches(tuning::GAP_TIMEOUT_S - 1.0), []);
     assert_eq!(fixture.take_records().last(), Some(&LogRecord::Fetch { stream: 0, sequences: (0..1).into() }));
     assert_eq!(fixture.advance_searches(1.0), [(fixture.log, (2..3).into())]);
-}
-
-#[test]
-fn scopes_beyond_their_limits_are_rejected_or_not_stored() {
-    let mut fixture = Fixture::new(&[]);
-    (0..100).for_each(|start| fixture.receive_want(start..start + 1, 1).unwrap());
-    assert_eq!(
-        fixture.replicator.peers[&CHILD].subscriptions.find_channel(fixture.log).unwrap().subscriptions[0].scopes.len(),
-        16
-    );
-    assert_eq!(fixture.receive_want(0..256, 32), Ok(()));
-    assert_eq!(
-        fixture.receive_want(0..1, 33),
-        Err(DecodeError::InvalidValue { field: "scope server count", value: 33 })
-    );
-    assert_eq!(fixture.receive_want(0..257, 1), Err(DecodeError::InvalidValue { field: "scope length", value: 257 }));
 }
 
 #[test]

@@ -33,8 +33,6 @@ pub const MAX_RELEASING_RANGES: usize = 4;
 pub const MAX_SKIPPED: u32 = 256;
 /// A message of a room that a `Graft` adds is sent only if it is younger than this, since the new servers may have had no parent.
 pub const MIN_SKIPPED_AGE_MINUTES: u32 = 3;
-/// A partial answer to a scoped request waits at least this long for the earlier numbers, which may be a gap.
-pub const PARTIAL_ANSWER_TIMEOUT_S: f64 = 120.0;
 
 // Priorities
 

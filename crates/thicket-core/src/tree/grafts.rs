@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::interest::Interest;
 use super::neighbors::Route;
 use super::{Action, Forest, LinkList};
-use crate::message::{LinkId, RoomId, ServerId};
+use crate::message::{LinkId, RoomId};
 use crate::room_set::RoomSet;
 use crate::wire::control::{Record, TreeRecord};
 
@@ -101,10 +101,6 @@ impl Forest {
     /// Returns the rooms of this node and of its responsive children.
     pub fn get_subtree_rooms(&self, index: usize) -> &RoomSet {
         &self.trees[index].rooms
-    }
-
-    pub fn list_child_servers(&self, index: usize, link: LinkId) -> impl Iterator<Item = ServerId> {
-        self.trees[index].children.get(&link).into_iter().flat_map(|child| child.interest.list_servers())
     }
 
     /// Returns the rooms for which the statements in the parent's frame `frame_number` are certain to hold.

@@ -15,8 +15,7 @@ use super::net_frame::Path;
 use super::receipt::{read_receipt_record, write_receipt_record};
 use super::spending::SpendingRecord;
 use super::type_code::{self, get_type_code};
-use crate::message::{LogId, ServerId};
-use crate::range_set::OPEN_END;
+use crate::message::LogId;
 
 /// The width of a logarithmic code of `tree::metric`.
 const METRIC_BITS: u32 = 6;
@@ -40,14 +39,11 @@ pub struct BatchCoder {
     tree_count: u32,
     next_name: u32,
     next_stream: u32,
-    next_scope: u32,
-    /// The last list of servers in a `Want`.
-    scope_servers: Vec<ServerId>,
 }
 
 impl BatchCoder {
     pub fn new(tree_count: usize) -> Self {
-        Self { tree_count: tree_count as u32, next_name: 0, next_stream: 0, next_scope: 0, scope_servers: Vec::new() }
+        Self { tree_count: tree_count as u32, next_name: 0, next_stream: 0 }
     }
 
     pub fn encode(&mut self, record: &Record, writer: &mut BitWriter) {
@@ -110,24 +106,12 @@ impl BatchCoder {
                 self.write_name(*log, writer);
                 writer.write_unary(*replica as u32 * 2 + u32::from(*is_unfiltered));
             }
-            LogRecord::Want { stream, missing, servers } => {
-                write_index(*stream, &mut self.next_stream, writer);
-                write_ranges(missing, writer);
-                if missing.get_span().end != OPEN_END && writer.write_flag(*servers != self.scope_servers) {
-                    write_servers(servers, writer);
-                    self.scope_servers.clone_from(servers);
-                }
-            }
             LogRecord::Skipped { stream, sequences, rooms } => {
                 write_index(*stream, &mut self.next_stream, writer);
                 write_ranges(sequences, writer);
                 write_rooms(rooms, writer);
             }
-            LogRecord::Covered { scope, sequences } => {
-                write_index(*scope, &mut self.next_scope, writer);
-                write_ranges(sequences, writer);
-            }
-            LogRecord::Fetch { stream, sequences } => {
+            LogRecord::Want { stream, missing: sequences } | LogRecord::Fetch { stream, sequences } => {
                 write_index(*stream, &mut self.next_stream, writer);
                 write_ranges(sequences, writer);
             }
@@ -153,26 +137,12 @@ impl BatchCoder {
     pub fn decode(&mut self, reader: &mut BitReader) -> DecodeResult<Record> {
         let code = reader.read_golomb(TYPE_CODE_ORDER)?;
         let record = match code {
-            type_code::WANT => {
-                let (stream, missing) = (self.read_stream(reader)?, read_ranges(reader)?);
-                let is_closed = missing.get_span().end != OPEN_END;
-                if is_closed && reader.read_flag()? {
-                    self.scope_servers = read_servers(reader)?;
-                }
-                LogRecord::Want {
-                    stream,
-                    missing,
-                    servers: if is_closed { self.scope_servers.clone() } else { Vec::new() },
-                }
-            }
+            type_code::WANT => LogRecord::Want { stream: self.read_stream(reader)?, missing: read_ranges(reader)? },
             type_code::SKIPPED => LogRecord::Skipped {
                 stream: self.read_stream(reader)?,
                 sequences: read_ranges(reader)?,
                 rooms: read_rooms(reader)?,
             },
-            type_code::COVERED => {
-                LogRecord::Covered { scope: read_index(&mut self.next_scope, reader)?, sequences: read_ranges(reader)? }
-            }
             type_code::OPEN => {
                 let (log, variant) = (self.read_name(reader)?, reader.read_unary(2 * crate::MAX_REDUNDANCY)?);
                 LogRecord::Open { log, replica: variant as usize / 2, is_unfiltered: variant % 2 == 1 }

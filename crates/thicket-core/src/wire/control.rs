@@ -179,14 +179,6 @@ pub enum LogRecord {
     Want {
         stream: u32,
         missing: RangeSet,
-        /// Unless it is empty, the configured rooms of other servers are not needed. It is in ascending order.
-        servers: Vec<ServerId>,
-    },
-    /// The servers of a `Want` need nothing in `sequences`. An empty set declines what remains of that `Want`.
-    Covered {
-        /// The index of the `Want` among those of this session that list servers.
-        scope: u32,
-        sequences: RangeSet,
     },
     /// Answers `sequences` of the receiver's stream by stating that each is a message in one of `rooms`.
     Skipped {

@@ -26,7 +26,6 @@ pub const NAME_DIGEST: u32 = 20;
 pub const DIGEST_REPLY: u32 = 21;
 pub const FLUSH: u32 = 22;
 pub const RELEASE: u32 = 23;
-pub const COVERED: u32 = 24;
 pub const BARRIER: u32 = 25;
 pub const BARRIER_ECHO: u32 = 26;
 pub const MODEM: u32 = 27;
@@ -48,7 +47,6 @@ pub const RANK: u32 = 42;
 pub fn get_type_code(record: &Record) -> u32 {
     match record {
         Record::Log(LogRecord::Want { .. }) => WANT,
-        Record::Log(LogRecord::Covered { .. }) => COVERED,
         Record::Log(LogRecord::Skipped { .. }) => SKIPPED,
         Record::Log(LogRecord::Open { .. }) => OPEN,
         Record::Log(LogRecord::Name { .. }) => NAME,

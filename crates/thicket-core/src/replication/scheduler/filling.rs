@@ -14,7 +14,7 @@ use crate::range_set::OPEN_END;
 use crate::replication::session::Session;
 use crate::replication::subscriptions::{Answer, ScanKind, SubscriptionKey, Subscriptions, Supply};
 use crate::replication::tuning::*;
-use crate::replication::view::{Action, View};
+use crate::replication::view::View;
 use crate::wire::item::{Body, Item, RoomCode, StartCode, UserCode};
 
 #[derive(PartialEq)]
@@ -254,9 +254,6 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
                 u64::from(message.kind != MessageKind::Lineage);
         }
         let subscription = &mut channel.subscriptions[key.replica];
-        if !subscription.scopes.is_empty() {
-            self.session.add_action(Action::Review(key.log));
-        }
         subscription.pending.remove(sequences.clone());
         if subscription
             .pending

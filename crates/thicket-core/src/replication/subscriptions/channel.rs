@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::scopes::PendingScope;
 use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::RangeSet;
@@ -38,8 +37,6 @@ pub struct Subscription {
     pub outgoing: Option<Stream>,
     /// The sequence numbers that the peer has requested and that this node has not answered.
     pub pending: RangeSet,
-    /// The parts of `pending` that the peer has requested for only some servers.
-    pub scopes: Vec<PendingScope>,
     /// Whether the subscription is in the queue for each `ScanKind`.
     pub is_scheduled: [bool; 2],
 }

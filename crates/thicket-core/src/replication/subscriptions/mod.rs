@@ -4,7 +4,6 @@ mod added_rooms;
 mod channel;
 mod needs;
 mod requests;
-mod scopes;
 mod supply;
 
 use std::collections::VecDeque;
@@ -44,7 +43,6 @@ pub struct Subscriptions {
     /// The stream position of this node's last `Want`.
     pub want_position: u64,
     awaits_barrier_echo: bool,
-    scopes: scopes::SessionScopes,
 }
 
 impl Subscriptions {
@@ -58,7 +56,6 @@ impl Subscriptions {
             blocked: VecDeque::new(),
             want_position: 0,
             awaits_barrier_echo: false,
-            scopes: Default::default(),
         }
     }
 

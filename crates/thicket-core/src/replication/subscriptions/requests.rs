@@ -1,9 +1,9 @@
 //! This node's requests to the peer.
 
-use super::needs::NeededSpan;
+use std::ops::Range;
+
 use super::{Stream, SubscriptionKey, Subscriptions};
 use crate::log::LogIndex;
-use crate::message::ServerId;
 use crate::range_set::RangeSet;
 use crate::replication::session::{Session, StreamTarget};
 use crate::replication::tuning::MAX_LISTED_MESSAGES;
@@ -22,11 +22,11 @@ impl Subscriptions {
     }
 
     /// Requests `spans`, and lists the messages in them that are stored.
-    pub fn request_spans(&mut self, view: &View, session: &mut Session, target: StreamTarget, spans: Vec<NeededSpan>) {
+    pub fn request_spans(&mut self, view: &View, session: &mut Session, target: StreamTarget, spans: Vec<Range<u32>>) {
         let known_end = view.logs[target.log].state.known_end;
         let requested = &self.get_channel(target.log).subscriptions[target.replica].requested;
         let mut is_saturated = requested.count_below(known_end) as usize >= MAX_LISTED_MESSAGES;
-        for NeededSpan { sequences: mut span, servers } in spans {
+        for mut span in spans {
             while !span.is_empty() {
                 let limit = if is_saturated { MAX_LISTED_MESSAGES / 16 } else { MAX_LISTED_MESSAGES };
                 let stored = view.read_messages(target.log, span.start..span.end.min(known_end), limit);
@@ -43,31 +43,21 @@ impl Subscriptions {
                 }
                 if !missing.is_empty() {
                     is_saturated |= end < span.end;
-                    self.send_want(view, session, target, missing, &servers);
+                    self.send_want(view, session, target, missing);
                 }
                 span.start = end;
             }
         }
     }
 
-    fn send_want(
-        &mut self,
-        view: &View,
-        session: &mut Session,
-        target: StreamTarget,
-        missing: RangeSet,
-        servers: &[ServerId],
-    ) {
+    fn send_want(&mut self, view: &View, session: &mut Session, target: StreamTarget, missing: RangeSet) {
         let StreamTarget { log, replica, is_unfiltered } = target;
         let index = session.open_stream(view, target);
         let subscription = &mut self.get_channel(log).subscriptions[replica];
         subscription.incoming = Some(Stream { index, is_unfiltered });
         subscription.requested.insert(missing.get_span());
         session.report_partial_messages(log, index, &missing);
-        if !servers.is_empty() {
-            self.add_requested_scope(view, SubscriptionKey { log, replica }, missing.get_span(), servers);
-        }
-        session.send_record(LogRecord::Want { stream: index, missing, servers: servers.to_vec() });
+        session.send_record(LogRecord::Want { stream: index, missing });
         self.want_position = session.get_position(view);
     }
 

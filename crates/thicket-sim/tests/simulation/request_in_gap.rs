@@ -1,4 +1,4 @@
-//! Requests for old sequence numbers on behalf of only some servers of a subtree.
+//! A request that starts in a gap does not hold up the later messages.
 
 use thicket_sim::scenario::{NodeFault, Priority, Room};
 
@@ -9,19 +9,19 @@ const ROOM_OF_NODE_3: usize = 1;
 const ROOM_OF_NODE_4: usize = 2;
 
 /// Relay 1 can never answer the first number of the request, which is a gap. It has the later numbers covered only for
-/// the room of node 4, so it has to send a partial `Covered` instead of silence.
+/// the room of node 4.
 #[test]
-fn scoped_request_that_starts_in_gap_is_answered() {
+fn request_that_starts_in_gap_is_answered() {
     // Nodes 3 and 4 lose their links to the root 0, and move behind the relays 1 and 2.
     let mut scenario = build_network(2000, [(0, 3), (0, 4), (2, 4), (2, 3), (0, 1), (1, 2), (0, 5), (0, 6), (0, 7)]);
     scenario.rooms =
         [2, 3, 4].map(|node| Room { name: format!("room{node}"), nodes: vec![0, node], created_at_s: None }).to_vec();
-    // Nodes 1 to 3 receive the destroyed message's number as silence, so only node 4 requests it.
+    // Nodes 1 to 3 receive the destroyed message's number as a filtered range, so only node 4 requests it.
     scenario.add_room_message(START_S, 0, ROOM_OF_NODE_4, Priority::Normal, "destroyed");
     scenario.add_room_message(START_S + 1.0, 0, ROOM_OF_NODE_3, Priority::Normal, "for node 3");
     scenario.add_room_message(START_S + 2.0, 0, ROOM_OF_NODE_2, Priority::Normal, "for node 2");
     scenario.add_node_fault(START_S + 20.0, Some(10.0), 0, NodeFault::Wipe);
-    // The restart replaces the `Seek` of the origin, for which the relays would fetch the message of node 3.
+    // The restart replaces the `Query` of the origin, for which the relays would fetch the message of node 3.
     scenario.add_node_fault(START_S + 2000.0, Some(1.0), 0, NodeFault::Kill);
     // Node 3 moves after the origin has declared the gap. Node 4 is unreachable until after that move.
     let cut_duration_s = 14_400.0;
