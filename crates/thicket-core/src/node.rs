@@ -374,7 +374,7 @@ fn start_engine(
     rng: &mut ChaCha12Rng,
 ) -> Result<Box<Engine>, Failure> {
     let engine = Engine::start(now, config.clone(), store, ChaCha12Rng::from_rng(rng)).and_then(|mut engine| {
-        engine.logs.save(store);
+        engine.save_logs(store);
         store.run_operation(|storage| storage.commit());
         store.error.take().map_or(Ok(Box::new(engine)), Err)
     });

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use fixedbitset::FixedBitSet;
+use sha2::{Digest, Sha256};
 
 use crate::message::{Message, RoomId, ServerId};
 
@@ -57,6 +58,16 @@ impl RoomSet {
     /// Returns the servers of the set, without any room.
     pub fn get_servers(&self) -> Self {
         Self { servers: self.servers.clone(), ..Self::default() }
+    }
+
+    /// Returns a value that differs for different sets, and is the same in every run.
+    pub fn compute_digest(&self) -> [u8; 8] {
+        let mut hasher = Sha256::new_with_prefix([u8::from(self.is_universal)]);
+        self.iter().for_each(|room| hasher.update(room.0.to_be_bytes()));
+        // No room has these values.
+        self.servers.ones().for_each(|server| hasher.update((u64::MAX - server as u64).to_be_bytes()));
+        let digest = hasher.finalize();
+        std::array::from_fn(|index| digest[index])
     }
 
     pub fn is_superset(&self, other: &Self) -> bool {

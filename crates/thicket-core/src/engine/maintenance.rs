@@ -27,6 +27,7 @@ impl Engine {
             Timer::Rebalance => {
                 self.rebalance_trees(now);
                 self.update_trees(now, store);
+                self.save_trees(store, u32::MAX);
             }
             Timer::SampleCatchUp => {
                 self.start_recovery.update_progress(&build_view!(self, now, store), &self.replicator);

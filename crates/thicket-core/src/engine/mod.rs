@@ -53,10 +53,10 @@ use crate::message::{LinkId, MessageId};
 use crate::net::Nets;
 use crate::receipts::ReceiptQueries;
 use crate::replication::Replicator;
-use crate::storage::{StorageError, Store, StoredState};
+use crate::storage::{StateKey, StorageError, Store, StoredState};
 use crate::time::Instant;
 use crate::trace::trace_link_event;
-use crate::tree::Forest;
+use crate::tree::{Forest, SavedTree};
 
 /// For this long after a start or a message, a dead link is dialled often.
 const TRAFFIC_TIMEOUT_S: f64 = 300.0;
@@ -79,6 +79,8 @@ pub(crate) struct Engine {
     pub logs: Logs,
     pub forest: Forest,
     nets: Nets,
+    /// The stored state of each tree.
+    saved_trees: Vec<SavedTree>,
     replicator: Replicator,
     broadcaster: Broadcaster,
     hints: Hints,
@@ -106,11 +108,14 @@ impl Engine {
         mut rng: ChaCha12Rng,
     ) -> Result<Self, StorageError> {
         let stored = StoredState::load(store)?;
-        let logs = Logs::load(&config, &stored, store, || rng.random())?;
+        let mut logs = Logs::load(&config, &stored, store, || rng.random())?;
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
         links.load_spending(now, &stored)?;
         links.select_peers(now, false, &mut rng);
         forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
+        let load_tree = |index| Ok(stored.get_value(StateKey::Tree(index))?.unwrap_or_default());
+        let saved_trees = (0..config.federation.tree_count).map(load_tree).collect::<Result<Vec<_>, StorageError>>()?;
+        logs.restore_relay_coverage(&stored, &forest.load_trees(&config, saved_trees.clone()));
         Ok(Self {
             nets: Nets::new(now, &config, forest.get_local_path()),
             replicator: Replicator::default(),
@@ -129,6 +134,7 @@ impl Engine {
             forest,
             reachability: Reachability::new(now),
             lag_reports: LagReports::default(),
+            saved_trees,
             timers: TimerTable::new(now),
             minute: 0,
             events: Vec::new(),
@@ -177,6 +183,7 @@ impl Engine {
         let (changed_logs, changed_trees) = (self.logs.take_changed(), self.forest.take_changed_trees());
         self.review_net_logs(now, store, &changed_logs);
         self.call_replicator(now, store, |replicator, view| replicator.review_logs(view, changed_logs, changed_trees));
+        self.save_trees(store, changed_trees);
         self.publish_written(now, store);
         if self.replicator.searches.has_input {
             self.timers.schedule(Timer::Search, now.add_seconds(SEARCH_DELAY_S));
@@ -191,7 +198,11 @@ impl Engine {
         self.update_shedding(now);
         self.events.extend(self.hints.take_drop_event());
         self.decrypt_events();
-        self.logs.save(store);
+        self.save_logs(store);
+    }
+
+    pub fn save_logs(&mut self, store: &mut Store) {
+        self.logs.save(store, |tree| self.forest.get_subtree_rooms(tree));
     }
 
     fn has_traffic(&self, now: Instant) -> bool {

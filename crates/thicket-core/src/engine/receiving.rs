@@ -26,7 +26,11 @@ impl Engine {
             self.links.cancel_release(link);
             self.links.enqueue_record(
                 link,
-                Record::Hello { wire_version: WIRE_VERSION, federation_digest: self.config.federation.digest },
+                Record::Hello {
+                    wire_version: WIRE_VERSION,
+                    federation_digest: self.config.federation.digest,
+                    is_resuming: self.forest.is_resuming(),
+                },
             );
             self.links.return_peer_spending(now, link);
             self.links[link].announce_modem();
@@ -103,8 +107,9 @@ impl Engine {
     fn handle_record(&mut self, now: Instant, store: &mut Store, link: LinkId, record: Record) -> DecodeResult<()> {
         trace_link_event(now, &self.config, link, format_args!("{record:?}"));
         match (record, self.forest.has_neighbor(link)) {
-            (Record::Hello { wire_version, federation_digest }, false) => {
-                self.handle_hello(now, store, link, wire_version, federation_digest)
+            (Record::Hello { wire_version, federation_digest, is_resuming }, false) => {
+                self.handle_hello(now, store, link, wire_version, federation_digest);
+                self.forest.resume_link(now, link, is_resuming);
             }
             (Record::Hello { .. }, true) | (_, false) => {}
             (Record::Optional { kind, body }, _) => self.handle_health_record(link, kind, &body)?,

@@ -2,7 +2,7 @@
 
 use super::Engine;
 use crate::message::LinkId;
-use crate::storage::Store;
+use crate::storage::{StateKey, Store};
 use crate::time::Instant;
 use crate::tree::{Action, LinkProfile, ModemProfile};
 use crate::wire::control::{LogRecord, Record};
@@ -48,6 +48,16 @@ impl Engine {
         self.forest.rebalance_trees(now);
     }
 
+    /// Saves the trees in the bit set `trees` for the next start.
+    pub(super) fn save_trees(&mut self, store: &mut Store, trees: u32) {
+        for index in (0..self.saved_trees.len()).filter(|index| trees >> index & 1 == 1) {
+            if let Some(tree) = self.forest.describe_tree(index).filter(|tree| *tree != self.saved_trees[index]) {
+                store.put_value(StateKey::Tree(index), &tree);
+                self.saved_trees[index] = tree;
+            }
+        }
+    }
+
     pub(super) fn update_trees(&mut self, now: Instant, store: &mut Store) {
         self.forest.apply_changes(now);
         for action in self.forest.take_actions() {
@@ -61,7 +71,7 @@ impl Engine {
                             replicator
                                 .get_session_mut(link)
                                 .into_iter()
-                                .for_each(|session| session.send_digest(view, tree));
+                                .for_each(|session| session.send_digest(view, tree, view.forest.is_resuming()));
                         });
                     }
                     let position = self.links.enqueue_record(link, Record::Tree(tree, record));

@@ -96,6 +96,18 @@ impl Coverage {
         start
     }
 
+    /// Returns the last range that is covered for all of `rooms`, within the last few segments.
+    pub fn find_last_covered(&self, rooms: &RoomSet) -> Range<u32> {
+        let segments =
+            self.0.iter().rev().take(MAX_SETTLED_SEGMENTS).filter(|segment| segment.rooms.is_superset(rooms));
+        let mut ranges = segments.map(|segment| segment.sequences.clone());
+        let mut covered = ranges.next().unwrap_or_default();
+        while let Some(previous) = ranges.next().filter(|previous| previous.end == covered.start) {
+            covered.start = previous.start;
+        }
+        covered
+    }
+
     /// Bounds the memory used for the sequence numbers below `settled_end`, by forgetting rooms. Returns whether it did.
     pub fn compact(&mut self, settled_end: u32) -> bool {
         let initial_count = self.0.len();

@@ -84,6 +84,7 @@ pub struct Log {
     pub aged_end: u32,
     /// Whether this server is the origin.
     pub is_own: bool,
+    pub was_announced_at_start: bool,
     /// Caches a positive result of `Logs::follows_shown_logs`.
     is_newest: bool,
     /// Whether this process has written `state`.
@@ -95,6 +96,11 @@ pub struct Log {
 impl Log {
     pub fn get_descriptor(&self) -> LogDescriptor {
         LogDescriptor { text_model: self.state.text_model, placement: self.extension.placement }
+    }
+
+    /// Returns the tree that carries copy `replica` of the log's messages.
+    pub fn get_tree(&self, federation: &Federation, replica: usize) -> usize {
+        federation.get_log_tree(self.id.origin, self.extension.placement.tree_offset, replica)
     }
 
     /// Returns the end of the sequence numbers that are worth requesting.
@@ -144,6 +150,8 @@ pub struct Logs {
     /// The logs that `replication` has to examine.
     changed: Vec<LogIndex>,
     unsaved: Vec<LogIndex>,
+    /// Caches the digest of the subtree's rooms, by tree.
+    room_digests: FxHashMap<usize, (Arc<RoomSet>, [u8; 8])>,
 }
 
 fn push_unless_last(indexes: &mut Vec<LogIndex>, index: LogIndex) {
@@ -213,6 +221,7 @@ impl Logs {
                 relayed_needs: Vec::new(),
                 aged_end: 0,
                 is_own: id.origin == self.server,
+                was_announced_at_start: false,
                 is_newest: false,
                 is_saved: false,
                 waiters: Vec::new(),

@@ -1,13 +1,24 @@
 //! Saves and loads the state of the logs and the server's run-time rooms.
 
+use std::ops::Range;
 use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
 
 use super::{LogExtension, LogIndex, LogState, Logs, take_sorted};
 use crate::config::Config;
 use crate::message::{LogId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
+use crate::room_set::RoomSet;
 use crate::storage::{StateKey, StorageError, Store, StoredState, describe_damage};
 use crate::wire::descriptor::{LogDescriptor, Placement};
+
+/// The last range of a log that was covered for the rooms with this digest. It is stored after the log's state.
+#[derive(Serialize, Deserialize)]
+struct RelayCoverage {
+    digest: [u8; 8],
+    sequences: Range<u32>,
+}
 
 impl Logs {
     /// Loads the stored state, and starts a log with the first value of `draw_incarnation` that is not in use.
@@ -36,6 +47,7 @@ impl Logs {
             releases: Default::default(),
             changed: Vec::new(),
             unsaved: Vec::new(),
+            room_digests: Default::default(),
         };
         logs.writer.last_header_incarnation = stored.get_value(StateKey::LastHeaderIncarnation)?.flatten();
         logs.writer.checkpoints = stored.get_value(StateKey::Checkpoints)?.unwrap_or_default();
@@ -65,6 +77,7 @@ impl Logs {
         let index = self.find_or_add_log(id, LogDescriptor::default());
         let log = &mut self.logs[index];
         (log.state, log.extension) = (state, extension);
+        log.was_announced_at_start = log.needs_announcement();
         // The server has always been in its configured rooms, but may have joined the others at any point of the log.
         let covered = RangeSet::from(0..log.state.shown_end).get_difference(&log.get_gaps());
         covered.iter().for_each(|range| log.coverage.insert(range, &self.configured_rooms));
@@ -73,11 +86,35 @@ impl Logs {
         Ok(())
     }
 
-    /// Writes the changed state into the open transaction.
-    pub fn save(&mut self, store: &mut Store) {
+    /// Restores the coverage for the rooms of a subtree, if they are those of `tree_rooms` for the log's first tree. Without it,
+    /// the node would have to request the end of each log again for its children.
+    pub fn restore_relay_coverage(&mut self, stored: &StoredState, tree_rooms: &[Arc<RoomSet>]) {
+        let digests = Vec::from_iter(tree_rooms.iter().map(|rooms| rooms.compute_digest()));
+        for log in &mut self.logs {
+            let tree = log.get_tree(&self.federation, 0);
+            // State version 3 has no such field.
+            if let Ok(Some((_, RelayCoverage { digest, sequences }))) =
+                stored.get_value::<(LogState, _)>(StateKey::Log(log.id))
+                && digest == digests[tree]
+                && sequences.start < sequences.end
+                && sequences.end <= log.state.known_end
+            {
+                log.coverage.insert(sequences, &tree_rooms[tree]);
+            }
+        }
+    }
+
+    /// Writes the changed state into the open transaction. `get_tree_rooms` returns the rooms of this node's subtree in a tree.
+    pub fn save<'a>(&mut self, store: &mut Store, get_tree_rooms: impl Fn(usize) -> &'a Arc<RoomSet>) {
         for index in take_sorted(&mut self.unsaved) {
             let log = &mut self.logs[index];
-            store.put_value(StateKey::Log(log.id), &log.state);
+            let tree = log.get_tree(&self.federation, 0);
+            let (rooms, (digested_rooms, digest)) = (get_tree_rooms(tree), self.room_digests.entry(tree).or_default());
+            if !Arc::ptr_eq(rooms, digested_rooms) {
+                (*digested_rooms, *digest) = (rooms.clone(), rooms.compute_digest());
+            }
+            let coverage = RelayCoverage { digest: *digest, sequences: log.coverage.find_last_covered(rooms) };
+            store.put_value(StateKey::Log(log.id), &(&log.state, coverage));
             if !std::mem::replace(&mut log.is_saved, true) && log.extension.placement != Placement::default() {
                 self.save_extension(store, index);
             }

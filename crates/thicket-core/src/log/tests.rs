@@ -35,7 +35,7 @@ impl Run {
 
     fn copy_disk(&mut self) -> MemoryStorage {
         self.write_timeline();
-        self.logs.save(&mut self.store);
+        self.logs.save(&mut self.store, |_| RoomSet::get_universal());
         self.store.storage.commit().unwrap();
         self.store.storage.clone()
     }

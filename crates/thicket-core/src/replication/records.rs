@@ -21,7 +21,9 @@ impl Replicator {
             LogRecord::Name { log, .. } => {
                 view.logs.find_log(log).map_or(Ok(()), |log| session.add_name(log, false))?
             }
-            LogRecord::NameDigest { tree, digest } => session.handle_digest(view, tree, digest)?,
+            LogRecord::NameDigest { tree, digest, is_from_start } => {
+                session.handle_digest(view, tree, digest, is_from_start)?
+            }
             LogRecord::DigestReply { is_match } => session.handle_digest_reply(view, is_match)?,
             LogRecord::Ready => session.is_ready = true,
             LogRecord::Open { log, replica, is_unfiltered } => {

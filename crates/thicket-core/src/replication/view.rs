@@ -69,8 +69,7 @@ impl View<'_> {
 
     /// Returns the tree that carries copy `replica` of the messages of `log`.
     pub fn get_tree(&self, log: LogIndex, replica: usize) -> usize {
-        let log = &self.logs[log];
-        self.config.federation.get_log_tree(log.id.origin, log.extension.placement.tree_offset, replica)
+        self.logs[log].get_tree(&self.config.federation, replica)
     }
 
     pub fn list_replicas(&self) -> Range<usize> {

@@ -30,6 +30,7 @@ pub(crate) enum StateKey {
     PeerSpending(ServerId, usize),
     Checkpoints,
     LogExtension(LogId),
+    Tree(usize),
 }
 
 /// Returns whether `key` holds the progress of one log. A node that has lost only such keys fetches those logs again,

@@ -130,6 +130,10 @@ impl Forest {
     }
 
     pub(super) fn update_attachment(&mut self, now: Instant, index: usize) {
+        if self.awaits_resumption(index) {
+            self.trees[index].attachment.check_at = now.add_seconds(STABLE_CHECK_INTERVAL_S);
+            return;
+        }
         let tree = &mut self.trees[index];
         if let Some((previous, _)) = tree.previous_parent.take_if(|(_, deadline)| *deadline <= now)
             && tree.parent.is_some_and(|parent| self.neighbors[&parent].acknowledged_position < tree.graft_position)

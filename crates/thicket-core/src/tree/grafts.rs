@@ -39,6 +39,7 @@ impl Forest {
         local_interest.union_with(&self.attached);
         let mut interest = local_interest.clone();
         self.list_children(index).for_each(|(_, child)| interest.union_with(&child.interest));
+        self.add_expected_children(index, &mut interest);
         let tree = &mut self.trees[index];
         if tree.interest.build_graft(&interest).is_some() {
             for link in tree.children.keys().copied().collect::<LinkList>() {
@@ -99,7 +100,7 @@ impl Forest {
     }
 
     /// Returns the rooms of this node and of its responsive children.
-    pub fn get_subtree_rooms(&self, index: usize) -> &RoomSet {
+    pub fn get_subtree_rooms(&self, index: usize) -> &Arc<RoomSet> {
         &self.trees[index].rooms
     }
 

@@ -20,6 +20,7 @@ mod neighbors;
 mod nets;
 mod outages;
 mod profile;
+mod resume;
 mod stalls;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ pub use layout::plan_layout;
 use neighbors::Neighbor;
 use profile::LinkProfiles;
 pub use profile::{LinkProfile, ModemProfile};
+pub use resume::SavedTree;
 use smallvec::SmallVec;
 use traffic::TrafficEstimate;
 
@@ -151,6 +153,7 @@ pub struct Forest {
     neighbors: LinkMap<Neighbor>,
     links: LinkProfiles,
     actions: Vec<Action>,
+    resumption: Option<resume::Resumption>,
     /// The servers that have not been retired.
     server_count: usize,
     traffic: TrafficEstimate,
@@ -195,6 +198,7 @@ impl Forest {
             neighbors: LinkMap::default(),
             links: LinkMap::default(),
             actions: Vec::new(),
+            resumption: None,
             server_count: config.federation.get_founder_count(),
             traffic: TrafficEstimate::new(config),
             stale_trees: ALL_TREES,
@@ -244,6 +248,7 @@ impl Forest {
 
     /// Acts on the inputs since the last call, and on the timers of `attachment`.
     pub fn apply_changes(&mut self, now: Instant) {
+        self.expire_resumption(now);
         if self.stale_trees == 0 && now < self.next_check_at {
             return;
         }

@@ -263,3 +263,10 @@ pub const ASSIGNMENT_ROUND_COUNT: usize = 500;
 pub const PLANNED_ROOT_CLASS: u8 = 31;
 /// After its start, any other node waits this much longer before it claims a tree that has a planned root.
 pub const PLANNED_ROOT_TIMEOUT_S: f64 = 60.0;
+
+// Restarts: `resume`.
+
+/// After the first neighbour has resumed, the others have this long for their handshake and their grafts.
+pub const RESUME_TIMEOUT_S: f64 = 60.0;
+/// A resumed tree makes no voluntary move for this long, since the backlog of the outage distorts the estimates.
+pub const RESUME_HOLD_S: f64 = 400.0;

@@ -49,11 +49,12 @@ impl BatchCoder {
     pub fn encode(&mut self, record: &Record, writer: &mut BitWriter) {
         writer.write_golomb(get_type_code(record), TYPE_CODE_ORDER);
         match record {
-            Record::Hello { wire_version, federation_digest } => {
+            Record::Hello { wire_version, federation_digest, is_resuming } => {
                 writer.write_golomb(*wire_version, VERSION_ORDER);
                 // Only the start of the record is the same in all versions.
                 if *wire_version == WIRE_VERSION {
                     writer.write_bits(*federation_digest, 32);
+                    writer.write_flag(*is_resuming);
                 }
             }
             Record::LateFrame | Record::Release => {}
@@ -96,9 +97,10 @@ impl BatchCoder {
                 writer.write_golomb(*end, SEQUENCE_ORDER);
             }
             LogRecord::Ready | LogRecord::Barrier | LogRecord::BarrierEcho => {}
-            LogRecord::NameDigest { tree, digest } => {
+            LogRecord::NameDigest { tree, digest, is_from_start } => {
                 writer.write_bounded(*tree as u32, self.tree_count);
                 writer.write_bits(*digest, 64);
+                writer.write_flag(*is_from_start);
             }
             LogRecord::DigestReply { is_match } => writer.write_bits(*is_match, 1),
             LogRecord::Flush { tree } => writer.write_bounded(*tree as u32, self.tree_count),
@@ -168,6 +170,7 @@ impl BatchCoder {
             type_code::NAME_DIGEST => LogRecord::NameDigest {
                 tree: reader.read_bounded(self.tree_count)? as usize,
                 digest: u64::from(reader.read_bits(32)?) << 32 | u64::from(reader.read_bits(32)?),
+                is_from_start: reader.read_flag()?,
             },
             type_code::DIGEST_REPLY => LogRecord::DigestReply { is_match: reader.read_flag()? },
             type_code::FLUSH => LogRecord::Flush { tree: reader.read_bounded(self.tree_count)? as usize },
@@ -175,8 +178,12 @@ impl BatchCoder {
             type_code::BARRIER_ECHO => LogRecord::BarrierEcho,
             type_code::HELLO => {
                 let wire_version = reader.read_golomb(VERSION_ORDER)?;
-                let federation_digest = if wire_version == WIRE_VERSION { reader.read_bits(32)? } else { 0 };
-                return Ok(Record::Hello { wire_version, federation_digest });
+                let (federation_digest, is_resuming) = if wire_version == WIRE_VERSION {
+                    (reader.read_bits(32)?, reader.read_flag()?)
+                } else {
+                    (0, false)
+                };
+                return Ok(Record::Hello { wire_version, federation_digest, is_resuming });
             }
             type_code::READY => LogRecord::Ready,
             type_code::PARTIAL => LogRecord::Partial {
@@ -349,7 +356,8 @@ mod tests {
     #[test]
     fn hello_of_any_version_round_trips_without_remaining_bits() {
         for wire_version in [WIRE_VERSION, WIRE_VERSION + 1] {
-            let (hello, mut writer) = (Record::Hello { wire_version, federation_digest: 0 }, BitWriter::default());
+            let (hello, mut writer) =
+                (Record::Hello { wire_version, federation_digest: 0, is_resuming: false }, BitWriter::default());
             BatchCoder::new(1).encode(&hello, &mut writer);
             let mut reader = BitReader::new(writer.as_payload());
             assert_eq!(BatchCoder::new(1).decode(&mut reader), Ok(hello));

@@ -1,5 +1,7 @@
 //! The records of the reliable, ordered control stream. `batch` codes them.
 
+use serde::{Deserialize, Serialize};
+
 use super::congestion::LevelChanges;
 use super::descriptor::LogDescriptor;
 use super::net_frame::Path;
@@ -14,6 +16,8 @@ pub enum Record {
     Hello {
         wire_version: u32,
         federation_digest: u32,
+        /// The sender has just started, and offers to continue with the trees that it had before.
+        is_resuming: bool,
     },
     /// A frame arrived after it was declared lost, so the sender underestimates the reordering.
     LateFrame,
@@ -76,7 +80,7 @@ pub enum TreeRecord {
     Rank(u32),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
     pub server: ServerId,
     /// The root's total link rate, as a logarithm below 32.
@@ -84,6 +88,7 @@ pub struct Root {
     /// Whether the tree spans more than half of the founding servers.
     pub has_majority: bool,
     /// Set if the root is the child of a station on a net, and so not the top of the federation.
+    #[serde(skip)]
     pub uplink: Option<Path>,
 }
 
@@ -145,6 +150,8 @@ pub enum LogRecord {
     NameDigest {
         tree: usize,
         digest: u64,
+        /// The digest is of the logs that were announced when each end started.
+        is_from_start: bool,
     },
     /// Answers the oldest unanswered `NameDigest`. A match stands for a `Name` of each log, in the order of their IDs.
     DigestReply {

@@ -25,3 +25,4 @@ mod roster_conflicts;
 mod storage;
 mod support;
 mod udp_links;
+mod upgrade;

@@ -1,6 +1,6 @@
 //! What operators do to a running federation: retention, retirement, re-keying and monitoring.
 
-use thicket_core::{Delivery, Draft, MessageKind, RoomId, ServerId, TimelineEntry};
+use thicket_core::{Delivery, Draft, MessageKind, RoomId, ServerId, Storage, TimelineEntry};
 use thicket_sim::scenario::{NodeFault, Priority, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
@@ -65,6 +65,96 @@ fn servers_that_return_after_expiry_show_gap_and_continue() {
             assert!(["1 2..7 7", "1 3..7 7"].contains(&timeline.as_str()), "{timeline}");
         });
     }
+}
+
+#[test]
+fn expiry_at_relay_releases_newer_messages_of_stopped_origin() {
+    let mut scenario = build_retention_scenario();
+    scenario.rooms[EVEN_NODES_ROOM].nodes = vec![0, 3];
+    scenario.add_node_fault(START_S - 60.0, Some(4.0 * HOUR_S), 3, NodeFault::Kill);
+    scenario.add_node_fault(START_S + 3.0 * HOUR_S, None, 0, NodeFault::Kill);
+    scenario.add_node_fault(START_S + 3.0 * HOUR_S, Some(10.0), 2, NodeFault::Kill);
+    run_with_seeds(&scenario, |simulator| {
+        run_until_second(simulator, START_S + 2.0 * HOUR_S);
+        expire_text(simulator, 0..3, 7);
+        run_until_second(simulator, START_S + 4.0 * HOUR_S + 300.0);
+        assert!(describe_timeline(simulator, 3).starts_with("1..7 7"), "{}", describe_timeline(simulator, 3));
+    });
+}
+
+#[test]
+fn messages_that_supplier_has_expired_come_from_another_neighbour() {
+    // Node 3 has a fast link to node 1, and a slow one to node 2, which keeps messages for longer.
+    let mut scenario = build_network(2000, [(0, 1), (0, 2), (1, 3), (2, 3)]);
+    scenario.links[3].bps = 100;
+    scenario.add_load(START_S..START_S + 180.0, 60.0, 0..1);
+    scenario.add_node_fault(START_S - 60.0, Some(2.0 * HOUR_S), 3, NodeFault::Kill);
+    scenario.add_cut(START_S, 2.0 * HOUR_S + 300.0, 3);
+    scenario.rooms[EVEN_NODES_ROOM].nodes = vec![0, 1, 2, 3];
+    run_with_seeds(&scenario, |simulator| {
+        run_until_second(simulator, START_S + HOUR_S);
+        expire_text(simulator, 0..2, 3);
+        run_until_second(simulator, START_S + 2.0 * HOUR_S + 240.0);
+        assert_eq!(describe_timeline(simulator, 3), "1..3 3");
+        run_until_second(simulator, START_S + 3.0 * HOUR_S);
+        assert_eq!(describe_timeline(simulator, 3), "1..3 3 1! 2!");
+    });
+}
+
+#[test]
+fn origin_keeps_expired_message_until_a_neighbour_has_it() {
+    let mut scenario = build_chain(2, 1200);
+    scenario.add_message(START_S, 0, "sent");
+    scenario.add_cut(START_S + 60.0, 2.0 * HOUR_S, 0);
+    scenario.add_message(START_S + 120.0, 0, "unsent");
+    run_with_seeds(&scenario, |simulator| {
+        run_until_second(simulator, START_S + HOUR_S);
+        expire_text(simulator, 0..1, 3);
+        run_until_second(simulator, START_S + 3.0 * HOUR_S);
+        assert_eq!([0, 1].map(|node| describe_timeline(simulator, node)), ["2", "1 2"]);
+        expire_text(simulator, 0..1, 3);
+        assert_eq!(describe_timeline(simulator, 0), "");
+    });
+}
+
+#[test]
+fn damaged_messages_are_fetched_again_at_origin_and_elsewhere() {
+    for node in [0, 2] {
+        run_with_seeds(&build_retention_scenario(), |simulator| {
+            run_until_second(simulator, START_S + 2.0 * HOUR_S);
+            let TimelineEntry::Message(id, _) = simulator.get_disk(node).contents.get_timeline()[0] else {
+                panic!("a gap")
+            };
+            simulator
+                .call_node(node, |core, now| {
+                    core.get_storage_mut().delete_text(id.log, 3).unwrap();
+                    core.report_damage(now, id.log, 1..4);
+                })
+                .unwrap();
+            run_until_second(simulator, START_S + 2.0 * HOUR_S + 300.0);
+            let timeline = describe_timeline(simulator, node);
+            assert!(["1! 2!", "2! 1!"].iter().any(|end| timeline == format!("3 4 5 6 7 8 1..3 {end}")), "{timeline}");
+        });
+    }
+}
+
+#[test]
+fn unknown_message_kind_is_relayed_in_order_and_expires_by_its_number() {
+    let mut scenario = build_chain(3, 1200);
+    scenario.add_message(START_S + 1.0, 0, "text");
+    run_with_seeds(&scenario, |simulator| {
+        run_until_second(simulator, START_S);
+        for kind in [127, 255].map(MessageKind::Extension) {
+            let room = RoomId::from_configured_index(EVEN_NODES_ROOM);
+            let draft =
+                Draft { room, kind, priority: Default::default(), user: "amina".into(), payload: vec![7; 300].into() };
+            simulator.call_node(0, |core, now| core.send_message(now, draft).unwrap()).unwrap();
+        }
+        run_until_second(simulator, START_S + 600.0);
+        assert_eq!(describe_timeline(simulator, 2), "1 2 3");
+        expire_text(simulator, 2..3, 4);
+        assert_eq!(describe_timeline(simulator, 2), "2");
+    });
 }
 
 #[test]

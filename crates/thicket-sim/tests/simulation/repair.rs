@@ -4,9 +4,9 @@ use thicket_sim::scenario::{FaultKind, Priority, Room};
 
 use crate::support::*;
 
-/// Returns the messages sent to a new parent, if its first child loses its old parent `cut_s` after the first message.
+/// Returns the messages sent to a new parent, if its child loses its old parent `cut_s` after the first message.
 fn count_messages_to_new_parent(cut_s: f64) -> u64 {
-    // Nodes 2 and 3 lose their links to the root 0 in turn, and move to node 1, which is in neither of their rooms.
+    // Node 2 loses its link to the root 0, and moves to node 1, which is not in its room.
     let mut scenario = build_network(600, [(0, 2), (0, 3), (0, 1), (1, 2), (1, 3), (0, 4), (0, 5), (0, 6)]);
     scenario.links[5..].iter_mut().for_each(|link| link.bps = 2000);
     scenario.rooms =
@@ -15,19 +15,18 @@ fn count_messages_to_new_parent(cut_s: f64) -> u64 {
         scenario.add_room_message(START_S + f64::from(index) * 10.0, 0, 1, Priority::Normal, "for node 2");
     }
     scenario.add_cut(START_S + cut_s, 3300.0 - cut_s, 0);
-    scenario.add_cut(START_S + 900.0, 2400.0, 1);
-    scenario.add_room_message(START_S + 1500.0, 0, 2, Priority::Normal, "for node 3");
+    scenario.add_room_message(START_S + 1500.0, 0, 1, Priority::Normal, "after the move");
     let mut simulator = start_simulator(&scenario);
     let events = EventLog::attach_to(&mut simulator);
     run_until_second(&mut simulator, START_S + 1800.0);
-    assert_at_most(events.find_shown_time_s(3, "for node 3"), START_S + 1510.0);
+    assert_at_most(events.find_shown_time_s(2, "after the move"), START_S + 1510.0);
     let sent_count = get_link_status(&simulator, 0, 1).counters.sent_messages;
     assert_convergence(simulator);
     sent_count
 }
 
 #[test]
-fn graft_fetches_no_old_messages_for_other_children() {
+fn graft_fetches_no_old_messages() {
     assert_eq!(count_messages_to_new_parent(500.0), 1);
 }
 

@@ -3,7 +3,7 @@
 use sha2::{Digest, Sha256};
 
 use super::Session;
-use crate::log::LogIndex;
+use crate::log::{Log, LogIndex};
 use crate::replication::tuning::{MIN_DIGEST_LOGS, NAME_BITS};
 use crate::replication::view::{Action, View};
 use crate::wire::bits::{DecodeError, DecodeResult};
@@ -18,8 +18,9 @@ pub struct SentDigest {
 }
 
 /// Returns the logs of `tree` that are announced on its links, in the order of their IDs.
-fn list_announced_logs(view: &View, tree: usize) -> Vec<LogIndex> {
-    let mut logs: Vec<_> = view.list_tree_logs(1 << tree).filter(|&log| view.logs[log].needs_announcement()).collect();
+fn list_announced_logs(view: &View, tree: usize, is_from_start: bool) -> Vec<LogIndex> {
+    let is_announced = |log: &Log| if is_from_start { log.was_announced_at_start } else { log.needs_announcement() };
+    let mut logs: Vec<_> = view.list_tree_logs(1 << tree).filter(|&log| is_announced(&view.logs[log])).collect();
     logs.sort_unstable_by_key(|&log| view.logs[log].id);
     logs
 }
@@ -43,14 +44,15 @@ impl Session {
         self.awaits_digest_replies && self.sent_digests.iter().any(|digest| digest.tree == tree)
     }
 
-    /// Sends a `NameDigest` for `tree` if it can save enough names.
-    pub fn send_digest(&mut self, view: &View, tree: usize) {
-        let logs = list_announced_logs(view, tree);
+    /// Sends a `NameDigest` for `tree` if it can save enough names. After a common restart the two ends learn of new logs
+    /// at different times, so only a digest that `is_from_start` can match.
+    pub fn send_digest(&mut self, view: &View, tree: usize, is_from_start: bool) {
+        let logs = list_announced_logs(view, tree, is_from_start);
         let unnamed_count = logs.iter().filter(|log| !self.names.contains_key(log)).count();
         if unnamed_count < MIN_DIGEST_LOGS {
             return;
         }
-        self.send_record(LogRecord::NameDigest { tree, digest: compute_digest(view, &logs) });
+        self.send_record(LogRecord::NameDigest { tree, digest: compute_digest(view, &logs), is_from_start });
         self.sent_digests.push_back(SentDigest { tree, logs, unnamed_count });
         let name_count: usize = self.sent_digests.iter().map(|digest| digest.unnamed_count).sum();
         let path = &view.links[self.link].path;
@@ -58,8 +60,8 @@ impl Session {
             name_count as f64 * NAME_BITS / path.get_sustained_bps() > 2.0 * path.get_latency_s();
     }
 
-    pub fn handle_digest(&mut self, view: &View, tree: usize, digest: u64) -> DecodeResult<()> {
-        let logs = list_announced_logs(view, tree);
+    pub fn handle_digest(&mut self, view: &View, tree: usize, digest: u64, is_from_start: bool) -> DecodeResult<()> {
+        let logs = list_announced_logs(view, tree, is_from_start);
         let is_match = digest == compute_digest(view, &logs);
         self.send_record(LogRecord::DigestReply { is_match });
         logs.into_iter().filter(|_| is_match).try_for_each(|log| self.add_name(log, true))

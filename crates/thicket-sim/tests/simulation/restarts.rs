@@ -1,0 +1,106 @@
+//! What a restart costs the server and the others.
+
+use thicket_core::Event;
+use thicket_sim::scenario::{NodeFault, Priority, Room, Scenario};
+use thicket_sim::simulator::Simulator;
+
+use crate::support::*;
+
+#[test]
+fn run_time_room_does_not_delay_messages_to_or_from_restarted_server() {
+    let (mut scenario, restart_s) = (build_chain(8, 600), START_S + 605.0);
+    scenario.add_node_fault(restart_s - 5.0, Some(5.0), 7, NodeFault::Kill);
+    scenario.add_message(restart_s + 1.0, 6, "incoming");
+    scenario.add_message(restart_s + 1.0, 7, "outgoing");
+    let [without_room, with_room] = [false, true].map(|has_room| {
+        if has_room {
+            scenario.rooms.push(Room { name: "pair".to_owned(), nodes: vec![0, 7], created_at_s: Some(START_S) });
+            scenario.add_room_message(START_S + 300.0, 7, 2, Priority::Normal, "in the new room");
+        }
+        let mut simulator = start_simulator(&scenario);
+        let events = EventLog::attach_to(&mut simulator);
+        run_until_second(&mut simulator, restart_s + 600.0);
+        assert_at_most(events.find_held_time_s(7, "outgoing"), restart_s + 1.0);
+        assert_at_most(events.find_shown_time_s(7, "outgoing"), restart_s + 20.0);
+        events.find_shown_time_s(7, "incoming").unwrap()
+    });
+    assert_at_most(with_room, without_room + 15.0);
+}
+
+/// Node 1 has `restart_count` restarts, and sends 200 messages spread over them. Returns how long node 2 then needs after a wipe
+/// to show the next message of node 1.
+fn measure_recovery_s(restart_count: usize) -> f64 {
+    let (mut scenario, wipe_s) = (build_network(1200, (1..4).map(|node| (0, node))), START_S + 61_000.0);
+    for index in 0..1000 {
+        let at_s = START_S + 60.0 * index as f64;
+        if index % 5 == 0 {
+            scenario.add_message(at_s, 1, &format!("report {index}"));
+        }
+        if index < restart_count {
+            scenario.add_node_fault(at_s + 20.0, Some(5.0), 1, NodeFault::Kill);
+        }
+    }
+    scenario.add_node_fault(wipe_s, Some(5.0), 2, NodeFault::Wipe);
+    scenario.add_message(wipe_s + 10.0, 1, "new");
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    simulator.run_to_end(|_| {}).unwrap();
+    assert!(simulator.get_disk(2).contents.count_logs() <= 4 + 1 + restart_count.div_ceil(5));
+    events.find_shown_time_s(2, "new").unwrap() - wipe_s
+}
+
+#[test]
+fn wiped_server_is_hardly_slower_for_an_origin_with_1000_starts() {
+    let [steady_s, restarted_s] = [0, 1000].map(measure_recovery_s);
+    // Each log takes two round trips of 5 s if they are found one after the other.
+    assert_at_most(restarted_s, steady_s + 200.0);
+}
+
+/// Returns a grid of 36 servers under load.
+fn build_loaded_grid() -> Scenario {
+    let right = (0..36).filter(|node| node % 6 < 5).map(|node| (node, node + 1));
+    let mut scenario = build_network(600, right.chain((0..30).map(|node| (node, node + 6))));
+    scenario.add_load(START_S..START_S + 900.0, 2.0, 0..36);
+    scenario
+}
+
+#[test]
+fn trees_resume_after_every_server_restarts() {
+    let (mut scenario, outage_s) = (build_loaded_grid(), START_S + 600.0);
+    (0..36).for_each(|node| scenario.add_node_fault(outage_s, Some(30.0), node, NodeFault::Kill));
+    scenario.add_message(outage_s + 31.0, 0, "power is back");
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, outage_s - 0.001);
+    let list_roots = |simulator: &Simulator| Vec::from_iter(simulator.list_trees().into_iter().map(|tree| tree.roots));
+    let roots = list_roots(&simulator);
+    run_until_second(&mut simulator, outage_s + 60.0);
+    assert_eq!(list_roots(&simulator), roots);
+    run_until_second(&mut simulator, outage_s + 300.0);
+    (0..36).for_each(|node| assert_at_most(events.find_shown_time_s(node, "power is back"), outage_s + 120.0));
+    assert_convergence(simulator);
+}
+
+#[test]
+fn saved_trees_are_dropped_where_neighbours_are_dead_or_kept_running() {
+    let mut scenario = build_loaded_grid();
+    for node in 0..24 {
+        let duration_s = if [8, 10, 20].contains(&node) { 3000.0 } else { 30.0 };
+        scenario.add_node_fault(START_S + 300.0, Some(duration_s), node, NodeFault::Kill);
+    }
+    scenario.add_message(START_S + 331.0, 0, "power is back");
+    let (_, events) = run_scenario(&scenario);
+    assert_at_most(events.find_shown_time_s(35, "power is back"), START_S + 600.0);
+}
+
+#[test]
+fn only_a_rolled_back_disk_is_reported() {
+    for fault in [NodeFault::Kill, NodeFault::Wipe, NodeFault::Restore { snapshot_at_s: START_S + 100.0 }] {
+        let mut scenario = build_chain(3, 1200);
+        scenario.add_load(START_S..START_S + 200.0, 10.0, 0..3);
+        scenario.add_node_fault(START_S + 300.0, Some(5.0), 1, fault);
+        let (_, events) = run_scenario(&scenario);
+        let is_reported = [0, 1].map(|node| events.find_time_s(node, |event| *event == Event::RolledBack).is_some());
+        assert_eq!(is_reported, [false, fault != NodeFault::Kill], "{fault:?}");
+    }
+}
