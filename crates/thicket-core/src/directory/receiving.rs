@@ -192,7 +192,12 @@ impl Directory {
         }
         let own_entry = difference.find_member(&UserId::from_server(self.server));
         let has_lost_subscription = own_entry.is_some_and(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]));
+        let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
         room.state.merge(&difference);
+        // The origin has missed what this server sent while it seemed to have left, and no inviter makes up for that.
+        if was_origin_absent && origin != self.server && room.has_server(origin) && room.has_server(self.server) {
+            room.local.outdated_servers.insert(origin);
+        }
         if has_lost_subscription {
             room.recover_subscription(&mut self.actions);
         }
