@@ -179,7 +179,8 @@ fn populate_scenario(
     let (preset, node_count) = (options.preset, scenario.nodes.len());
     let traffic = build_traffic_model(options, node_count * traffic::STAFF_PER_NODE, node_count)?;
     (scenario.duration_s, scenario.drain_s) = (traffic.interval_s.end, DRAIN_S);
-    let room_weights = if scenario.rooms.is_empty() {
+    let has_generated_rooms = scenario.rooms.is_empty();
+    let room_weights = if has_generated_rooms {
         // Membership does not depend on the actual rate, so that runs at different rates are comparable.
         let planned_rate =
             if matches!(preset, Preset::Laggard | Preset::Demo) { 0.0 } else { compute_peak_rate(node_count) };
@@ -193,6 +194,9 @@ fn populate_scenario(
         Preset::Idle => scenario.workload.clear(),
         Preset::FanOut => configure_fan_out(&mut scenario, districts),
         _ => scenario.workload = traffic.generate_workload(&scenario, &room_weights, &options.corpus, rng),
+    }
+    if has_generated_rooms && !matches!(preset, Preset::Idle | Preset::FanOut | Preset::Demo) {
+        rooms::defer_small_rooms(&mut scenario);
     }
     scenario.validate()?;
     Ok(scenario)

@@ -1,16 +1,21 @@
 //! Generates rooms whose traffic fits the links of their members.
 
+use std::collections::BTreeMap;
+
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::topology::District;
 use super::{REFERENCE_NODE_COUNT, Random};
 use crate::analysis::{Network, PLANNED_MESSAGE_BITS, find_thin_cuts};
-use crate::scenario::{Room, Scenario};
+use crate::scenario::{ActionKind, MICROSECONDS_PER_SECOND, Room, Scenario};
 
 /// The share of each thin cut that its rooms may fill at the planned rate.
 const PLANNED_UTILIZATION: f64 = 0.4;
 const CUT_GROWTH_STEPS: usize = 3;
+const SMALL_ROOM_PREFIX: &str = "crew";
+/// A small room is created this long before its first message, so that its users have time to join.
+const CREATION_LEAD_S: u64 = 300;
 
 /// Rooms of one purpose, in a federation of [`REFERENCE_NODE_COUNT`] nodes.
 struct RoomClass {
@@ -46,7 +51,13 @@ const ROOM_CLASSES: [RoomClass; 4] = [
         size_range: (24.0, 24.0),
         local_probability: 1.0,
     },
-    RoomClass { prefix: "crew", room_count: 1000, traffic_share: 0.18, size_range: (1.5, 8.0), local_probability: 0.6 },
+    RoomClass {
+        prefix: SMALL_ROOM_PREFIX,
+        room_count: 1000,
+        traffic_share: 0.18,
+        size_range: (1.5, 8.0),
+        local_probability: 0.6,
+    },
 ];
 
 /// Adds the rooms and returns their shares of the traffic. With a `planned_rate` of 0, any camp may join any room.
@@ -81,6 +92,34 @@ pub(super) fn add_rooms(
         }
     }
     shares
+}
+
+/// Makes users create each small room that has messages, with one user of each node, and removes the other small rooms.
+pub(super) fn defer_small_rooms(scenario: &mut Scenario) {
+    let Scenario { rooms, workload, .. } = scenario;
+    let is_small = |room: &Room| room.name.starts_with(SMALL_ROOM_PREFIX);
+    workload.retain(|action| !matches!(action.kind, ActionKind::Typing { room } if is_small(&rooms[room])));
+    let mut users = BTreeMap::new();
+    for action in workload.iter_mut() {
+        let ActionKind::Message { room: index, .. } = action.kind else { continue };
+        let room = &mut rooms[index];
+        if !is_small(room) {
+            continue;
+        }
+        if room.created_at_s.is_none() {
+            room.created_at_s = Some((action.at_us / MICROSECONDS_PER_SECOND).saturating_sub(CREATION_LEAD_S) as f64);
+            room.nodes.sort_by_key(|&node| node != action.node);
+        }
+        action.user = users.entry((index, action.node)).or_insert_with(|| action.user.clone()).clone();
+    }
+    let is_kept = |room: &Room| !is_small(room) || room.created_at_s.is_some();
+    let kept_indexes: Vec<_> = (0..rooms.len()).filter(|&index| is_kept(&rooms[index])).collect();
+    rooms.retain(is_kept);
+    for action in workload {
+        if let ActionKind::Message { room, .. } | ActionKind::Typing { room } = &mut action.kind {
+            *room = kept_indexes.binary_search(room).expect("a room with an action is kept");
+        }
+    }
 }
 
 /// Tracks the unreserved capacity of each thin cut.

@@ -143,7 +143,8 @@ impl DelayTracer {
             let holder = Holder {
                 hop: None,
                 path_delay: Delay([0, 0, saved_us - sent_us, 0, 0]),
-                bound_us: Some(0),
+                // A send to a run-time room may have waited for its user to join.
+                bound_us: Some(saved_us - sent_us),
                 ordered_replicas: u32::MAX,
                 can_show_log: true,
             };

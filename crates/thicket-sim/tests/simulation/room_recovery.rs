@@ -5,7 +5,7 @@ use thicket_core::{
     Delivery, Draft, Gap, MessageId, MessageKind, Priority, RoomId, SendError, ServerId, TimelineEntry,
 };
 use thicket_sim::fuzz::FuzzMode;
-use thicket_sim::scenario::NodeFault;
+use thicket_sim::scenario::{self, NodeFault, Room};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
 use crate::support::*;
@@ -70,9 +70,13 @@ fn history_fetch_that_waits_for_destroyed_message_continues_once_it_is_a_gap() {
         }
         let mut simulator = start_simulator(&scenario);
         run_until_second(&mut simulator, START_S - 700.0);
-        let room = create_room(&mut simulator, Access::Open, &[]).unwrap();
+        let rooms = ["first", "second"].map(|name| {
+            let description = Description { name: name.to_owned(), access: Access::Open, is_urgent: false };
+            let created = simulator.call_node(0, |core, now| core.create_room(now, &USER.into(), description, vec![]));
+            created.unwrap().unwrap().unwrap()
+        });
         // Only the second message has a surviving copy, at node 3.
-        let ids = [(START_S - 600.0, 0), (START_S - 200.0, 3)].map(|(join_s, member)| {
+        let ids = [(START_S - 600.0, 0, rooms[0]), (START_S - 200.0, 3, rooms[1])].map(|(join_s, member, room)| {
             run_until_second(&mut simulator, join_s);
             join_room(&mut simulator, member, room);
             run_until_second(&mut simulator, join_s + 60.0);
@@ -82,7 +86,7 @@ fn history_fetch_that_waits_for_destroyed_message_continues_once_it_is_a_gap() {
         for node in (1..4).filter(|_| is_retired) {
             simulator.call_node(node, |core, _| core.retire_server(ServerId(0))).unwrap();
         }
-        join_room(&mut simulator, 2, room);
+        rooms.into_iter().for_each(|room| join_room(&mut simulator, 2, room));
         run_until_second(&mut simulator, wipe_s + if is_retired { 1000.0 } else { 250.0 });
         assert!(simulator.get_status(2).unwrap().missing_count > 0);
 
@@ -103,6 +107,17 @@ fn change_at_backlog_limit_is_saved_whole_or_not_at_all() {
     assert!(matches!(create_room(&mut simulator, Access::InviteOnly, &[1]), Err(SendError::Busy { .. })));
     assert_eq!(simulator.get_node(0).unwrap().get_room_table().unwrap().list_rooms().count(), room_count);
     assert_eq!(simulator.get_status(0).unwrap().unsent_count, Some(room_count as u64));
+}
+
+#[test]
+fn scenario_room_is_created_at_run_time_and_delays_sends_until_the_join() {
+    let mut scenario = build_chain(4, 1200);
+    scenario.rooms.push(Room { name: "crew".to_owned(), nodes: vec![3, 0], created_at_s: Some(START_S) });
+    for (node, body) in [(3, "from the creator"), (0, "before the invitation")] {
+        scenario.add_room_message(START_S + 0.1, node, scenario.rooms.len() - 1, scenario::Priority::Normal, body);
+    }
+    let (result, _) = run_scenario(&scenario);
+    assert_eq!((result.replies.ack, result.replies.error), (2, 0));
 }
 
 #[test]

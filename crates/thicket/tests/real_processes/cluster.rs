@@ -3,7 +3,7 @@ use std::fs;
 use nix::sys::signal::{Signal, kill};
 use serde_json::json;
 use thicket_sim::checker::check_files;
-use thicket_sim::scenario::{FaultKind, Net, NodeSelector, Scenario, convert_us_to_seconds};
+use thicket_sim::scenario::{ActionKind, FaultKind, Net, NodeSelector, Room, Scenario, convert_us_to_seconds};
 
 use crate::support::{Program, RING_SIZE, create_scenario, list_node_processes, read_json, wait_until};
 
@@ -74,6 +74,23 @@ fn delivers_over_a_net_and_traces_its_frames() {
             .iter()
             .all(|text| frames.contains(text))
     );
+}
+
+#[test]
+fn creates_room_at_run_time() {
+    let directory = create_scenario(100, json!([]));
+    let mut scenario = Scenario::load(&directory.path().join("scenario.json")).unwrap();
+    scenario.rooms.push(Room { name: "crew".to_owned(), nodes: vec![0, 3], created_at_s: Some(30.0) });
+    for action in scenario.workload.iter_mut().filter(|action| action.node % 3 == 0 && action.at_us > 30_000_000) {
+        if let ActionKind::Message { room, .. } = &mut action.kind {
+            *room = 1;
+        }
+    }
+    scenario.save(directory.path()).unwrap();
+    Program::spawn(directory.path(), "cluster run scenario.json --out out --time-scale 20").expect_success();
+    let result = check_files(&scenario, &directory.path().join("out"), 1).unwrap();
+    assert!(result.violations.is_empty(), "{:?}", result.violations);
+    assert_eq!(result.replies.ack, 20);
 }
 
 #[test]
