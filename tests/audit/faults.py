@@ -86,7 +86,7 @@ class FaultInjector:
     def wipe_disk(self, server):
         server.kill_process()
         shutil.rmtree(server.directory / "data")
-        server.create_account()
+        server.recreate_account()
         self.restart_after_disk_loss(server, backup_time=0)
 
     def restore_backup(self, server):

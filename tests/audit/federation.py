@@ -65,6 +65,11 @@ class Server:
         self.run_command("user", "add", USER, *rooms)
         self.token = self.run_command("user", "token", USER)
 
+    def recreate_account(self):
+        """Adds the user again after a wipe, with the private rooms of the lost account."""
+        self.create_account()
+        self.run_command("user", "restore-rooms", USER)
+
     def create_backup(self):
         self.run_command("backup", path := self.directory / "backup.db")
         return path

@@ -52,7 +52,7 @@ def wait_for_catch_up(server):
 def wipe_server(server):
     server.kill_process()
     shutil.rmtree(server.directory / "data")
-    server.create_account()
+    server.recreate_account()
     server.start_process()
 
 

@@ -157,9 +157,10 @@ fn apply_request(
     RoomRequest { user, action, .. }: &RoomRequest,
 ) -> Result<(), SendError> {
     let is_closed = node.get_room_table().is_some_and(|table| table.are_private_rooms_closed());
+    let has_rooms = node.get_room_table().is_some_and(|table| table.list_user_rooms(user).next().is_some());
     match *action {
-        // The rooms that the user had may not be known yet.
-        RoomAction::Reclaim if is_closed => return Err(RoomError::Closed.into()),
+        // The rooms that the user had may not be known yet. A server with an empty disk closes them only at its first contact.
+        RoomAction::Reclaim if is_closed || !has_rooms && node.is_catching_up() => return Err(RoomError::Closed.into()),
         RoomAction::Reclaim => node.update_account(now, user, AccountChange::Reclaimed(None)),
         RoomAction::Disable => node.update_account(now, user, AccountChange::Disabled),
         RoomAction::Enable => node.update_account(now, user, AccountChange::Enabled),

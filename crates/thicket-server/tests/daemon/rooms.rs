@@ -104,6 +104,25 @@ async fn new_account_gets_room_of_lost_disk_only_from_the_operator() {
 }
 
 #[tokio::test]
+async fn rooms_that_the_operator_restores_before_the_first_contact_return() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([_hq, relay, field], [amina, _, jean]) = start_camps(&deployment).await;
+    let room = create_room(&jean, json!({"access": "direct", "invite": ["amina@hq"]})).await;
+    jean.send_text(&room, "before the loss").await;
+    amina.wait_for_bodies(&room, &["before the loss"]).await;
+    relay.stop().await.unwrap();
+    field.stop().await.unwrap();
+    std::fs::remove_dir_all(deployment.load_config("field").data_directory).unwrap();
+
+    let field = deployment.start_server("field").await;
+    let new_jean = Client::add_user(&field, "jean");
+    open_accounts(&field).restore_rooms("jean").unwrap();
+    wait_for_hours(&field, 0.05).await;
+    let _relay = deployment.start_server("relay").await;
+    new_jean.wait_for_bodies(&room, &["before the loss"]).await;
+}
+
+#[tokio::test]
 async fn sender_in_an_urgent_room_learns_which_servers_have_the_message() {
     let deployment = Deployment::new(&build_chain(""));
     let (_servers, [amina, _, jean]) = start_camps(&deployment).await;
