@@ -195,7 +195,7 @@ fn populate_scenario(
         Preset::FanOut => configure_fan_out(&mut scenario, districts),
         _ => scenario.workload = traffic.generate_workload(&scenario, &room_weights, &options.corpus, rng),
     }
-    if has_generated_rooms && !matches!(preset, Preset::Idle | Preset::FanOut | Preset::Demo) {
+    if has_generated_rooms && !matches!(preset, Preset::Idle | Preset::FanOut | Preset::Jitter | Preset::Demo) {
         rooms::defer_small_rooms(&mut scenario);
     }
     scenario.validate()?;
