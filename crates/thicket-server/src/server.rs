@@ -74,7 +74,7 @@ impl Server {
         let roster = files.read_effective_roster()?;
         let resolved = ResolvedConfig::new(&files, &roster)?;
         let server_id = resolved.core.server;
-        let readers = storage.create_reader_pool();
+        let readers = storage.get_reader_pool();
         let listener =
             TcpListener::bind(config.listen).await.with_context(|| format!("cannot bind listen {}", config.listen))?;
         let client_address = listener.local_addr()?;

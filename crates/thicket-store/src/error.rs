@@ -1,7 +1,6 @@
 //! Why a database cannot be opened.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
 
 use rusqlite::ErrorCode;
 use thicket_core::StorageError;
@@ -55,7 +54,7 @@ impl OpenError {
     }
 }
 
-fn convert_error(cause: rusqlite::Error) -> StorageError {
+pub(crate) fn convert_error(cause: rusqlite::Error) -> StorageError {
     let description = cause.to_string();
     match cause.sqlite_error_code() {
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => StorageError::Damaged(description),
@@ -66,22 +65,4 @@ fn convert_error(cause: rusqlite::Error) -> StorageError {
 
 pub(crate) fn create_damage_error(description: String) -> rusqlite::Error {
     rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_CORRUPT), Some(description))
-}
-
-/// The first damage that any connection of one server has found.
-#[derive(Clone, Default)]
-pub(crate) struct DamageLatch(Arc<OnceLock<String>>);
-
-impl DamageLatch {
-    pub fn convert_error(&self, cause: rusqlite::Error) -> StorageError {
-        let error = convert_error(cause);
-        if let StorageError::Damaged(description) = &error {
-            self.0.get_or_init(|| description.clone());
-        }
-        error
-    }
-
-    pub fn get_description(&self) -> Option<&str> {
-        self.0.get().map(String::as_str)
-    }
 }

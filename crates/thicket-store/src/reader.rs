@@ -1,13 +1,13 @@
 //! Read-only connections.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use rusqlite::{Connection, OpenFlags};
 use thicket_core::StorageError;
 
 use crate::DATABASE_FILE_NAME;
-use crate::error::DamageLatch;
+use crate::error::convert_error;
 use crate::integrity::open_connection;
 
 /// Opens one connection for each concurrent reader and reuses it. Readers never wait for the writer.
@@ -15,27 +15,32 @@ use crate::integrity::open_connection;
 pub struct ReaderPool {
     path: PathBuf,
     idle_connections: Arc<Mutex<Vec<Connection>>>,
-    damage: DamageLatch,
+    /// The first damage that any connection has found.
+    damage: Arc<OnceLock<String>>,
 }
 
 impl ReaderPool {
     /// Reads the database in `data_directory`, which another process may be writing.
     pub fn new(data_directory: &Path) -> Self {
-        Self::with_latch(data_directory, DamageLatch::default())
-    }
-
-    pub(crate) fn with_latch(data_directory: &Path, damage: DamageLatch) -> Self {
-        Self { path: data_directory.join(DATABASE_FILE_NAME), idle_connections: Arc::default(), damage }
+        Self { path: data_directory.join(DATABASE_FILE_NAME), idle_connections: Arc::default(), damage: Arc::default() }
     }
 
     /// Describes the first damage that this pool or its writer has found.
     pub fn find_damage(&self) -> Option<&str> {
-        self.damage.get_description()
+        self.damage.get().map(String::as_str)
     }
 
     /// For an error that a query handles itself, so that [`Self::find_damage`] still learns of it.
     pub fn convert_error(&self, cause: rusqlite::Error) -> StorageError {
-        self.damage.convert_error(cause)
+        let error = convert_error(cause);
+        if let StorageError::Damaged(description) = &error {
+            self.damage.get_or_init(|| description.clone());
+        }
+        error
+    }
+
+    pub(crate) fn close_idle_connections(&self) {
+        self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner).clear();
     }
 
     /// Runs `query` on one snapshot of the committed data. Blocks the calling thread.

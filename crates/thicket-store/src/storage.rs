@@ -14,7 +14,6 @@ use thicket_core::{
 
 use crate::client::{accounts, rooms};
 use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space};
-use crate::error::DamageLatch;
 use crate::history::get_last_rank;
 use crate::identity::claim_database;
 use crate::repair::{ChangedRows, lost_messages};
@@ -30,11 +29,12 @@ const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The node's store: SQLite in WAL mode with an fsync at every commit.
 pub struct SqliteStorage {
-    connection: Connection,
     data_directory: PathBuf,
     /// The first failed write of the open transaction, which can then only be rolled back.
     write_error: Option<StorageError>,
-    damage: DamageLatch,
+    /// Declared before `connection`, so that the writer closes last and checkpoints.
+    readers: ReaderPool,
+    connection: Connection,
     has_found_damage: bool,
     rollback_count: u64,
     is_truncation_requested: bool,
@@ -56,7 +56,7 @@ impl SqliteStorage {
             connection,
             data_directory: data_directory.to_owned(),
             write_error: None,
-            damage: DamageLatch::default(),
+            readers: ReaderPool::new(data_directory),
             has_found_damage: false,
             rollback_count: 0,
             is_truncation_requested: false,
@@ -75,6 +75,8 @@ impl SqliteStorage {
     /// latter only if no other connection is open. After an error the committed transactions remain in the log.
     pub fn close(mut self) -> Result<(), StorageError> {
         self.roll_back();
+        // The last connection removes the log's index, unless it is read-only.
+        self.readers.close_idle_connections();
         self.truncate_log(CLOSING_TIMEOUT)
     }
 
@@ -98,11 +100,11 @@ impl SqliteStorage {
     }
 
     pub fn find_damage(&self) -> Option<&str> {
-        self.damage.get_description()
+        self.readers.find_damage()
     }
 
-    pub fn create_reader_pool(&self) -> ReaderPool {
-        ReaderPool::with_latch(&self.data_directory, self.damage.clone())
+    pub fn get_reader_pool(&self) -> ReaderPool {
+        self.readers.clone()
     }
 
     /// Returns whether this connection itself has failed on damaged data, as it will whenever it needs that data.
@@ -111,7 +113,7 @@ impl SqliteStorage {
     }
 
     fn convert_error(&mut self, cause: rusqlite::Error) -> StorageError {
-        let error = self.damage.convert_error(cause);
+        let error = self.readers.convert_error(cause);
         self.has_found_damage |= matches!(error, StorageError::Damaged(_));
         error
     }

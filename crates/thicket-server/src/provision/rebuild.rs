@@ -11,7 +11,7 @@ use super::{COALITION_KEY_FILE_NAME, ROSTER_FILE_NAME};
 use crate::config::{LinkConfig, LoadedFiles, NetConfig, ServerConfig};
 use crate::files::{create_directory, read_toml, write_toml};
 use crate::keys::{CoalitionKey, PublicKey};
-use crate::roster::{Dispute, Roster, RosterServer};
+use crate::roster::{Dispute, DisputedNumber, Roster, RosterServer};
 
 pub const FEDERATION_FILE_NAME: &str = "federation.toml";
 
@@ -38,7 +38,7 @@ impl ServerExport {
     }
 }
 
-/// Writes the roster and a federation file to `output_directory`, which has neither. Returns the disputed server IDs,
+/// Writes the roster and a federation file to `output_directory`, which has neither. Returns the disputed numbers,
 /// which the new roster retires.
 pub fn rebuild_directory(exports: &[ServerExport], output_directory: &Path) -> Result<Vec<Dispute>> {
     let [roster_path, file_path] = [ROSTER_FILE_NAME, FEDERATION_FILE_NAME].map(|name| output_directory.join(name));
@@ -48,8 +48,15 @@ pub fn rebuild_directory(exports: &[ServerExport], output_directory: &Path) -> R
     let mut roster = merge_rosters(exports)?;
     let disputes = std::mem::take(&mut roster.disputes);
     for dispute in &disputes {
-        let entry = &mut roster.servers[usize::from(dispute.server.0)];
-        (entry.retired, entry.version) = (true, entry.version.saturating_add(1));
+        let version = match dispute.number {
+            DisputedNumber::Server(server) => {
+                let entry = &mut roster.servers[usize::from(server.0)];
+                entry.retired = true;
+                &mut entry.version
+            }
+            DisputedNumber::Room(index) => &mut roster.rooms[usize::from(index)].version,
+        };
+        *version = version.saturating_add(1);
     }
     roster.find_problems().into_result()?;
     let file = build_federation_file(&roster, exports)?;
@@ -102,11 +109,15 @@ fn build_federation_file(roster: &Roster, exports: &[ServerExport]) -> Result<Ta
     let rooms = roster.rooms.iter().map(|room| {
         let (name, camps, urgent) = (room.name.clone(), room.servers.clone(), room.urgent);
         let (administrators, restricted) = (room.administrators.clone(), room.restricted);
-        toml::toml! { name = name
-        camps = camps
+        let mut table = toml::toml! { name = name
         urgent = urgent
         administrators = administrators
-        restricted = restricted }
+        restricted = restricted };
+        // A room of every camp also gets the camps that are added later.
+        if !roster.servers.iter().all(|server| server.retired || camps.contains(&server.name)) {
+            table.insert("camps".to_owned(), camps.into());
+        }
+        table
     });
     Ok(Table::from_iter([
         ("tree_count".to_owned(), Value::try_from(roster.tree_count)?),

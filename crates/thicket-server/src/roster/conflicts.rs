@@ -16,20 +16,36 @@ use crate::keys::PublicKey;
 pub(super) const REBUILD_ADVICE: &str =
     "rebuild the coordinator's directory with `thicket roster export` and `thicket roster rebuild`";
 
-/// A server ID that signed entries give to several names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DisputedNumber {
+    Server(ServerId),
+    /// An index in [`Roster::rooms`].
+    Room(u16),
+}
+
+impl fmt::Display for DisputedNumber {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Server(server) => write!(formatter, "server ID {}", server.0),
+            Self::Room(index) => write!(formatter, "room number {index}"),
+        }
+    }
+}
+
+/// A number that signed entries give to several names.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Dispute {
-    pub server: ServerId,
+    pub number: DisputedNumber,
     pub names: BTreeSet<String>,
 }
 
 impl fmt::Display for Dispute {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { number, names } = self;
         write!(
             formatter,
-            "server ID {} was given to each of {:?}, so none of them is accepted. To retire the ID, {REBUILD_ADVICE}; \
-             then add those camps again, with empty data directories",
-            self.server.0, self.names
+            "{number} was given to each of {names:?}, so it is not used. To retire it, {REBUILD_ADVICE}; then add those \
+             again, a camp with an empty data directory"
         )
     }
 }
@@ -46,13 +62,17 @@ pub(super) fn merge_entries(server: ServerId, entries: &[RosterServer]) -> Optio
     }
     let name = format!("disputed-{}", server.0);
     let entry = RosterServer { public_key: PublicKey(Sha256::digest(&name).into()), name, ..best.clone() };
-    Some((entry, Some(Dispute { server, names })))
+    Some((entry, Some(Dispute { number: DisputedNumber::Server(server), names })))
 }
 
 impl Roster {
+    pub(super) fn find_dispute(&self, number: DisputedNumber) -> Option<&Dispute> {
+        self.disputes.iter().find(|dispute| dispute.number == number)
+    }
+
     /// Fails if `update`, which this roster has not applied, was signed without knowledge of one that it has.
     pub fn check_conflicts(&self, RosterUpdate { server, entry }: &RosterUpdate) -> Result<()> {
-        if let Some(dispute) = self.disputes.iter().find(|dispute| dispute.server == *server) {
+        if let Some(dispute) = self.find_dispute(DisputedNumber::Server(*server)) {
             return if entry.retired { Ok(()) } else { bail!("{entry}: {dispute}") };
         }
         let duplicate = self.servers.iter().zip(0..).find(|(other, index)| {

@@ -12,7 +12,7 @@ use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-pub use conflicts::Dispute;
+pub use conflicts::{Dispute, DisputedNumber};
 pub use room_update::RoomUpdate;
 pub use rooms::RosterRoom;
 use serde::{Deserialize, Serialize};

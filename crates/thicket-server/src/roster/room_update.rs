@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::{Result, bail};
 use thicket_core::ServerId;
 
-use super::conflicts::REBUILD_ADVICE;
+use super::conflicts::{Dispute, DisputedNumber, REBUILD_ADVICE};
 use super::{Roster, RosterRoom};
 
 const URGENT_FLAG: u8 = 1;
@@ -77,21 +77,19 @@ impl Roster {
     /// Applies `updates`. One that adds a room has no effect while a lower index is missing, and a server that is not in
     /// the roster yet is left out.
     pub(super) fn apply_room_updates(&mut self, updates: Vec<RoomUpdate>) {
-        let mut latest = BTreeMap::new();
+        let mut updates_by_index = BTreeMap::<_, Vec<_>>::new();
         for update in BTreeSet::from_iter(updates) {
             // Neighbours compare the names of the founding rooms.
             let founding_room = self.rooms.get(usize::from(update.index)).filter(|room| room.is_founding());
             if update.version > 0 && founding_room.is_none_or(|room| room.name == update.name) {
-                latest.insert(update.index, update);
+                updates_by_index.entry(update.index).or_default().push(update);
             }
         }
-        for (index, update) in latest {
+        for (index, updates) in updates_by_index {
             if usize::from(index) > self.rooms.len() {
                 break;
             }
-            if self.build_room_update(index).is_some_and(|current| current >= update) {
-                continue;
-            }
+            let Some(update) = self.merge_room_updates(index, updates) else { continue };
             let servers = update.servers.iter().filter_map(|&server| self.get_server(server));
             let room = RosterRoom {
                 name: update.name,
@@ -106,8 +104,30 @@ impl Roster {
         }
     }
 
+    /// Returns the new entry for `index`, unless the present one stays. If the entries name several rooms, it is one
+    /// without servers, and a dispute is recorded until that entry has been signed.
+    fn merge_room_updates(&mut self, index: u16, mut updates: Vec<RoomUpdate>) -> Option<RoomUpdate> {
+        let (current, closed_name) = (self.build_room_update(index), format_disputed_name(index));
+        updates.extend(current.clone());
+        let names: BTreeSet<_> = updates.iter().map(|update| update.name.clone()).collect();
+        let mut update = updates.into_iter().max_by_key(|update| (update.name == closed_name, update.clone()))?;
+        if names.len() > 1 && update.name != closed_name {
+            self.disputes.push(Dispute { number: DisputedNumber::Room(index), names });
+            let (flags, servers, administrators) = Default::default();
+            update = RoomUpdate { name: closed_name, flags, servers, administrators, ..update };
+        }
+        (current.as_ref() != Some(&update)).then_some(update)
+    }
+
     /// Fails if `update`, which this roster has not applied, was signed without knowledge of one that it has.
     pub(super) fn check_room_conflicts(&self, update: &RoomUpdate) -> Result<()> {
+        if let Some(dispute) = self.find_dispute(DisputedNumber::Room(update.index)) {
+            return if update.name == format_disputed_name(update.index) {
+                Ok(())
+            } else {
+                bail!("{update}: {dispute}")
+            };
+        }
         let same_name_index = self.rooms.iter().position(|room| room.name == update.name);
         let cause = match self.build_room_update(update.index) {
             Some(current) if current.name != update.name => format!("its index belongs to {current}"),
@@ -119,6 +139,10 @@ impl Roster {
         };
         bail!("{update} conflicts with the roster: {cause}. It was signed from an outdated directory; {REBUILD_ADVICE}")
     }
+}
+
+fn format_disputed_name(index: u16) -> String {
+    format!("disputed-room-{index}")
 }
 
 #[cfg(test)]

@@ -254,10 +254,13 @@ impl Feed {
         loop {
             let _guard = self.publishing_lock.lock().await;
             let end = self.state.borrow().end;
+            let limit = last_position.saturating_sub(end.position).min(BATCH_MESSAGE_COUNT as u64) as usize;
+            if limit == 0 {
+                return Ok(());
+            }
             // Both are from one snapshot, so no client gets an entry that was saved after it lost access.
             let snapshot = self.database.read_with(self, move |feed, connection| {
-                let page =
-                    feed.history.query_page(connection, &PageQuery::new(Some(end), false, BATCH_MESSAGE_COUNT))?;
+                let page = feed.history.query_page(connection, &PageQuery::new(Some(end), false, limit))?;
                 for entry in page.iter().flat_map(|page| &page.entries) {
                     if let Item::Message(message) | Item::Preview(message) = &entry.item {
                         feed.recent_messages.refresh_room(connection, message.room_id)?;
@@ -268,7 +271,7 @@ impl Feed {
             });
             let (page, access_version) = snapshot.await?;
             let page = page?;
-            if page.has_more {
+            if page.has_more && page.end.position < last_position {
                 // These entries leave the feed before the follower caches them. After a failure they are decoded again.
                 let entries = page.entries.clone();
                 self.database.write(move |connection| cache_bodies(connection, &entries)).await.ok();

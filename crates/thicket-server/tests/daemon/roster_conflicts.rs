@@ -8,13 +8,13 @@ use thicket_server::roster::Roster;
 use crate::federation::{build_chain, start_chain};
 use crate::support::*;
 
-/// Returns the updates that add `mesa` and `ford`, each signed from a copy of the founding directory.
-fn sign_rival_updates(deployment: &Deployment, chain: &str) -> [String; 2] {
+/// Returns the updates that add `mesa` and `ford` to `list`, each signed from a copy of the founding directory.
+fn sign_rival_updates(deployment: &Deployment, chain: &str, list: &str) -> [String; 2] {
     let founding_roster = deployment.read_file("roster.toml");
     let updates = ["mesa", "ford"].map(|name| {
         std::fs::write(deployment.get_path("roster.toml"), &founding_roster).unwrap();
         deployment
-            .provision_text(&chain.replacen("camps = [", &format!("camps = [{{ name = '{name}' }}, "), 1))
+            .provision_text(&chain.replacen(&format!("{list} = ["), &format!("{list} = [{{ name = '{name}' }}, "), 1))
             .unwrap();
         deployment.read_file("roster-updates.txt")
     });
@@ -22,6 +22,18 @@ fn sign_rival_updates(deployment: &Deployment, chain: &str) -> [String; 2] {
         std::fs::write(deployment.load_config(camp).roster_file, &founding_roster).unwrap();
     }
     updates
+}
+
+/// Rebuilds the directory from `hq`, which has one dispute, and adds `mesa` to `list`. Returns the updates.
+fn rebuild_with_mesa(deployment: &Deployment, list: &str) -> String {
+    let export = ServerExport::read_from_server(&deployment.get_path("camps/hq/thicket.toml")).unwrap();
+    let directory = deployment.get_path("rebuilt");
+    assert_eq!(rebuild_directory(&[export], &directory).unwrap().len(), 1);
+    let text = deployment.read_file("rebuilt/federation.toml") + &format!("[[{list}]]\nname = 'mesa'");
+    std::fs::write(directory.join("federation.toml"), text).unwrap();
+    let file = FederationFile::load(&directory.join("federation.toml")).unwrap();
+    provision_federation(&file, &directory, &deployment.get_path("coalition.key")).unwrap();
+    deployment.read_file("rebuilt/roster-updates.txt")
 }
 
 async fn post_updates(server: &Server, updates: &str) -> (u16, String) {
@@ -32,7 +44,7 @@ async fn post_updates(server: &Server, updates: &str) -> (u16, String) {
 async fn id_given_twice_across_cut_is_disputed_until_rebuilt_directory_retires_it() {
     let chain = build_chain("");
     let deployment = Deployment::new(&chain);
-    let [mesa_update, ford_update] = sign_rival_updates(&deployment, &chain);
+    let [mesa_update, ford_update] = sign_rival_updates(&deployment, &chain, "camps");
     let [hq, relay, field] = start_chain(&deployment).await;
     relay.stop().await.unwrap();
     assert_eq!(post_updates(&hq, &mesa_update).await.0, 200);
@@ -48,18 +60,32 @@ async fn id_given_twice_across_cut_is_disputed_until_rebuilt_directory_retires_i
     send_text(&hq, "second").await.unwrap();
     wait_for_texts(&field, &["first", "second"]).await;
 
-    let export = ServerExport::read_from_server(&deployment.get_path("camps/hq/thicket.toml")).unwrap();
-    let directory = deployment.get_path("rebuilt");
-    assert_eq!(rebuild_directory(&[export], &directory).unwrap().len(), 1);
-    let text = deployment.read_file("rebuilt/federation.toml") + "[[camps]]\nname = 'mesa'";
-    std::fs::write(directory.join("federation.toml"), text).unwrap();
-    let file = FederationFile::load(&directory.join("federation.toml")).unwrap();
-    provision_federation(&file, &directory, &deployment.get_path("coalition.key")).unwrap();
-    assert_eq!(post_updates(&hq, &deployment.read_file("rebuilt/roster-updates.txt")).await.0, 200);
+    assert_eq!(post_updates(&hq, &rebuild_with_mesa(&deployment, "camps")).await.0, 200);
     wait_until("the new ID", async || {
         field.get_context().node.get_roster().find_server("mesa").is_some_and(|id| id.0 == 4)
     })
     .await;
+    assert!(!has_warning(&field).await);
+}
+
+#[tokio::test]
+async fn room_number_given_twice_across_cut_is_closed_until_rebuilt_directory_retires_it() {
+    let chain = build_chain("");
+    let deployment = Deployment::new(&chain);
+    let updates = sign_rival_updates(&deployment, &chain, "rooms");
+    let (hq, field) = (deployment.start_server("hq").await, deployment.start_server("field").await);
+    for (server, update) in [&hq, &field].into_iter().zip(&updates) {
+        assert_eq!(post_updates(server, update).await.0, 200);
+    }
+    let _relay = deployment.start_server("relay").await;
+    let has_warning =
+        async |server| get_report(server).await.to_string().contains("room number 1 was given to each of");
+    wait_until("the warnings", async || has_warning(&hq).await && has_warning(&field).await).await;
+    assert!(field.get_context().node.get_roster().rooms[1].servers.is_empty());
+
+    assert_eq!(post_updates(&hq, &rebuild_with_mesa(&deployment, "rooms")).await.0, 200);
+    wait_until("the new room", async || field.get_context().node.get_roster().find_room("mesa").is_some()).await;
+    assert_eq!(field.get_context().node.get_roster().rooms[2].name, "mesa");
     assert!(!has_warning(&field).await);
 }
 

@@ -68,7 +68,7 @@ fn spilled_transaction_commits_or_rolls_back_beside_another_writer() {
 fn reader_keeps_its_snapshot_while_pages_change() {
     let (_directory, mut storage) = create_compact_storage();
     commit_messages(&mut storage, 0..100);
-    let counts = storage.create_reader_pool().read(|connection| {
+    let counts = storage.get_reader_pool().read(|connection| {
         let count_rows = |table| connection.query_row(&format!("SELECT count(*) FROM {table}"), [], |row| row.get(0));
         let message_count: i64 = count_rows("messages")?;
         (100..400).for_each(|sequence| commit_messages(&mut storage, sequence..sequence + 1));

@@ -81,7 +81,7 @@ fn flipped_bit_in_log_of_open_database_is_neither_read_nor_checkpointed() {
     let [_, mut log] = read_files(directory.path());
     flip_payload_bit(&mut log);
     fs::write(directory.path().join(LOG_FILE_NAME), log).unwrap();
-    assert!(storage.create_reader_pool().read(|connection| find_decoded_body(connection, 1)).is_err());
+    assert!(storage.get_reader_pool().read(|connection| find_decoded_body(connection, 1)).is_err());
     assert!(storage.close().is_err());
 }
 

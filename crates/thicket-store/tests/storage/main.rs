@@ -46,7 +46,7 @@ fn commit_messages(storage: &mut SqliteStorage, sequences: std::ops::Range<u32>)
 
 fn read_committed_timeline(storage: &SqliteStorage) -> Vec<TimelineRow> {
     let query = TimelineQuery { rooms: None, positions: 0..u64::MAX, is_newest_first: false, limit: usize::MAX };
-    storage.create_reader_pool().read(|connection| read_rows(connection, &query)).unwrap()
+    storage.get_reader_pool().read(|connection| read_rows(connection, &query)).unwrap()
 }
 
 fn create_storage() -> (tempfile::TempDir, SqliteStorage) {

@@ -99,7 +99,7 @@ fn one_pass_of_scan_finds_damage_that_no_query_has_read() {
     for (sequences, expected) in [(&[][..], false), (&[1000], true)] {
         let (directory, _) = create_damaged_database(sequences);
         let (storage, mut scan) = (SqliteStorage::open(directory.path()).unwrap(), PageScan::default());
-        while storage.create_reader_pool().read(|connection| scan.scan_pages(connection, 7)) == Ok(false) {}
+        while storage.get_reader_pool().read(|connection| scan.scan_pages(connection, 7)) == Ok(false) {}
         assert_eq!(storage.find_damage().is_some(), expected);
     }
 }

@@ -8,8 +8,7 @@ use thicket_core::Draft;
 use thicket_server::accounts::Accounts;
 use thicket_server::config::ServerConfig;
 use thicket_store::ReaderPool;
-use thicket_store::client::messages::find_decoded_body;
-use thicket_store::timeline::get_last_position;
+use thicket_store::rusqlite::Connection;
 
 use super::history::build_draft;
 use super::{BACKLOG_COUNT, Deployment, wait_until};
@@ -22,9 +21,10 @@ pub async fn measure_urgent_sends() -> Result<[Vec<Duration>; 2]> {
     let deployment = Deployment::provision()?;
     let supplier = deployment.start_server(0).await?;
     let (node, codec) = (&supplier.get_context().node, &supplier.get_context().codec);
-    for index in 0..BACKLOG_COUNT {
-        let payload =
-            codec.encode_text(&format!("truck {index} left the depot with {} crates of water", index % 97))?;
+    let encode_body =
+        |index| codec.encode_text(&format!("truck {index} left the depot with {} crates of water", index * 7));
+    let payloads = (0..100).map(encode_body).collect::<Result<Vec<_>, _>>()?;
+    for (index, payload) in payloads.into_iter().cycle().take(BACKLOG_COUNT).enumerate() {
         node.call(move |node, now| node.send_message(now, Draft { payload, ..build_draft(index) })).await??;
     }
     supplier.stop().await?;
@@ -51,14 +51,13 @@ pub async fn measure_urgent_sends() -> Result<[Vec<Duration>; 2]> {
         let idle_times = (0..IDLE_SEND_COUNT).map(|_| time_send()).collect::<Result<Vec<_>>>()?;
         let supplier = deployment.start_server(0).await?;
         let (readers, mut backlog_times) = (ReaderPool::new(&config.data_directory), Vec::new());
-        // The server caches the bodies in the order of the timeline.
-        let is_decoded = |connection: &_| {
-            let positions = BACKLOG_COUNT as u64..=get_last_position(connection)?;
-            Ok(positions.take(100).filter_map(|position| find_decoded_body(connection, position).ok()?).count() == 100)
+        let count_bodies = |connection: &Connection| {
+            connection.query_row("SELECT count(*) FROM decoded_bodies", [], |row| row.get::<_, u32>(0))
         };
         wait_until(|| {
             backlog_times.push(time_send()?);
-            Ok(readers.read(is_decoded)?)
+            // The idle sends make up for the last few bodies, which the server caches later.
+            Ok(readers.read(count_bodies)? as usize >= BACKLOG_COUNT + backlog_times.len())
         })
         .await?;
         supplier.stop().await.map(|()| [idle_times, backlog_times])

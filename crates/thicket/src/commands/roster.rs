@@ -71,8 +71,8 @@ impl Command {
             Self::Export(config) => print_text(ServerExport::read_from_server(&config.config_path)?.format_toml()?)?,
             Self::Rebuild { output_directory, export_files } => {
                 let exports = export_files.iter().map(|path| read_toml(path)).collect::<anyhow::Result<Vec<_>>>()?;
-                for Dispute { server, names } in rebuild_directory(&exports, &output_directory)? {
-                    print_line!("Retired the disputed server ID {}. Add these camps again: {names:?}", server.0)?;
+                for Dispute { number, names } in rebuild_directory(&exports, &output_directory)? {
+                    print_line!("Retired the disputed {number}. Add these again: {names:?}")?;
                 }
                 let (file_path, directory) = (output_directory.join(FEDERATION_FILE_NAME), output_directory.display());
                 print_line!("Copy coalition.key to {directory}, or run: thicket roster replace-key --out {directory}")?;
