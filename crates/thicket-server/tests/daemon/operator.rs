@@ -86,10 +86,10 @@ async fn unsent_count_is_unknown_while_messages_cannot_be_read() {
     let deployment = Deployment::new(&build_chain(""));
     let server = deployment.start_server("hq").await;
     send_text(&server, "unsent").await.unwrap();
-    let damage_messages = server.get_context().node.call(|node, _| {
-        node.get_storage_mut().write(|connection| connection.execute_batch("UPDATE messages SET checksum = 0"))
-    });
-    damage_messages.await.unwrap().unwrap();
+    // In the node's own transaction, the damage would be rolled back if the node happened to read a message.
+    let data_directory = &server.get_context().config.data_directory;
+    let writer = thicket_store::client::open_shared_connection(data_directory, &deployment.load_identity("hq"));
+    writer.unwrap().execute_batch("UPDATE messages SET checksum = 0").unwrap();
     inject_faults(&server, InjectedFaults { disk_full: true, ..InjectedFaults::default() }).await;
     assert!(send_text(&server, "refused").await.is_err());
     assert_contains(get_report(&server).await, &["unknown, because the database cannot be read"]);
