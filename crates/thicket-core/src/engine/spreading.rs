@@ -6,7 +6,7 @@
 use crate::config::Config;
 use crate::time::Instant;
 
-const STRIPE_COUNT: usize = 6;
+const STRIPE_COUNT: usize = 10;
 /// An origin is dominant while it sends more than this rate, and more than this share of the live traffic that it sees.
 const MIN_DOMINANT_BPS: f64 = 50.0;
 const MIN_DOMINANT_SHARE: f64 = 0.15;
