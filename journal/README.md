@@ -17,6 +17,8 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [hints.md](hints.md) | Presence and typing in spare airtime |
 | [catch-up.md](catch-up.md) | Returning after a cut |
 | [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |
+| [restarts.md](restarts.md) | The order of an origin's logs, and resuming the trees |
+| [spreading.md](spreading.md) | An origin that sends most of the traffic |
 | [gaps.md](gaps.md) | When a message counts as lost |
 | [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
 | [net-baselines.md](net-baselines.md) | The model of a net, flooding and links on it, and the floors with loss |

@@ -2,6 +2,16 @@
 
 All figures are from the simulator unless stated.
 
+## The bounded wait
+
+The design below tried to prove that no copy exists, and held an origin's later messages meanwhile: after one wipe, an urgent message took 1,193 s to
+reach the next camp. Promise 4 now bounds the wait instead. The proof, the detours of [repair.md](repair.md) and the hold after a start are deleted.
+
+An origin declares a gap after 270 connected seconds without a `Have` or a `Located` for the message. `Located` remains from the three outcomes, so
+that a copy on a slow path keeps its place in the order. A holder that stays unreachable for longer now causes a gap, and its copy is shown as `recovered`.
+
+The rest of this entry describes 574a35f.
+
 ## The problem
 
 A wiped origin declared a gap after 1,200 s without progress. Four audits each found a reachable message that took longer: withheld at

@@ -3,6 +3,19 @@
 All figures are single runs in the simulator, on tuning seeds of the acceptance presets. The worst window's p99 varies by about
 30 s between equivalent builds, and by over 100 s on seed 4. Other parts of the protocol changed between some rows.
 
+## Scoped requests and `Skipped`, measured alone
+
+The rows further down added several changes at once. These remove one each, as means over `relay-death` seeds 1 to 10:
+
+| Variant | Bystanders' p99 | Their worst window | Decision |
+|---|---|---|---|
+| Both | 62.7 | 141.6 | |
+| Without scoped requests | 63.7 | 136.6 | Deleted. They also gained nothing on `peak` (39.3 against 39.9 s), `uplink` or `radio`, seeds 1 to 4 |
+| Without `Skipped` | 65.1 | 152.9 | Kept. It is better on 8 of the 10 seeds |
+
+A relay that gains a second child can therefore fetch old messages of the first child's rooms again. The detours at the end of this entry are
+[deleted](gaps.md#the-bounded-wait) too.
+
 ## The problem
 
 After a gateway's death, the worst 5 minutes had a bystander p99 of up to 372 s. The limit is about 60 s: 20 s to detect the

@@ -3,6 +3,8 @@
 The requirements are 60 s of one core for `thicket sim run` on the 300-node `peak` scenario, and 1% of a core for a real
 server at peak. No change here alters `history.jsonl` or the coded bits.
 
+The prefetching below was deleted after 574a35f, because it needed `unsafe` code and touched every module of the core.
+
 **Neither is met.** User time on a separate AMD EPYC virtual machine with no other process, the commits alternating:
 
 | Command | `9723eae` | `36867d1` |

@@ -1,0 +1,36 @@
+# What a start costs
+
+All figures are from the simulator with 300 servers.
+
+## The problem
+
+Every start began a new log, which each server had to learn of and kept for ever. A start also held all incoming messages if the federation
+had a run-time room, and a new session regrew every tree. On `blackout`, 574a35f has a p99 of 566, 467 and 509 s on seeds 31 to 33, and refuses
+about 1,200 sends.
+
+## The order of an origin's logs
+
+| Option | Decision |
+|---|---|
+| Continue the last log after a clean start | Rejected. No server can tell a restored disk from a current one, and a neighbour's silence proves nothing. A reused sequence number loses a message |
+| A generation number and a random part, in place of the lineage records | Rejected without a measurement. A wiped origin that is cut off takes a low generation, so its new messages would be shown in order before older ones, without the `recovered` mark. It also has no place for the end of a log or for a gap. `logs_without_a_known_order_are_marked_whichever_arrives_first` has that case |
+| No log for a start that sends nothing | Built. A crash loop then costs the others nothing. With it, `blackout` has 411, 427 and 440 s |
+| Headers that also name the 4th, 16th, ... log back | Built. An empty disk needs a logarithmic number of round trips to find all logs, where it needed two for each |
+| Forget settled logs | Not built. A start that does send still costs every server up to 500 bytes for ever |
+
+## Resuming the trees
+
+`blackout --duration-s 3000`, p99 on tuning seeds 1 to 4. Each row removes one part.
+
+| Variant | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Saved trees, saved coverage, digests from the start, no moves for 120 s | 199 | 190 | 221 | 222 |
+| Without the saved coverage of the subtree's rooms | 210 | 207 | 222 | 224 |
+| With digests of the current logs, which rarely match while new logs spread | 234 | 234 | 248 | 281 |
+| With voluntary moves at once | 278 | 236 | 286 | 261 |
+
+At full length and with planned roots, a hold of 120 s gives 184, 155, 174 and 182 s, and one of 400 s gives 159, 134, 150 and 144 s.
+
+**What remains** is mostly the new log of each origin: a `Name`, an `Open`, a `Want` and a header for every server, and a request for the end
+of the old log. That is about 350 bits for each pair of servers, or 6 minutes of a 300 bps link. A record that moves a stream on to the
+successor of its log should save about half. It was not built.
