@@ -287,12 +287,15 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         active
     }
 
-    /// Returns `false` if too many transfers have bytes to send.
+    /// Returns `false` if too many transfers have bytes to send. Normal ones do not count against an urgent message, because a
+    /// budget may stop them for hours.
     fn start_transfer(&mut self, log: LogIndex, message: &Arc<Message>, is_live: bool) -> bool {
         let (active, transfers) = (self.list_active_transfers(), &mut self.scheduler.transfers);
-        if active.iter().filter(|&&(index, _)| !transfers.unfinished[index].unsent.is_empty()).count()
-            >= MAX_ACTIVE_TRANSFERS
-        {
+        let competing = active.iter().map(|&(index, _)| &transfers.unfinished[index]).filter(|transfer| {
+            !transfer.unsent.is_empty()
+                && (message.priority != Priority::Urgent || transfer.message.priority == Priority::Urgent)
+        });
+        if competing.count() >= MAX_ACTIVE_TRANSFERS {
             return false;
         }
         transfers.start_transfer(self.view.now, &self.view.config.federation, log, message, is_live);
