@@ -11,6 +11,8 @@ use crate::wire::net_frame::{NetFrame, Plan, PlanRelay};
 
 /// The classes above this one start equally early.
 const MAX_CLASS: u8 = 12;
+/// The wait for stations of higher classes grows with the beacon interval only up to this.
+const MAX_CLASS_WAIT_S: f64 = 20.0;
 
 /// The station from which plans come.
 #[derive(Clone, Copy)]
@@ -164,7 +166,10 @@ impl Election {
         let beacon_s = medium.get_beacon_interval_s();
         let Some(term) = self.term else {
             let class_deficit = f64::from(MAX_CLASS.saturating_sub(self.capacity_class)) / f64::from(MAX_CLASS);
-            let listen_s = beacon_s * (1.5 + 2.0 * class_deficit) + stagger_s * (1.0 + 3.0 * position);
+            let stagger_count = if medium.config.has_carrier_sense { 3.0 * position } else { 2.0 * self.own as f64 };
+            let listen_s = 1.5 * beacon_s
+                + 2.0 * class_deficit * beacon_s.min(MAX_CLASS_WAIT_S)
+                + stagger_s * (1.0 + stagger_count);
             // A channel in use probably has a coordinator whose key is on its way, but it may be another network's.
             let wait_start = self.activity_at.min(self.started_at.add_seconds(4.0 * listen_s));
             return wait_start.add_seconds(listen_s);

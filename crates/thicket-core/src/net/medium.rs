@@ -89,7 +89,13 @@ impl Medium {
     }
 
     pub fn get_slot_s(&self, class: u8) -> f64 {
-        self.estimate_transmission_s(self.count_slot_symbols(class)) + 2.0 * MIN_GUARD_S
+        self.estimate_transmission_s(self.count_slot_symbols(class)) + 2.0 * self.get_guard_s()
+    }
+
+    /// Returns the least time that stays free at each end of a slot. Without carrier sense nothing delays a station whose
+    /// clock is early, so the guard also covers the error of the clocks.
+    pub fn get_guard_s(&self) -> f64 {
+        MIN_GUARD_S + if self.config.has_carrier_sense { 0.0 } else { self.jitter_s }
     }
 
     /// Returns the interval between the plans of an idle net.

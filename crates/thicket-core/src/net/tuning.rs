@@ -33,6 +33,8 @@ pub const TRAFFIC_MEMORY_S: f64 = 200.0;
 pub const RELAYED_PLAN_CYCLES: u32 = 6;
 /// A new coordinator repeats its grants and fills its bursts with short frames, for the clocks, in this many cycles.
 pub const STARTUP_CYCLES: u32 = 3;
+/// Until it hears a station, it also ends each of those bursts with a random pause of up to this many frames.
+pub const CONTENTION_FRAMES: f64 = 4.0;
 
 /// A station stops waiting for plans after this many of their expected intervals, and at least this time.
 pub const ORPHAN_INTERVAL_COUNT: f64 = 2.2;

@@ -39,21 +39,22 @@ pub struct NetProperties {
 impl ModemProfile {
     /// The figures were measured with the modem's default settings; `journal/modem-profiles.md` has the method.
     pub fn get_properties(self) -> NetProperties {
-        // Bit stuffing takes 1.6% of the line rate, and each frame has a checksum and two flags.
+        // Bit stuffing takes 1.6% of the line rate, and each frame has a checksum and two flags. Dire Wolf joins only
+        // the frames that it has when it keys the radio, so each one also pays for 400 ms of delay and tail.
         let build_direwolf = |baud: u32, mtu_bytes| NetProperties {
             bps: baud * 61 / 62,
-            latency_ms: 150,
+            latency_ms: 30,
             jitter: 0.9,
-            frame_overhead_bytes: 4,
+            frame_overhead_bytes: 4 + baud * 400 / 8000,
             mtu_bytes,
             block_bytes: 1,
-            preamble_ms: 300,
+            preamble_ms: 0,
             carrier_sense: true,
         };
         // Mercury keys the radio for each frame and pads it to a fixed size, so the rate includes the preamble.
         let build_mercury = |block_bytes: u32, frame_interval_ms: u32| NetProperties {
             bps: block_bytes * 8000 / frame_interval_ms,
-            latency_ms: 200,
+            latency_ms: 150,
             jitter: 0.9,
             frame_overhead_bytes: 3,
             mtu_bytes: block_bytes - 3,

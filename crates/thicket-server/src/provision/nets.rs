@@ -139,6 +139,12 @@ fn merge_links(links: &[Link], camps: &[Camp]) -> Result<Net> {
         }
     }
     let find_maximum = |get_field: fn(&LinkConfig) -> u32| configs.iter().map(get_field).max();
+    // A software modem keys the radio again for each frame of a burst, so every frame pays for the preamble.
+    let preamble_bytes = u64::from(find_maximum(|link| link.preamble_ms).unwrap_or(0)) * u64::from(bps) / 8000;
+    match find_maximum(|link| link.block_bytes).map_or(1, u64::from) {
+        0 | 1 => frame_overhead_bytes = frame_overhead_bytes.saturating_add(u32::try_from(preamble_bytes)?),
+        block_bytes => bps = (u64::from(bps) * block_bytes / (block_bytes + preamble_bytes)) as u32,
+    }
     let mut settings = Table::try_from(NetConfig {
         bps: Some(bps),
         latency_ms: find_maximum(|link| link.latency_ms),
@@ -146,7 +152,6 @@ fn merge_links(links: &[Link], camps: &[Camp]) -> Result<Net> {
         frame_overhead_bytes: Some(frame_overhead_bytes),
         mtu_bytes: configs.iter().map(|link| link.mtu_bytes).min(),
         block_bytes: find_maximum(|link| link.block_bytes),
-        preamble_ms: find_maximum(|link| link.preamble_ms),
         ..NetConfig::default()
     })?;
     settings.remove("name");

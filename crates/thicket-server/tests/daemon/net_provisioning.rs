@@ -73,13 +73,13 @@ fn links_that_share_a_kiss_port_become_one_net() {
     let links = [
         format_link("north", 1, 0, "bps = 1200\nframe_overhead_bytes = 6\nbudget = { bytes = 9000, window_s = 60 }"),
         format_link("east", 3, 1, "bps = 300"),
-        format_link("south", 2, 0, "bps = 1100\nframe_overhead_bytes = 6\nmtu_bytes = 200"),
+        format_link("south", 2, 0, "bps = 1100\nframe_overhead_bytes = 6\nmtu_bytes = 200\npreamble_ms = 400"),
     ];
     let deployment = Deployment::new(&format!("{CAMPS}{}", links.concat()));
     let [hq, south, east] = ["hq", "south", "east"].map(|name| deployment.load_config(name));
     assert_eq!([&hq, &south, &east].map(|camp| (camp.links.len(), camp.nets.len())), [(1, 1), (0, 1), (1, 0)]);
     assert_eq!(south.nets[0].stations, ["hq", "north", "south"]);
     let properties = south.nets[0].resolve_properties().unwrap();
-    assert_eq!((properties.bps, properties.mtu_bytes, properties.frame_overhead_bytes), (1100, 200, 4));
+    assert_eq!((properties.bps, properties.mtu_bytes, properties.frame_overhead_bytes), (1100, 200, 4 + 55));
     assert_eq!((hq.nets[0].budget, south.nets[0].budget), (Some(BudgetConfig { bytes: 9000, window_s: 60.0 }), None));
 }

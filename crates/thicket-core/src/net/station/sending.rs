@@ -61,6 +61,8 @@ impl NetStation {
             self.counters.term_count += 1;
         }
         let (time_s, previous) = (self.election.clock.get_time_s(now), self.election.schedule.as_ref());
+        // Coordinators that start together destroy each other's frames, for ever unless their cycles drift apart.
+        let is_alone = self.neighbors.list_present(now, &self.medium).next().is_none();
         let start_s = match previous {
             Some(schedule) if time_s < schedule.start_s + schedule.cycle_s => return,
             Some(schedule) => time_s - (time_s - schedule.start_s) % schedule.cycle_s,
@@ -73,7 +75,13 @@ impl NetStation {
         let (live_symbols, catch_up_symbols) = self.estimate_demand(now, source, horizon_s);
         let grant_symbols = self.count_grant_symbols();
         let grant_s = if grant_symbols == 0 { 0.0 } else { self.medium.estimate_transmission_s(grant_symbols) };
-        let demand = BurstDemand { grant_s, live_symbols, catch_up_symbols };
+        let is_contending = is_alone && previous.is_none_or(|previous| !previous.is_repeating);
+        let frame_s = self.medium.get_airtime_s(self.medium.max_datagram_bytes);
+        let pause_s = if is_contending { frame_s * rng.random_range(0.0..CONTENTION_FRAMES) } else { 0.0 };
+        if is_alone && self.plan_sent_at <= now && self.turn_frame_count > 0 {
+            self.plan_sent_at = now.add_seconds(rng.random_range(0.0..self.medium.get_beacon_interval_s() / 2.0));
+        }
+        let demand = BurstDemand { grant_s: grant_s + pause_s, live_symbols, catch_up_symbols };
         let start_s = round_up_to_unit(start_s - 1e-3);
         let schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
         if previous.is_none_or(|previous| !previous.is_repeating || previous.layout != schedule.layout)
@@ -109,8 +117,8 @@ impl NetStation {
         let turn = self.election.find_turn(now, &self.medium, time_s)?;
         let spare_s =
             turn.end_s - turn.start_s - self.medium.estimate_transmission_s(self.medium.count_slot_symbols(0) / 2);
-        let guard_s =
-            (clock.get_uncertainty_s() / 4.0).min(spare_s / 2.0).max(MIN_GUARD_S) * f64::from(!is_coordinator);
+        let guard_s = (clock.get_uncertainty_s() / 4.0).min(spare_s / 2.0).max(self.medium.get_guard_s())
+            * f64::from(!is_coordinator);
         let has_begun = time_s >= turn.start_s + guard_s;
         let next_s = if has_begun { turn.end_s } else { turn.start_s + guard_s };
         self.poll_at = self.poll_at.min(clock.to_instant(next_s + 1e-4));
@@ -134,9 +142,10 @@ impl NetStation {
             self.start_turn(turn, source);
         }
         let remaining_s = turn.end_s - self.election.clock.get_time_s(self.get_frame_start(now));
-        // The tolerance keeps rounding from costing a modem with fixed frames its only block.
+        // The tolerance keeps rounding or a late timer from costing a modem with fixed frames its only block.
+        let tolerance_s = self.medium.get_guard_s() - MIN_GUARD_S / 2.0;
         let turn_bytes =
-            self.medium.fit_datagram_bytes(((remaining_s + MIN_GUARD_S / 2.0) * self.medium.config.bps / 8.0) as usize);
+            self.medium.fit_datagram_bytes(((remaining_s + tolerance_s) * self.medium.config.bps / 8.0) as usize);
         if self.grants.owed_stations != 0 && has_plans {
             let datagram = self.build_grants(term, turn_bytes.min(available_bytes));
             if !datagram.is_empty() {
@@ -198,6 +207,7 @@ impl NetStation {
             if has_children { self.medium.get_beacon_interval_s() } else { self.medium.get_heartbeat_interval_s() };
         let is_training_clocks = self.election.is_coordinator()
             && self.planner.cycle_count <= STARTUP_CYCLES
+            && self.medium.config.has_carrier_sense
             && self.medium.jitter_s > MIN_GUARD_S;
         let is_waiting = announcement.report.as_ref().is_some_and(|report| report.is_orphan);
         is_training_clocks
