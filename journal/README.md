@@ -8,6 +8,8 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [prior-art.md](prior-art.md) | What comes from Plumtree and Thicket, and the designs that were rejected |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [tree-balance.md](tree-balance.md) | Parent choice, the number of trees, and the cost of a move |
+| [layout.md](layout.md) | Roots and trees planned from the map, capacity, and the cold start of 1,000 servers |
+| [fades.md](fades.md) | Silent links in the trees, stalls, and why there is no second supplier |
 | [loss-recovery.md](loss-recovery.md) | Parity, failure detection and rate estimation |
 | [link-conditions.md](link-conditions.md) | Fades, bit errors, wrong rates, collisions, overlapping rate controls and allowances |
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |

@@ -68,6 +68,15 @@ delayed. The backlog that used to be catch-up is now a live queue, which admissi
 
 Not built: a lower priority for the rooms that a relay fetches only for a child that has fallen behind.
 
+### Failure notices, alone
+
+They were deleted after this comparison on `relay-death` with 100 servers. Each cell is the bystanders' worst window in seconds.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | Mean |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| With notices | 132 | 286 | 189 | 231 | 582 | 98 | 407 | 121 | 590 | 140 | 278 |
+| Without | 128 | 237 | 143 | 175 | 557 | 123 | 283 | 125 | 318 | 170 | 226 |
+
 ## The first minutes of a rejoin
 
 Live p99 to the returned region was 182 to 334 s, almost all from the first 10 minutes. Four fifths of what crossed its full links

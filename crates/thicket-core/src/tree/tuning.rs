@@ -1,4 +1,5 @@
-//! The tuning constants of the trees, by the file that uses them. `journal/tree-balance.md` has the measurements.
+//! The tuning constants of the trees, by the file that uses them. The measurements are in
+//! `journal/tree-balance.md`, `journal/fades.md` and `journal/layout.md`.
 
 // Repair and merging: `attachment`.
 

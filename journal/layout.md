@@ -1,0 +1,53 @@
+# Planned roots, origins' weight, and the cold start
+
+Simulator, 300 servers for an hour unless stated, tuning seeds, with raw bodies shortened to the coded length of 122 bits. A pair is the p99 and the
+worst server's p99, in seconds.
+
+## The problem
+
+The weights of the local cost moved the p99 of `peak` by a second at most. An offline optimum of whole trees, given to the nodes for free, gained 4 to 6 s,
+but was harmful when pinned: it refused thousands of sends at 9 messages/s, and made the death of a relay worse. So we looked for the parts of that gain that fix no path.
+
+| Change | `peak`, seeds 1 and 2 | `uplink`, seeds 1 and 2 |
+|---|---|---|
+| Before | 38.0, 38.8 | 33.0, 33.7 |
+| An origin weighs as much as its receivers in its own tree | 36.4, 37.8 | 32.8, 32.9 |
+| And roots by greedy k-median, each origin on the tree of its nearest root | 34.3, 34.2 | 28.5, 29.6 |
+| And a room's traffic divided among the trees by its members, with later changes | 33.3, - | |
+
+That is the whole gain of the annealed layout, from a plan of a few hundred bytes that takes a fraction of a second. Parents from the map were therefore not built.
+
+- The cost had counted only the receivers in a subtree. A leaf's own messages take the same path upward, and 90 servers wait for each. On radios this weight
+  raised refusals on one seed from 55 to 370, since the fastest empty path is a loaded radio, so nodes with a radio do not use it.
+- An origin cannot choose its nearest root itself: its first log is announced before the trees exist, and a later change names a new log on every link.
+  A tree in the log's name would add 40 bits to each. The table in the roster costs no airtime, but is fixed at the founding.
+- Roots nearer the origins than the centre, trees of up to 1.7 times the mean traffic, and a larger weight for origins each changed p99 by under 0.4 s.
+- The layout first cost capacity: at 10 messages/s, 85/529, 120/1,570 and 138/749, against 70/280, 82/438 and 116/1,217 without it. A regional room's messages
+  now use one or two trees, while the estimate spread them over 16.
+
+## Capacity
+
+At 10 messages/s, seeds 1 to 3. Each row differs from the third.
+
+| Variant | p99 and worst server |
+|---|---|
+| Before all changes | 82/252, 72/755, 131/499 |
+| Layout | 85/529, 120/1,570, 138/749 |
+| Layout, traffic by members, and queues as stalls (kept) | 65/323, 94/507, 105/699 |
+| Traffic divided evenly | 82/431, 88/665, 108/622 |
+| No layout | 70/353, 76/321, 124/1,847 |
+| Origins spread over several near roots | 70/445, 81/541, 119/1,178 |
+| Upstream price x 2 | 71/389, 98/616, 130/1,470 |
+| Usable share 0.68 instead of 0.77 | 64/321, 82/840, 109/929 |
+| Moves need a gain of 10% instead of 18% | 70/318, 85/500, 150/584 |
+
+Neither the layout nor the feedback of real queues moves the worst server, which sets the capacity. It is in a group of camps whose links are all of 100 to 300 bps and
+all full. One of them carried 194 bits for each message of 150, of which frames and control records took about half each, and it received a fifth more messages than its own
+rooms have, to relay them. The bound of 14 messages/s has none of that. Queues as stalls made `overload` worse, 400 against 314 s, so they fade out as servers report
+delays. On shared modems they raised the worst server of `any-to-any` to 265 s, so they apply only to dedicated links.
+
+## The cold start of 1,000 servers
+
+A name and a header cost about 82 bits for each log, which is 1,000 s on a 100 bps link. Messages waited behind them, since records go first. A parent now holds
+back the names of logs that have nothing for the child while the link has a backlog. With 10 minutes of traffic, the worst server's p99 on seeds 1 and 2 fell
+from 750 and 622 s to 236 and 404 s. Waiting 150 s for planned roots instead of 60 s changed nothing.
