@@ -41,7 +41,15 @@ At 10 messages/s, seeds 1 to 3. Each row differs from the third.
 | Usable share 0.68 instead of 0.77 | 64/321, 82/840, 109/929 |
 | Moves need a gain of 10% instead of 18% | 70/318, 85/500, 150/584 |
 
-Neither the layout nor the feedback of real queues moves the worst server, which sets the capacity. It is in a group of camps whose links are all of 100 to 300 bps and
+At 9.5 messages/s, with later changes to replication:
+
+| Variant | p99 and worst server |
+|---|---|
+| Kept | 57/205, 69/246, 79/220 |
+| No queues as stalls | 66/196, 82/288, 91/390 |
+| 32 trees, with 50% more moves; `peak` gains 0.8 s | 54/240, 54/262, 64/255 |
+
+So each change gains a few percent at most for the worst server, which sets the capacity. It is in a group of camps whose links are all of 100 to 300 bps and
 all full. One of them carried 194 bits for each message of 150, of which frames and control records took about half each, and it received a fifth more messages than its own
 rooms have, to relay them. The bound of 14 messages/s has none of that. Queues as stalls made `overload` worse, 400 against 314 s, so they fade out as servers report
 delays. On shared modems they raised the worst server of `any-to-any` to 265 s, so they apply only to dedicated links.

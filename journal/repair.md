@@ -68,6 +68,20 @@ delayed. The backlog that used to be catch-up is now a live queue, which admissi
 
 Not built: a lower priority for the rooms that a relay fetches only for a child that has fallen behind.
 
+### Stalls in place of orphans
+
+A trace of seed 2 showed the camps behind a dead gateway dropping their root in 15 trees, and then exchanging `Verify`, `Root` and requests in both
+directions for two minutes. We guessed that treating the death as a [stall](fades.md), with the root kept, would be quicker. Seeds 2 to 5, raw bodies of the coded length:
+
+| The dead link stays in the trees for | Worst window |
+|---|---|
+| No time (kept) | 148, 108, 120, 114 |
+| 70 s | 150, 106, 121, 109 |
+| 150 s | 124, 117, 120, 127 |
+| 400 s | 150, 106, 128, 162 |
+
+It was not. Either way each tree must be requested log by log over 100 to 300 bps links, about 600 bits a tree and hop, while those links also carry a backlog.
+
 ### Failure notices, alone
 
 They were deleted after this comparison on `relay-death` with 100 servers. Each cell is the bystanders' worst window in seconds.

@@ -103,3 +103,20 @@ fn change_that_running_servers_cannot_follow_is_refused() {
     deployment.provision_text(&FEDERATION.replace("retention.days = 30", "retired = true")).unwrap();
     assert_contains(deployment.provision_text(FEDERATION).unwrap_err(), &["retired permanently"]);
 }
+
+#[test]
+fn layout_is_planned_at_founding_and_kept_afterwards() {
+    let text = format!("tree_count = 1\n{FEDERATION}");
+    let deployment = Deployment::new(&text);
+    let load_roster = || Roster::load(&deployment.load_config("007").roster_file).unwrap();
+    let layout = load_roster().layout.unwrap();
+    assert_eq!((layout.roots.len(), &layout.origin_trees[..]), (1, &[0, 0][..]));
+
+    deployment.provision_text(&format!("{text}\n[[camps]]\nname = \"north\"\n")).unwrap();
+    let mut roster = load_roster();
+    assert_eq!((roster.servers.len(), roster.layout.as_ref()), (3, Some(&layout)));
+
+    roster.layout.as_mut().unwrap().origin_trees[1] = 1;
+    let error = roster.build_federation().unwrap_err().to_string();
+    assert_eq!(error, "an entry of layout.origin_trees is 1, but must be below 1, the tree_count");
+}

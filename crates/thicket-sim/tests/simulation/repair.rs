@@ -1,5 +1,6 @@
 //! How fast, and at what cost, the trees recover from a failure.
 
+use thicket_sim::checker::CheckResult;
 use thicket_sim::scenario::{FaultKind, Priority, Room};
 
 use crate::support::*;
@@ -43,4 +44,24 @@ fn short_backlogs_of_many_origins_do_not_delay_live_messages() {
     scenario.add_fault(START_S, Some(3600.0), FaultKind::Partition { nodes: vec![0, 1] });
     scenario.add_load(START_S..START_S + 4500.0, 6.0, 3..33);
     assert_at_most(run_scenario(&scenario).0.latency.live_to_rejoined.max, 30.0);
+}
+
+/// Node 3 relays for node 4. It hangs on node 1 by link 3, which is cut for `cut_s` in every 600 s, and on node 2 by a link of `spare_bps`.
+fn run_periodic_cuts(spare_bps: u32, cut_s: f64) -> CheckResult {
+    let mut scenario = build_network(1200, [(0, 1), (0, 2), (1, 2), (1, 3), (3, 4), (2, 3)]);
+    scenario.links[..3].iter_mut().for_each(|link| link.bps = 9600);
+    scenario.links[5].bps = spare_bps;
+    scenario.add_load(START_S..START_S + 3000.0, 1.0, 0..5);
+    (0..5).for_each(|index| scenario.add_cut(START_S + 100.0 + 600.0 * f64::from(index), cut_s, 3));
+    run_scenario(&scenario).0
+}
+
+#[test]
+fn long_fades_are_bypassed_if_spare_link_can_carry_traffic() {
+    assert_at_most(run_periodic_cuts(600, 200.0).latency.all.max, 100.0);
+}
+
+#[test]
+fn short_fades_do_not_overload_thin_spare_link() {
+    assert_at_most(run_periodic_cuts(100, 60.0).latency.all.max, 150.0);
 }
