@@ -47,7 +47,7 @@ async fn counters_continue_after_storage_failures() {
 }
 
 #[tokio::test]
-async fn counters_of_remaining_link_continue_after_retirement_of_neighbour() {
+async fn counters_of_remaining_link_continue_after_retirement_of_neighbor() {
     let chain = build_chain("");
     let deployment = Deployment::new(&chain);
     let [_hq, relay, _field] = start_chain(&deployment).await;

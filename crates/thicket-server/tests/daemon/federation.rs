@@ -96,7 +96,7 @@ async fn rekeying_reaches_camp_behind_rekeyed_relay() {
 }
 
 #[tokio::test]
-async fn retired_server_stays_excluded_after_neighbour_restarts_with_old_files() {
+async fn retired_server_stays_excluded_after_neighbor_restarts_with_old_files() {
     let chain = build_chain("");
     let deployment = Deployment::new(&chain);
     let [hq, relay, field] = start_chain(&deployment).await;

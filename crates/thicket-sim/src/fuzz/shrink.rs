@@ -104,13 +104,13 @@ fn remove_link(scenario: &mut Scenario, removed: usize) {
 /// Moves the point-to-point links of node `removed` to its first neighbour, so that the graph stays connected.
 fn remove_node(scenario: &mut Scenario, removed: usize) {
     let first_link = scenario.links.iter().find(|link| link.get_ends().contains(&removed));
-    let neighbour = first_link.map_or(removed, |link| link.get_peer(removed));
+    let neighbor = first_link.map_or(removed, |link| link.get_peer(removed));
     scenario.nodes.remove(removed);
     for index in (0..scenario.links.len()).rev() {
         let link = &mut scenario.links[index];
         let leaves_net = link.net.is_some() && link.get_ends().contains(&removed);
         for end in [&mut link.a, &mut link.b] {
-            *end = if *end == removed { neighbour } else { *end };
+            *end = if *end == removed { neighbor } else { *end };
             shift_index(end, removed);
         }
         if link.a == link.b || leaves_net {

@@ -21,7 +21,7 @@ fn node_gets_its_history_back_after_disk_loss_under_load() {
 }
 
 #[test]
-fn neighbours_recover_from_repeated_simultaneous_disk_losses() {
+fn neighbors_recover_from_repeated_simultaneous_disk_losses() {
     let mut scenario = build_loaded_mesh();
     for (offset_s, fault) in [300.0, 400.0, 420.0, 1000.0].into_iter().zip(DISK_LOSSES.into_iter().cycle()) {
         (3..6).for_each(|node| scenario.add_node_fault(START_S + offset_s, Some(10.0), node, fault));

@@ -143,7 +143,7 @@ fn origin_waits_five_minutes_for_unreachable_copy_and_shows_it_later_as_recovere
 }
 
 #[test]
-fn time_without_a_neighbour_does_not_count_toward_a_gap() {
+fn time_without_a_neighbor_does_not_count_toward_a_gap() {
     let (mut scenario, wipe_s) = (build_distant_copy_scenario(60_000.0), 60_000.0);
     scenario.add_cut(wipe_s, 3000.0, 1);
     scenario.add_cut(wipe_s + 70.0, 3200.0, 0);

@@ -83,7 +83,7 @@ fn expiry_at_relay_releases_newer_messages_of_stopped_origin() {
 }
 
 #[test]
-fn messages_that_supplier_has_expired_come_from_another_neighbour() {
+fn messages_that_supplier_has_expired_come_from_another_neighbor() {
     // Node 3 has a fast link to node 1, and a slow one to node 2, which keeps messages for longer.
     let mut scenario = build_network(2000, [(0, 1), (0, 2), (1, 3), (2, 3)]);
     scenario.links[3].bps = 100;
@@ -102,7 +102,7 @@ fn messages_that_supplier_has_expired_come_from_another_neighbour() {
 }
 
 #[test]
-fn origin_keeps_expired_message_until_a_neighbour_has_it() {
+fn origin_keeps_expired_message_until_a_neighbor_has_it() {
     let mut scenario = build_chain(2, 1200);
     scenario.add_message(START_S, 0, "sent");
     scenario.add_cut(START_S + 60.0, 2.0 * HOUR_S, 0);
@@ -256,7 +256,7 @@ fn retirement_declares_no_gap_for_messages_that_another_server_holds() {
 }
 
 #[test]
-fn rekeyed_relay_reaches_neighbours_that_know_either_key() {
+fn rekeyed_relay_reaches_neighbors_that_know_either_key() {
     const NEW_KEY: [u8; 32] = [7; 32];
     let mut scenario = build_chain(3, 1200);
     scenario.add_load(START_S..START_S + 60.0, 5.0, 0..3);

@@ -82,7 +82,7 @@ fn trees_resume_after_every_server_restarts() {
 }
 
 #[test]
-fn saved_trees_are_dropped_where_neighbours_are_dead_or_kept_running() {
+fn saved_trees_are_dropped_where_neighbors_are_dead_or_kept_running() {
     let mut scenario = build_loaded_grid();
     for node in 0..24 {
         let duration_s = if [8, 10, 20].contains(&node) { 3000.0 } else { 30.0 };

@@ -133,22 +133,22 @@ fn leave_stays_in_force_when_restore_destroys_its_lineage_record() {
 }
 
 #[test]
-fn server_wiped_with_its_only_neighbour_gets_private_messages_back() {
-    assert_recovery_after_disk_loss_with_neighbour(NodeFault::Wipe, 100.0);
+fn server_wiped_with_its_only_neighbor_gets_private_messages_back() {
+    assert_recovery_after_disk_loss_with_neighbor(NodeFault::Wipe, 100.0);
 }
 
 #[test]
-fn server_restored_with_its_only_neighbour_gets_private_messages_back() {
-    assert_recovery_after_disk_loss_with_neighbour(NodeFault::Restore { snapshot_at_s: START_S - 100.0 }, 100.0);
+fn server_restored_with_its_only_neighbor_gets_private_messages_back() {
+    assert_recovery_after_disk_loss_with_neighbor(NodeFault::Restore { snapshot_at_s: START_S - 100.0 }, 100.0);
 }
 
 #[test]
-fn server_wiped_with_its_only_neighbour_during_long_cut_gets_private_messages_back() {
-    assert_recovery_after_disk_loss_with_neighbour(NodeFault::Wipe, 1000.0);
+fn server_wiped_with_its_only_neighbor_during_long_cut_gets_private_messages_back() {
+    assert_recovery_after_disk_loss_with_neighbor(NodeFault::Wipe, 1000.0);
 }
 
 /// Node 5 and its only neighbour have `fault`, and are then cut off from the others.
-fn assert_recovery_after_disk_loss_with_neighbour(fault: NodeFault, cut_duration_s: f64) {
+fn assert_recovery_after_disk_loss_with_neighbor(fault: NodeFault, cut_duration_s: f64) {
     let (mut scenario, wipe_s) =
         (build_network(600, [(0, 1), (1, 2), (2, 3), (3, 4), (4, 0), (1, 3), (4, 5)]), START_S + 1200.0);
     scenario.links.iter_mut().for_each(|link| link.loss = 0.1);

@@ -63,7 +63,7 @@ fn restarted_node_fetches_each_missing_message_from_one_supplier() {
 }
 
 #[test]
-fn saturated_link_does_not_delay_other_neighbours() {
+fn saturated_link_does_not_delay_other_neighbors() {
     let mut scenario = build_network(2000, (1..30).map(|node| (0, node)));
     scenario.links[28].bps = 100;
     scenario.add_load(START_S..START_S + 1200.0, 0.5, 0..20);

@@ -96,7 +96,7 @@ impl Deployment {
 
     /// Runs `thicket serve` beside its neighbour. Returns the time to its first answer, and its private memory 5 s later.
     async fn measure_process(&self) -> Result<(Duration, String)> {
-        let neighbour = Server::start(ServerConfig::load(&self.get_config_path(1))?).await?;
+        let neighbor = Server::start(ServerConfig::load(&self.get_config_path(1))?).await?;
         let url = format!("http://{}/", ServerConfig::load(&self.get_config_path(0))?.listen);
         let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
         let start = Instant::now();
@@ -109,7 +109,7 @@ impl Deployment {
         let status = fs::read_to_string(format!("/proc/{}/status", child.id()));
         child.kill()?;
         child.wait()?;
-        neighbour.stop().await?;
+        neighbor.stop().await?;
         let memory = status?.lines().find_map(|line| Some(line.strip_prefix("RssAnon:")?.trim().to_owned()));
         result.and(memory.context("the process exited")).map(|memory| (start_time, memory))
     }
