@@ -15,7 +15,7 @@ pub const MIN_MTU_BYTES: usize = 48;
 pub const MAX_NET_STATIONS: usize = 32;
 
 /// Returns the smallest MTU that holds a net's longest header and some data.
-pub(crate) fn get_min_net_mtu_bytes(station_count: usize) -> usize {
+pub fn get_min_net_mtu_bytes(station_count: usize) -> usize {
     MIN_MTU_BYTES.max(40 + 2 * station_count)
 }
 

@@ -30,7 +30,7 @@ impl Incoming {
     pub fn record_name(&mut self, log: LogId, live_start: Option<u32>) {
         let expected = self.logs.entry(log).or_default();
         expected.is_named = true;
-        if live_start.is_some() && live_start != expected.live_end {
+        if live_start.is_some() {
             (expected.live_end, expected.overtaken) = (live_start, RangeSet::default());
         }
     }

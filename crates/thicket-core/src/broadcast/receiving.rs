@@ -92,6 +92,9 @@ impl Broadcaster {
 
     fn handle_statement(&mut self, view: &View, stream: StreamId, station: usize, statement: Statement) {
         let (own, is_from_child) = (find_own_station(view, stream.net), stream.direction == Direction::Up);
+        if let Statement::Item(item) = &statement {
+            tracing::trace!("server={} {stream:?} station={station} {item:?}", view.config.server.0);
+        }
         match statement {
             Statement::Answer { log, sequences, message, audience } => {
                 let (is_live, is_own_request) =

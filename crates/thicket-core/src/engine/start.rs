@@ -21,6 +21,7 @@ const MINORITY_TIMEOUT_S: f64 = 600.0;
 
 /// Joining a net takes several of its cycles, so a server with only nets waits this long for a report.
 const NET_READY_TIMEOUT_S: f64 = 240.0;
+const NET_READY_CYCLE_COUNT: f64 = 8.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct NetProgress {
@@ -84,7 +85,7 @@ impl StartRecovery {
 
     fn are_reports_complete(&mut self, view: &View, replicator: &Replicator) -> bool {
         if view.config.links.is_empty() && !view.config.nets.is_empty() {
-            return self.nets.has_ready_peer || view.now.get_seconds_since(self.started_at) >= NET_READY_TIMEOUT_S;
+            return self.nets.has_ready_peer || view.now.get_seconds_since(self.started_at) >= NET_READY_TIMEOUT_S.max(NET_READY_CYCLE_COUNT * self.nets.cycle_s);
         }
         let is_ready = |link: &&LinkId| replicator.get_session(**link).is_some_and(|session| session.is_ready);
         let (ready, silent): (Vec<_>, Vec<_>) = view.links.get_active().iter().partition(is_ready);

@@ -7,6 +7,7 @@ use crate::time::Instant;
 
 /// A station that follows a coordinator takes fewer unreadable datagrams than this for noise.
 const NOISE_COUNT: u32 = 4;
+const MAX_REQUEST_DELAY_S: f64 = 30.0;
 const MAX_REQUEST_DOUBLINGS: u32 = 5;
 
 pub struct Grants {
@@ -22,14 +23,15 @@ pub struct Grants {
 }
 
 impl Grants {
-    pub fn new() -> Self {
+    /// The first request is sent at `request_at` unless a plan arrives before.
+    pub fn new(request_at: Instant) -> Self {
         Self {
             owed_stations: 0,
             unconfirmed_stations: 0,
             requesting_stations: 0,
             unreadable_count: 0,
             request_count: 0,
-            request_at: Instant::NEVER,
+            request_at,
         }
     }
 
@@ -53,7 +55,7 @@ impl Grants {
         self.unreadable_count += 1;
         if self.request_at == Instant::NEVER && (!has_plans || self.unreadable_count >= NOISE_COUNT) {
             let doubling_count = if has_plans { self.request_count } else { self.request_count / 4 };
-            let interval_s = medium.get_beacon_interval_s() * f64::from(1 << doubling_count.min(MAX_REQUEST_DOUBLINGS));
+            let interval_s = medium.get_beacon_interval_s().min(MAX_REQUEST_DELAY_S) * f64::from(1 << doubling_count.min(MAX_REQUEST_DOUBLINGS));
             self.request_at = now.add_seconds(interval_s * rng.random_range(0.3..1.2));
         }
     }

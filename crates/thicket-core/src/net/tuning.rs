@@ -80,3 +80,8 @@ pub const SIZE_POWER: f64 = 0.25;
 pub const OVERLAP_CHAIN: f64 = 0.0;
 pub const OVERLAP_CLASS: f64 = 0.0;
 pub const MIN_PARITY_SCALE: f64 = 0.0;
+/// The share of the repair symbols that a receiver is assumed to get, and of those that were on their way when it reported.
+pub const DELIVERY_SHARE: f64 = 0.85;
+pub const IN_FLIGHT_SHARE: f64 = 0.8;
+/// A repair is longer by this many frames, since each further attempt costs a cycle.
+pub const REPAIR_SPARE_FRAMES: f64 = 0.0;

@@ -69,7 +69,8 @@ fn add_net(rng: &mut FuzzRng, profile: &LinkProfile, scenario: &mut Scenario) {
     }
     let carrier_detect_ms = choose_value(rng, &[50, 200, 200, u32::MAX]);
     let net = Net { carrier_detect_ms, ..Net::new(format!("net{}", scenario.nets.len())) };
-    let template = Link { net: Some(net.name.clone()), ..profile.draw_link(rng, 0, 0, 0) };
+    let mut template = Link { net: Some(net.name.clone()), ..profile.draw_link(rng, 0, 0, 0) };
+    template.mtu_bytes = template.mtu_bytes.max(thicket_core::get_min_net_mtu_bytes(stations.len()) as _);
     let (hidden_probability, has_relays) = (choose_value(rng, &[0.0, 0.0, 0.2, 0.6]), rng.random_bool(0.3));
     for (index, &b) in stations.iter().enumerate().skip(1) {
         // Each station hears an earlier one, so the net is connected.

@@ -65,7 +65,7 @@ impl NetStation {
         Self {
             id,
             keys: KeyRing::new(&net.stations, &config.list_private_keys()),
-            grants: Grants::new(),
+            grants: Grants::new(now.add_seconds((1 + own) as f64 * medium.estimate_transmission_s(0))),
             neighbors: Neighbors::new(own, net.stations.len()),
             election: Election::new(now, own, compute_capacity_class(config, id)),
             planner: Planner::default(),

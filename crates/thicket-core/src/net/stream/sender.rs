@@ -5,12 +5,11 @@ use std::ops::Range;
 
 use super::{DECODING_MARGIN, POSITION_ORIGIN, draw_coefficients, expand_position};
 use crate::message::Payload;
+use crate::net::tuning::*;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::net_frame::{Acknowledgement, MAX_WINDOW_SYMBOLS, SYMBOL_BITS, Segment};
 
-/// The share of the symbols sent that a receiver is assumed to get.
-const DELIVERY_SHARE: f64 = 0.85;
 /// An acknowledgement is never compared with a frame older than this many.
 const MAX_FRAME_RECORDS: usize = 256;
 
@@ -50,6 +49,8 @@ pub struct StreamSender {
     sent_end: u64,
     receivers: BTreeMap<usize, ReceiverState>,
     frames: VecDeque<FrameRecord>,
+    /// The most symbols that a frame has held, which one loss can cost.
+    frame_symbols: usize,
 }
 
 impl StreamSender {
@@ -64,6 +65,7 @@ impl StreamSender {
             sent_end: start,
             receivers: BTreeMap::new(),
             frames: VecDeque::new(),
+            frame_symbols: 0,
         }
     }
 
@@ -140,8 +142,9 @@ impl StreamSender {
         let seen_end = next + u64::from(acknowledgement.span);
         let deficit = acknowledgement.deficit as usize + settled_end.saturating_sub(seen_end) as usize;
         let in_flight_count: usize = self.frames.range(settled_count..).map(|frame| frame.redundant_count).sum();
-        let required_count = ((deficit + DECODING_MARGIN) as f64 / DELIVERY_SHARE) as usize;
-        receiver.owed_count = if deficit == 0 { 0 } else { required_count.saturating_sub(in_flight_count) };
+        let lacking_count = (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
+        let spare_count = REPAIR_SPARE_FRAMES * lacking_count.min(self.frame_symbols) as f64;
+        receiver.owed_count = if deficit == 0 { 0 } else { (lacking_count as f64 / DELIVERY_SHARE + spare_count) as usize };
         receiver.reported_end = seen_end.max(settled_end);
         let acknowledged = std::mem::replace(&mut receiver.next, next) - self.start..next - self.start;
         self.release_symbols();
@@ -179,6 +182,7 @@ impl StreamSender {
         }
         if counts.source + counts.repair > 0 {
             self.frames.drain(..self.frames.len().saturating_sub(MAX_FRAME_RECORDS));
+            self.frame_symbols = self.frame_symbols.max(counts.source + counts.repair);
             let redundant_count = repeated_count + counts.repair;
             self.frames.push_back(FrameRecord { sent_at, end: self.sent_end, redundant_count });
         }
