@@ -122,7 +122,7 @@ impl Outgoing {
         }
         let is_plain = view.logs[log].state.predecessors.is_empty() && !view.logs[log].is_own;
         for message in messages {
-            if message.id.sequence == 0 && is_plain && live.sent_end == 0 {
+            if message.id.sequence == 0 && is_plain && live.sent_end == 0 && live.flush_end == 0 {
                 live.deferred_header = Some(message);
                 self.unannounced_logs.extend(expects_messages.then_some(log));
                 continue;
@@ -279,9 +279,24 @@ impl Outgoing {
         }
     }
 
+    /// A message goes after the few earlier ones of its log that wait too. It could not be shown before them, and answers in
+    /// order are shorter.
+    fn take_queued(&mut self, priority: Priority) -> Option<Queued> {
+        let first = if priority == Priority::Urgent { &self.urgent } else { &self.normal }.front()?;
+        let (log, sequence) = (first.log, first.message.id.sequence);
+        let earlier_count = self.live.get(&log).map_or(0, |live| live.queued.count_below(sequence));
+        let is_earlier = |queued: &Queued| queued.log == log && queued.message.id.sequence < sequence;
+        if (1..=MAX_PROMOTED_COUNT).contains(&earlier_count) {
+            let earlier = self.normal.iter().enumerate().filter(|(_, queued)| is_earlier(queued));
+            if let Some((index, _)) = earlier.min_by_key(|(_, queued)| queued.message.id.sequence) {
+                return self.normal.remove(index);
+            }
+        }
+        if priority == Priority::Urgent { &mut self.urgent } else { &mut self.normal }.pop_front()
+    }
+
     fn write_queued(&mut self, view: &View, priority: Priority) -> bool {
-        let queue = if priority == Priority::Urgent { &mut self.urgent } else { &mut self.normal };
-        let Some(Queued { log, message, .. }) = queue.pop_front() else { return false };
+        let Some(Queued { log, message, .. }) = self.take_queued(priority) else { return false };
         self.queued_bits -= message.payload.estimate_item_bits();
         if message.payload.bit_count > PART_BITS {
             let index = if priority == Priority::Urgent { self.transfers.len().min(1) } else { self.transfers.len() };

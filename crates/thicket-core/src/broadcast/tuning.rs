@@ -23,3 +23,5 @@ pub const TYPICAL_ITEM_BITS: usize = 48;
 pub const TYPICAL_REQUESTED_BITS: usize = 64;
 /// A changed query is sent at most this often.
 pub const QUERY_INTERVAL_S: f64 = 30.0;
+/// An urgent message takes at most this many earlier messages of its log along.
+pub const MAX_PROMOTED_COUNT: u32 = 4;

@@ -79,10 +79,15 @@ impl Election {
         (ORPHAN_INTERVAL_COUNT * interval_s).max(MIN_ORPHAN_TIMEOUT_S)
     }
 
+    /// The same for a station other than the coordinator.
+    pub fn get_relay_timeout_s(&self, medium: &Medium) -> f64 {
+        ORPHAN_INTERVAL_COUNT * (self.get_cycle_s() + medium.get_relay_interval_s())
+    }
+
     /// Returns when this station stops waiting for plans.
     fn get_orphan_time(&self, medium: &Medium) -> Instant {
         self.source.map_or(Instant::NEVER, |source| {
-            source.planned_at.add_seconds(self.get_silence_timeout_s(medium) * f64::from(1 + source.hop_count))
+            source.planned_at.add_seconds(self.get_silence_timeout_s(medium) + self.get_relay_timeout_s(medium) * f64::from(source.hop_count))
         })
     }
 
@@ -133,7 +138,7 @@ impl Election {
             }
             (_, None) => false,
             (_, Some(source)) => {
-                let is_silent = now.get_seconds_since(source.heard_at) > self.get_silence_timeout_s(medium);
+                let is_silent = now.get_seconds_since(source.heard_at) > if source.hop_count == 0 { self.get_silence_timeout_s(medium) } else { self.get_relay_timeout_s(medium) };
                 hop_count < source.hop_count || is_fresher && (frame.sender == source.station || is_silent)
             }
         };

@@ -103,6 +103,11 @@ impl Medium {
         (self.estimate_transmission_s(0) / BEACON_SHARE).max(10.0)
     }
 
+    /// Returns the longest silence of another station that passes plans on or has children. A net may have many of those.
+    pub fn get_relay_interval_s(&self) -> f64 {
+        RELAY_INTERVAL_COUNT * self.get_beacon_interval_s()
+    }
+
     /// Returns the interval between the reports of an idle station.
     pub fn get_heartbeat_interval_s(&self) -> f64 {
         let round_s = (self.count_stations() - 1) as f64 * self.estimate_transmission_s(0);

@@ -39,7 +39,8 @@ pub struct Router {
     better_since: Instant,
     /// The last path that was lost. Until the time, no neighbor's equal or longer one is believed, since it may depend on it.
     lost_path: Option<(Path, Instant)>,
-    failed_joins: BTreeMap<Parent, Instant>,
+    /// How often each station has not answered, and until when the others are preferred. It may be unable to hear this one.
+    failed_joins: BTreeMap<Parent, (i32, Instant)>,
 }
 
 impl Router {
@@ -106,7 +107,6 @@ impl Router {
         rng: &mut impl Rng,
         events: &mut Vec<NetEvent>,
     ) {
-        self.failed_joins.retain(|_, failed_at| now.get_seconds_since(*failed_at) < FAILED_JOIN_PENALTY_S);
         for (index, station) in stations.iter_mut().enumerate() {
             if let Some(parent) = station
                 .parent
@@ -114,7 +114,8 @@ impl Router {
                 .filter(|session| session.join_count > MAX_JOIN_ATTEMPTS && !session.is_joined())
                 .map(|session| session.parent)
             {
-                self.failed_joins.insert(Parent { net: NetId(index), station: parent }, now);
+                let (count, until) = self.failed_joins.entry(Parent { net: NetId(index), station: parent }).or_default();
+                (*count, *until) = (*count + 1, now.add_seconds(FAILED_JOIN_PENALTY_S * 4f64.powi((*count).min(3))));
                 station.restart_session(now, Some(parent), rng, events);
             }
         }
@@ -132,7 +133,7 @@ impl Router {
                 let is_lost = is_expected && is_silent(now, stations, parent, timeout_count);
                 let is_child = neighbor.parent == Some(station.neighbors.own) && neighbor.path.depth > 0;
                 let path = neighbor.path.add_hop().filter(|&path| path > local_path && !is_lost && !is_child);
-                let has_not_failed = !self.failed_joins.contains_key(&parent);
+                let has_not_failed = self.failed_joins.get(&parent).is_none_or(|&(_, until)| now >= until);
                 let (bps, is_coordinator) = (station.medium.config.bps as u64, other == term.coordinator);
                 candidates.extend(path.map(|path| (Preference { has_not_failed, path, bps, is_coordinator }, parent)));
             }
@@ -143,12 +144,11 @@ impl Router {
 
 fn is_silent(now: Instant, stations: &[NetStation], parent: Parent, timeout_count: f64) -> bool {
     let station = &stations[parent.net.0];
-    let mut timeout_s = station.election.get_silence_timeout_s(&station.medium);
     let Some(neighbor) = station.neighbors.get(parent.station) else { return true };
-    if neighbor.report.is_some() {
-        timeout_s = timeout_s
-            .max(ORPHAN_INTERVAL_COUNT * (station.election.get_cycle_s() + station.medium.get_beacon_interval_s()));
-    }
+    let timeout_s = match neighbor.report {
+        Some(_) => station.election.get_relay_timeout_s(&station.medium),
+        None => station.election.get_silence_timeout_s(&station.medium),
+    };
     now.get_seconds_since(neighbor.heard_at) > timeout_count * timeout_s
 }
 

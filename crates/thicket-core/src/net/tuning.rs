@@ -85,3 +85,5 @@ pub const DELIVERY_SHARE: f64 = 0.85;
 pub const IN_FLIGHT_SHARE: f64 = 0.8;
 /// A repair is longer by this many frames, since each further attempt costs a cycle.
 pub const REPAIR_SPARE_FRAMES: f64 = 0.0;
+/// An idle relay sends at this multiple of the coordinator's interval.
+pub const RELAY_INTERVAL_COUNT: f64 = 3.0;

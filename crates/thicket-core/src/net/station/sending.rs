@@ -192,11 +192,15 @@ impl NetStation {
         }
     }
 
+    fn get_regular_interval_s(&self) -> f64 {
+        if self.election.is_coordinator() { self.medium.get_beacon_interval_s() } else { self.medium.get_relay_interval_s() }
+    }
+
     /// Returns whether this station sends plans, and whether one is due.
     fn check_plan(&self, now: Instant) -> (bool, bool) {
         let is_source = self.election.is_coordinator() || self.neighbors.has_followers(now, &self.medium);
         let has_plan = (is_source || self.owed_plan_count > 0) && !self.election.is_orphan(now, &self.medium);
-        let is_beacon_due = now.get_seconds_since(self.plan_sent_at) >= self.medium.get_beacon_interval_s();
+        let is_beacon_due = now.get_seconds_since(self.plan_sent_at) >= self.get_regular_interval_s();
         (has_plan, has_plan && self.turn_frame_count == 0 && (is_beacon_due || self.owed_plan_count > 0))
     }
 
@@ -204,7 +208,7 @@ impl NetStation {
     fn has_news(&self, now: Instant, announcement: &Announcement) -> bool {
         let has_children = self.children.outbound.is_some();
         let interval_s =
-            if has_children { self.medium.get_beacon_interval_s() } else { self.medium.get_heartbeat_interval_s() };
+            if has_children { self.get_regular_interval_s() } else { self.medium.get_heartbeat_interval_s() };
         let is_training_clocks = self.election.is_coordinator()
             && self.planner.cycle_count <= STARTUP_CYCLES
             && self.medium.config.has_carrier_sense
