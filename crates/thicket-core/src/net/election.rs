@@ -68,6 +68,11 @@ impl Election {
         self.schedule.as_ref().map_or(0.0, |schedule| schedule.cycle_s)
     }
 
+    /// Returns whether the coordinator that this station follows is still repeating its grants.
+    pub fn is_term_new(&self, now: Instant) -> bool {
+        self.source.is_some() && now.get_seconds_since(self.followed_since) < f64::from(STARTUP_CYCLES) * self.get_cycle_s()
+    }
+
     pub fn record_activity(&mut self, now: Instant) {
         self.activity_at = now;
     }

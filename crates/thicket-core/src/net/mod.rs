@@ -143,7 +143,7 @@ impl Nets {
             return;
         }
         (self.local_path, self.review_at) = (local_path, now.add_seconds(REVIEW_INTERVAL_S));
-        self.stations.iter_mut().for_each(|station| station.remove_absent_children(now, &mut self.events));
+        self.stations.iter_mut().for_each(|station| station.review_children(now, &mut self.events));
         self.router.update_route(now, &mut self.stations, local_path, rng, &mut self.events);
     }
 

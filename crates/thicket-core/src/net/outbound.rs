@@ -3,7 +3,7 @@
 use super::medium::Medium;
 use super::stream::{DECODING_MARGIN, StreamSender, SymbolCounts};
 use super::tuning::*;
-use super::{StreamId, StreamSource};
+use super::{Backlog, StreamId, StreamSource};
 use crate::time::Instant;
 use crate::wire::net_frame::{Direction, SYMBOL_BITS};
 
@@ -17,6 +17,9 @@ pub struct Capacity {
 pub struct Outbound {
     pub id: StreamId,
     pub sender: StreamSender,
+    pub started_at: Instant,
+    /// No new data is taken while this is set.
+    pub is_paused: bool,
     /// The parity for which new data has to leave room in this turn, and that which is sent if time remains.
     required_parity: f64,
     optional_parity: f64,
@@ -33,6 +36,8 @@ impl Outbound {
         Self {
             id,
             sender: StreamSender::new(start),
+            started_at: now,
+            is_paused: id.direction == Direction::Down,
             required_parity: 0.0,
             optional_parity: 0.0,
             parity_scale: 1.0,
@@ -47,7 +52,7 @@ impl Outbound {
         let live_count = self.sender.count_ready() + source.get_backlog(self.id).live_bits.div_ceil(SYMBOL_BITS);
         let spare_count = capacity.saturating_sub(self.sender.count_owed() + live_count);
         self.parity_scale =
-            (spare_count as f64 / (self.count_required_parity(medium, live_count) + 1.0)).clamp(MIN_PARITY_SCALE, 1.0);
+            (spare_count as f64 / (self.count_required_parity(medium, live_count) + 1.0)).min(1.0);
         let previous_count = std::mem::take(&mut self.turn_source_count) as f64;
         self.required_parity = 0.0;
         match self.id.direction {
@@ -70,7 +75,7 @@ impl Outbound {
     /// Returns the parity that `source_count` symbols in one turn get in any case.
     fn count_required_parity(&self, medium: &Medium, source_count: usize) -> f64 {
         let (share, frame_count) = match self.id.direction {
-            Direction::Up => (UP_PARITY_SHARE, UP_PARITY_FRAMES),
+            Direction::Up => (UP_PARITY_SHARE, 0.0),
             Direction::Down => (DOWN_PARITY_SHARE, DOWN_PARITY_FRAMES),
         };
         let frame_count = frame_count * (medium.count_stations() as f64 / 12.0).powf(PARITY_STATION_POWER);
@@ -85,7 +90,7 @@ impl Outbound {
         source: &dyn StreamSource,
         horizon_s: f64,
     ) -> (usize, usize) {
-        let backlog = source.get_backlog(self.id);
+        let backlog = if self.is_paused { Backlog::default() } else { source.get_backlog(self.id) };
         let arriving_count = (self.get_rate(now) * horizon_s) as usize;
         let live_count = self.sender.count_ready() + backlog.live_bits.div_ceil(SYMBOL_BITS) + arriving_count;
         let all_count = live_count + backlog.catch_up_bits.div_ceil(SYMBOL_BITS);
@@ -109,7 +114,7 @@ impl Outbound {
         let reserved_count = owed_count + self.required_parity as usize;
         let source_limit = (capacity.frame - owed_count).min(capacity.turn.saturating_sub(reserved_count));
         let free_count = source_limit.saturating_sub(self.sender.count_ready()).min(self.sender.count_free());
-        if free_count > 0 {
+        if free_count > 0 && !self.is_paused {
             let live_bits = source.get_backlog(self.id).live_bits;
             let bits = source.take_bits(self.id, free_count * SYMBOL_BITS);
             let live_count = bits.bit_count.min(live_bits) as f64 / SYMBOL_BITS as f64;

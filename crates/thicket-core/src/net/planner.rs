@@ -5,6 +5,7 @@ use super::neighbors::Neighbors;
 use super::schedule::{Layout, Schedule, find_predecessor, round_up_to_unit};
 use super::tuning::*;
 use crate::time::Instant;
+use crate::wire::net_frame::MAX_DEMAND_CLASS;
 
 /// What the coordinator has to send in its next burst.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,7 +21,7 @@ pub struct BurstDemand {
 pub struct Planner {
     /// The number of cycles of this term that have started.
     pub cycle_count: u32,
-    /// For how many more cycles the plan has to stay as it is.
+    /// The number of cycles since the turns of a relayed plan last had the chance to shrink.
     held_cycle_count: u32,
 }
 
@@ -39,19 +40,38 @@ impl Planner {
         let cycle_s = previous.map_or(0.0, |schedule| schedule.cycle_s);
         // A relayed plan arrives a cycle late, so its receiver can only use one that repeats.
         let is_relayed = neighbors.has_relayed_stations(now, medium);
-        self.held_cycle_count = if is_relayed { self.held_cycle_count.saturating_sub(1) } else { 0 };
-        if let Some(previous) = previous.filter(|_| self.held_cycle_count > 0) {
-            return Schedule::new(medium, neighbors.own, start_s, previous.layout.clone(), true);
-        }
-        self.held_cycle_count = if is_relayed { RELAYED_PLAN_CYCLES } else { 0 };
-
         let classes = choose_classes(medium, neighbors.list_demand_classes(now, cycle_s));
-        let overlaps = if medium.config.has_carrier_sense { choose_overlaps(neighbors, &classes) } else { 0 };
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
-        let layout = Layout { burst_s: choose_burst_s(medium, demand), classes, overlaps };
+        let overlaps = if medium.config.has_carrier_sense && !is_relayed { choose_overlaps(neighbors, &classes) } else { 0 };
+        let mut layout = Layout { burst_s: choose_burst_s(medium, demand), classes, overlaps };
+        if let Some(previous) = previous.filter(|_| is_relayed) {
+            layout = self.stabilize_layout(medium, &previous.layout, layout);
+        }
         Schedule::new(medium, neighbors.own, start_s, layout, is_idle || is_relayed)
+    }
+
+    /// Changes `previous` at once if a turn has to grow, and then with some reserve. Turns shrink only after several cycles.
+    fn stabilize_layout(&mut self, medium: &Medium, previous: &Layout, needed: Layout) -> Layout {
+        let pairs = || previous.classes.iter().copied().zip(needed.classes.iter().copied());
+        let has_grown = needed.burst_s > previous.burst_s || pairs().any(|(old, new)| new > old);
+        self.held_cycle_count += 1;
+        let may_shrink = self.held_cycle_count >= RELAYED_PLAN_CYCLES;
+        if !has_grown && !may_shrink {
+            return Layout { overlaps: 0, ..previous.clone() };
+        }
+        self.held_cycle_count *= u32::from(!may_shrink);
+        let choose_class = |(old, new): (u8, u8)| match new > old {
+            true => (new + 1).min(MAX_DEMAND_CLASS),
+            false => old - u8::from(may_shrink) * (old - new).div_ceil(2),
+        };
+        let burst_s = match needed.burst_s > previous.burst_s {
+            true => RELAYED_BURST_RESERVE * needed.burst_s,
+            false if may_shrink => (needed.burst_s + previous.burst_s) / 2.0,
+            false => previous.burst_s,
+        };
+        Layout { burst_s: round_up_to_unit(burst_s), classes: choose_classes(medium, pairs().map(choose_class).collect()), overlaps: 0 }
     }
 }
 
@@ -75,19 +95,11 @@ fn choose_classes(medium: &Medium, mut classes: Vec<u8>) -> Vec<u8> {
     classes
 }
 
-/// Most slots stay empty. One may start early if its station hears the previous one, since the modem then waits.
+/// Few slots are filled. One may start early if its station hears the previous one, since the modem then waits.
 fn choose_overlaps(neighbors: &Neighbors, classes: &[u8]) -> u32 {
-    let mut overlaps = 0;
-    for station in (0..classes.len()).filter(|&station| station != neighbors.own) {
-        let Some(predecessor) = find_predecessor(station, neighbors.own) else { continue };
-        let is_chained = overlaps >> predecessor & 1 == 1;
-        if neighbors.hears_predecessor(station)
-            && OVERLAP_SHARE > 0.0
-            && (!is_chained || OVERLAP_CHAIN > 0.0)
-            && f64::from(classes[predecessor]) <= OVERLAP_CLASS
-        {
-            overlaps |= 1 << station;
-        }
-    }
-    overlaps
+    let may_overlap = |&station: &usize| {
+        let predecessor = find_predecessor(station, neighbors.own).filter(|_| station != neighbors.own);
+        predecessor.is_some_and(|predecessor| classes[predecessor] == 0) && neighbors.hears_predecessor(station)
+    };
+    (0..classes.len()).filter(may_overlap).fold(0, |overlaps, station| overlaps | 1 << station)
 }

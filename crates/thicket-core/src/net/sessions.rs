@@ -198,6 +198,15 @@ impl ChildSessions {
         entering.for_each(|(&station, child)| child.entry = Some(outbound.sender.add_receiver(station)));
     }
 
+    /// Starts the data of a new stream once all `expected` stations can decode it. Each that entered later would request all
+    /// that it has missed.
+    pub fn start_data(&mut self, now: Instant, cycle_s: f64, mut expected: impl Iterator<Item = usize>) {
+        if let Some(outbound) = self.outbound.as_mut().filter(|outbound| outbound.is_paused) {
+            let is_complete = expected.all(|station| self.children.get(&station).is_some_and(|child| child.has_confirmed));
+            outbound.is_paused = !is_complete && now.get_seconds_since(outbound.started_at) < STREAM_START_CYCLES * cycle_s;
+        }
+    }
+
     /// Returns whether an answer waits that has not been sent at all.
     pub fn has_new_replies(&self) -> bool {
         !self.rejected.is_empty() || self.children.values().any(|child| child.reply_count == REPLY_REPEAT_COUNT)

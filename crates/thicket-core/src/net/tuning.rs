@@ -24,13 +24,15 @@ pub const REPORT_INTERVAL_S: f64 = 60.0;
 pub const REPLY_REPEAT_COUNT: u8 = 3;
 
 /// The longest burst, and the longest time that all slots together are extended by.
-pub const MAX_BURST_S: f64 = 30.0;
+pub const MAX_BURST_S: f64 = 45.0;
 /// The longest that catch-up extends a burst by.
 pub const MAX_CATCH_UP_S: f64 = 12.0;
 /// The time constant of the average traffic of a stream.
 pub const TRAFFIC_MEMORY_S: f64 = 200.0;
-/// While a station takes its plans from another one than the coordinator, a plan lasts this many cycles.
-pub const RELAYED_PLAN_CYCLES: u32 = 6;
+/// While a station takes its plans from another one than the coordinator, turns shrink only after this many cycles, and
+/// a burst grows by this factor more than it has to.
+pub const RELAYED_PLAN_CYCLES: u32 = 4;
+pub const RELAYED_BURST_RESERVE: f64 = 1.25;
 /// A new coordinator repeats its grants and fills its bursts with short frames, for the clocks, in this many cycles.
 pub const STARTUP_CYCLES: u32 = 3;
 /// Until it hears a station, it also ends each of those bursts with a random pause of up to this many frames.
@@ -51,7 +53,7 @@ pub const MAX_JOIN_ATTEMPTS: u32 = 8;
 pub const FAILED_JOIN_PENALTY_S: f64 = 900.0;
 
 /// The share of an empty slot by which the next one may start early.
-pub const OVERLAP_SHARE: f64 = 0.0;
+pub const OVERLAP_SHARE: f64 = 0.25;
 /// On a slow net the longest burst has this many frames.
 pub const MAX_BURST_FRAMES: f64 = 5.0;
 /// The first slot starts only after this many frames of the burst can have arrived, and this time more.
@@ -64,7 +66,6 @@ pub const DOWN_PARITY_FRAMES: f64 = 1.0;
 pub const PARITY_STATION_POWER: f64 = 1.0;
 /// The same for a child's turn.
 pub const UP_PARITY_SHARE: f64 = 0.1;
-pub const UP_PARITY_FRAMES: f64 = 0.0;
 /// Spare time in a turn is filled with parity, up to this multiple of its data.
 pub const DOWN_OPTIONAL_COPIES: f64 = 2.0;
 pub const UP_OPTIONAL_COPIES: f64 = 1.0;
@@ -77,13 +78,12 @@ pub const SLOT_HORIZON_CYCLES: f64 = 2.0;
 /// A frame is taken to have arrived or been lost after the latency and this share of the jitter.
 pub const SETTLING_JITTER_SHARE: f64 = 0.5;
 pub const SIZE_POWER: f64 = 0.25;
-pub const OVERLAP_CHAIN: f64 = 0.0;
-pub const OVERLAP_CLASS: f64 = 0.0;
-pub const MIN_PARITY_SCALE: f64 = 0.0;
 /// The share of the repair symbols that a receiver is assumed to get, and of those that were on their way when it reported.
 pub const DELIVERY_SHARE: f64 = 0.85;
-pub const IN_FLIGHT_SHARE: f64 = 0.8;
+pub const IN_FLIGHT_SHARE: f64 = 0.3;
 /// A repair is longer by this many frames, since each further attempt costs a cycle.
 pub const REPAIR_SPARE_FRAMES: f64 = 0.0;
 /// An idle relay sends at this multiple of the coordinator's interval.
 pub const RELAY_INTERVAL_COUNT: f64 = 3.0;
+/// A new stream to children waits for at most this many cycles for the stations that had another parent.
+pub const STREAM_START_CYCLES: f64 = 3.2;

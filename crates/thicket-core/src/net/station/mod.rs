@@ -10,7 +10,7 @@ use super::election::Election;
 use super::grants::Grants;
 use super::keys::KeyRing;
 use super::medium::Medium;
-use super::neighbors::Neighbors;
+use super::neighbors::{Neighbor, Neighbors};
 use super::planner::Planner;
 use super::sessions::{ChildSessions, ParentSession};
 use crate::config::{Config, MIN_MTU_BYTES};
@@ -111,7 +111,12 @@ impl NetStation {
         self.owed_report_count = self.owed_report_count.max(1);
     }
 
-    pub fn remove_absent_children(&mut self, now: Instant, events: &mut Vec<NetEvent>) {
+    pub fn review_children(&mut self, now: Instant, events: &mut Vec<NetEvent>) {
+        let has_parent = |(_, neighbor): &(usize, &Neighbor)| neighbor.parent.is_some();
+        let expected = self.neighbors.list_present(now, &self.medium).filter(has_parent).map(|(station, _)| station);
+        // Only the coordinator takes over the children of another parent.
+        let is_coordinator = self.election.is_coordinator();
+        self.children.start_data(now, self.election.get_cycle_s(), expected.filter(|_| is_coordinator));
         self.children.remove_absent_children(now, &self.medium, self.election.get_cycle_s(), events);
     }
 }

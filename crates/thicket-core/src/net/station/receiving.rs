@@ -74,10 +74,11 @@ impl NetStation {
             let is_newer = previous_term.is_some_and(|current| self.keys.is_newer(term, current));
             is_inferior = !self.election.handle_plan(now, &self.medium, (term, is_newer), frame, plan);
         }
+        let is_orphan = frame.report.as_ref().is_some_and(|report| report.is_orphan);
         if self.election.term != previous_term {
             self.grants.cancel_request();
             (self.grants.owed_stations, self.announced) = (0, None);
-        } else if has_plans && (is_inferior || frame.report.as_ref().is_some_and(|report| report.is_orphan)) {
+        } else if has_plans && (is_inferior || is_orphan && !self.election.is_term_new(now)) {
             self.grants.owed_stations |= 1 << frame.sender;
             self.owed_plan_count = self.owed_plan_count.max(if is_inferior { OWED_PLAN_COUNT } else { 1 });
         }
