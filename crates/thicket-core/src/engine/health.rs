@@ -7,7 +7,6 @@ use crate::status::{Lag, NetStatus};
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;
 use crate::wire::health::HealthRecord;
-use crate::wire::net_frame::Backbone;
 
 /// The tree over which reachability is reported.
 const TREE: usize = 0;
@@ -70,7 +69,7 @@ impl Engine {
             // A net does not carry these reports. Its parent only says whether it has a path to most servers.
             let (uplink, nets) = (self.nets.get_route(), self.nets.get_status(now, |_| 0.0));
             let is_reached_by_net = |server| {
-                uplink.is_some_and(|(_, path)| path.backbone == Backbone::Majority)
+                uplink.is_some_and(|(_, path)| path.has_majority)
                     || nets.iter().flat_map(NetStatus::list_heard_stations).any(|station| station == server)
             };
             let find_route = |server| match self.forest.find_suppliers(TREE, server) {

@@ -189,6 +189,10 @@ impl Election {
         if self.capacity_class >= term.capacity_class + PREEMPTION_CLASS_COUNT {
             return self.followed_since.add_seconds(stagger_s * (1.0 + 3.0 * position));
         }
+        if let Some(unheard_count) = self.compare_coverage(now, medium, neighbors).filter(|_| now < orphaned_at) {
+            let order_s = stagger_s * (f64::from(unheard_count) * medium.count_stations() as f64 + self.own as f64) / 2.0;
+            return self.followed_since.add_seconds(COVERAGE_CYCLES * self.get_cycle_s() + order_s);
+        }
         // Only the other stations can tell a dead coordinator from a fade between it and this station.
         let recent = neighbors.list_present(now, medium).filter(|(_, neighbor)| neighbor.heard_at >= orphaned_at);
         let reports = Vec::from_iter(recent.filter_map(|(_, neighbor)| neighbor.report.as_ref()));
@@ -197,6 +201,22 @@ impl Election {
         let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
         let order_s = stagger_s * if has_capacity { 2.0 * position } else { self.own as f64 };
         orphaned_at.add_seconds(order_s + timeout_s * (f64::from(!is_confirmed) * 1.5 + f64::from(is_weaker) * 2.5))
+    }
+
+    /// Returns how many stations this one does not hear, if it is as well connected as the coordinator and hears more of them,
+    /// among them one that needs a relay. A relay transmits all traffic a second time.
+    fn compare_coverage(&self, now: Instant, medium: &Medium, neighbors: &Neighbors) -> Option<u32> {
+        let (term, schedule) = self.term.zip(self.schedule.as_ref().filter(|schedule| schedule.is_repeating))?;
+        let heard_count = neighbors.list_present(now, medium).count() as u32;
+        let is_better = heard_count > schedule.heard_count && self.capacity_class >= term.capacity_class;
+        (is_better && self.get_relay().is_none() && neighbors.has_relayed_stations(now, medium))
+            .then(|| medium.count_stations() as u32 - 1 - heard_count)
+    }
+
+    /// Returns the capacity class and the priority of a term that starts now.
+    pub fn get_claim_rank(&self, now: Instant, medium: &Medium) -> (u8, u8) {
+        let replaced = self.term.filter(|_| !self.is_orphan(now, medium));
+        (self.capacity_class, replaced.map_or(0, |term| term.priority.saturating_add(1)))
     }
 
     /// The caller then sets the first schedule.

@@ -12,7 +12,7 @@ use crate::link::compute_shared_secret;
 
 pub const TAG_BYTES: usize = 8;
 const SECRET_BYTES: usize = 16;
-pub const GRANT_BYTES: usize = TAG_BYTES + SECRET_BYTES + 6;
+pub const GRANT_BYTES: usize = TAG_BYTES + SECRET_BYTES + 7;
 /// Some modems drop shorter frames. A key request has this length.
 pub const MIN_DATAGRAM_BYTES: usize = 15;
 const MAX_TERMS: usize = 4;
@@ -61,27 +61,29 @@ pub struct Term {
     pub coordinator: usize,
     /// How fast the coordinator's other links and nets are.
     pub capacity_class: u8,
+    /// Above that of a term whose coordinator was replaced for hearing fewer stations, and otherwise 0.
+    pub priority: u8,
     /// The bit set of the stations that the coordinator knows to be retired. Nobody grants them the key.
     excluded_stations: u32,
 }
 
 impl Term {
     /// When two coordinators meet, the one with the greater rank stays.
-    pub fn get_rank(&self) -> (u8, Reverse<usize>) {
-        (self.capacity_class, Reverse(self.coordinator))
+    pub fn get_rank(&self) -> (u8, u8, Reverse<usize>) {
+        (self.capacity_class, self.priority, Reverse(self.coordinator))
     }
 
     fn to_bytes(self) -> Vec<u8> {
-        let fields = [self.coordinator as u8, self.capacity_class];
+        let fields = [self.coordinator as u8, self.capacity_class, self.priority];
         [&self.secret[..], &fields, &self.excluded_stations.to_be_bytes()].concat()
     }
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (&secret, &[coordinator, capacity_class, ref excluded @ ..]) = bytes.split_first_chunk()? else {
+        let (&secret, &[coordinator, capacity_class, priority, ref excluded @ ..]) = bytes.split_first_chunk()? else {
             return None;
         };
         let excluded_stations = u32::from_be_bytes(excluded.try_into().ok()?);
-        Some(Self { secret, coordinator: coordinator.into(), capacity_class, excluded_stations })
+        Some(Self { secret, coordinator: coordinator.into(), capacity_class, priority, excluded_stations })
     }
 }
 
@@ -126,8 +128,8 @@ impl KeyRing {
         }
     }
 
-    pub fn start_term(&mut self, secret: [u8; SECRET_BYTES], coordinator: usize, capacity_class: u8) -> Term {
-        let term = Term { secret, coordinator, capacity_class, excluded_stations: self.retired_stations };
+    pub fn start_term(&mut self, secret: [u8; SECRET_BYTES], coordinator: usize, (capacity_class, priority): (u8, u8)) -> Term {
+        let term = Term { secret, coordinator, capacity_class, priority, excluded_stations: self.retired_stations };
         self.add_term(term, None);
         term
     }
@@ -210,7 +212,7 @@ mod tests {
     #[test]
     fn opens_frame_only_after_own_grant_and_only_unchanged() {
         let (mut coordinator, mut station) = (make_ring(0, None), make_ring(1, None));
-        let term = coordinator.start_term([7; 16], 0, 3);
+        let term = coordinator.start_term([7; 16], 0, (3, 0));
         let mut datagram = coordinator.encrypt_frame(term, b"evacuate");
         assert!(!datagram.windows(8).any(|bytes| bytes == b"evacuate"));
         station.open_datagram(&coordinator.build_grant(term, 2), None);
@@ -224,7 +226,7 @@ mod tests {
     #[test]
     fn grants_nothing_to_retired_station_even_from_station_with_outdated_roster() {
         let (mut coordinator, mut outdated) = (make_ring(0, Some(2)), make_ring(1, None));
-        let term = coordinator.start_term([7; 16], 0, 3);
+        let term = coordinator.start_term([7; 16], 0, (3, 0));
         outdated.open_datagram(&coordinator.build_grant(term, 1), None);
         assert!(coordinator.build_grant(term, 2).is_empty());
         assert!(outdated.build_grant(outdated.terms[0].0, 2).is_empty());

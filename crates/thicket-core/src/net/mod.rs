@@ -30,7 +30,7 @@ use crate::config::Config;
 use crate::message::{NetId, Payload};
 use crate::status::{NetStatus, StationStatus};
 use crate::time::Instant;
-use crate::wire::net_frame::{Direction, Path};
+use crate::wire::net_frame::{Backbone, Direction, Path};
 
 /// Sessions and routes are reviewed at least this often.
 const REVIEW_INTERVAL_S: f64 = 5.0;
@@ -138,7 +138,12 @@ impl Nets {
     }
 
     /// Reviews the sessions and the route if that is due.
-    pub fn apply_changes(&mut self, now: Instant, local_path: Path, rng: &mut impl Rng) {
+    pub fn apply_changes(&mut self, now: Instant, mut local_path: Path, rng: &mut impl Rng) {
+        // Among servers without links, the one that schedules a net is the best source for it.
+        let is_coordinator = self.stations.iter().any(|station| station.election.is_coordinator());
+        if let Backbone::Minority { capacity_class: class @ 0, .. } = &mut local_path.backbone {
+            *class = is_coordinator.into();
+        }
         if self.stations.is_empty() || now < self.review_at && local_path == self.local_path {
             return;
         }

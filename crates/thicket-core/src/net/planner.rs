@@ -49,7 +49,9 @@ impl Planner {
         if let Some(previous) = previous.filter(|_| is_relayed) {
             layout = self.stabilize_layout(medium, &previous.layout, layout);
         }
-        Schedule::new(medium, neighbors.own, start_s, layout, is_idle || is_relayed)
+        let mut schedule = Schedule::new(medium, neighbors.own, start_s, layout, is_idle || is_relayed);
+        schedule.heard_count = neighbors.list_present(now, medium).count() as u32 * u32::from(schedule.is_repeating);
+        schedule
     }
 
     /// Changes `previous` at once if a turn has to grow, and then with some reserve. Turns shrink only after several cycles.

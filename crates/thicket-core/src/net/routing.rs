@@ -13,7 +13,7 @@ use super::station::NetStation;
 use super::tuning::*;
 use crate::message::NetId;
 use crate::time::Instant;
-use crate::wire::net_frame::Path;
+use crate::wire::net_frame::{Backbone, Path, PathRank};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Parent {
@@ -25,8 +25,8 @@ pub struct Parent {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Preference {
     has_not_failed: bool,
-    /// The path that this server would have.
-    path: Path,
+    /// Of the path that this server would have.
+    rank: PathRank,
     bps: u64,
     is_coordinator: bool,
 }
@@ -62,7 +62,7 @@ impl Router {
         let current =
             self.route.and_then(|(parent, _)| candidates.iter().find(|candidate| candidate.1 == parent).copied());
         if let Some((parent, path)) =
-            self.route.filter(|(_, path)| current.is_none_or(|(current, _)| current.path < *path))
+            self.route.filter(|(_, path)| current.is_none_or(|(current, _)| current.rank < path.get_rank()))
         {
             let hold_s = 1.5 * stations[parent.net.0].election.get_cycle_s();
             self.lost_path = Some((path, now.add_seconds(hold_s)));
@@ -70,7 +70,7 @@ impl Router {
         let is_credible = |&&(preference, parent): &&(Preference, Parent)| {
             let heard_at = stations[parent.net.0].neighbors.get(parent.station).map(|neighbor| neighbor.heard_at);
             self.lost_path.is_none_or(|(lost, until)| {
-                preference.path.backbone != lost.backbone || preference.path >= lost || heard_at > Some(until)
+                preference.rank.0 != lost.backbone || preference.rank >= lost.get_rank() || heard_at > Some(until)
             })
         };
         let best =
@@ -84,12 +84,14 @@ impl Router {
             {
                 0.0
             }
+            // The other stations follow the new coordinator too, and the old parent with them.
+            (Some((current, _)), Some((better, _))) if better.is_coordinator && !self.has_links && better.rank.0 > current.rank.0 && better.rank.0 != Backbone::Majority => 0.0,
             (Some(_), _) => PARENT_CHANGE_DELAY_S,
             (None, _) if self.has_links && self.route.is_none() => LINKED_ATTACH_DELAY_S,
             (None, _) => 0.0,
         };
         let chosen = better.filter(|_| now.get_seconds_since(self.better_since) >= delay_s).or(current);
-        self.route = chosen.map(|(preference, parent)| (parent, preference.path));
+        self.route = chosen.and_then(|(_, parent)| Some((parent, stations[parent.net.0].neighbors.get(parent.station)?.path.add_hop()?)));
         if self.route.is_none() && candidates.iter().any(|candidate| !is_credible(&candidate)) {
             // The neighbors answer a frame with a worse path than theirs.
             stations.iter_mut().for_each(NetStation::request_report);
@@ -132,10 +134,10 @@ impl Router {
                 let timeout_count = if neighbor.report.is_none() && other != term.coordinator { 0.8 } else { 3.0 };
                 let is_lost = is_expected && is_silent(now, stations, parent, timeout_count);
                 let is_child = neighbor.parent == Some(station.neighbors.own) && neighbor.path.depth > 0;
-                let path = neighbor.path.add_hop().filter(|&path| path > local_path && !is_lost && !is_child);
+                let path = neighbor.path.add_hop().map(Path::get_rank).filter(|&rank| rank > local_path.get_rank() && !is_lost && !is_child);
                 let has_not_failed = self.failed_joins.get(&parent).is_none_or(|&(_, until)| now >= until);
                 let (bps, is_coordinator) = (station.medium.config.bps as u64, other == term.coordinator);
-                candidates.extend(path.map(|path| (Preference { has_not_failed, path, bps, is_coordinator }, parent)));
+                candidates.extend(path.map(|rank| (Preference { has_not_failed, rank, bps, is_coordinator }, parent)));
             }
         }
         candidates

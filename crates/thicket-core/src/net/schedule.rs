@@ -29,6 +29,8 @@ pub struct Schedule {
     pub start_s: f64,
     pub layout: Layout,
     pub is_repeating: bool,
+    /// The number of stations that the coordinator hears.
+    pub heard_count: u32,
     pub cycle_s: f64,
     /// Each station's turn, from the start of the cycle.
     turns: Vec<Range<f64>>,
@@ -47,7 +49,7 @@ impl Schedule {
             start_s..end_s
         };
         let turns = layout.classes.iter().enumerate().map(build_turn).collect();
-        Self { start_s, layout, is_repeating, cycle_s: round_up_to_unit(end_s), turns }
+        Self { start_s, layout, is_repeating, heard_count: 0, cycle_s: round_up_to_unit(end_s), turns }
     }
 
     /// Reads the plan of a frame that ended at `frame_time_s`.
@@ -55,7 +57,7 @@ impl Schedule {
         let start_s = ((frame_time_s * UNITS_PER_S).floor() - f64::from(plan.phase)) / UNITS_PER_S;
         let burst_s = f64::from(plan.burst_length) / UNITS_PER_S;
         let layout = Layout { burst_s, classes: plan.classes.clone(), overlaps: plan.overlaps };
-        Self::new(medium, coordinator, start_s, layout, plan.is_repeating)
+        Self { heard_count: plan.heard_count, ..Self::new(medium, coordinator, start_s, layout, plan.is_repeating) }
     }
 
     /// Returns the plan for a frame that ends at `frame_time_s`, in the turn of the cycle that starts at `cycle_start_s`.
@@ -65,6 +67,7 @@ impl Schedule {
             phase: ((frame_time_s * UNITS_PER_S).floor() - cycle_start_s * UNITS_PER_S).round() as u32,
             burst_length: (self.layout.burst_s * UNITS_PER_S) as u32,
             is_repeating: self.is_repeating,
+            heard_count: self.heard_count,
             classes: self.layout.classes.clone(),
             overlaps: self.layout.overlaps,
         }

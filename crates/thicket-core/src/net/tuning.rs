@@ -87,3 +87,5 @@ pub const REPAIR_SPARE_FRAMES: f64 = 0.0;
 pub const RELAY_INTERVAL_COUNT: f64 = 3.0;
 /// A new stream to children waits for at most this many cycles for the stations that had another parent.
 pub const STREAM_START_CYCLES: f64 = 3.2;
+/// A station that hears more stations than the coordinator replaces it after this many cycles of its term.
+pub const COVERAGE_CYCLES: f64 = 8.0;

@@ -8,7 +8,7 @@ use crate::config::Config;
 use crate::message::ServerId;
 use crate::time::Instant;
 use crate::wire::control::Root;
-use crate::wire::net_frame::{Backbone, Path};
+use crate::wire::net_frame::{Path, PathRank};
 
 /// Returns twice the binary logarithm of the node's total link rate.
 pub fn compute_capacity_class(config: &Config) -> u8 {
@@ -32,8 +32,8 @@ fn compute_priority(root: Root, tree: usize) -> (u32, u32) {
 }
 
 /// Returns a key that is greater for a better root.
-pub(super) fn compute_root_key(root: Root, tree: usize) -> (bool, Option<Path>, (u32, u32)) {
-    (root.has_majority && root.uplink.is_none(), root.uplink, compute_priority(root, tree))
+pub(super) fn compute_root_key(root: Root, tree: usize) -> (bool, Option<PathRank>, (u32, u32)) {
+    (root.has_majority && root.uplink.is_none(), root.uplink.map(Path::get_rank), compute_priority(root, tree))
 }
 
 pub(super) fn compare_roots(left: Option<Root>, right: Option<Root>, tree: usize) -> Ordering {
@@ -54,7 +54,7 @@ impl Forest {
         let attachment = &mut tree.attachment;
         match tree.root {
             _ if let Some(path) = self.uplink => {
-                claim.has_majority = path.backbone == Backbone::Majority;
+                claim.has_majority = path.has_majority;
                 if !is_root && compare_roots(tree.root, Some(claim), index).is_gt() {
                     return;
                 }

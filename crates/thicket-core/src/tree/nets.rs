@@ -14,7 +14,9 @@ use crate::wire::net_frame::{Backbone, Path};
 
 fn get_root_path(root: Root) -> Path {
     let minority = Backbone::Minority { capacity_class: root.capacity_class, root: Reverse(root.server) };
-    root.uplink.unwrap_or(Path { backbone: if root.has_majority { Backbone::Majority } else { minority }, depth: 0 })
+    // A root without links, whose class is 0, must be able to yield to another station.
+    let backbone = if root.has_majority && root.capacity_class > 0 { Backbone::Majority } else { minority };
+    root.uplink.unwrap_or(Path { backbone, depth: 0, has_majority: root.has_majority })
 }
 
 impl Forest {
@@ -40,7 +42,7 @@ impl Forest {
             self.trees.iter().enumerate().filter_map(|(index, tree)| tree.root.filter(|root| is_counted(index, root)));
         let alone =
             Root { server: self.server, capacity_class: self.capacity_class, has_majority: false, uplink: None };
-        roots.map(get_root_path).fold(get_root_path(alone), Path::max)
+        roots.map(get_root_path).fold(get_root_path(alone), |best, path| if path.get_rank() >= best.get_rank() { path } else { best })
     }
 
     /// Returns the servers and rooms that are below this node in any tree.

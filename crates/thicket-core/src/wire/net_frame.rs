@@ -1,6 +1,6 @@
 //! The plaintext of a frame on a net. Stations are named by their index in the net's station list.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Reverse;
 use std::fmt;
 
 use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
@@ -17,7 +17,7 @@ const MAX_LIST_LENGTH: usize = 64;
 /// The group of servers, joined by links, from which a chain of nets descends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Backbone {
-    /// Named by the root of its first tree.
+    /// Any other group, or a server without links, named by the root of a tree.
     Minority {
         capacity_class: u8,
         root: Reverse<ServerId>,
@@ -25,27 +25,24 @@ pub enum Backbone {
     Majority,
 }
 
-/// A server's route over nets to a backbone. A greater path is a better one.
+/// A server's route over nets to a backbone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Path {
     pub backbone: Backbone,
     /// The number of net hops to the backbone.
     pub depth: u8,
+    /// Whether the backbone and all that hangs off it are a majority of the servers. It does not make a path better.
+    pub has_majority: bool,
 }
 
-impl Ord for Path {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.backbone.cmp(&other.backbone).then(other.depth.cmp(&self.depth))
-    }
-}
-
-impl PartialOrd for Path {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
+/// A greater rank is a better path.
+pub type PathRank = (Backbone, Reverse<u8>);
 
 impl Path {
+    pub fn get_rank(self) -> PathRank {
+        (self.backbone, Reverse(self.depth))
+    }
+
     /// Returns the path of a child of the server with this path.
     pub fn add_hop(self) -> Option<Self> {
         (self.depth < MAX_PATH_DEPTH).then_some(Self { depth: self.depth + 1, ..self })
@@ -56,6 +53,7 @@ impl Path {
         if let Backbone::Minority { capacity_class, root } = self.backbone {
             writer.write_bits(capacity_class, 5);
             write_server(root.0, writer);
+            writer.write_flag(self.has_majority);
         }
         writer.write_golomb(self.depth.into(), 0);
     }
@@ -67,8 +65,9 @@ impl Path {
                 Backbone::Minority { capacity_class: reader.read_bits(5)? as u8, root: Reverse(read_server(reader)?) }
             }
         };
+        let has_majority = backbone == Backbone::Majority || reader.read_flag()?;
         let depth = check_below("path depth", reader.read_golomb(0)?, usize::from(MAX_PATH_DEPTH) + 1)? as u8;
-        Ok(Self { backbone, depth })
+        Ok(Self { backbone, depth, has_majority })
     }
 }
 
@@ -82,6 +81,8 @@ pub struct Plan {
     pub burst_length: u32,
     /// The later cycles are the same until another plan is heard.
     pub is_repeating: bool,
+    /// The number of stations that the coordinator hears, or 0 unless the plan repeats.
+    pub heard_count: u32,
     /// The demand class that each station's slot is sized for.
     pub classes: Vec<u8>,
     /// The stations whose slot starts before the previous one has ended.
@@ -229,7 +230,9 @@ impl Plan {
         });
         writer.write_golomb(self.phase, 6);
         writer.write_golomb(self.burst_length, 7);
-        writer.write_flag(self.is_repeating);
+        if writer.write_flag(self.is_repeating) {
+            writer.write_bounded(self.heard_count, self.classes.len() as u32);
+        }
         self.classes.iter().for_each(|&class| writer.write_golomb(class.into(), 0));
         write_option(Some(self.overlaps).filter(|&overlaps| overlaps != 0), writer, |overlaps, writer| {
             writer.write_bits(overlaps, self.classes.len() as u32)
@@ -241,11 +244,14 @@ impl Plan {
             let hop_count = check_below("hop count", reader.read_golomb(0)?, MAX_LIST_LENGTH)? + 1;
             Ok(PlanRelay { hop_count, age_s: reader.read_golomb(5)? })
         };
+        let (relay, phase, burst_length) = (read_option(reader, read_relay)?, reader.read_golomb(6)?, reader.read_golomb(7)?);
+        let heard_count = read_option(reader, |reader| reader.read_bounded(station_count))?;
         Ok(Self {
-            relay: read_option(reader, read_relay)?,
-            phase: reader.read_golomb(6)?,
-            burst_length: reader.read_golomb(7)?,
-            is_repeating: reader.read_flag()?,
+            relay,
+            phase,
+            burst_length,
+            is_repeating: heard_count.is_some(),
+            heard_count: heard_count.unwrap_or(0),
             classes: (0..station_count).map(|_| read_class(reader)).collect::<DecodeResult<_>>()?,
             overlaps: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
         })

@@ -57,7 +57,7 @@ impl NetStation {
         let is_newest = self.neighbors.record_frame(now, &self.medium, &frame);
         if is_newest {
             self.handle_access(now, term, &frame, has_plans);
-            if own_path.add_hop().is_some_and(|path| path > frame.path) {
+            if own_path.add_hop().is_some_and(|path| path.get_rank() > frame.path.get_rank()) {
                 self.request_report();
             }
         } else {
