@@ -68,7 +68,10 @@ impl Engine {
                 Action::Answer { log, sequences, message, rooms, is_live } => {
                     let Some(log) = self.logs.find_log(log) else { continue };
                     let (server, has_rooms) = (self.config.server.0, rooms.is_some());
-                    tracing::trace!("server={server} net answer {:?} {sequences:?} is_live={is_live} has_rooms={has_rooms}", self.logs[log].id);
+                    tracing::trace!(
+                        "server={server} net answer {:?} {sequences:?} is_live={is_live} has_rooms={has_rooms}",
+                        self.logs[log].id
+                    );
                     let mut new_message = None;
                     if let Some(message) = message {
                         arrivals.extend((message.kind == MessageKind::Text).then_some(message.id));

@@ -85,7 +85,9 @@ impl StartRecovery {
 
     fn are_reports_complete(&mut self, view: &View, replicator: &Replicator) -> bool {
         if view.config.links.is_empty() && !view.config.nets.is_empty() {
-            return self.nets.has_ready_peer || view.now.get_seconds_since(self.started_at) >= NET_READY_TIMEOUT_S.max(NET_READY_CYCLE_COUNT * self.nets.cycle_s);
+            return self.nets.has_ready_peer
+                || view.now.get_seconds_since(self.started_at)
+                    >= NET_READY_TIMEOUT_S.max(NET_READY_CYCLE_COUNT * self.nets.cycle_s);
         }
         let is_ready = |link: &&LinkId| replicator.get_session(**link).is_some_and(|session| session.is_ready);
         let (ready, silent): (Vec<_>, Vec<_>) = view.links.get_active().iter().partition(is_ready);

@@ -70,7 +70,8 @@ impl Election {
 
     /// Returns whether the coordinator that this station follows is still repeating its grants.
     pub fn is_term_new(&self, now: Instant) -> bool {
-        self.source.is_some() && now.get_seconds_since(self.followed_since) < f64::from(STARTUP_CYCLES) * self.get_cycle_s()
+        self.source.is_some()
+            && now.get_seconds_since(self.followed_since) < f64::from(STARTUP_CYCLES) * self.get_cycle_s()
     }
 
     pub fn record_activity(&mut self, now: Instant) {
@@ -92,7 +93,9 @@ impl Election {
     /// Returns when this station stops waiting for plans.
     fn get_orphan_time(&self, medium: &Medium) -> Instant {
         self.source.map_or(Instant::NEVER, |source| {
-            source.planned_at.add_seconds(self.get_silence_timeout_s(medium) + self.get_relay_timeout_s(medium) * f64::from(source.hop_count))
+            source.planned_at.add_seconds(
+                self.get_silence_timeout_s(medium) + self.get_relay_timeout_s(medium) * f64::from(source.hop_count),
+            )
         })
     }
 
@@ -143,7 +146,12 @@ impl Election {
             }
             (_, None) => false,
             (_, Some(source)) => {
-                let is_silent = now.get_seconds_since(source.heard_at) > if source.hop_count == 0 { self.get_silence_timeout_s(medium) } else { self.get_relay_timeout_s(medium) };
+                let is_silent = now.get_seconds_since(source.heard_at)
+                    > if source.hop_count == 0 {
+                        self.get_silence_timeout_s(medium)
+                    } else {
+                        self.get_relay_timeout_s(medium)
+                    };
                 hop_count < source.hop_count || is_fresher && (frame.sender == source.station || is_silent)
             }
         };
@@ -190,8 +198,10 @@ impl Election {
             return self.followed_since.add_seconds(stagger_s * (1.0 + 3.0 * position));
         }
         if let Some(unheard_count) = self.compare_coverage(now, medium, neighbors).filter(|_| now < orphaned_at) {
-            let order_s = stagger_s * (f64::from(unheard_count) * medium.count_stations() as f64 + self.own as f64) / 2.0;
-            return self.followed_since.add_seconds(COVERAGE_CYCLES * self.get_cycle_s() + order_s);
+            let order_s =
+                2.0 * stagger_s * (f64::from(unheard_count) * medium.count_stations() as f64 + self.own as f64);
+            let settled_at = self.followed_since.add_seconds(COVERAGE_CYCLES * self.get_cycle_s());
+            return settled_at.max(neighbors.relayed_since).add_seconds(order_s);
         }
         // Only the other stations can tell a dead coordinator from a fade between it and this station.
         let recent = neighbors.list_present(now, medium).filter(|(_, neighbor)| neighbor.heard_at >= orphaned_at);

@@ -55,7 +55,8 @@ impl Grants {
         self.unreadable_count += 1;
         if self.request_at == Instant::NEVER && (!has_plans || self.unreadable_count >= NOISE_COUNT) {
             let doubling_count = if has_plans { self.request_count } else { self.request_count / 4 };
-            let interval_s = medium.get_beacon_interval_s().min(MAX_REQUEST_DELAY_S) * f64::from(1 << doubling_count.min(MAX_REQUEST_DOUBLINGS));
+            let interval_s = medium.get_beacon_interval_s().min(MAX_REQUEST_DELAY_S)
+                * f64::from(1 << doubling_count.min(MAX_REQUEST_DOUBLINGS));
             self.request_at = now.add_seconds(interval_s * rng.random_range(0.3..1.2));
         }
     }

@@ -128,7 +128,12 @@ impl KeyRing {
         }
     }
 
-    pub fn start_term(&mut self, secret: [u8; SECRET_BYTES], coordinator: usize, (capacity_class, priority): (u8, u8)) -> Term {
+    pub fn start_term(
+        &mut self,
+        secret: [u8; SECRET_BYTES],
+        coordinator: usize,
+        (capacity_class, priority): (u8, u8),
+    ) -> Term {
         let term = Term { secret, coordinator, capacity_class, priority, excluded_stations: self.retired_stations };
         self.add_term(term, None);
         term

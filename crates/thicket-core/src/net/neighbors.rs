@@ -34,11 +34,18 @@ pub struct Neighbors {
     pub own: usize,
     neighbors: Vec<Option<Neighbor>>,
     demands: Vec<Option<Demand>>,
+    /// When a station was last found to take its plans from a relay after none had.
+    pub relayed_since: Instant,
 }
 
 impl Neighbors {
     pub fn new(own: usize, station_count: usize) -> Self {
-        Self { own, neighbors: vec![None; station_count], demands: vec![None; station_count] }
+        Self {
+            own,
+            neighbors: vec![None; station_count],
+            demands: vec![None; station_count],
+            relayed_since: Instant::default(),
+        }
     }
 
     pub fn get(&self, station: usize) -> Option<&Neighbor> {
@@ -72,6 +79,9 @@ impl Neighbors {
             report: frame.report.clone(),
         });
         if let Some(report) = &frame.report {
+            if !self.has_relayed_stations(now, medium) {
+                self.relayed_since = now;
+            }
             let relay = report.source.map(|_| frame.sender);
             self.demands[frame.sender] = Some(Demand { class: report.demand_class, reported_at: now, relay });
             for &(station, class) in report.relayed_demands.iter().filter(|(station, _)| *station != self.own) {

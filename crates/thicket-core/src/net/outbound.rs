@@ -51,8 +51,7 @@ impl Outbound {
     pub fn start_turn(&mut self, medium: &Medium, source: &dyn StreamSource, capacity: usize) {
         let live_count = self.sender.count_ready() + source.get_backlog(self.id).live_bits.div_ceil(SYMBOL_BITS);
         let spare_count = capacity.saturating_sub(self.sender.count_owed() + live_count);
-        self.parity_scale =
-            (spare_count as f64 / (self.count_required_parity(medium, live_count) + 1.0)).min(1.0);
+        self.parity_scale = (spare_count as f64 / (self.count_required_parity(medium, live_count) + 1.0)).min(1.0);
         let previous_count = std::mem::take(&mut self.turn_source_count) as f64;
         self.required_parity = 0.0;
         match self.id.direction {

@@ -44,7 +44,8 @@ impl Planner {
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
-        let overlaps = if medium.config.has_carrier_sense && !is_relayed { choose_overlaps(neighbors, &classes) } else { 0 };
+        let overlaps =
+            if medium.config.has_carrier_sense && !is_relayed { choose_overlaps(neighbors, &classes) } else { 0 };
         let mut layout = Layout { burst_s: choose_burst_s(medium, demand), classes, overlaps };
         if let Some(previous) = previous.filter(|_| is_relayed) {
             layout = self.stabilize_layout(medium, &previous.layout, layout);
@@ -73,7 +74,11 @@ impl Planner {
             false if may_shrink => (needed.burst_s + previous.burst_s) / 2.0,
             false => previous.burst_s,
         };
-        Layout { burst_s: round_up_to_unit(burst_s), classes: choose_classes(medium, pairs().map(choose_class).collect()), overlaps: 0 }
+        Layout {
+            burst_s: round_up_to_unit(burst_s),
+            classes: choose_classes(medium, pairs().map(choose_class).collect()),
+            overlaps: 0,
+        }
     }
 }
 

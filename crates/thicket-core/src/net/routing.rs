@@ -85,13 +85,22 @@ impl Router {
                 0.0
             }
             // The other stations follow the new coordinator too, and the old parent with them.
-            (Some((current, _)), Some((better, _))) if better.is_coordinator && !self.has_links && better.rank.0 > current.rank.0 && better.rank.0 != Backbone::Majority => 0.0,
+            (Some((current, _)), Some((better, _)))
+                if better.is_coordinator
+                    && !self.has_links
+                    && better.rank.0 > current.rank.0
+                    && better.rank.0 != Backbone::Majority =>
+            {
+                0.0
+            }
             (Some(_), _) => PARENT_CHANGE_DELAY_S,
             (None, _) if self.has_links && self.route.is_none() => LINKED_ATTACH_DELAY_S,
             (None, _) => 0.0,
         };
         let chosen = better.filter(|_| now.get_seconds_since(self.better_since) >= delay_s).or(current);
-        self.route = chosen.and_then(|(_, parent)| Some((parent, stations[parent.net.0].neighbors.get(parent.station)?.path.add_hop()?)));
+        self.route = chosen.and_then(|(_, parent)| {
+            Some((parent, stations[parent.net.0].neighbors.get(parent.station)?.path.add_hop()?))
+        });
         if self.route.is_none() && candidates.iter().any(|candidate| !is_credible(&candidate)) {
             // The neighbors answer a frame with a worse path than theirs.
             stations.iter_mut().for_each(NetStation::request_report);
@@ -116,7 +125,8 @@ impl Router {
                 .filter(|session| session.join_count > MAX_JOIN_ATTEMPTS && !session.is_joined())
                 .map(|session| session.parent)
             {
-                let (count, until) = self.failed_joins.entry(Parent { net: NetId(index), station: parent }).or_default();
+                let (count, until) =
+                    self.failed_joins.entry(Parent { net: NetId(index), station: parent }).or_default();
                 (*count, *until) = (*count + 1, now.add_seconds(FAILED_JOIN_PENALTY_S * 4f64.powi((*count).min(3))));
                 station.restart_session(now, Some(parent), rng, events);
             }
@@ -134,7 +144,11 @@ impl Router {
                 let timeout_count = if neighbor.report.is_none() && other != term.coordinator { 0.8 } else { 3.0 };
                 let is_lost = is_expected && is_silent(now, stations, parent, timeout_count);
                 let is_child = neighbor.parent == Some(station.neighbors.own) && neighbor.path.depth > 0;
-                let path = neighbor.path.add_hop().map(Path::get_rank).filter(|&rank| rank > local_path.get_rank() && !is_lost && !is_child);
+                let path = neighbor
+                    .path
+                    .add_hop()
+                    .map(Path::get_rank)
+                    .filter(|&rank| rank > local_path.get_rank() && !is_lost && !is_child);
                 let has_not_failed = self.failed_joins.get(&parent).is_none_or(|&(_, until)| now >= until);
                 let (bps, is_coordinator) = (station.medium.config.bps as u64, other == term.coordinator);
                 candidates.extend(path.map(|rank| (Preference { has_not_failed, rank, bps, is_coordinator }, parent)));

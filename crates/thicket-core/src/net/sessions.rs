@@ -202,8 +202,10 @@ impl ChildSessions {
     /// that it has missed.
     pub fn start_data(&mut self, now: Instant, cycle_s: f64, mut expected: impl Iterator<Item = usize>) {
         if let Some(outbound) = self.outbound.as_mut().filter(|outbound| outbound.is_paused) {
-            let is_complete = expected.all(|station| self.children.get(&station).is_some_and(|child| child.has_confirmed));
-            outbound.is_paused = !is_complete && now.get_seconds_since(outbound.started_at) < STREAM_START_CYCLES * cycle_s;
+            let is_complete =
+                expected.all(|station| self.children.get(&station).is_some_and(|child| child.has_confirmed));
+            outbound.is_paused =
+                !is_complete && now.get_seconds_since(outbound.started_at) < STREAM_START_CYCLES * cycle_s;
         }
     }
 

@@ -26,7 +26,7 @@ pub const REPLY_REPEAT_COUNT: u8 = 3;
 /// The longest burst, and the longest time that all slots together are extended by.
 pub const MAX_BURST_S: f64 = 45.0;
 /// The longest that catch-up extends a burst by.
-pub const MAX_CATCH_UP_S: f64 = 12.0;
+pub const MAX_CATCH_UP_S: f64 = 25.0;
 /// The time constant of the average traffic of a stream.
 pub const TRAFFIC_MEMORY_S: f64 = 200.0;
 /// While a station takes its plans from another one than the coordinator, turns shrink only after this many cycles, and

@@ -42,7 +42,9 @@ impl Forest {
             self.trees.iter().enumerate().filter_map(|(index, tree)| tree.root.filter(|root| is_counted(index, root)));
         let alone =
             Root { server: self.server, capacity_class: self.capacity_class, has_majority: false, uplink: None };
-        roots.map(get_root_path).fold(get_root_path(alone), |best, path| if path.get_rank() >= best.get_rank() { path } else { best })
+        roots
+            .map(get_root_path)
+            .fold(get_root_path(alone), |best, path| if path.get_rank() >= best.get_rank() { path } else { best })
     }
 
     /// Returns the servers and rooms that are below this node in any tree.

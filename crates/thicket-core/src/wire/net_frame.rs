@@ -244,7 +244,8 @@ impl Plan {
             let hop_count = check_below("hop count", reader.read_golomb(0)?, MAX_LIST_LENGTH)? + 1;
             Ok(PlanRelay { hop_count, age_s: reader.read_golomb(5)? })
         };
-        let (relay, phase, burst_length) = (read_option(reader, read_relay)?, reader.read_golomb(6)?, reader.read_golomb(7)?);
+        let (relay, phase, burst_length) =
+            (read_option(reader, read_relay)?, reader.read_golomb(6)?, reader.read_golomb(7)?);
         let heard_count = read_option(reader, |reader| reader.read_bounded(station_count))?;
         Ok(Self {
             relay,

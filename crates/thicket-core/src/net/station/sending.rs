@@ -54,7 +54,11 @@ impl NetStation {
             if now < self.election.get_claim_time(&self.medium, &self.neighbors, now) {
                 return;
             }
-            self.election.start_term(self.keys.start_term(rng.random(), own, self.election.get_claim_rank(now, &self.medium)));
+            self.election.start_term(self.keys.start_term(
+                rng.random(),
+                own,
+                self.election.get_claim_rank(now, &self.medium),
+            ));
             self.grants.cancel_request();
             self.grants.unconfirmed_stations = u32::MAX >> (32 - self.medium.count_stations()) & !(1 << own);
             self.planner = Planner::default();
@@ -193,7 +197,11 @@ impl NetStation {
     }
 
     fn get_regular_interval_s(&self) -> f64 {
-        if self.election.is_coordinator() { self.medium.get_beacon_interval_s() } else { self.medium.get_relay_interval_s() }
+        if self.election.is_coordinator() {
+            self.medium.get_beacon_interval_s()
+        } else {
+            self.medium.get_relay_interval_s()
+        }
     }
 
     /// Returns whether this station sends plans, and whether one is due.

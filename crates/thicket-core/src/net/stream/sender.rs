@@ -142,9 +142,11 @@ impl StreamSender {
         let seen_end = next + u64::from(acknowledgement.span);
         let deficit = acknowledgement.deficit as usize + settled_end.saturating_sub(seen_end) as usize;
         let in_flight_count: usize = self.frames.range(settled_count..).map(|frame| frame.redundant_count).sum();
-        let lacking_count = (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
+        let lacking_count =
+            (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
         let spare_count = REPAIR_SPARE_FRAMES * lacking_count.min(self.frame_symbols) as f64;
-        receiver.owed_count = if deficit == 0 { 0 } else { (lacking_count as f64 / DELIVERY_SHARE + spare_count) as usize };
+        receiver.owed_count =
+            if deficit == 0 { 0 } else { (lacking_count as f64 / DELIVERY_SHARE + spare_count) as usize };
         receiver.reported_end = seen_end.max(settled_end);
         let acknowledged = std::mem::replace(&mut receiver.next, next) - self.start..next - self.start;
         self.release_symbols();
