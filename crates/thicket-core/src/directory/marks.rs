@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// A number rather than an enum, so that a server keeps and passes on the kinds of later versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) struct MarkKind(u8);
+pub(super) struct MarkKind(pub u8);
 
 impl MarkKind {
     /// The tag identifies the inviter.

@@ -13,6 +13,7 @@ mod changes;
 mod keys;
 mod legacy;
 mod marks;
+mod member_coding;
 mod names;
 mod persistence;
 mod receiving;

@@ -171,6 +171,7 @@ pub(super) struct RoomState {
     pub description: Option<Description>,
     pub marks: Marks,
     /// In ascending order of user, except in a record that has not been merged.
+    #[serde(with = "super::member_coding")]
     pub members: Vec<Member>,
 }
 

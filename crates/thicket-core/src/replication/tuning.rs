@@ -53,6 +53,9 @@ pub const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 4;
 pub const INITIAL_DEBT_BITS: i64 = 8192;
 /// The share of the link at which a log's virtual clock keeps up with real time.
 pub const ORIGIN_SHARE: f64 = 0.25;
+/// A room change is queued as if it were at most this long. It holds all later messages of its origin, and with the keys of
+/// a few servers it is ten times the size of one.
+pub const MAX_ROOM_CHANGE_SHARE_BITS: usize = 400;
 /// A log loses a preference while its messages exceed its share of the link by this much.
 pub const MAX_SHARE_EXCESS_S: f64 = 60.0;
 /// Further live messages are read from the log as catch-up.

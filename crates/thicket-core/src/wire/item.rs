@@ -443,14 +443,7 @@ impl UserCode {
         };
         writer.write_golomb(0, 3);
         writer.write_golomb(new_index.map_or(0, |index| index + 1), 4);
-        writer.write_golomb(name.len() as u32, 3);
-        let codes: Option<Vec<_>> =
-            name.bytes().map(|byte| USER_ALPHABET.iter().position(|&known| known == byte)).collect();
-        writer.write_flag(codes.is_some());
-        match codes {
-            Some(codes) => codes.iter().for_each(|&code| writer.write_bounded(code as u32, USER_ALPHABET.len() as u32)),
-            None => name.bytes().for_each(|byte| writer.write_bits(byte, 8)),
-        }
+        write_user_name(name, writer);
     }
 
     pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
@@ -458,17 +451,32 @@ impl UserCode {
             return Ok(Self::Index(index));
         }
         let new_index = reader.read_golomb(4)?.checked_sub(1);
-        let length = check_below("user name length", reader.read_golomb(3)?, MAX_USER_NAME_BYTES + 1)?;
-        let bytes = if reader.read_flag()? {
-            let read_character = |_| Ok(USER_ALPHABET[reader.read_bounded(USER_ALPHABET.len() as u32)? as usize]);
-            (0..length).map(read_character).collect::<DecodeResult<_>>()?
-        } else {
-            reader.read_payload(length as usize * 8)?.bytes
-        };
-        let name = str::from_utf8(&bytes).map_err(|error| DecodeError::InvalidValue {
-            field: "user name byte",
-            value: bytes[error.valid_up_to()].into(),
-        })?;
-        Ok(Self::Literal { name: name.into(), new_index })
+        Ok(Self::Literal { name: read_user_name(reader)?, new_index })
     }
+}
+
+pub fn write_user_name(name: &str, writer: &mut BitWriter) {
+    writer.write_golomb(name.len() as u32, 3);
+    let codes: Option<Vec<_>> =
+        name.bytes().map(|byte| USER_ALPHABET.iter().position(|&known| known == byte)).collect();
+    writer.write_flag(codes.is_some());
+    match codes {
+        Some(codes) => codes.iter().for_each(|&code| writer.write_bounded(code as u32, USER_ALPHABET.len() as u32)),
+        None => name.bytes().for_each(|byte| writer.write_bits(byte, 8)),
+    }
+}
+
+pub fn read_user_name(reader: &mut BitReader) -> DecodeResult<Arc<str>> {
+    let length = check_below("user name length", reader.read_golomb(3)?, MAX_USER_NAME_BYTES + 1)?;
+    let bytes = if reader.read_flag()? {
+        let read_character = |_| Ok(USER_ALPHABET[reader.read_bounded(USER_ALPHABET.len() as u32)? as usize]);
+        (0..length).map(read_character).collect::<DecodeResult<_>>()?
+    } else {
+        reader.read_payload(length as usize * 8)?.bytes
+    };
+    let name = str::from_utf8(&bytes).map_err(|error| DecodeError::InvalidValue {
+        field: "user name byte",
+        value: bytes[error.valid_up_to()].into(),
+    })?;
+    Ok(name.into())
 }

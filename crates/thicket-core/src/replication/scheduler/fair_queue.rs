@@ -7,17 +7,21 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::message::Message;
+use crate::message::{Message, MessageKind};
 use crate::replication::subscriptions::SubscriptionKey;
 use crate::replication::tuning::{
-    MAX_MESSAGES_PER_SUBSCRIPTION, MAX_QUEUED_MESSAGES, MAX_SHARE_EXCESS_S, ORIGIN_SHARE, PACKING_WINDOW,
+    MAX_MESSAGES_PER_SUBSCRIPTION, MAX_QUEUED_MESSAGES, MAX_ROOM_CHANGE_SHARE_BITS, MAX_SHARE_EXCESS_S, ORIGIN_SHARE,
+    PACKING_WINDOW,
 };
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
 
 /// Returns the time that `message` takes at its origin's share of the link.
 fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
-    message.payload.estimate_item_bits() as f64 / (ORIGIN_SHARE * link_bps)
+    let bit_count = message.payload.estimate_item_bits();
+    let is_room_change = message.kind == MessageKind::Directory;
+    (if is_room_change { bit_count.min(MAX_ROOM_CHANGE_SHARE_BITS) } else { bit_count }) as f64
+        / (ORIGIN_SHARE * link_bps)
 }
 
 /// Limits each origin's use of a preference. It lists the buckets that are not full, and outlasts the
