@@ -225,6 +225,10 @@ def test_leave_after_restore_overrides_join_in_log_without_lineage_record(server
     server.kill_process()
     link.drop_filter = drop_lineage_record
     server.start_process()
+    assert reported.wait(30), "precondition: f sent no tree reports"
+    wait_for_catch_up(server)
+    # A log gets its lineage record with its first message.
+    server.send_request("POST", "/rooms/operations/messages", {"body": "before the leave"})
     assert dropped.wait(30), "precondition: no frame was dropped"
     for action in ("leave", "join"):
         change_room(server, room, action)
