@@ -193,6 +193,7 @@ impl Directory {
         let own_entry = difference.find_member(&UserId::from_server(self.server));
         let has_lost_subscription = own_entry.is_some_and(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]));
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
+        let previous_servers = room.list_servers();
         room.state.merge(&difference);
         // The origin has missed what this server sent while it seemed to have left, and no inviter makes up for that.
         if was_origin_absent && origin != self.server && room.has_server(origin) && room.has_server(self.server) {
@@ -206,9 +207,12 @@ impl Directory {
                 || recipients.contains(&server)
                 || message.room == room.id && room.state.is_subscribed(server)
         };
-        let missed_servers =
-            room.local.sponsored_servers.iter().filter(|server| origin != self.server && !was_sent(server));
-        let missed_servers: Vec<_> = missed_servers.copied().collect();
+        let mut dependent_servers = room.local.sponsored_servers.clone();
+        // This is an own record that the disk had lost. The grant that followed an invitation in it may be destroyed.
+        if origin == self.server {
+            dependent_servers.extend(room.list_servers().difference(&previous_servers));
+        }
+        let missed_servers: Vec<_> = dependent_servers.into_iter().filter(|server| !was_sent(server)).collect();
         room.local.outdated_servers.extend(missed_servers);
     }
 

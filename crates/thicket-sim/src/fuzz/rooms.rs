@@ -111,6 +111,11 @@ impl RoomDriver<'_, '_> {
         if let Some(((), record)) =
             self.commit_operation(node, |core, now| core.change_room(now, id, &author.name, change.clone()))?
         {
+            tracing::trace!(
+                "t_ms={} room {:x}: {author:?} {change:?} {record:?}",
+                self.simulator.get_time_us() / 1000,
+                id.0
+            );
             self.checker.record_change(&room, author, change, record);
         }
         Ok(())
@@ -131,6 +136,11 @@ impl RoomDriver<'_, '_> {
         let description = Description { name: "room".to_owned(), access, is_urgent: false };
         let create_room = |core: &mut Node<Disk>, now| core.create_room(now, &author.name, description, invitees);
         let Some((room, _)) = self.commit_operation(author.server.0.into(), create_room)? else { return Ok(()) };
+        tracing::trace!(
+            "t_ms={} room {:x}: {author:?} creates it with {users:?}",
+            self.simulator.get_time_us() / 1000,
+            room.0
+        );
         self.checker.record_creation(room, users.iter().chain([&author]).filter(|_| access != Access::Open));
         if access == Access::Open && other_count > 0 {
             self.simulator.run_until_time(self.simulator.get_time_us() + 10 * MIN_ACTION_INTERVAL_US)?;
