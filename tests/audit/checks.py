@@ -28,6 +28,9 @@ class Audit:
     def list_disk_losses(self, server):
         return [loss for loss in self.record["disk_losses"] if loss["server"] == server]
 
+    def list_private_rooms(self):
+        return [room for room in self.record["rooms"] if room not in (*CONFIGURED_ROOMS, self.record["open_room"])]
+
     def is_write_lost(self, server, start, end, before=math.inf):
         """Whether a disk loss earlier than `before` may have destroyed a write made between `start` and `end`."""
         return any(loss["start"] <= end and start <= loss["end"] <= before for loss in self.list_disk_losses(server))
@@ -144,7 +147,7 @@ class Audit:
         """A message acknowledged before another was submitted precedes it, across rooms.
 
         Every server joins its rooms before the first send, so the `history` flag permits an exception only in the room
-        that servers leave and rejoin.
+        that servers leave and rejoin, and in a private room whose key a server has lost with its disk.
         """
         for server, view in self.views:
             latest = defaultdict(lambda: (0, ""))
@@ -154,7 +157,8 @@ class Audit:
                     if not self.list_disk_losses(origin):
                         yield f"server {server} marks {message_id} as recovered, but its origin lost no disk"
                     continue
-                if message["history"] and message["room"] == self.record["changing_room"]:
+                may_lack_key = message["room"] in self.list_private_rooms() and self.list_disk_losses(server)
+                if message["history"] and (message["room"] == self.record["changing_room"] or may_lack_key):
                     continue
                 if self.acknowledgements.get(message_id, {"end": math.inf})["end"] < latest[origin][0]:
                     details = f"room={message['room']}, history={message['history']}"
@@ -192,8 +196,9 @@ class Audit:
             if room == self.record["open_room"] and self.is_write_lost(server, 0, 0):
                 # The new account joined again, and the stream does not replay what precedes a join.
                 actual = actual[len(actual) - len(expected) :]
-            if room == self.record["changing_room"]:
-                # The stream omits what the server showed between the user's leave and next join.
+            was_closed = room in self.list_private_rooms() and self.is_write_lost(server, 0, 0)
+            if room == self.record["changing_room"] or was_closed:
+                # The stream omits what the server showed while the user was out of the room, or the room was closed.
                 actual = [message_id for message_id in actual if message_id in expected]
             if actual != expected:
                 yield f"server {server}, room {room}: {len(actual)} paged IDs differ from {len(expected)} streamed IDs"
@@ -253,8 +258,15 @@ class Audit:
                 for disk in self.record["full_disks"]
                 if disk["server"] == attempt["server"]
             )
+            is_closed = (
+                status == 503
+                and attempt["room"] in self.list_private_rooms()
+                and self.is_write_lost(attempt["server"], 0, 0, attempt["end"])
+                and attempt["server"] in self.find_recovering_servers(attempt["start"], attempt["end"])
+            )
             expected_statuses = (0, 403, 404) if attempt.get("has_left") else (0, 201)
-            if status not in expected_statuses and not (is_busy or is_disk_full or self.is_access_lost(attempt)):
+            is_explained = is_busy or is_disk_full or is_closed
+            if status not in expected_statuses and not (is_explained or self.is_access_lost(attempt)):
                 yield f"unexpected reply: {attempt}"
 
     def check_budgets(self):

@@ -125,6 +125,9 @@ impl Directory {
         }
         self.merge_private_state(&mut room, message, &state);
         let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty();
+        if message.kind == MessageKind::Text && origin != self.server && !self.is_recovering() {
+            self.forward_to_invitees(&mut room, message, &secret);
+        }
         self.save_room(now, store, room);
         if message.kind == MessageKind::ROOM_HISTORY {
             self.accept_history(&plaintext);
@@ -202,17 +205,13 @@ impl Directory {
         if has_lost_subscription {
             room.recover_subscription(&mut self.actions);
         }
-        let was_sent = |&server: &_| {
-            server == origin
-                || recipients.contains(&server)
-                || message.room == room.id && room.state.is_subscribed(server)
-        };
         let mut dependent_servers = room.local.sponsored_servers.clone();
         // This is an own record that the disk had lost. The grant that followed an invitation in it may be destroyed.
         if origin == self.server {
             dependent_servers.extend(room.list_servers().difference(&previous_servers));
         }
-        let missed_servers: Vec<_> = dependent_servers.into_iter().filter(|server| !was_sent(server)).collect();
+        let missed_servers: Vec<_> =
+            dependent_servers.into_iter().filter(|&server| !room.is_recipient(server, message)).collect();
         room.local.outdated_servers.extend(missed_servers);
     }
 

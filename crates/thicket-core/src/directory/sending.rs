@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use rustc_hash::FxBuildHasher;
 
-use super::keys::{Encryption, RoomKey, derive_epoch};
+use super::keys::{Encryption, RoomKey, Secret, derive_epoch};
 use super::marks::MarkKind;
 use super::record::{KeyGrant, Record, encode_value};
 use super::state::RoomState;
@@ -52,6 +52,15 @@ fn split_state(state: RoomState) -> Vec<RoomState> {
     }
     parts.push(RoomState { description: state.description, marks: state.marks, ..part });
     parts
+}
+
+impl Room {
+    /// Returns whether `server` wrote `message` of this room, or was sent it.
+    pub(super) fn is_recipient(&self, server: ServerId, message: &Message) -> bool {
+        server == message.id.log.origin
+            || message.addressing.recipients.contains(&server)
+            || message.room == self.id && self.state.is_subscribed(server)
+    }
 }
 
 impl Directory {
@@ -247,10 +256,30 @@ impl Directory {
             byte_count += if is_kept { message_bytes } else { 0 };
             is_kept
         });
-        if messages.is_empty() {
+        if !messages.is_empty() {
+            messages.reverse();
+            self.send_enclosed_messages(room, servers, &messages);
+        }
+    }
+
+    /// Passes `message`, whose key is `secret`, on to the servers that this one has invited and its origin did not know of.
+    pub(super) fn forward_to_invitees(&mut self, room: &mut Room, message: &Arc<Message>, secret: &Secret) {
+        let is_missed = |&server: &ServerId| room.has_server(server) && !room.is_recipient(server, message);
+        let servers: Vec<_> = room.local.sponsored_servers.iter().copied().filter(is_missed).collect();
+        if servers.is_empty() || !room.has_server(self.server) || encode_value(message).len() > HISTORY_BYTES {
             return;
         }
-        messages.reverse();
+        let sending_index = self.choose_key(room).0;
+        let key_indexes =
+            [room.keys.iter().position(|key| key.secret == *secret).unwrap_or(sending_index), sending_index];
+        if servers.iter().any(|&server| key_indexes.iter().any(|&index| !room.keys[index].has_holder(server))) {
+            self.send_whole_state(room, &servers, Priority::Normal);
+            servers.iter().for_each(|&server| room.keys[key_indexes[0]].add_holder(server));
+        }
+        self.send_enclosed_messages(room, &servers, std::slice::from_ref(message));
+    }
+
+    fn send_enclosed_messages(&mut self, room: &mut Room, servers: &[ServerId], messages: &[Arc<Message>]) {
         let key_index = self.choose_key(room).0;
         let draft = Draft {
             room: RoomId::UNDISCLOSED,

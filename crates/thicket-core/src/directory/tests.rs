@@ -355,6 +355,16 @@ fn servers_invited_concurrently_learn_of_each_other_and_get_the_history() {
 }
 
 #[test]
+fn inviter_passes_on_text_whose_origin_did_not_know_of_the_invitation() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    cluster.change_room("amina@0", room, Change::Invite(get_user("jean@2"))).unwrap();
+    cluster.send_text("jean@1", room, "concurrent").unwrap();
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(2), ["concurrent"]);
+}
+
+#[test]
 fn only_named_users_post_in_restricted_room() {
     for access in [Access::Open, Access::InviteOnly] {
         let mut cluster = Cluster::new();
