@@ -26,6 +26,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [net-baselines.md](net-baselines.md) | The model of a net, flooding and links on it, and the floors with loss |
 | [planner.md](planner.md) | The verdict, the upgrades and the byte estimates of `thicket plan` |
 | [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
+| [directory.md](directory.md) | Administrators, encryption and small rooms |
 | [storage.md](storage.md) | SQLite, retention and roster changes |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
