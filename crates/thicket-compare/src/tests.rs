@@ -26,7 +26,7 @@ fn build_triangle() -> Scenario {
         drain_s: 1000.0,
         nodes: ["a", "b", "c"].map(Node::new).to_vec(),
         links: (0..3).map(build_link).collect(),
-        rooms: vec![Room { name: "all".to_owned(), nodes: vec![0, 1, 2], created_at_s: None }],
+        rooms: vec![Room::new("all".to_owned(), vec![0, 1, 2])],
         ..Scenario::default()
     }
 }

@@ -1,5 +1,7 @@
 //! The settings that all servers of a federation share.
 
+use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
@@ -120,6 +122,20 @@ impl Federation {
         Ok(Self { digest, layout, member_shares: OnceLock::new(), ..self })
     }
 
+    /// Adds, for each configured room, the further servers that follow only its urgent messages.
+    pub fn with_urgent_only(mut self, servers_by_room: impl IntoIterator<Item = Vec<ServerId>>) -> Self {
+        for (index, servers) in (0..self.rooms.len()).zip(servers_by_room) {
+            for server in BTreeSet::from_iter(servers) {
+                let server_index = usize::from(server.0);
+                self.rooms_by_server.resize_with(self.rooms_by_server.len().max(server_index + 1), RoomSet::default);
+                self.rooms_by_server[server_index].insert(RoomId::from_urgent_index(index));
+                let hasher = Sha256::new_with_prefix(self.digest.to_be_bytes()).chain_update(server.0.to_be_bytes());
+                self.digest = finish_digest(hasher.chain_update((index as u32).to_be_bytes()));
+            }
+        }
+        self
+    }
+
     pub fn get_layout(&self) -> Option<&Layout> {
         self.layout.as_ref()
     }
@@ -148,6 +164,29 @@ impl Federation {
 
     pub(crate) fn get_configured_rooms(&self, server: ServerId) -> Option<&RoomSet> {
         self.rooms_by_server.get(usize::from(server.0))
+    }
+
+    /// Returns what `servers` subscribe to, given the `changes` that they have made at run time: rooms that they joined,
+    /// and [opt-outs](RoomId::from_opt_out).
+    pub(crate) fn build_room_set(
+        &self,
+        servers: impl Iterator<Item = ServerId>,
+        changes: &BTreeSet<RoomId>,
+    ) -> RoomSet {
+        let opt_outs = Vec::from_iter(changes.iter().filter_map(|room| room.get_opt_out()));
+        let mut rooms = RoomSet::default();
+        for server in servers {
+            rooms.insert_server(server);
+            let Some(configured) = self.get_configured_rooms(server) else { continue };
+            let mut configured = Cow::Borrowed(configured);
+            for &(_, index) in opt_outs.iter().filter(|(opted_out, _)| *opted_out == server) {
+                configured.to_mut().restrict_to_urgent(index);
+            }
+            rooms.union_with(&configured);
+        }
+        let joined_rooms = changes.iter().filter(|room| room.get_opt_out().is_none());
+        joined_rooms.for_each(|&room| rooms.insert(self.resolve_room_alias(room)));
+        rooms
     }
 
     /// Returns the founding room that `room` is an alias of, or else `room`; see [`RoomId::from_seed_index`].

@@ -36,6 +36,8 @@ impl RoomId {
     const DIRECT_FLAG: u64 = 1 << 62;
     /// No server has this index.
     const SEED_CREATOR: ServerId = ServerId(u16::MAX);
+    const URGENT_CREATOR: ServerId = ServerId(u16::MAX - 1);
+    const OPT_OUT_CREATOR: ServerId = ServerId(u16::MAX - 2);
 
     /// Returns the ID of the room at `index` in [`Federation::rooms`](crate::Federation::get_rooms).
     pub const fn from_configured_index(index: usize) -> Self {
@@ -51,6 +53,33 @@ impl RoomId {
     /// it is the alias under which a server that was added to the room subscribes to it.
     pub const fn from_seed_index(index: usize) -> Self {
         Self::from_creator(Self::SEED_CREATOR, index as u32)
+    }
+
+    /// Returns the alias under which a server subscribes to only the urgent messages of the room at `index` in the roster.
+    pub(crate) const fn from_urgent_index(index: usize) -> Self {
+        Self::from_creator(Self::URGENT_CREATOR, index as u32)
+    }
+
+    /// Returns `None` unless this ID is from [`Self::from_urgent_index`].
+    pub(crate) fn get_urgent_index(self) -> Option<usize> {
+        (self.0 >> 32 == Self::from_urgent_index(0).0 >> 32).then_some(self.0 as u32 as usize)
+    }
+
+    /// Returns the alias for the urgent messages of this room, or `None` for a room that a user created.
+    pub(crate) fn get_urgent_alias(self) -> Option<Self> {
+        self.get_seed_index().map(Self::from_urgent_index)
+    }
+
+    /// Returns the ID with which `server`, a founding member of the room at `index`, tells the trees that it now follows
+    /// only the urgent messages.
+    pub(crate) const fn from_opt_out(server: ServerId, index: u16) -> Self {
+        Self::from_creator(Self::OPT_OUT_CREATOR, (server.0 as u32) << 16 | index as u32)
+    }
+
+    /// Returns the arguments of [`Self::from_opt_out`], or `None` if this ID is not from it.
+    pub(crate) fn get_opt_out(self) -> Option<(ServerId, usize)> {
+        let is_opt_out = self.0 >> 32 == Self::from_opt_out(ServerId(0), 0).0 >> 32;
+        is_opt_out.then_some((ServerId((self.0 >> 16) as u16), usize::from(self.0 as u16)))
     }
 
     /// Returns the ID of a direct room. It never crosses a link.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::directory::{AccountChange, Change, Description, RoomTable, Roster, UserId};
+use crate::directory::{AccountChange, Change, Description, RoomError, RoomTable, Roster, UserId};
 use crate::event::SendError;
 use crate::message::RoomId;
 use crate::node::Node;
@@ -49,6 +49,17 @@ impl<S: Storage + 'static> Node<S> {
     /// Ends the closure of private rooms that follows a rollback of the disk, before the node would end it by itself.
     pub fn open_private_rooms(&mut self, now: Instant) {
         self.apply_timed_input(now, |engine, store| engine.directory.open_private_rooms(now, store)).ok();
+    }
+
+    /// Makes this server follow only the urgent messages of the seeded `room`, or all of them. The messages that it did not
+    /// follow are not fetched afterwards. It is never refused as busy.
+    pub fn set_urgent_only(&mut self, now: Instant, room: RoomId, is_urgent_only: bool) -> Result<(), SendError> {
+        let index = room.get_seed_index().and_then(|index| u16::try_from(index).ok());
+        self.apply_timed_input(now, |engine, store| {
+            let index = index.filter(|_| engine.logs.get_own_rooms().contains_urgent(room));
+            engine.logs.set_urgent_only(store, index.ok_or(RoomError::ServerNotInRoom)?, is_urgent_only);
+            Ok(())
+        })?
     }
 
     /// Replaces [`Config::roster`](crate::Config::roster) without a restart.

@@ -75,7 +75,9 @@ impl ReceiptQueries {
         self.allowance.spend_seconds(now, QUERY_INTERVAL_S);
 
         let mut receipts = Receipts::default();
-        if source.is_none() || view.logs.get_own_rooms().matches_destination(room, recipients) {
+        let own_rooms = view.logs.get_own_rooms();
+        let is_due = own_rooms.matches_destination(room, recipients);
+        if source.is_none() || is_due || own_rooms.contains_urgent(room) && has_message(view, id) {
             (if has_message(view, id) { &mut receipts.stored } else { &mut receipts.missing })
                 .insert(view.config.server);
         }

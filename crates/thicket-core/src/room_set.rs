@@ -6,10 +6,10 @@ use std::sync::{Arc, LazyLock};
 use fixedbitset::FixedBitSet;
 use sha2::{Digest, Sha256};
 
-use crate::message::{Message, RoomId, ServerId};
+use crate::message::{Message, Priority, RoomId, ServerId};
 
 /// A set of rooms, and of servers that each stand for the messages that name them. Every set contains
-/// [`RoomId::FEDERATION`].
+/// [`RoomId::FEDERATION`]. A set that contains a seeded room also contains its [urgent alias](RoomId::from_urgent_index).
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RoomSet {
     is_universal: bool,
@@ -38,8 +38,28 @@ impl RoomSet {
         self.is_universal
             || match room.get_configured_index() {
                 Some(index) => self.configured.contains(index),
-                None => room == RoomId::FEDERATION || self.created.contains(&room),
+                None => room == RoomId::FEDERATION || self.created.contains(&room) || self.is_subsumed(room),
             }
+    }
+
+    /// Returns whether `room` is the urgent alias of a room that is in the set.
+    fn is_subsumed(&self, room: RoomId) -> bool {
+        room.get_urgent_index().is_some_and(|index| {
+            self.configured.contains(index) || self.created.contains(&RoomId::from_seed_index(index))
+        })
+    }
+
+    /// Returns whether the set contains `room` or its urgent alias.
+    pub fn contains_urgent(&self, room: RoomId) -> bool {
+        self.contains(room.get_urgent_alias().unwrap_or(room))
+    }
+
+    /// Replaces the configured room at `index` by its urgent alias, if the set contains it.
+    pub fn restrict_to_urgent(&mut self, index: usize) {
+        if self.configured.contains(index) {
+            self.configured.remove(index);
+            self.created.insert(RoomId::from_urgent_index(index));
+        }
     }
 
     pub fn insert_server(&mut self, server: ServerId) {
@@ -49,6 +69,7 @@ impl RoomSet {
     /// Returns whether `message` is in one of the rooms, or names one of the servers.
     pub fn matches(&self, message: &Message) -> bool {
         self.matches_destination(message.room, &message.addressing.recipients)
+            || message.priority == Priority::Urgent && self.contains_urgent(message.room)
     }
 
     pub fn matches_destination(&self, room: RoomId, recipients: &[ServerId]) -> bool {
@@ -76,7 +97,7 @@ impl RoomSet {
             || !other.is_universal
                 && self.configured.is_superset(&other.configured)
                 && self.servers.is_superset(&other.servers)
-                && self.created.is_superset(&other.created)
+                && other.created.iter().all(|&room| self.contains(room))
     }
 
     pub fn union_with(&mut self, other: &Self) {
@@ -90,27 +111,53 @@ impl RoomSet {
         if self.is_universal {
             self.clone_from(other);
         } else if !other.is_universal {
+            let aliases = Vec::from_iter(other.created.iter().copied().filter(|&room| self.is_subsumed(room)));
             self.configured.intersect_with(&other.configured);
             self.servers.intersect_with(&other.servers);
-            self.created.retain(|room| other.created.contains(room));
+            self.created.retain(|&room| other.contains(room));
+            self.created.extend(aliases);
         }
     }
 
     /// Iterates over the rooms that were inserted in `self` but not in `other`.
     pub fn iter_difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = RoomId> + 'a {
         let configured = self.configured.difference(&other.configured).map(RoomId::from_configured_index);
-        let created = self.created.iter().copied().filter(|room| !other.created.contains(room));
+        let created = self.created.iter().copied().filter(|&room| !other.contains(room) && !self.is_subsumed(room));
         configured.chain(created).filter(|_| !other.is_universal)
     }
 
     /// Iterates over the rooms that were inserted.
     pub fn iter(&self) -> impl Iterator<Item = RoomId> {
-        self.configured.ones().map(RoomId::from_configured_index).chain(self.created.iter().copied())
+        let created = self.created.iter().copied().filter(|&room| !self.is_subsumed(room));
+        self.configured.ones().map(RoomId::from_configured_index).chain(created)
     }
 }
 
 impl PartialEq for RoomSet {
     fn eq(&self, other: &Self) -> bool {
         self.is_superset(other) && other.is_superset(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn treats_urgent_alias_as_subset_of_its_room() {
+        for room in [RoomId::from_configured_index(3), RoomId::from_seed_index(3)] {
+            let (mut whole, mut urgent) = (RoomSet::default(), RoomSet::default());
+            whole.insert(room);
+            urgent.insert(RoomId::from_urgent_index(3));
+            assert!(whole.is_superset(&urgent) && !urgent.is_superset(&whole));
+            assert_eq!(urgent.iter_difference(&whole).count(), 0);
+            for (first, second) in [(&whole, &urgent), (&urgent, &whole)] {
+                let (mut intersection, mut union) = (first.clone(), first.clone());
+                intersection.intersect_with(second);
+                union.union_with(second);
+                assert_eq!(intersection, urgent);
+                assert_eq!(Vec::from_iter(union.iter()), [room]);
+            }
+        }
     }
 }

@@ -286,6 +286,13 @@ pub struct Status {
     pub unreachable_servers: Vec<ServerId>,
     /// Set while a neighbour reports that live messages reach this node minutes late.
     pub lag: Option<Lag>,
+    /// The indexes in the roster of the rooms of which this node follows only the urgent messages.
+    #[serde(default)]
+    pub urgent_only_rooms: Vec<usize>,
+    /// While `lag` is set: the indexes of the seeded rooms that this node follows in full and that have the most traffic,
+    /// the busiest first.
+    #[serde(default)]
+    pub busiest_rooms: Vec<usize>,
     /// Set from the start until history has stopped arriving, and while `missing_count` is large or storage fails.
     pub is_catching_up: bool,
     /// Sequence numbers that are known to exist and are not yet shown or known to be for other rooms.

@@ -29,9 +29,10 @@ pub fn build_node_configs(
             requirement: format!("at most {}", u16::MAX),
         });
     }
-    let rooms =
-        scenario.list_configured_rooms().map(|room| room.nodes.iter().map(|&node| ServerId(node as u16)).collect());
-    let federation = Arc::new(Federation::new(rooms.collect(), tree_count, redundancy)?);
+    let list_servers = |nodes: &[usize]| nodes.iter().map(|&node| ServerId(node as u16)).collect();
+    let rooms = scenario.list_configured_rooms().map(|room| list_servers(&room.nodes));
+    let urgent_only = scenario.list_configured_rooms().map(|room| list_servers(&room.urgent_only_nodes));
+    let federation = Arc::new(Federation::new(rooms.collect(), tree_count, redundancy)?.with_urgent_only(urgent_only));
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let private_keys: Vec<Key> = scenario.nodes.iter().map(|_| rng.random()).collect();
     let public_keys: Vec<Key> = private_keys.iter().map(derive_public_key).collect();

@@ -200,3 +200,24 @@ fn first_upgrade_speeds_up_an_overloaded_net() {
     );
     assert_eq!(Scenario::load(&directory.path().join("scenario.json")).unwrap().links.len(), 5);
 }
+
+#[test]
+fn switching_the_recommended_room_to_urgent_only_makes_slow_camp_work() {
+    let build_federation = |fields: &str| {
+        format!(
+            "{CAMPS}links = [{{ a = 'port', b = 'hq', bps = 2000, latency_ms = 700 }}, \
+             {{ a = 'hq', b = 'hub', bps = 2000, latency_ms = 700 }}, {{ a = 'hub', b = 'clinic', bps = 100, latency_ms = 700 }}]
+             rooms = [{{ name = 'supplies' }}, {{ name = 'logistics', traffic_share = 0.9{fields} }}]"
+        )
+    };
+    let (planner, directory) = (build_planner(&build_federation(""), 1.0), TempDir::new().unwrap());
+    let advice = planner.compute_verdict(directory.path()).unwrap().format_advice();
+    assert!(
+        advice.lines().any(|line| line.contains("clinic") && line.trim_end().ends_with("bps  logistics")),
+        "{advice}"
+    );
+
+    let planner = build_planner(&build_federation(", urgent_only_camps = ['clinic']"), 1.0);
+    let plan = planner.compute_verdict(directory.path()).unwrap();
+    assert!(plan.format_verdict().starts_with("WORKS") && plan.format_advice().is_empty(), "{}", plan.format_verdict());
+}

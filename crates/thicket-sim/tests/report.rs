@@ -26,9 +26,7 @@ fn build_scenario() -> Scenario {
         duration_s: 2000.0,
         nodes: ["a", "b", "c", "relay", "leaf"].map(Node::new).to_vec(),
         links: links.map(build_link).to_vec(),
-        rooms: [3, 4]
-            .map(|member| Room { name: format!("room-{member}"), nodes: vec![0, member], created_at_s: None })
-            .to_vec(),
+        rooms: [3, 4].map(|member| Room::new(format!("room-{member}"), vec![0, member])).to_vec(),
         workload: (0..2000).map(build_action).collect(),
         ..Scenario::default()
     }

@@ -11,13 +11,15 @@ use thicket_server::roster::{Roster, RosterRoom, RosterServer};
 use super::directory::NodeFiles;
 use crate::emulator::Proxies;
 use thicket_sim::node_config::{build_link_config, build_net_config};
-use thicket_sim::scenario::{Media, Room, Scenario};
+use thicket_sim::scenario::{Media, Priority, Room, Scenario};
 
 /// Returns a roster with the default tree count and redundancy. `keys` has one entry for each node.
 pub fn build_roster(scenario: &Scenario, keys: &[ServerKey]) -> Roster {
+    let get_name = |node: usize| scenario.nodes[node].name.clone();
     let build_room = |room: &Room| RosterRoom {
         name: room.name.clone(),
-        servers: room.nodes.iter().map(|&node| scenario.nodes[node].name.clone()).collect(),
+        servers: room.list_receivers(Priority::Urgent).map(get_name).collect(),
+        urgent_only_servers: room.urgent_only_nodes.iter().copied().map(get_name).collect(),
         ..RosterRoom::default()
     };
     let servers =

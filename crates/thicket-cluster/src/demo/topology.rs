@@ -19,8 +19,7 @@ pub(super) fn build_scenario(node_count: usize) -> Result<Scenario> {
         node_count: Some(if has_net { node_count - NET_CAMP_COUNT } else { node_count }),
         ..GeneratorOptions::default()
     };
-    let rooms =
-        ROOM_NAMES.map(|name| Room { name: name.to_owned(), nodes: (0..node_count).collect(), created_at_s: None });
+    let rooms = ROOM_NAMES.map(|name| Room::new(name.to_owned(), (0..node_count).collect()));
     let mut scenario = Scenario { rooms: rooms.into(), workload: Vec::new(), ..generate_scenario(&options)? };
     if has_net {
         add_net(&mut scenario);

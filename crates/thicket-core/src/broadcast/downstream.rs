@@ -235,5 +235,7 @@ impl Children {
 }
 
 fn shares_room(federation: &Federation, origin: ServerId, rooms: &RoomSet) -> bool {
-    federation.get_configured_rooms(origin).is_some_and(|own_rooms| own_rooms.iter().any(|room| rooms.contains(room)))
+    federation
+        .get_configured_rooms(origin)
+        .is_some_and(|own_rooms| own_rooms.iter().any(|room| rooms.contains_urgent(room)))
 }

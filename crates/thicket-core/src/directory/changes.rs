@@ -376,8 +376,8 @@ impl Directory {
     pub fn check_draft(&mut self, store: &mut Store, draft: &Draft) -> Result<Option<Plan>, RoomError> {
         let Some(room) = self.table.get_room(draft.room).cloned() else {
             let configured_rooms = self.federation.get_configured_rooms(self.server);
-            let is_member =
-                draft.room == RoomId::FEDERATION || configured_rooms.is_some_and(|rooms| rooms.contains(draft.room));
+            let is_member = draft.room == RoomId::FEDERATION
+                || configured_rooms.is_some_and(|rooms| rooms.contains_urgent(draft.room));
             return if is_member { Ok(None) } else { Err(RoomError::ServerNotInRoom) };
         };
         let user = self.get_local_user(&draft.user);

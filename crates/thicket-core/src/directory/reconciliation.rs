@@ -122,7 +122,7 @@ impl Directory {
         room.local.has_history &= is_present;
         let is_needed = if room.is_seeded() {
             let founding_rooms = self.federation.get_configured_rooms(self.server);
-            is_present && !founding_rooms.is_some_and(|rooms| rooms.contains(room.id))
+            is_present && !founding_rooms.is_some_and(|rooms| rooms.contains_urgent(room.id))
         } else if room.local.has_legacy_messages {
             is_present || !is_open
         } else {

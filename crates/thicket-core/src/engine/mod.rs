@@ -112,7 +112,7 @@ impl Engine {
         let (mut links, mut forest) = (Links::new(now, &config), Forest::new(now, &config));
         links.load_spending(now, &stored)?;
         links.select_peers(now, false, &mut rng);
-        forest.set_joined_rooms(logs.get_joined_rooms().iter().copied());
+        forest.set_joined_rooms(logs.list_room_changes());
         let load_tree = |index| Ok(stored.get_value(StateKey::Tree(index))?.unwrap_or_default());
         let saved_trees = (0..config.federation.tree_count).map(load_tree).collect::<Result<Vec<_>, StorageError>>()?;
         logs.restore_relay_coverage(&stored, &forest.load_trees(&config, saved_trees.clone()));
@@ -176,7 +176,7 @@ impl Engine {
         }
         self.update_directory(now, store);
         if std::mem::take(&mut self.logs.have_rooms_changed) {
-            self.forest.set_joined_rooms(self.logs.get_joined_rooms().iter().copied());
+            self.forest.set_joined_rooms(self.logs.list_room_changes());
         }
         self.update_trees(now, store);
         self.update_net_subscriptions(now, store);

@@ -4,10 +4,12 @@ use super::Engine;
 use crate::admission::Admission;
 use crate::config::Config;
 use crate::log::Logs;
-use crate::message::LinkId;
+use crate::message::{LinkId, RoomId};
 use crate::status::{LinkState, LinkStatus, NodeCounters, Status};
 use crate::storage::{StorageError, Store, StoredState};
 use crate::time::Instant;
+
+const BUSIEST_ROOM_COUNT: usize = 3;
 
 impl Status {
     /// Returns the status of a node that `error` has stopped. The counts are read from `store`, which is rolled back,
@@ -39,14 +41,16 @@ impl Engine {
     }
 
     pub fn get_status(&self, now: Instant) -> Status {
-        let missing_count = self.logs.count_missing();
+        let (missing_count, lag) = (self.logs.count_missing(), self.get_lag(now));
         Status {
             links: (0..self.config.links.len()).map(|index| self.get_link_status(now, LinkId(index))).collect(),
             nets: self.nets.get_status(now, |stream| self.broadcaster.get_queue_delay_s(now, stream)),
             trees: self.forest.get_status(),
             is_connected: self.is_connected(now),
             unreachable_servers: self.reachability.list_unreachable_servers(),
-            lag: self.get_lag(now),
+            lag,
+            urgent_only_rooms: self.logs.get_own_rooms().iter().filter_map(RoomId::get_urgent_index).collect(),
+            busiest_rooms: lag.map(|_| self.list_busiest_rooms()).unwrap_or_default(),
             is_catching_up: self.is_catching_up(),
             missing_count,
             catch_up_remaining_s: self.catch_up.estimate_remaining_s(),
@@ -61,6 +65,12 @@ impl Engine {
                 refused_sends: self.admission.refused_count,
             },
         }
+    }
+
+    fn list_busiest_rooms(&self) -> Vec<usize> {
+        let mut rooms = Vec::from_iter(self.logs.get_own_rooms().iter());
+        rooms.sort_by(|&x, &y| self.forest.get_room_bps(y).total_cmp(&self.forest.get_room_bps(x)));
+        rooms.into_iter().filter_map(RoomId::get_seed_index).take(BUSIEST_ROOM_COUNT).collect()
     }
 
     fn get_link_status(&self, now: Instant, id: LinkId) -> LinkStatus {

@@ -12,7 +12,7 @@ mod persistence;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, Range};
 use std::sync::Arc;
 
@@ -137,9 +137,13 @@ pub struct Logs {
     /// By server index.
     by_origin: Vec<SmallVec<[LogIndex; 2]>>,
     writer: origin::Writer,
+    /// What the server has subscribed to without interruption since the founding.
     configured_rooms: Arc<RoomSet>,
     joined_rooms: BTreeSet<RoomId>,
-    /// Set until the trees are told of a change to `joined_rooms`.
+    /// By index in the roster: whether the operator has chosen to follow only the room's urgent messages. An entry is never
+    /// removed, because it shows that the server may lack older messages of a configured room.
+    urgent_only_overrides: BTreeMap<u16, bool>,
+    /// Set until the trees are told of a change to `joined_rooms` or `urgent_only_overrides`.
     pub have_rooms_changed: bool,
     /// The configured and the joined rooms.
     own_rooms: Arc<RoomSet>,
@@ -177,10 +181,6 @@ impl Logs {
 
     pub fn get_own_rooms(&self) -> &RoomSet {
         &self.own_rooms
-    }
-
-    pub fn get_joined_rooms(&self) -> &BTreeSet<RoomId> {
-        &self.joined_rooms
     }
 
     pub fn list_origin_logs(&self, origin: ServerId) -> &[LogIndex] {

@@ -1,5 +1,6 @@
 //! Saves and loads the state of the logs and the server's run-time rooms.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -30,6 +31,9 @@ impl Logs {
     ) -> Result<Self, StorageError> {
         let mut configured_rooms = config.federation.get_configured_rooms(config.server).cloned().unwrap_or_default();
         configured_rooms.insert_server(config.server);
+        let urgent_only_overrides: BTreeMap<u16, bool> =
+            stored.get_value(StateKey::UrgentOnlyOverrides)?.unwrap_or_default();
+        urgent_only_overrides.keys().for_each(|&index| configured_rooms.restrict_to_urgent(index.into()));
         let configured_rooms = Arc::new(configured_rooms);
         let mut logs = Self {
             server: config.server,
@@ -41,6 +45,7 @@ impl Logs {
             own_rooms: configured_rooms.clone(),
             configured_rooms,
             joined_rooms: stored.get_value(StateKey::JoinedRooms)?.unwrap_or_default(),
+            urgent_only_overrides,
             have_rooms_changed: false,
             retired_servers: stored.get_value(StateKey::RetiredServers)?.unwrap_or_default(),
             ready: Vec::new(),
@@ -131,11 +136,49 @@ impl Logs {
             && if is_member { self.joined_rooms.insert(room) } else { self.joined_rooms.remove(&room) };
         if is_changed {
             store.put_value(StateKey::JoinedRooms, &self.joined_rooms);
-            self.rebuild_own_rooms();
-            self.have_rooms_changed = true;
-            self.changed.extend(0..self.logs.len());
-            self.ready.extend(0..self.logs.len());
+            self.apply_room_change();
         }
+    }
+
+    /// Follows only the urgent messages of the room at `index` in the roster, or all of them.
+    pub fn set_urgent_only(&mut self, store: &mut Store, index: u16, is_urgent_only: bool) {
+        if self.is_urgent_only(index.into()) != is_urgent_only {
+            self.urgent_only_overrides.insert(index, is_urgent_only);
+            store.put_value(StateKey::UrgentOnlyOverrides, &self.urgent_only_overrides);
+            self.apply_room_change();
+        }
+    }
+
+    /// Returns whether the server follows only the urgent messages of the room at `index` in the roster.
+    fn is_urgent_only(&self, index: usize) -> bool {
+        let room = self.federation.resolve_room_alias(RoomId::from_seed_index(index));
+        self.own_rooms.contains_urgent(room) && !self.own_rooms.contains(room)
+    }
+
+    /// Returns how the server's subscriptions differ from its configured rooms; see
+    /// [`Federation::build_room_set`](crate::Federation::build_room_set).
+    pub fn list_room_changes(&self) -> BTreeSet<RoomId> {
+        let mut changes = self.joined_rooms.clone();
+        let configured_rooms = self.federation.get_configured_rooms(self.server);
+        let is_configured = |room| configured_rooms.is_some_and(|rooms| rooms.contains(room));
+        for (&index, &is_urgent_only) in &self.urgent_only_overrides {
+            let (whole, urgent) = (RoomId::from_seed_index(index.into()), RoomId::from_urgent_index(index.into()));
+            let change = match (is_configured(RoomId::from_configured_index(index.into())), is_urgent_only) {
+                (true, true) => Some(RoomId::from_opt_out(self.server, index)),
+                (true, false) => None,
+                (false, true) => changes.remove(&whole).then_some(urgent),
+                (false, false) => is_configured(urgent).then_some(whole),
+            };
+            changes.extend(change);
+        }
+        changes
+    }
+
+    fn apply_room_change(&mut self) {
+        self.rebuild_own_rooms();
+        self.have_rooms_changed = true;
+        self.changed.extend(0..self.logs.len());
+        self.ready.extend(0..self.logs.len());
     }
 
     pub fn retire_server(&mut self, store: &mut Store, server: ServerId) {
@@ -146,9 +189,6 @@ impl Logs {
     }
 
     fn rebuild_own_rooms(&mut self) {
-        self.own_rooms = self.configured_rooms.clone();
-        for &room in &self.joined_rooms {
-            Arc::make_mut(&mut self.own_rooms).insert(self.federation.resolve_room_alias(room));
-        }
+        self.own_rooms = Arc::new(self.federation.build_room_set([self.server].into_iter(), &self.list_room_changes()));
     }
 }

@@ -31,6 +31,7 @@ pub(crate) enum StateKey {
     Checkpoints,
     LogExtension(LogId),
     Tree(usize),
+    UrgentOnlyOverrides,
 }
 
 /// Returns whether `key` holds the progress of one log. A node that has lost only such keys fetches those logs again,

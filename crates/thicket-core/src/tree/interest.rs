@@ -39,9 +39,19 @@ impl Interest {
     }
 
     pub fn union_with(&mut self, other: &Self) {
+        // A server that has just moved may be in both, with different opt-outs. The union must include the rooms of both.
+        let is_contradicted = |room: &RoomId, interest: &Self| {
+            room.get_opt_out().is_some_and(|(server, _)| interest.contains_server(server))
+                && !interest.joined_rooms.contains(room)
+        };
+        self.joined_rooms.retain(|room| !is_contradicted(room, other));
+        for room in &other.joined_rooms {
+            if !is_contradicted(room, self) {
+                self.joined_rooms.insert(*room);
+            }
+        }
         self.servers.union_with(&other.servers);
         self.server_count = self.servers.count_ones(..);
-        self.joined_rooms.extend(&other.joined_rooms);
     }
 
     /// Returns a `Graft` that brings `self` closer to `target`, or `None` if they are equal.
@@ -68,13 +78,7 @@ impl Interest {
     }
 
     pub fn build_room_set(&self, federation: &Federation) -> RoomSet {
-        let mut rooms = RoomSet::default();
-        let configured =
-            self.servers.ones().filter_map(|index| federation.get_configured_rooms(ServerId(index as u16)));
-        configured.for_each(|server_rooms| rooms.union_with(server_rooms));
-        self.joined_rooms.iter().for_each(|&room| rooms.insert(federation.resolve_room_alias(room)));
-        self.list_servers().for_each(|server| rooms.insert_server(server));
-        rooms
+        federation.build_room_set(self.list_servers(), &self.joined_rooms)
     }
 }
 
@@ -142,6 +146,23 @@ impl GraftHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keeps_opt_out_in_union_only_if_no_operand_contradicts_it() {
+        let [opted_out, unchanged, unrelated] = [(1, &[RoomId::from_opt_out(ServerId(1), 0)][..]), (1, &[]), (2, &[])]
+            .map(|(server, rooms)| {
+                let mut interest = Interest::default();
+                interest.apply_graft(&[ServerId(server)], rooms);
+                interest
+            });
+        for (other, expected_count) in [(&unchanged, 0), (&unrelated, 1), (&opted_out, 1)] {
+            for (first, second) in [(&opted_out, other), (other, &opted_out)] {
+                let mut union = first.clone();
+                union.union_with(second);
+                assert_eq!(union.joined_rooms.len(), expected_count);
+            }
+        }
+    }
 
     #[test]
     fn trusts_added_room_only_from_acknowledging_frame() {

@@ -236,9 +236,14 @@ impl Forest {
     pub fn record_message(&mut self, now: Instant, index: usize, message: &Message) {
         let rooms = &self.trees[index].rooms;
         if message.kind != MessageKind::Lineage && rooms.matches(message) {
-            let room = if rooms.contains(message.room) { message.room } else { RoomId::UNDISCLOSED };
+            let mut candidates = [Some(message.room), message.room.get_urgent_alias()].into_iter().flatten();
+            let room = candidates.find(|&room| rooms.contains(room)).unwrap_or(RoomId::UNDISCLOSED);
             self.traffic.record_message(now, index, room, message);
         }
+    }
+
+    pub fn get_room_bps(&self, room: RoomId) -> f64 {
+        self.traffic.get_room_bps(room)
     }
 
     /// Returns when the node last saw a live message.

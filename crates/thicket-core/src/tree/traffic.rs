@@ -121,13 +121,19 @@ impl TrafficEstimate {
 
     /// Returns the traffic of `rooms` on `tree`, without the tree's factor.
     pub fn sum_bps(&self, tree: usize, rooms: impl Iterator<Item = RoomId>) -> f64 {
-        let get_rate = |room: RoomId| match room.get_configured_index() {
+        rooms.map(|room| self.get_room_bps(room) * self.get_room_share(tree, room)).sum()
+    }
+
+    pub fn get_room_bps(&self, room: RoomId) -> f64 {
+        let rate = match room.get_configured_index() {
             Some(index) => self.configured[index],
             None => self.created.get(&room).copied().unwrap_or_default(),
         };
-        rooms
-            .map(|room| (get_rate(room), self.get_room_share(tree, room)))
-            .map(|(rate, share)| f64::from(rate.bits / rate.observed_s) * share)
-            .sum()
+        let observed_bps = f64::from(rate.bits / rate.observed_s);
+        // Urgent messages are counted apart only where the whole room is not carried.
+        match room.get_urgent_index().and_then(|index| self.configured.get(index)) {
+            Some(whole) => observed_bps.max(PRIOR_URGENT_SHARE * f64::from(whole.bits / whole.observed_s)),
+            None => observed_bps,
+        }
     }
 }

@@ -58,6 +58,8 @@ pub const PRIOR_MESSAGES_PER_S: f64 = 0.022;
 pub const RADIO_PRIOR_SHARE: f64 = 0.3;
 /// A room's assumed traffic grows with this power of its member count.
 pub const PRIOR_SIZE_EXPONENT: f64 = 1.5;
+/// The share of a room's traffic that is assumed to be urgent, where some servers follow only that part.
+pub const PRIOR_URGENT_SHARE: f64 = 0.2;
 /// The guess counts as much as an observation of this length.
 pub const PRIOR_WEIGHT_S: f32 = 20.0;
 pub const QUIET_TIMEOUT_S: f64 = 60.0;

@@ -45,6 +45,7 @@ impl ScenarioJson {
         let convert_room = |room: &Room| Room {
             name: room.name.clone(),
             nodes: room.nodes.iter().copied().map(get_name).collect(),
+            urgent_only_nodes: room.urgent_only_nodes.iter().copied().map(get_name).collect(),
             created_at_s: room.created_at_s,
         };
         Self {
@@ -73,8 +74,15 @@ impl ScenarioJson {
             Ok(link.with_ends(node_names.resolve_name("a", &link.a)?, node_names.resolve_name("b", &link.b)?))
         })?;
         let rooms = convert_list("rooms", self.rooms, |room| {
-            let nodes = room.nodes.iter().map(|name| node_names.resolve_name("an entry of nodes", name));
-            Ok(Room { nodes: nodes.collect::<Result<_, _>>()?, name: room.name, created_at_s: room.created_at_s })
+            let resolve_names = |field: &str, names: &[String]| {
+                names.iter().map(|name| node_names.resolve_name(field, name)).collect::<Result<_, _>>()
+            };
+            Ok(Room {
+                nodes: resolve_names("an entry of nodes", &room.nodes)?,
+                urgent_only_nodes: resolve_names("an entry of urgent_only_nodes", &room.urgent_only_nodes)?,
+                name: room.name,
+                created_at_s: room.created_at_s,
+            })
         })?;
         let Self { name, duration_s, drain_s, tree_count, redundancy, nodes, nets, .. } = self;
         let mut scenario = Scenario {

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use super::Priority;
 use serde::{Deserialize, Serialize};
 pub use thicket_server::config::{BudgetConfig as Budget, HalfDuplexConfig as HalfDuplex, ModemConfig as Modem};
 use thicket_server::config::{DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES};
@@ -203,10 +204,26 @@ impl Link {
 pub struct Room<NodeId = usize> {
     pub name: String,
     pub nodes: Vec<NodeId>,
+    /// Further nodes, at which only the room's urgent messages are due. They send nothing in it.
+    #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
+    pub urgent_only_nodes: Vec<NodeId>,
     /// When a user of the first node creates the room and invites a user of each other node. Without it, the room is in every
     /// node's configuration.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_at_s: Option<f64>,
+}
+
+impl Room {
+    /// Returns a room that is in every node's configuration, and whose messages are all due at all of `nodes`.
+    pub fn new(name: String, nodes: Vec<usize>) -> Self {
+        Self { name, nodes, urgent_only_nodes: Vec::new(), created_at_s: None }
+    }
+
+    /// Lists the nodes at which a message of `priority` is due, beginning with [`Self::nodes`].
+    pub fn list_receivers(&self, priority: Priority) -> impl Iterator<Item = usize> + Clone {
+        let further_nodes = if priority == Priority::Urgent { &self.urgent_only_nodes[..] } else { &[] };
+        self.nodes.iter().chain(further_nodes).copied()
+    }
 }
 
 /// A user whom the creator of a run-time room invites, or that creator.

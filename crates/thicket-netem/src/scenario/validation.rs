@@ -50,7 +50,13 @@ impl Scenario {
             Some(time_s) if !(0.0..1e9).contains(&time_s) => {
                 Err(format!("created_at_s is {time_s}, expected at least 0 and less than 1e9"))
             }
-            _ => self.check_node_set(&room.nodes),
+            Some(_) if !room.urgent_only_nodes.is_empty() => {
+                Err("urgent_only_nodes is not empty, which is not supported with created_at_s".to_owned())
+            }
+            _ => self.check_node_set(&room.nodes).and_then(|()| {
+                let receivers = Vec::from_iter(room.list_receivers(super::Priority::Urgent));
+                self.check_node_set(&receivers).map_err(|error| format!("together with urgent_only_nodes, {error}"))
+            }),
         })?;
         check_list("faults", &self.faults, |fault| self.check_fault(fault))?;
         let mut validator = ActionValidator::new(self);

@@ -105,6 +105,16 @@ impl Accounts {
         Ok(is_closed)
     }
 
+    /// Makes the server follow only the urgent messages of the seeded room `name`, or all of them.
+    pub fn set_urgent_only(&mut self, name: &str, is_urgent_only: bool) -> Result<()> {
+        let stored = StoredRooms::load(&self.connection, &self.roster, &self.server_name)?;
+        let room =
+            self.roster.find_room(name).with_context(|| format!("room {name:?} is not in the federation file"))?;
+        let is_member = stored.table.get_room(room).is_some_and(|room| room.has_server(stored.server));
+        ensure!(is_member, "server {:?} is not in room {name:?}", self.server_name);
+        Ok(insert_request(&self.connection, "", RoomAction::Follow { room, is_urgent_only })?)
+    }
+
     /// Lists the rooms that the server is in, and the other open rooms that users have created.
     pub fn list_rooms(&self) -> Result<Vec<RoomSummary>> {
         let stored = StoredRooms::load(&self.connection, &self.roster, &self.server_name)?;

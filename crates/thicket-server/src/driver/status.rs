@@ -36,6 +36,7 @@ impl Driver {
             let count = self.conflict_count;
             format!("{count} received messages differed from the stored one with the same ID, most recently {id}")
         }));
+        let node = self.node.get_status(now);
         self.alert_tracker.add_alerts(StatusReport {
             alerts: Vec::new(),
             name: config.name.clone(),
@@ -50,7 +51,9 @@ impl Driver {
             adapters: adapters_by_name.into_values().collect(),
             database_bytes,
             conflicting_messages: self.conflict_count,
-            node: self.node.get_status(now),
+            urgent_only_rooms: roster.list_room_names(&node.urgent_only_rooms),
+            busiest_rooms: roster.list_room_names(&node.busiest_rooms),
+            node,
         })
     }
 }

@@ -80,11 +80,15 @@ fn list_server_alerts(report: &StatusReport) -> Vec<Alert> {
         let (delay, count) = (format_seconds(lag.delay_s.into()), lag.message_count);
         let problem =
             format!("this camp is behind: messages arrive about {delay} late, and up to {count} wait at its neighbour");
-        Alert::new(
-            "behind",
-            problem,
-            "Its links are too slow for its rooms. Add a link or a faster one, or leave busy rooms.",
-        )
+        let mut action = "Its links are too slow for its rooms. Add a link or a faster one".to_owned();
+        action += &match &report.busiest_rooms[..] {
+            [] => ", or leave busy rooms.".to_owned(),
+            rooms @ [busiest, ..] => format!(
+                ", or follow only the urgent messages of its busiest rooms ({}), as in `thicket room follow {busiest:?} urgent`.",
+                rooms.join(", ")
+            ),
+        };
+        Alert::new("behind", problem, &action)
     });
     let overload = node.is_shedding.then(|| {
         let problem = "the links are overloaded, so sends may be refused".to_owned();

@@ -22,6 +22,11 @@ pub struct StatusReport {
     /// The name of each server in the roster, by server ID.
     pub server_names: Vec<String>,
     pub retired_servers: Vec<String>,
+    /// The names of `node.urgent_only_rooms` and of `node.busiest_rooms`.
+    #[serde(default)]
+    pub urgent_only_rooms: Vec<String>,
+    #[serde(default)]
+    pub busiest_rooms: Vec<String>,
     /// The enabled links, in the order of `node.links`, which is empty while storage fails.
     pub links: Vec<LinkConfig>,
     pub modems: Vec<ModemConfig>,

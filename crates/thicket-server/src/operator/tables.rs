@@ -20,7 +20,7 @@ impl Table {
 }
 
 impl StatusReport {
-    fn list_summary_fields(&self) -> [(&'static str, String); 7] {
+    fn list_summary_fields(&self) -> [(&'static str, String); 8] {
         let counters = &self.node.counters;
         let is_late = self.node.lag.is_some() || self.alerts.iter().any(|alert| alert.id.ends_with(" queue"));
         let load = match (self.node.is_shedding, is_late) {
@@ -34,6 +34,14 @@ impl StatusReport {
         [
             ("Server", format!("{}, Thicket {}, up {}", self.name, self.version, format_seconds(self.uptime_s))),
             ("Roster", format!("{} active, {retired_count} retired", server_count.saturating_sub(retired_count))),
+            (
+                "Urgent only",
+                if self.urgent_only_rooms.is_empty() {
+                    "no room".to_owned()
+                } else {
+                    self.urgent_only_rooms.join(", ")
+                },
+            ),
             ("Catch-up", describe_catch_up(&self.node)),
             ("Unsent", unsent.unwrap_or_else(|| "unknown, because the database cannot be read".to_owned())),
             (

@@ -82,6 +82,9 @@ pub struct Room {
     pub name: String,
     /// `None` means every camp, including those that are added later.
     pub camps: Option<Vec<String>>,
+    /// Those of `camps` that follow only the room's urgent messages, until their operators choose otherwise.
+    #[serde(default)]
+    pub urgent_only_camps: Vec<String>,
     /// Users as `USER@CAMP`.
     #[serde(default)]
     pub administrators: Vec<String>,

@@ -22,6 +22,14 @@ pub(super) fn update_rooms(
         let mut entry = build_entry(file, room);
         let index = roster.rooms.iter().position(|current| current.name == room.name).unwrap_or(roster.rooms.len());
         problems.add_problems(format_args!("room {:?}", room.name), find_problems(&entry, roster, index));
+        let founding_names = roster.rooms.get(index).map_or(&[][..], |current| &current.urgent_only_servers);
+        if !is_founding && BTreeSet::from_iter(founding_names) != BTreeSet::from_iter(&entry.urgent_only_servers) {
+            problems.add_problem(format!(
+                "room {:?}: urgent_only_camps must stay {founding_names:?}, as at the founding; a camp's operator changes it with \
+                 `thicket room follow`",
+                room.name
+            ));
+        }
         match roster.rooms.get(index) {
             Some(current) if is_unchanged(roster, current, &entry) => continue,
             Some(current) => entry.version = current.version.saturating_add(1),
@@ -38,6 +46,7 @@ fn build_entry(file: &FederationFile, room: &Room) -> RosterRoom {
     RosterRoom {
         name: room.name.clone(),
         servers: room.camps.clone().unwrap_or_else(list_all_camps),
+        urgent_only_servers: room.urgent_only_camps.clone(),
         urgent: room.urgent,
         administrators: room.administrators.clone(),
         restricted: room.restricted,
@@ -71,6 +80,14 @@ fn find_problems(entry: &RosterRoom, roster: &Roster, index: usize) -> Problems 
                 .is_some_and(|server| server.retired || entry.servers.contains(&server.name));
             problems.check_value(is_listed, "an entry of administrators", address, "a user of one of the room's camps");
         }
+    }
+    for name in entry.urgent_only_servers.iter().filter(|_| index == roster.rooms.len()) {
+        problems.check_value(
+            entry.servers.contains(name),
+            "an entry of urgent_only_camps",
+            name,
+            "one of the room's camps",
+        );
     }
     let has_poster = !entry.restricted || !entry.administrators.is_empty();
     problems.check_value(has_poster, "administrators", &entry.administrators, "non-empty if restricted is true");

@@ -162,10 +162,16 @@ impl Roster {
                 id.with_context(|| format!("room {:?} lists server {name:?}, which is not in the roster", room.name))
             };
             room.servers.iter().try_for_each(|name| resolve_member(name).map(drop))?;
-            room.get_founding_servers().map(|names| names.iter().map(resolve_member).collect()).transpose()
+            let Some(names) = room.get_founding_servers() else { return Ok(None) };
+            let (urgent_only, members): (Vec<_>, Vec<_>) =
+                names.iter().partition(|name| room.urgent_only_servers.contains(name));
+            let resolve_names = |names: Vec<&String>| names.into_iter().map(resolve_member).collect::<Result<Vec<_>>>();
+            Ok(Some((resolve_names(members)?, resolve_names(urgent_only)?)))
         };
-        let rooms = self.rooms.iter().map(resolve_members).filter_map(Result::transpose).collect::<Result<_>>()?;
-        let federation = Federation::new(rooms, self.tree_count, self.redundancy)?.with_layout(self.layout.clone())?;
+        let (rooms, urgent_only): (_, Vec<_>) =
+            self.rooms.iter().map(resolve_members).filter_map(Result::transpose).collect::<Result<_>>()?;
+        let federation = Federation::new(rooms, self.tree_count, self.redundancy)?.with_urgent_only(urgent_only);
+        let federation = federation.with_layout(self.layout.clone())?;
         let founders = self.servers[..federation.get_founder_count()].iter().map(|server| server.name.as_str());
         let founding_rooms = self.rooms.iter().filter(|room| room.is_founding());
         Ok(federation.with_names(founders.chain(founding_rooms.map(|room| room.name.as_str()))))

@@ -98,7 +98,7 @@ impl Roster {
                 administrators: update.administrators,
                 restricted: update.flags & RESTRICTED_FLAG != 0,
                 version: update.version,
-                founding_servers: None,
+                ..RosterRoom::default()
             };
             self.put_room(index.into(), room);
         }

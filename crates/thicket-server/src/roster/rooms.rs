@@ -16,6 +16,9 @@ pub struct RosterRoom {
     pub name: String,
     /// The names of the member servers.
     pub servers: Vec<String>,
+    /// The founding servers that follow only the room's urgent messages, until their operators choose otherwise.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub urgent_only_servers: Vec<String>,
     /// Whether every message in the room is urgent.
     #[serde(default, skip_serializing_if = "is_default")]
     pub urgent: bool,
@@ -50,7 +53,9 @@ impl Roster {
     pub(crate) fn put_room(&mut self, index: usize, room: RosterRoom) {
         match self.rooms.get_mut(index) {
             Some(current) => {
-                *current = RosterRoom { founding_servers: current.get_founding_servers().cloned(), ..room }
+                let founding_servers = current.get_founding_servers().cloned();
+                *current =
+                    RosterRoom { founding_servers, urgent_only_servers: current.urgent_only_servers.clone(), ..room }
             }
             None => self.rooms.push(room),
         }
@@ -59,6 +64,10 @@ impl Roster {
     /// Finds a seeded room by its exact name.
     pub fn find_room(&self, name: &str) -> Option<RoomId> {
         self.rooms.iter().position(|room| room.name == name).map(|index| self.get_room_id(index))
+    }
+
+    pub fn list_room_names(&self, indexes: &[usize]) -> Vec<String> {
+        indexes.iter().filter_map(|&index| Some(self.rooms.get(index)?.name.clone())).collect()
     }
 
     fn get_room_id(&self, index: usize) -> RoomId {

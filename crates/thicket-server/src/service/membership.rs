@@ -165,6 +165,7 @@ fn apply_request(
         RoomAction::Disable => node.update_account(now, user, AccountChange::Disabled),
         RoomAction::Enable => node.update_account(now, user, AccountChange::Enabled),
         RoomAction::OpenPrivateRooms => node.open_private_rooms(now),
+        RoomAction::Follow { room, is_urgent_only } => node.set_urgent_only(now, room, is_urgent_only)?,
         RoomAction::Leave(room) => apply_change(node, now, room, user, Change::Leave)?,
         RoomAction::Join(room) => {
             node.update_account(now, user, AccountChange::Reclaimed(Some(room)));

@@ -49,6 +49,7 @@ impl ServerStatus {
             shedding: status.is_shedding,
             storage_error: status.storage_error,
             private_rooms_closed: self.context.node.get_room_table().0.are_private_rooms_closed(),
+            urgent_only_rooms: roster.list_room_names(&status.urgent_only_rooms),
         })
     }
 

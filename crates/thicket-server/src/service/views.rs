@@ -213,4 +213,6 @@ pub struct StatusView {
     pub storage_error: Option<String>,
     /// Whether a restore or a lost disk has closed the private rooms, until the server has recovered its own records.
     pub private_rooms_closed: bool,
+    /// The rooms of which this server receives only the urgent messages. Its users can still post there.
+    pub urgent_only_rooms: Vec<String>,
 }

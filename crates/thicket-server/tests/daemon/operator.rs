@@ -6,7 +6,7 @@ use thicket_server::keys::generate_secret;
 use thicket_server::testing::InjectedFaults;
 use thicket_store::client::open_shared_connection;
 
-use crate::client::Client;
+use crate::client::{Client, open_accounts};
 use crate::federation::build_chain;
 use crate::support::*;
 
@@ -124,6 +124,26 @@ async fn status_of_a_cut_off_camp_leads_with_the_problem_its_duration_and_an_act
 }
 
 #[tokio::test]
+async fn urgent_only_camp_can_post_and_its_operator_can_switch_to_all_messages() {
+    let deployment =
+        Deployment::new(&build_pair(9600).replace("'operations'", "'operations', urgent_only_camps = ['field']"));
+    let [hq, field] = [deployment.start_server("hq").await, deployment.start_server("field").await];
+    let (amina, jean) = (Client::add_user(&hq, "amina"), Client::add_user(&field, "jean"));
+    assert_eq!(jean.fetch_json("/v1/status").await["urgent_only_rooms"], json!(["operations"]));
+    amina.send_text("operations", "chat").await;
+    amina.send_urgent_text("order").await;
+    jean.wait_for_bodies("operations", &["order"]).await;
+    jean.send_text("operations", "reply").await;
+    amina.wait_for_bodies("operations", &["chat", "order", "reply"]).await;
+
+    assert!(open_accounts(&field).set_urgent_only("unknown", false).is_err());
+    open_accounts(&field).set_urgent_only("operations", false).unwrap();
+    jean.wait_for_reply("/v1/status", |status| status["urgent_only_rooms"] == json!([])).await;
+    amina.send_text("operations", "more chat").await;
+    jean.wait_for_bodies("operations", &["order", "reply", "more chat"]).await;
+}
+
+#[tokio::test]
 async fn camp_that_is_behind_says_so_until_it_has_caught_up() {
     let deployment = Deployment::new(&build_pair(300));
     let [hq, field] = [deployment.start_server("hq").await, deployment.start_server("field").await];
@@ -134,7 +154,10 @@ async fn camp_that_is_behind_says_so_until_it_has_caught_up() {
         amina.send_urgent_text(&String::from_iter((0..40).map(|_| hex::encode(generate_secret())))).await;
     }
     jean.wait_for_reply("/v1/status", |status| status["behind_s"].as_u64() >= Some(90)).await;
-    assert_contains(get_report(&field).await, &["warning: this camp is behind", "more than a link carries"]);
+    assert_contains(
+        get_report(&field).await,
+        &["warning: this camp is behind", "more than a link carries", "its busiest rooms (operations)"],
+    );
     jean.wait_for_reply("/v1/status", |status| status["behind_s"].is_null()).await;
 }
 

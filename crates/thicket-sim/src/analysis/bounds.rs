@@ -7,11 +7,12 @@ use serde::Serialize;
 use super::floor::compute_floors;
 use super::{Cut, Demand, Network, find_cluster_cuts, find_thin_cuts};
 use crate::latency::{LatencyHistogram, LatencySummary};
-use crate::scenario::{ActionKind, Budget, Fault, FaultKind, Link, Scenario, convert_us_to_seconds};
+use crate::scenario::{ActionKind, Budget, Fault, FaultKind, Link, Priority, Scenario, convert_us_to_seconds};
 
 /// The protocol's own bytes in each frame.
 const FRAME_HEADER_BYTES: u32 = 12;
 const CUT_GROWTH_STEPS: usize = 3;
+const RELIEVED_UTILIZATION: f64 = 0.5;
 /// Above this utilization, queueing dominates the latency behind a cut.
 const CONGESTED_UTILIZATION: f64 = 0.8;
 
@@ -35,6 +36,9 @@ pub struct CutLoad {
     pub nodes: Vec<String>,
     pub demand_bps: f64,
     pub capacity_bps: f64,
+    /// For a congested cut: the rooms of which `nodes` can follow only the urgent messages, so that the rest fills at most
+    /// half of the capacity. It is empty if no choice of rooms achieves that.
+    pub urgent_only_rooms: Vec<String>,
 }
 
 /// Limits that no protocol exceeds at `message_size`. They ignore turnarounds and control traffic, and all but
@@ -67,6 +71,7 @@ pub(super) struct SizedMessage {
     sent_s: f64,
     pub(super) origin: usize,
     pub(super) room: usize,
+    pub(super) priority: Priority,
     pub(super) bits: f64,
 }
 
@@ -77,20 +82,26 @@ impl Bounds {
         let span_s = messages.last().map_or(0.0, |last| last.sent_s - messages[0].sent_s).max(1.0);
         let messages_per_s = messages.len() as f64 / span_s;
         let mut demand = Demand::new(scenario);
-        messages.iter().for_each(|message| demand.add_traffic(message.origin, message.room, message.bits / span_s));
+        messages.iter().for_each(|message| {
+            demand.add_traffic(message.origin, message.room, message.priority, message.bits / span_s)
+        });
         let loads = rank_cuts(scenario, &demand);
 
         let describe_load = |(_, cut): &(f64, Cut)| CutLoad {
             nodes: cut.nodes.iter().map(|&node| scenario.nodes[node].name.clone()).collect(),
             demand_bps: demand.compute_inbound_bps(&cut.nodes),
             capacity_bps: cut.capacity_bps,
+            urgent_only_rooms: Vec::new(),
         };
         let mut listed_nodes = BTreeSet::new();
         let mut congested_cuts = Vec::new();
         for load @ (_, cut) in loads.iter().take_while(|(utilization, _)| *utilization > CONGESTED_UTILIZATION) {
             if cut.nodes.iter().any(|node| !listed_nodes.contains(node)) {
                 listed_nodes.extend(cut.nodes.iter().copied());
-                congested_cuts.push(describe_load(load));
+                let rooms = demand.choose_urgent_only_rooms(&cut.nodes, RELIEVED_UTILIZATION * cut.capacity_bps);
+                let urgent_only_rooms =
+                    rooms.into_iter().flatten().map(|room| scenario.rooms[room].name.clone()).collect();
+                congested_cuts.push(CutLoad { urgent_only_rooms, ..describe_load(load) });
             }
         }
         let floors = compute_floors(scenario, &messages);
@@ -113,9 +124,9 @@ impl Bounds {
 
 fn list_messages(scenario: &Scenario, size: MessageSize) -> Vec<SizedMessage> {
     let messages = scenario.get_actions().iter().filter_map(|action| {
-        let ActionKind::Message { room, ref body, .. } = action.kind else { return None };
+        let ActionKind::Message { room, priority, ref body } = action.kind else { return None };
         let bits = size.header_bits + size.bits_per_byte * body.len() as f64;
-        Some(SizedMessage { sent_s: convert_us_to_seconds(action.at_us), origin: action.node, room, bits })
+        Some(SizedMessage { sent_s: convert_us_to_seconds(action.at_us), origin: action.node, room, priority, bits })
     });
     messages.collect()
 }

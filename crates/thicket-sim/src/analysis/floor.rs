@@ -9,7 +9,7 @@ use rand_distr::Exp1;
 use super::bounds::SizedMessage;
 use super::{PathFinder, PathTree};
 use crate::latency::LatencyHistogram;
-use crate::scenario::{Link, Scenario};
+use crate::scenario::{Link, Priority, Scenario};
 
 /// Messages of one origin whose sizes round to the same multiple of this share a path search.
 const SIZE_STEP_BITS: f64 = 48.0;
@@ -29,12 +29,14 @@ pub(super) struct Floors {
 }
 
 pub(super) fn compute_floors(scenario: &Scenario, messages: &[SizedMessage]) -> Floors {
-    // By origin, size and room: the number of messages, and of sampled ones.
-    let mut searches: BTreeMap<(usize, u32), BTreeMap<usize, (u64, u64)>> = BTreeMap::new();
+    // By origin, size, room and urgency: the number of messages, and of sampled ones.
+    let mut searches: BTreeMap<(usize, u32), BTreeMap<(usize, bool), _>> = BTreeMap::new();
     let stride = messages.len().div_ceil(MAX_SAMPLED_MESSAGES);
     for (index, message) in messages.iter().enumerate() {
         let size_steps = (message.bits / SIZE_STEP_BITS).round() as u32;
-        let counts = searches.entry((message.origin, size_steps)).or_default().entry(message.room).or_default();
+        let audience = (message.room, message.priority == Priority::Urgent);
+        let counts: &mut (u64, u64) =
+            searches.entry((message.origin, size_steps)).or_default().entry(audience).or_default();
         *counts = (counts.0 + 1, counts.1 + u64::from(index % stride == 0));
     }
     let (path_finder, mut floors) = (PathFinder::new(scenario), Floors::default());
@@ -42,13 +44,14 @@ pub(super) fn compute_floors(scenario: &Scenario, messages: &[SizedMessage]) -> 
     for ((origin, size_steps), room_counts) in searches {
         let payload_bits = f64::from(size_steps) * SIZE_STEP_BITS;
         let tree = path_finder.compute_tree(origin, payload_bits);
-        for (room, (message_count, sample_count)) in room_counts {
-            let receivers = scenario.rooms[room].nodes.iter().filter(|&&node| node != origin);
-            receivers.clone().for_each(|&node| floors.lossless.add_samples(tree.delays_s[node], message_count));
+        for ((room, is_urgent), (message_count, sample_count)) in room_counts {
+            let priority = if is_urgent { Priority::Urgent } else { Priority::Normal };
+            let receivers = scenario.rooms[room].list_receivers(priority).filter(|&node| node != origin);
+            receivers.clone().for_each(|node| floors.lossless.add_samples(tree.delays_s[node], message_count));
             for _ in 0..sample_count {
                 let mut sampler =
                     PathSampler { scenario, tree: &tree, payload_bits, delays_s: vec![None; tree.delays_s.len()] };
-                for &node in receivers.clone() {
+                for node in receivers.clone() {
                     let [parity_s, resend_s] = sampler.draw_path_delay(node, &mut rng);
                     floors.with_parity.add_samples(parity_s, stride as u64);
                     floors.with_resends.add_samples(resend_s, stride as u64);

@@ -10,7 +10,7 @@ mod resilience;
 
 pub use bounds::{Bounds, CutLoad, MessageSize};
 pub(crate) use cuts::{Cut, find_cluster_cuts, find_thin_cuts};
-pub(crate) use demand::{Demand, PLANNED_MESSAGE_BITS};
+pub(crate) use demand::{Demand, PLANNED_MESSAGE_BITS, get_audience_index, list_audiences};
 pub(crate) use network::{Components, Network};
 pub use paths::{PathFinder, PathTree};
 pub use resilience::{FailurePoint, Resilience};

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use super::messages::{Content, SentMessage, get_or_insert_entry};
 use super::{Context, ViolationKind};
 use crate::analysis::Components;
+use crate::analysis::list_audiences;
 use crate::scenario::{FaultKind, NodeFault, convert_seconds_to_us};
 
 /// Sets of nodes, for one message.
@@ -35,9 +36,9 @@ pub(super) enum PairStatus {
 
 pub(super) struct DeliveryChecker {
     visibility_by_message: Vec<Visibility>,
-    members_by_room: Vec<FixedBitSet>,
-    /// The messages of each room that some node has shown.
-    messages_by_room: Vec<Vec<usize>>,
+    /// The nodes at which messages are due, and the messages that some node has shown, by [`SentMessage::get_audience_index`].
+    members_by_audience: Vec<FixedBitSet>,
+    messages_by_audience: Vec<Vec<usize>>,
     /// The highest `ack_index` shown, by node and then by origin.
     last_ack_indexes: Vec<Vec<Option<u32>>>,
     /// Acknowledged messages that some member lacks.
@@ -63,8 +64,8 @@ impl DeliveryChecker {
         pending_snapshots.sort_by_key(|&snapshot| Reverse(snapshot));
         Self {
             visibility_by_message: Vec::new(),
-            members_by_room: scenario.rooms.iter().map(|room| room.nodes.iter().copied().collect()).collect(),
-            messages_by_room: vec![Vec::new(); scenario.rooms.len()],
+            members_by_audience: list_audiences(scenario),
+            messages_by_audience: vec![Vec::new(); 2 * scenario.rooms.len()],
             last_ack_indexes: vec![vec![None; scenario.nodes.len()]; scenario.nodes.len()],
             incomplete_messages: BTreeSet::new(),
             last_missing_message: 0,
@@ -81,7 +82,11 @@ impl DeliveryChecker {
 
     pub(super) fn record_held(&mut self, context: &mut Context, time_us: u64, node: usize, message: usize) {
         get_or_insert_entry(&mut self.visibility_by_message, message).held.grow_and_insert(node);
-        if context.messages.get_send(message).is_some_and(|send| !self.members_by_room[send.content.room][node]) {
+        if context
+            .messages
+            .get_send(message)
+            .is_some_and(|send| !self.members_by_audience[send.get_audience_index()][node])
+        {
             context.report_message(ViolationKind::ShownToNonMember, time_us, node, message);
         }
     }
@@ -94,14 +99,14 @@ impl DeliveryChecker {
         send: &SentMessage,
         content: &Content,
     ) -> Result<(), ViolationKind> {
-        let members = &self.members_by_room[send.content.room];
+        let members = &self.members_by_audience[send.get_audience_index()];
         if !members.contains(node) {
             return Err(ViolationKind::ShownToNonMember);
         }
         let current = &mut get_or_insert_entry(&mut self.visibility_by_message, message).current;
         if current.is_empty() {
             current.grow(members.len());
-            self.messages_by_room[send.content.room].push(message);
+            self.messages_by_audience[send.get_audience_index()].push(message);
         }
         if current.put(node) {
             return Err(ViolationKind::Duplicate);
@@ -180,8 +185,8 @@ impl DeliveryChecker {
         let later_messages = self.incomplete_messages.range(self.last_missing_message..);
         let mut messages = later_messages.chain(self.incomplete_messages.range(..self.last_missing_message)).copied();
         let missing_message = messages.find(|&message| {
-            let get_status = |&node| self.get_pair_status(context, final_components, message, node);
-            context.get_members(message).iter().map(get_status).any(|status| status == PairStatus::Missing)
+            let get_status = |node| self.get_pair_status(context, final_components, message, node);
+            context.list_receivers(message).map(get_status).any(|status| status == PairStatus::Missing)
         });
         self.last_missing_message = missing_message.unwrap_or(0);
         missing_message.is_none()
@@ -192,7 +197,7 @@ impl DeliveryChecker {
         let mut destroyed_count = 0;
         for &message in &self.incomplete_messages {
             let send = *context.messages.get_send(message).expect("an acknowledged message has a send");
-            for &node in context.get_members(message) {
+            for node in context.list_receivers(message) {
                 match self.get_pair_status(context, final_components, message, node) {
                     PairStatus::Missing => {
                         let is_erased = self.visibility_by_message[message].erased.contains(node);
@@ -210,7 +215,7 @@ impl DeliveryChecker {
 
     /// Returns the messages in the rooms of `node` that some node has shown.
     fn list_room_messages(&self, node: usize) -> Vec<usize> {
-        let rooms = self.members_by_room.iter().zip(&self.messages_by_room);
+        let rooms = self.members_by_audience.iter().zip(&self.messages_by_audience);
         rooms.filter(|(members, _)| members.contains(node)).flat_map(|(_, messages)| messages).copied().collect()
     }
 }

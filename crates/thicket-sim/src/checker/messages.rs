@@ -35,6 +35,14 @@ pub(super) struct SentMessage {
 }
 
 impl SentMessage {
+    pub(super) fn get_priority(&self) -> Priority {
+        if self.is_urgent { Priority::Urgent } else { Priority::Normal }
+    }
+
+    pub(super) fn get_audience_index(&self) -> usize {
+        crate::analysis::get_audience_index(self.content.room, self.get_priority())
+    }
+
     /// Returns `None` if `action` is a hint.
     pub(super) fn from_action(action: &Action) -> Option<Self> {
         let ActionKind::Message { room, priority, ref body } = action.kind else { return None };

@@ -56,9 +56,12 @@ struct Context<'a> {
 }
 
 impl<'a> Context<'a> {
-    /// Returns the members of the room of `message`, or nothing if its send is unknown.
-    fn get_members(&self, message: usize) -> &'a [usize] {
-        self.messages.get_send(message).map_or(&[], |send| &self.scenario.rooms[send.content.room].nodes)
+    /// Lists the nodes at which `message` is due, or nothing if its send is unknown.
+    fn list_receivers(&self, message: usize) -> impl Iterator<Item = usize> + use<'a> {
+        let rooms = &self.scenario.rooms;
+        let receivers =
+            self.messages.get_send(message).map(|send| rooms[send.content.room].list_receivers(send.get_priority()));
+        receivers.into_iter().flatten()
     }
 
     fn report_message(&mut self, kind: ViolationKind, time_us: u64, node: usize, message: usize) {

@@ -9,7 +9,7 @@ use super::messages::SentMessage;
 use super::{Context, LatencyFigures, ReplyCounts, ServerFigures, WINDOW_S, get_window_index};
 use crate::analysis::{Demand, PLANNED_MESSAGE_BITS};
 use crate::latency::LatencyHistogram;
-use crate::scenario::convert_us_to_seconds;
+use crate::scenario::{Priority, convert_us_to_seconds};
 
 /// Above this many messages, those that every member has shown are aggregated and their times are freed.
 const MAX_RETAINED_MESSAGES: usize = 100_000;
@@ -37,7 +37,7 @@ pub(super) enum UndeliveredCause {
 }
 
 pub(super) struct TimingRecorder {
-    /// The index of each (room, node) pair in `Room::nodes`.
+    /// The index of each (room, node) pair in `Room::list_receivers`.
     member_indexes: FxHashMap<(usize, usize), usize>,
     /// The acknowledged messages that are not yet aggregated, with the times of each member.
     times_by_message: FxHashMap<usize, Box<[PairTimes]>>,
@@ -49,7 +49,9 @@ impl TimingRecorder {
     pub(super) fn new(context: &Context) -> Self {
         let mut member_indexes = FxHashMap::default();
         for (room_index, room) in context.scenario.rooms.iter().enumerate() {
-            member_indexes.extend(room.nodes.iter().enumerate().map(|(index, &node)| ((room_index, node), index)));
+            member_indexes.extend(
+                room.list_receivers(Priority::Urgent).enumerate().map(|(index, node)| ((room_index, node), index)),
+            );
         }
         Self {
             member_indexes,
@@ -60,7 +62,7 @@ impl TimingRecorder {
     }
 
     pub(super) fn record_ack(&mut self, context: &Context, message: usize) {
-        self.times_by_message.insert(message, vec![NOT_SHOWN; context.get_members(message).len()].into());
+        self.times_by_message.insert(message, vec![NOT_SHOWN; context.list_receivers(message).count()].into());
         if self.times_by_message.len() < self.retention_limit {
             return;
         }
@@ -86,9 +88,9 @@ impl TimingRecorder {
     ) {
         if let Some(send) = context.messages.get_send(message)
             && let Some(&member_index) = self.member_indexes.get(&(send.content.room, node))
-            && let Some(times) = self.times_by_message.get_mut(&message)
+            && let Some(pair) = self.times_by_message.get_mut(&message).and_then(|times| times.get_mut(member_index))
         {
-            let (pair, time_s) = (&mut times[member_index], convert_us_to_seconds(time_us));
+            let time_s = convert_us_to_seconds(time_us);
             pair.visible_s = pair.visible_s.min(time_s);
             if is_shown {
                 pair.shown_s = pair.shown_s.min(time_s);
@@ -154,8 +156,8 @@ impl LatencyAggregate {
         let first_s = iter_sends().map(|send| send.sent_s).fold(f64::INFINITY, f64::min);
         let span_s = iter_sends().map(|send| send.sent_s - first_s).fold(1.0, f64::max);
         let mut demand = Demand::new(context.scenario);
-        for SentMessage { content, .. } in iter_sends() {
-            demand.add_traffic(content.origin, content.room, PLANNED_MESSAGE_BITS / span_s);
+        for send @ SentMessage { content, .. } in iter_sends() {
+            demand.add_traffic(content.origin, content.room, send.get_priority(), PLANNED_MESSAGE_BITS / span_s);
         }
         Self {
             outages_by_node: context.faults.compute_outages(Some(&demand)),
@@ -180,7 +182,7 @@ impl LatencyAggregate {
             |outage: &Range<f64>| (outage.start - TRANSITION_S..outage.end + WINDOW_S as f64).contains(&sent_s);
         let has_path = |node: usize| !self.disconnections_by_node[node].iter().any(is_affected_by);
         let window = self.by_window.entry(get_window_index(sent_s)).or_default();
-        for (&node, pair) in context.get_members(message).iter().zip(times) {
+        for (node, pair) in context.list_receivers(message).zip(times) {
             if node == origin {
                 continue;
             }

@@ -117,7 +117,9 @@ fn remove_node(scenario: &mut Scenario, removed: usize) {
             remove_link(scenario, index);
         }
     }
-    scenario.rooms.iter_mut().for_each(|room| room.nodes.retain_mut(|node| shift_index(node, removed)));
+    for nodes in scenario.rooms.iter_mut().flat_map(|room| [&mut room.nodes, &mut room.urgent_only_nodes]) {
+        nodes.retain_mut(|node| shift_index(node, removed));
+    }
     scenario.workload.retain_mut(|action| shift_index(&mut action.node, removed));
     scenario.faults.retain_mut(|fault| match &mut fault.kind {
         FaultKind::Node { node: NodeSelector::Index(node), .. } | FaultKind::CutLink { from: Some(node), .. } => {

@@ -20,8 +20,10 @@ pub(super) fn draw_rooms(rng: &mut FuzzRng, node_count: usize) -> Vec<Room> {
         let mut nodes: Vec<_> = (0..node_count).collect();
         nodes.shuffle(rng);
         let any_size = rng.random_range(1..=node_count);
-        nodes.truncate(choose_value(rng, &[2, 3, any_size, any_size, node_count]));
-        Room { name: format!("r{index}"), nodes, created_at_s: None }
+        let member_count = choose_value(rng, &[2, 3, any_size, any_size, node_count]).min(node_count);
+        // This draws nothing, so the rest of a seed's scenario does not depend on it.
+        let urgent_only_nodes = nodes.drain(member_count..).take((any_size + index) % 3).collect();
+        Room { urgent_only_nodes, ..Room::new(format!("r{index}"), nodes) }
     };
     (0..room_count).map(draw_room).collect()
 }

@@ -261,11 +261,7 @@ fn configure_fan_out(scenario: &mut Scenario, districts: &[District]) {
     }
     scenario.nodes[origin].modems = vec![modem];
     let receivers = (0..scenario.nodes.len()).filter(|&node| node != origin).take(199);
-    scenario.rooms = vec![Room {
-        name: "operations".to_owned(),
-        nodes: [origin].into_iter().chain(receivers).collect(),
-        created_at_s: None,
-    }];
+    scenario.rooms = vec![Room::new("operations".to_owned(), [origin].into_iter().chain(receivers).collect())];
     let kind = ActionKind::Message { room: 0, priority: Priority::Normal, body: FAN_OUT_BODY.to_owned() };
     scenario.workload =
         vec![Action { at_us: convert_seconds_to_us(WARMUP_S), node: origin, user: "amina".to_owned(), kind }];

@@ -86,7 +86,7 @@ pub(super) fn add_rooms(
             candidates.shuffle(rng);
             let nodes = planner.admit_members(candidates, size, share * planned_rate * PLANNED_MESSAGE_BITS);
             if !nodes.is_empty() {
-                scenario.rooms.push(Room { name: format!("{}-{rank}", class.prefix), nodes, created_at_s: None });
+                scenario.rooms.push(Room::new(format!("{}-{rank}", class.prefix), nodes));
                 shares.push(share);
             }
         }

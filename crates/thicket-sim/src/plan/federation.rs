@@ -191,21 +191,27 @@ impl FederationModel {
                 .collect(),
             None => all_nodes(),
         };
+        let build_room = |room: &provision::Room| {
+            let is_urgent_only =
+                |&node: &usize| room.urgent_only_camps.iter().any(|name| names.resolve_name("camps", name) == Ok(node));
+            let (urgent_only_nodes, nodes) = list_members(room).into_iter().partition(is_urgent_only);
+            Room { urgent_only_nodes, ..Room::new(room.name.clone(), nodes) }
+        };
         let mut entries: Vec<_> =
-            rooms.iter().map(|room| (room.name.clone(), list_members(room), room.traffic_share, room.urgent)).collect();
-        entries.retain(|(_, nodes, ..)| !nodes.is_empty());
+            rooms.iter().map(|room| (build_room(room), room.traffic_share, room.urgent)).collect();
+        entries.retain(|(room, ..)| !room.nodes.is_empty());
         if entries.is_empty() {
-            entries.push(("all-camps".to_owned(), all_nodes(), None, false));
+            entries.push((Room::new("all-camps".to_owned(), all_nodes()), None, false));
         }
         let count_staff =
             |nodes: &[usize]| nodes.iter().map(|&node| f64::from(self.traffic.staff_counts[node])).sum::<f64>();
-        let remaining_share = (1.0 - entries.iter().filter_map(|entry| entry.2).sum::<f64>()).max(0.0);
+        let remaining_share = (1.0 - entries.iter().filter_map(|entry| entry.1).sum::<f64>()).max(0.0);
         let remaining_staff: f64 =
-            entries.iter().filter(|entry| entry.2.is_none()).map(|entry| count_staff(&entry.1)).sum();
-        for (name, nodes, share, is_urgent) in entries {
-            let weight = share.unwrap_or(remaining_share * count_staff(&nodes) / remaining_staff.max(1.0));
+            entries.iter().filter(|entry| entry.1.is_none()).map(|entry| count_staff(&entry.0.nodes)).sum();
+        for (room, share, is_urgent) in entries {
+            let weight = share.unwrap_or(remaining_share * count_staff(&room.nodes) / remaining_staff.max(1.0));
             self.traffic.rooms.push(RoomTraffic { weight, is_urgent });
-            self.topology.rooms.push(Room { name, nodes, created_at_s: None });
+            self.topology.rooms.push(room);
         }
     }
 }

@@ -109,10 +109,27 @@ impl Plan<'_> {
     }
 
     pub(super) fn list_advice_sections(&self) -> Vec<Section> {
-        [self.build_upgrade_section(), self.build_usage_section(), self.build_comparison_section()]
-            .into_iter()
-            .flatten()
-            .collect()
+        [
+            self.build_upgrade_section(),
+            self.build_urgent_only_section(),
+            self.build_usage_section(),
+            self.build_comparison_section(),
+        ]
+        .into_iter()
+        .flatten()
+        .collect()
+    }
+
+    fn build_urgent_only_section(&self) -> Option<Section> {
+        let cuts = self.reports[0].bounds.congested_cuts.iter().filter(|cut| !cut.urgent_only_rooms.is_empty());
+        let rows = Vec::from_iter(cuts.map(|cut| {
+            let load = format!("{:.0} of {:.0} bps", cut.demand_bps, cut.capacity_bps);
+            [cut.nodes.join(", "), load, cut.urgent_only_rooms.join(", ")]
+        }));
+        let note = "These camps' rooms need over 80% of their links. If the camps follow only the urgent messages of these \
+                    rooms, the rest needs at most half. List them in each room's urgent_only_camps, and plan again.";
+        let header = ["camps", "load now", "rooms to switch"];
+        (!rows.is_empty()).then(|| Section::new("Urgent messages only", note.to_owned(), header, rows))
     }
 
     fn build_upgrade_section(&self) -> Option<Section> {

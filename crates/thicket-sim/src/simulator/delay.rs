@@ -118,7 +118,7 @@ pub(super) struct DelayTracer {
 impl DelayTracer {
     pub(super) fn new(scenario: &Scenario) -> Self {
         let pair_counts = scenario.get_actions().iter().map(|action| match action.kind {
-            ActionKind::Message { room, .. } => scenario.rooms[room].nodes.len(),
+            ActionKind::Message { room, priority, .. } => scenario.rooms[room].list_receivers(priority).count(),
             _ => 0,
         });
         Self {

@@ -147,11 +147,11 @@ impl Simulator<'_> {
         let user = action.user.as_str().into();
         let hint_kind = match action.kind {
             ActionKind::Message { room, priority, ref body } => {
+                let member_count = self.scenario.rooms[room].list_receivers(priority).count();
                 let priority = match priority {
                     scenario::Priority::Urgent => Priority::Urgent,
                     scenario::Priority::Normal => Priority::Normal,
                 };
-                let member_count = self.scenario.rooms[room].nodes.len();
                 let room = self.rooms.get_id(room).expect("the user has joined the room");
                 let payload = self.text.get_payload(action.node, body).clone();
                 return self.send_message(

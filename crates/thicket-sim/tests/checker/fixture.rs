@@ -55,9 +55,7 @@ impl Run {
             duration_s: 1e6,
             nodes: ["origin", "member", "outsider"].map(Node::new).to_vec(),
             links: (0..3).map(|a| Link::new(format!("link-{a}"), a, (a + 1) % 3, 800, 1000)).collect(),
-            rooms: ["north", "south"]
-                .map(|name| Room { name: name.to_owned(), nodes: vec![ORIGIN, MEMBER], created_at_s: None })
-                .to_vec(),
+            rooms: ["north", "south"].map(|name| Room::new(name.to_owned(), vec![ORIGIN, MEMBER])).to_vec(),
             workload: vec![build_action(0, Priority::Normal), build_action(1, Priority::Urgent)],
             ..Scenario::default()
         };

@@ -32,10 +32,8 @@ impl Benchmark {
             .links
             .iter_mut()
             .for_each(|link| (link.frame_overhead_bytes, link.mtu_bytes, link.loss) = (28, 512, 0.01));
-        let build_room = |relay| Room {
-            name: format!("region{relay}"),
-            nodes: (relay..relay + 10).chain([RETURNING_NODE]).chain(SUPPLIERS).collect(),
-            created_at_s: None,
+        let build_room = |relay| {
+            Room::new(format!("region{relay}"), (relay..relay + 10).chain([RETURNING_NODE]).chain(SUPPLIERS).collect())
         };
         scenario.rooms = relays.map(build_room).collect();
 

@@ -48,7 +48,7 @@ fn message_is_offered_again_after_its_holder_loses_its_disk() {
 #[test]
 fn offered_message_does_not_hide_earlier_message_of_another_room() {
     let mut scenario = build_root_with_unreachable_members("offered");
-    scenario.rooms.push(Room { name: "other".to_owned(), nodes: vec![0, 1, 4], created_at_s: None });
+    scenario.rooms.push(Room::new("other".to_owned(), vec![0, 1, 4]));
     scenario.add_room_message(SEND_S - 60.0, 0, 2, Priority::Normal, "earlier");
     scenario.add_node_fault(SEND_S + 120.0, None, 0, NodeFault::Kill);
     assert!(run_scenario(&scenario).1.find_shown_time_s(4, "earlier").is_some());

@@ -23,8 +23,7 @@ fn add_modem(scenario: &mut Scenario, node: usize, bps: u32) {
 /// Returns a ring in which each node also has a room with the node two further on.
 fn build_ring(node_count: usize, bps: u32) -> Scenario {
     let mut scenario = build_network(bps, (0..node_count).map(|node| (node, (node + 1) % node_count)));
-    let build_room =
-        |node| Room { name: format!("pair{node}"), nodes: vec![node, (node + 2) % node_count], created_at_s: None };
+    let build_room = |node| Room::new(format!("pair{node}"), vec![node, (node + 2) % node_count]);
     scenario.rooms.extend((0..node_count).map(build_room));
     scenario
 }
@@ -76,7 +75,7 @@ fn three_senders_share_slow_receiving_modem_and_regain_it() {
     add_modem(&mut scenario, 0, 600);
     for node in 1..4 {
         let room = scenario.rooms.len();
-        scenario.rooms.push(Room { name: format!("pair{node}"), nodes: vec![0, node], created_at_s: None });
+        scenario.rooms.push(Room::new(format!("pair{node}"), vec![0, node]));
         for at_s in [START_S, START_S + 900.0 * node as f64] {
             scenario.add_room_message(at_s, node, room, Priority::Normal, &"x".repeat(8000));
         }

@@ -61,7 +61,7 @@ fn drops_typing_that_would_arrive_stale() {
 fn sends_no_typing_down_branch_without_members() {
     let mut scenario = build_network(1200, [(0, 1), (0, 2), (0, 3), (0, 4)]);
     scenario.links[3].bps = 300;
-    scenario.rooms.push(Room { name: "pair".to_owned(), nodes: vec![1, 2], created_at_s: None });
+    scenario.rooms.push(Room::new("pair".to_owned(), vec![1, 2]));
     scenario.add_action(START_S, 1, "amina", ActionKind::Typing { room: 2 });
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, START_S + 60.0);

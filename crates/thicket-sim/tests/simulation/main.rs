@@ -23,3 +23,4 @@ mod shared_modems;
 mod spreading;
 mod support;
 mod tree_reports;
+mod urgent_only;

@@ -102,7 +102,7 @@ fn congestion_spares_roster_updates_and_rooms_elsewhere() {
     // Slower links beyond the bottleneck keep the roots of the trees before it.
     scenario.links.iter_mut().filter(|link| link.a == 6).for_each(|link| link.bps = 300);
     scenario.links.iter_mut().filter(|link| link.b < 6).for_each(|link| link.bps = 20_000);
-    scenario.rooms.push(Room { name: "near".to_owned(), nodes: vec![1, 2], created_at_s: None });
+    scenario.rooms.push(Room::new("near".to_owned(), vec![1, 2]));
     add_user_load(&mut scenario, BURST_S, 0.2, 1, "noisy", Priority::Normal);
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, START_S + 300.0);

@@ -10,8 +10,7 @@ fn count_messages_to_new_parent(cut_s: f64) -> u64 {
     // Node 2 loses its link to the root 0, and moves to node 1, which is not in its room.
     let mut scenario = build_network(600, [(0, 2), (0, 3), (0, 1), (1, 2), (1, 3), (0, 4), (0, 5), (0, 6)]);
     scenario.links[5..].iter_mut().for_each(|link| link.bps = 2000);
-    scenario.rooms =
-        (1..7).map(|node| Room { name: format!("room{node}"), nodes: vec![0, node], created_at_s: None }).collect();
+    scenario.rooms = (1..7).map(|node| Room::new(format!("room{node}"), vec![0, node])).collect();
     for index in 0..20 {
         scenario.add_room_message(START_S + f64::from(index) * 10.0, 0, 1, Priority::Normal, "for node 2");
     }

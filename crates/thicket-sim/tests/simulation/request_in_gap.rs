@@ -14,8 +14,7 @@ const ROOM_OF_NODE_4: usize = 2;
 fn request_that_starts_in_gap_is_answered() {
     // Nodes 3 and 4 lose their links to the root 0, and move behind the relays 1 and 2.
     let mut scenario = build_network(2000, [(0, 3), (0, 4), (2, 4), (2, 3), (0, 1), (1, 2), (0, 5), (0, 6), (0, 7)]);
-    scenario.rooms =
-        [2, 3, 4].map(|node| Room { name: format!("room{node}"), nodes: vec![0, node], created_at_s: None }).to_vec();
+    scenario.rooms = [2, 3, 4].map(|node| Room::new(format!("room{node}"), vec![0, node])).to_vec();
     // Nodes 1 to 3 receive the destroyed message's number as a filtered range, so only node 4 requests it.
     scenario.add_room_message(START_S, 0, ROOM_OF_NODE_4, Priority::Normal, "destroyed");
     scenario.add_room_message(START_S + 1.0, 0, ROOM_OF_NODE_3, Priority::Normal, "for node 3");

@@ -14,7 +14,7 @@ fn run_time_room_does_not_delay_messages_to_or_from_restarted_server() {
     scenario.add_message(restart_s + 1.0, 7, "outgoing");
     let [without_room, with_room] = [false, true].map(|has_room| {
         if has_room {
-            scenario.rooms.push(Room { name: "pair".to_owned(), nodes: vec![0, 7], created_at_s: Some(START_S) });
+            scenario.rooms.push(Room { created_at_s: Some(START_S), ..Room::new("pair".to_owned(), vec![0, 7]) });
             scenario.add_room_message(START_S + 300.0, 7, 2, Priority::Normal, "in the new room");
         }
         let mut simulator = start_simulator(&scenario);

@@ -112,7 +112,7 @@ fn change_at_backlog_limit_is_saved_whole_or_not_at_all() {
 #[test]
 fn scenario_room_is_created_at_run_time_and_delays_sends_until_the_join() {
     let mut scenario = build_chain(4, 1200);
-    scenario.rooms.push(Room { name: "crew".to_owned(), nodes: vec![3, 0], created_at_s: Some(START_S) });
+    scenario.rooms.push(Room { created_at_s: Some(START_S), ..Room::new("crew".to_owned(), vec![3, 0]) });
     for (node, body) in [(3, "from the creator"), (0, "before the invitation")] {
         scenario.add_room_message(START_S + 0.1, node, scenario.rooms.len() - 1, scenario::Priority::Normal, body);
     }

@@ -37,8 +37,8 @@ pub fn build_network(bps: u32, edges: impl IntoIterator<Item = (usize, usize)>) 
         nodes: node_indexes.clone().map(|index| Node::new(format!("n{index}"))).collect(),
         links,
         rooms: vec![
-            Room { name: "all".to_owned(), nodes: node_indexes.clone().collect(), created_at_s: None },
-            Room { name: "even".to_owned(), nodes: node_indexes.step_by(2).collect(), created_at_s: None },
+            Room::new("all".to_owned(), node_indexes.clone().collect()),
+            Room::new("even".to_owned(), node_indexes.step_by(2).collect()),
         ],
         ..Scenario::default()
     }

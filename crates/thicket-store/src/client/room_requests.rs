@@ -16,6 +16,11 @@ pub enum RoomAction {
     Enable,
     /// Open the private rooms after a rollback. The user is empty.
     OpenPrivateRooms,
+    /// Make the server follow only the room's urgent messages, or all of them. The user is empty.
+    Follow {
+        room: RoomId,
+        is_urgent_only: bool,
+    },
 }
 
 pub struct RoomRequest {
@@ -32,6 +37,8 @@ pub fn insert_request(connection: &Connection, user: &str, action: RoomAction) -
         RoomAction::Disable => ("disable", None),
         RoomAction::Enable => ("enable", None),
         RoomAction::OpenPrivateRooms => ("open", None),
+        RoomAction::Follow { room, is_urgent_only: true } => ("follow_urgent", Some(room)),
+        RoomAction::Follow { room, is_urgent_only: false } => ("follow_all", Some(room)),
     };
     let sql = "INSERT INTO room_requests (action, user, room) VALUES (?, ?, ?)";
     connection.prepare_cached(sql)?.execute(params![name, user, room.map(|room| room.0 as i64)]).map(drop)
@@ -49,6 +56,8 @@ pub fn list_requests(connection: &Connection) -> Result<Vec<RoomRequest>> {
             ("disable", _) => RoomAction::Disable,
             ("enable", _) => RoomAction::Enable,
             ("open", _) => RoomAction::OpenPrivateRooms,
+            ("follow_urgent", Some(room)) => RoomAction::Follow { room, is_urgent_only: true },
+            ("follow_all", Some(room)) => RoomAction::Follow { room, is_urgent_only: false },
             _ => return Err(rusqlite::Error::InvalidColumnName("action".to_owned())),
         };
         Ok(RoomRequest { id: row.get(0)?, user: row.get(2)?, action })

@@ -15,6 +15,21 @@ pub enum Command {
     ///
     /// Users who left a private room after the backup was made can then read it until those records are back.
     OpenPrivate(ConfigArgument),
+    /// Choose which messages of a room from the federation file this server receives
+    ///
+    /// Users can post either way. Messages that the server did not follow are not fetched afterwards.
+    Follow {
+        room: String,
+        messages: Messages,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Messages {
+    All,
+    Urgent,
 }
 
 impl Command {
@@ -32,6 +47,10 @@ impl Command {
                     print_line!("{identifier}\t{name}\t{access}\tservers={servers}\tadministrators={administrators}")?;
                 }
                 Ok(())
+            }
+            Self::Follow { room, messages, config } => {
+                Accounts::open(&config.load_config()?)?.set_urgent_only(&room, messages == Messages::Urgent)?;
+                print_line!("the server makes the change within a second, or at its next start")
             }
             Self::OpenPrivate(config) => match Accounts::open(&config.load_config()?)?.open_private_rooms()? {
                 true => print_line!("the server opens its private rooms within a second, or at its next start"),

@@ -80,7 +80,7 @@ fn delivers_over_a_net_and_traces_its_frames() {
 fn creates_room_at_run_time() {
     let directory = create_scenario(100, json!([]));
     let mut scenario = Scenario::load(&directory.path().join("scenario.json")).unwrap();
-    scenario.rooms.push(Room { name: "crew".to_owned(), nodes: vec![0, 3], created_at_s: Some(30.0) });
+    scenario.rooms.push(Room { created_at_s: Some(30.0), ..Room::new("crew".to_owned(), vec![0, 3]) });
     for action in scenario.workload.iter_mut().filter(|action| action.node % 3 == 0 && action.at_us > 30_000_000) {
         if let ActionKind::Message { room, .. } = &mut action.kind {
             *room = 1;

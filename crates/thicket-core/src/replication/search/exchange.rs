@@ -117,7 +117,7 @@ impl Exchange {
             message.id.log.origin == server
                 || recipients.contains(&server)
                 || message.room.get_configured_index().is_none() && recipients.is_empty()
-                || rooms.is_some_and(|rooms| rooms.contains(message.room))
+                || rooms.is_some_and(|rooms| rooms.matches(message))
         });
     }
 

@@ -26,9 +26,9 @@ impl Subscriptions {
         let Some(stream) = subscription.outgoing.filter(|_| deferred.len() <= MAX_DEFERRED_LENGTH) else { return };
         let mut messages = view.read_messages(key.log, deferred, MAX_DEFERRED_LENGTH);
         messages.retain(|message| {
-            new_rooms.contains(message.room)
+            new_rooms.matches(message)
                 && message.addressing.recipients.is_empty()
-                && !old_rooms.contains(message.room)
+                && !old_rooms.matches(message)
                 && view.minute.saturating_sub(message.sent_minute) >= MIN_SKIPPED_AGE_MINUTES
         });
         let sequences: RangeSet = messages.iter().map(|message| message.id.sequence).collect();
@@ -54,7 +54,7 @@ impl Subscriptions {
         let configured_rooms = (0..view.config.federation.get_rooms().len()).map(RoomId::from_configured_index);
         configured_rooms
             .chain(subtree_rooms.iter())
-            .filter(|room| !rooms.contains(room))
+            .filter(|&room| !rooms.iter().any(|skipped| *skipped == room || skipped.get_urgent_alias() == Some(room)))
             .for_each(|room| other_rooms.insert(room));
         let other_rooms = Arc::new(other_rooms);
         self.get_channel(key.log).subscriptions[key.replica].requested.subtract(sequences);

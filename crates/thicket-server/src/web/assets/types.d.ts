@@ -83,6 +83,7 @@ interface ServerStatus {
   shedding: boolean;
   storage_error: string | null;
   private_rooms_closed: boolean;
+  urgent_only_rooms: string[];
 }
 
 interface Delivery {

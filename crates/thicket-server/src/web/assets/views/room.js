@@ -38,6 +38,13 @@ function renderPeerWarning({ peer_membership: membership, name }) {
   return html`<p id="peer-warning" role="status">${getText(key, { user: name })}</p>`;
 }
 
+/** @param {Room} room */
+function renderUrgentOnlyNotice(room) {
+  const { status } = store;
+  if (typeof status !== "object" || !status.urgent_only_rooms.includes(room.room)) return nothing;
+  return html`<p id="urgent-only" role="status">${getText("room.urgent_only")}</p>`;
+}
+
 /**
  * @param {Room} room
  * @param {Timeline} timeline
@@ -47,6 +54,7 @@ function renderConversation(room, timeline) {
   return [
     renderReachability(room),
     renderPeerWarning(room),
+    renderUrgentOnlyNotice(room),
     renderTimeline(room, timeline),
     room.may_post ? renderComposer(room) : notice,
   ];
