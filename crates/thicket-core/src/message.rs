@@ -201,6 +201,10 @@ impl MessageKind {
     pub fn is_from_user(self) -> bool {
         self.expires() || self == Self::Directory
     }
+
+    pub(crate) fn has_room_clock(self) -> bool {
+        matches!(self, Self::Text | Self::Extension(_))
+    }
 }
 
 /// A bit string, most significant bit first. `bytes` has `bit_count.div_ceil(8)` bytes and is padded with zeros.
@@ -247,9 +251,15 @@ impl Draft {
 
     pub(crate) fn into_message(self, id: MessageId, sent_minute: u32, text_model: u32) -> Message {
         let Self { room, kind, priority, user, payload } = self;
-        Message { id, room, kind, priority, user, sent_minute, text_model, payload, addressing: Addressing::default() }
+        let (room_clock, addressing) = Default::default();
+        Message { id, room, kind, priority, user, sent_minute, room_clock, text_model, payload, addressing }
     }
 }
+
+/// The positions of the fields of [`Message::get_rank`], which has 63 bits.
+pub const RANK_ORIGIN_SHIFT: u32 = 20;
+pub const RANK_CLOCK_SHIFT: u32 = RANK_ORIGIN_SHIFT + u16::BITS;
+pub const MAX_ROOM_CLOCK: u32 = (1 << (63 - RANK_CLOCK_SHIFT)) - 1;
 
 /// One entry of a log. Every field is the same on every server.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -261,10 +271,30 @@ pub struct Message {
     pub user: Arc<str>,
     /// The origin's wall clock, in minutes since the Unix epoch. Order never depends on it.
     pub sent_minute: u32,
+    /// A logical clock, which with the origin forms [`Self::get_rank`]. It is 0 in a record, and in a message from before
+    /// wire version 7.
+    pub room_clock: u32,
     /// The origin's [`Config::text_model`](crate::Config::text_model).
     pub text_model: u32,
     pub payload: Payload,
     pub addressing: Addressing,
+}
+
+impl Message {
+    /// Sorts a room's history: by `room_clock`, then by origin, then by sequence number. It is at least the rank of each
+    /// message that the origin had shown in the room, and equal only to that of an earlier message of the same origin.
+    pub fn get_rank(&self) -> u64 {
+        let sequence = self.id.sequence.min((1 << RANK_ORIGIN_SHIFT) - 1);
+        let tie_break = u64::from(self.id.log.origin.0) << RANK_ORIGIN_SHIFT | u64::from(sequence);
+        if self.room_clock == 0 { 0 } else { u64::from(self.room_clock) << RANK_CLOCK_SHIFT | tie_break }
+    }
+
+    /// Sets the lowest `room_clock` that sorts the message after those of up to `last_rank`. The clock advances only when
+    /// the message would lose the tie, which keeps its code short.
+    pub(crate) fn sort_after(&mut self, last_rank: u64) {
+        self.room_clock = ((last_rank >> RANK_CLOCK_SHIFT) as u32).max(1);
+        self.room_clock = (self.room_clock + u32::from(self.get_rank() < last_rank)).min(MAX_ROOM_CLOCK);
+    }
 }
 
 /// Whom a message is for, besides the servers that subscribe to its room.

@@ -46,6 +46,19 @@ impl<S: Storage + 'static> Node<S> {
         self.apply_timed_input(now, |engine, store| engine.directory.update_account(now, store, name, change)).ok();
     }
 
+    /// Requests more of the history of an open room that this server joined later than others, at catch-up priority.
+    pub fn fetch_earlier_messages(&mut self, now: Instant, room: RoomId) {
+        self.apply_timed_input(now, |engine, store| engine.directory.fetch_earlier_messages(now, store, room)).ok();
+    }
+
+    /// Returns whether some requested history of `room` has yet to arrive.
+    pub fn is_fetching_history(&self, room: RoomId) -> bool {
+        let Ok(engine) = &self.engine else { return false };
+        let origins =
+            engine.directory.get_table().get_room(room).map_or(&[][..], |room| room.list_backfilled_origins());
+        origins.iter().any(|&origin| engine.logs.is_backfilling_origin(origin))
+    }
+
     /// Ends the closure of private rooms that follows a rollback of the disk, before the node would end it by itself.
     pub fn open_private_rooms(&mut self, now: Instant) {
         self.apply_timed_input(now, |engine, store| engine.directory.open_private_rooms(now, store)).ok();

@@ -1,11 +1,12 @@
 //! A room's history: its timeline rows in causal order.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use rusqlite::{Connection, Result, Row, params};
-use thicket_core::RoomId;
+use rusqlite::{Connection, OptionalExtension, Result, Row, params};
+use thicket_core::{Delivery, Message, RANK_ORIGIN_SHIFT, RoomId, ServerId};
 
 use crate::timeline::{Cursor, ParseCursorError, clamp_integer};
 
@@ -35,7 +36,7 @@ impl OrderKey {
 
 impl fmt::Display for OrderKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:012x}{:012x}", self.rank, self.position)
+        write!(formatter, "{:016x}{:012x}", self.rank, self.position)
     }
 }
 
@@ -125,8 +126,46 @@ pub fn find_complete_position(connection: &Connection, room: RoomId, cursor: His
     statement.query_row([room.0 as i64, rank, position, last], |row| Ok(row.get::<_, i64>(0)? as u64))
 }
 
-/// Returns the highest rank in `room`, or 0.
+/// Returns the highest rank that `room` has had, or 0.
 pub(crate) fn get_last_rank(connection: &Connection, room: RoomId) -> Result<i64> {
-    let mut statement = connection.prepare_cached("SELECT ifnull(max(rank), 0) FROM timeline WHERE room = ?")?;
+    let mut statement = connection.prepare_cached(
+        "SELECT max(ifnull((SELECT max(rank) FROM timeline WHERE room = ?1), 0),
+                    ifnull((SELECT rank FROM deleted_ranks WHERE room = ?1), 0))",
+    )?;
     statement.query_row([room.0 as i64], |row| row.get(0))
+}
+
+/// A cache of each origin's highest rank in each room.
+///
+/// A server that has lost its disk may write before it has its history back, with a clock below that of its own earlier
+/// messages. Every server that shows such a message raises its rank, so that the history keeps the origin's send order.
+#[derive(Default)]
+pub(crate) struct OriginRanks(HashMap<(RoomId, ServerId), u64>);
+
+impl OriginRanks {
+    const CAPACITY: usize = 1 << 14;
+
+    /// Returns the rank of the timeline row for `message`.
+    pub fn assign_rank(&mut self, connection: &Connection, message: &Message, delivery: Delivery) -> Result<u64> {
+        let (key, own_rank) = ((message.room, message.id.log.origin), message.get_rank());
+        if own_rank == 0 || delivery != Delivery::InOrder {
+            self.0.entry(key).and_modify(|rank| *rank = own_rank.max(*rank));
+            return Ok(own_rank);
+        }
+        let rank = match self.0.get(&key) {
+            Some(&rank) => rank.max(own_rank),
+            None => connection
+                .prepare_cached(
+                    "SELECT rank FROM timeline WHERE room = ? AND rank > ? AND rank >> ? & 65535 = ? ORDER BY rank DESC",
+                )?
+                .query_row(params![message.room.0 as i64, own_rank as i64, RANK_ORIGIN_SHIFT, key.1.0], |row| row.get::<_, i64>(0))
+                .optional()?
+                .map_or(own_rank, |rank| rank as u64),
+        };
+        if self.0.len() >= Self::CAPACITY {
+            self.0.clear();
+        }
+        self.0.insert(key, rank);
+        Ok(rank)
+    }
 }

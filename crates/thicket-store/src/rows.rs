@@ -8,8 +8,8 @@ use crate::error::create_damage_error;
 /// The columns that [`decode_message`] expects at the start of a row.
 pub const MESSAGE_COLUMNS: &str = "messages.log, messages.sequence, messages.room, messages.kind, messages.is_urgent, \
     messages.user, messages.sent_minute, messages.text_model, messages.bit_count, messages.payload, \
-    messages.checksum, messages.addressing";
-pub(crate) const MESSAGE_COLUMN_COUNT: usize = 12;
+    messages.checksum, messages.addressing, messages.room_clock";
+pub(crate) const MESSAGE_COLUMN_COUNT: usize = 13;
 
 /// Returns the value of the `log` column.
 pub fn encode_log(log: LogId) -> i64 {
@@ -94,6 +94,7 @@ fn decode_row(row: &Row<'_>) -> rusqlite::Result<(Message, Ciphertext)> {
         priority: if row.get(4)? { Priority::Urgent } else { Priority::Normal },
         user: row.get(5)?,
         sent_minute: row.get(6)?,
+        room_clock: row.get(12)?,
         text_model: row.get(7)?,
         payload: Payload { bit_count: row.get::<_, u32>(8)? as usize, bytes: row.get(9)? },
         addressing,
@@ -118,6 +119,10 @@ pub(crate) fn compute_checksum(message: &Message, addressing: Option<&[u8]>) -> 
     hasher.update(user.as_bytes());
     hasher.update(&payload.bytes);
     hasher.update(addressing.unwrap_or_default());
+    // The rows of schema version 2 have neither an addressing nor a room clock.
+    if message.room_clock > 0 {
+        hasher.update(&message.room_clock.to_le_bytes());
+    }
     hasher.finalize()
 }
 

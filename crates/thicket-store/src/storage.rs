@@ -14,7 +14,7 @@ use thicket_core::{
 
 use crate::client::{accounts, rooms};
 use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space};
-use crate::history::get_last_rank;
+use crate::history::{OriginRanks, get_last_rank};
 use crate::identity::claim_database;
 use crate::repair::{ChangedRows, lost_messages};
 use crate::replacement::remove_unfinished_copy;
@@ -40,6 +40,7 @@ pub struct SqliteStorage {
     is_truncation_requested: bool,
     unix_time_ms: u64,
     epoch_tag: i64,
+    origin_ranks: OriginRanks,
     /// Declared last, so that the lock is released after the connection closes.
     _directory_lock: File,
 }
@@ -62,6 +63,7 @@ impl SqliteStorage {
             is_truncation_requested: false,
             unix_time_ms: 0,
             epoch_tag,
+            origin_ranks: OriginRanks::default(),
             _directory_lock: directory_lock,
         })
     }
@@ -231,8 +233,8 @@ impl Storage for SqliteStorage {
             let mut statement = connection.prepare_cached(
                 "INSERT INTO messages
                  (log, sequence, room, kind, is_urgent, user, sent_minute, text_model, bit_count, payload, checksum,
-                  addressing)
-                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+                  addressing, room_clock)
+                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
             )?;
             let addressing = encode_addressing(message, None);
             let row_count = statement.execute(params![
@@ -248,6 +250,7 @@ impl Storage for SqliteStorage {
                 message.payload.bytes,
                 compute_checksum(message, addressing.as_deref()),
                 addressing,
+                message.room_clock,
             ])?;
             Ok(row_count == 1)
         })
@@ -272,7 +275,8 @@ impl Storage for SqliteStorage {
 
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {
         let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
-        self.write(|connection| {
+        let mut origin_ranks = std::mem::take(&mut self.origin_ranks);
+        let result = self.write(|connection| {
             let (row_id, is_shown): (i64, bool) = connection
                 .prepare_cached("SELECT id, timeline_position NOT NULL FROM messages WHERE log = ? AND sequence = ?")?
                 .query_row(params![encode_log(message.id.log), message.id.sequence], |row| row.try_into())?;
@@ -294,19 +298,34 @@ impl Storage for SqliteStorage {
             if let Some(position) = preview_position {
                 connection.prepare_cached("DELETE FROM timeline WHERE position = ?")?.execute([position])?;
             }
+            let rank = origin_ranks.assign_rank(connection, message, delivery)?;
             // Like a gap, a disk loss concerns every room of its origin.
             let room = if message.kind == MessageKind::DISK_LOSS { GAP_ROOM } else { message.room };
             let (room, is_urgent) = (room.0 as i64, message.priority == Priority::Urgent);
             let position = connection
                 .prepare_cached(
-                    "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, preview_position)
-                     VALUES (?, ?, ?, ?, ?, ?)",
+                    "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, preview_position, rank)
+                     VALUES (?, ?, ?, ?, ?, ?, ?)",
                 )?
-                .insert(params![room, unix_time_ms, row_id, encode_delivery(delivery), is_urgent, preview_position])?;
+                .insert(params![
+                    room,
+                    unix_time_ms,
+                    row_id,
+                    encode_delivery(delivery),
+                    is_urgent,
+                    preview_position,
+                    rank as i64
+                ])?;
             set_position(position)?;
             record_epoch(connection, position, epoch_tag)?;
             Ok(true)
-        })
+        });
+        self.origin_ranks = origin_ranks;
+        result
+    }
+
+    fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError> {
+        self.read(|connection| Ok(get_last_rank(connection, room)? as u64))
     }
 
     fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError> {
@@ -391,6 +410,7 @@ impl Storage for SqliteStorage {
         let has_transaction = !self.connection.is_autocommit();
         if self.write_error.take().is_some() || has_transaction {
             self.rollback_count += 1;
+            self.origin_ranks = OriginRanks::default();
         }
         if has_transaction {
             self.write_error = self.execute_cached("ROLLBACK").err().map(|cause| self.convert_error(cause));

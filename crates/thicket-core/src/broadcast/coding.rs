@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use indexmap::{IndexMap, IndexSet};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::federation::Federation;
 use crate::log::Log;
@@ -14,6 +14,7 @@ use crate::wire::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_b
 use crate::wire::item::{Body, MAX_BODY_BYTES, RoomCode, UserCode};
 use crate::wire::net_frame::SYMBOL_BITS;
 use crate::wire::net_item::{Answer, NetItem};
+use crate::wire::room_clock::{ClockCode, is_clock_reference};
 
 /// Further users and rooms are sent in full each time. A stream that names more logs is malformed.
 const MAX_TABLE_LENGTH: usize = 1 << 14;
@@ -36,6 +37,8 @@ struct Tables {
     logs: IndexMap<LogId, NamedLog, FxBuildHasher>,
     users: IndexSet<Arc<str>, FxBuildHasher>,
     rooms: IndexSet<RoomId, FxBuildHasher>,
+    /// The highest clock of each room so far.
+    room_clocks: FxHashMap<RoomId, u32>,
     minute: u32,
     audience: u32,
     /// The log's index and the end of the last answer that was not live, and the minute of the last such message.
@@ -55,11 +58,20 @@ impl Tables {
         if is_continued { self.requested_minute } else { self.minute.wrapping_add(self.logs[index].minute_offset) }
     }
 
+    fn get_clock_reference(&self, room: RoomId) -> u32 {
+        self.room_clocks.get(&room).copied().unwrap_or(0)
+    }
+
     fn record_answer(&mut self, index: usize, is_live: bool, end: u32, message: Option<&Message>) {
         if is_live {
             self.logs[index].live_end = self.logs[index].live_end.max(end);
         } else {
             self.requested_end = Some((index, end));
+        }
+        if let Some(message) =
+            message.filter(|message| is_clock_reference(message) && self.room_clocks.len() < MAX_TABLE_LENGTH)
+        {
+            self.room_clocks.insert(message.room, message.room_clock.max(self.get_clock_reference(message.room)));
         }
         let Some(message) = message.filter(|message| message.sent_minute != 0) else { return };
         if is_live {
@@ -81,7 +93,9 @@ impl Tables {
             Some(index) => UserCode::Index(index as u32),
             None => UserCode::Literal { name: name.clone(), new_index: None },
         };
-        let mut body = Body::from_message(message, encode_room, encode_user);
+        let reference = self.get_clock_reference(message.room);
+        let clock_code = ClockCode::from_clock(message.room_clock, reference..=reference);
+        let mut body = Body::from_message(message, encode_room, encode_user, clock_code);
         body.envelope
             .iter_mut()
             .for_each(|envelope| envelope.sent_minute = envelope.sent_minute.wrapping_sub(base_minute));
@@ -106,7 +120,10 @@ impl Tables {
             }
         };
         let (&log, named) = self.logs.get_index(index).expect("the index is below the number of logs");
-        body.into_message(MessageId { log, sequence }, named.text_model, decode_room, decode_user).map(Arc::new)
+        body.into_message(MessageId { log, sequence }, named.text_model, decode_room, decode_user, |room| {
+            self.get_clock_reference(room)
+        })
+        .map(Arc::new)
     }
 }
 
@@ -209,7 +226,10 @@ impl ItemWriter {
 /// Returns the body of a message that is sent in parts. It uses no table, since those change between the parts.
 pub fn encode_long_body(federation: &Federation, message: &Message) -> Payload {
     let mut writer = BitWriter::default();
-    Tables::default().encode_body(federation, message, 0).encode(0, &mut writer);
+    let mut body = Tables::default().encode_body(federation, message, 0);
+    let clock_codes = body.envelope.iter_mut().filter_map(|envelope| envelope.room_clock.as_mut());
+    clock_codes.for_each(|code| *code = ClockCode::from_absolute(message.room_clock));
+    body.encode(0, &mut writer);
     writer.into_payload()
 }
 

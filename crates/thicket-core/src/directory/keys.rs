@@ -246,7 +246,13 @@ impl Encryption {
 }
 
 fn build_associated_data(message: &Message, known_author: Option<&Arc<str>>) -> Vec<u8> {
-    let fields = (message.kind, message.priority == Priority::Urgent, message.sent_minute, message.text_model);
+    let fields = (
+        message.kind,
+        message.priority == Priority::Urgent,
+        message.sent_minute,
+        message.room_clock,
+        message.text_model,
+    );
     postcard::to_stdvec(&(fields, known_author)).expect("the value is serializable")
 }
 

@@ -112,7 +112,7 @@ pub(crate) enum Action {
     /// Add a room to the server's interests, or remove it.
     SetSubscription { room: RoomId, is_subscribed: bool },
     /// Examine the last `depth` sequence numbers of each log of `origin` again, for the rooms subscribed to since.
-    Backfill { origin: ServerId, depth: u32 },
+    Backfill { room: RoomId, origin: ServerId, depth: u32 },
 }
 
 pub(crate) struct Directory {

@@ -9,7 +9,7 @@ use super::persistence::{EntryKey, put_entry};
 use super::room::Subscription;
 use super::state::{Member, RoomState};
 use super::{Action, Directory, Room, Roster, UserId};
-use crate::message::Priority;
+use crate::message::{Priority, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -18,6 +18,8 @@ use crate::time::Instant;
 const MAX_ADDRESSED_SERVERS: usize = 12;
 /// A server that joins an open room examines this many recent messages, divided among the room's servers.
 const RECENT_HISTORY_COUNT: usize = 2000;
+/// Each request for more history reaches this many times as far back.
+const HISTORY_GROWTH_FACTOR: u32 = 8;
 /// It stays subscribed to a small open room for that purpose for at least this long.
 const HISTORY_SUBSCRIPTION_S: f64 = 600.0;
 /// A positive answer to an invitation waits this long, since the user's join or reply can carry it.
@@ -120,6 +122,7 @@ impl Directory {
         let is_large = !room.is_seeded() && room.state.list_known_servers().len() > MAX_ADDRESSED_SERVERS;
         let is_open = room.get_description().is_some() && !is_private;
         room.local.has_history &= is_present;
+        room.local.truncated_depth.take_if(|_| !is_present);
         let is_needed = if room.is_seeded() {
             let founding_rooms = self.federation.get_configured_rooms(self.server);
             is_present && !founding_rooms.is_some_and(|rooms| rooms.contains_urgent(room.id))
@@ -154,12 +157,31 @@ impl Directory {
             return;
         }
         let is_limited = !is_private && (is_requested || is_seeded);
-        let depth = if is_limited { RECENT_HISTORY_COUNT.div_ceil(origins.len()) as u32 } else { u32::MAX };
+        let first_depth = if is_limited { RECENT_HISTORY_COUNT.div_ceil(origins.len()) as u32 } else { u32::MAX };
+        let previous_depth = room.local.truncated_depth.take_if(|_| is_first_request);
+        let depth = previous_depth.map_or(first_depth, |depth| depth.saturating_mul(HISTORY_GROWTH_FACTOR));
         origins.retain(|origin| !subscription.backfilled_origins.contains(origin));
-        self.actions.extend(origins.iter().map(|&origin| Action::Backfill { origin, depth }));
+        self.actions.extend(origins.iter().map(|&origin| Action::Backfill { room: room.id, origin, depth }));
         subscription.backfilled_origins.extend(origins);
         if is_first_request {
             self.schedule_history_check(now, room);
+        }
+    }
+
+    /// Reports that an [`Action::Backfill`] of `depth` does not reach the start of its origin's logs.
+    pub fn mark_history_truncated(&mut self, store: &mut Store, id: RoomId, depth: u32) {
+        let (mut room, previous) = (self.copy_room(id), self.table.get_room(id).cloned());
+        room.local.truncated_depth = Some(depth);
+        self.store_room(store, room, previous);
+    }
+
+    /// Does nothing unless the room [has earlier messages](Room::has_earlier_messages).
+    pub fn fetch_earlier_messages(&mut self, now: Instant, store: &mut Store, id: RoomId) {
+        if self.table.get_room(id).is_some_and(|room| room.has_earlier_messages()) {
+            let mut room = self.copy_room(id);
+            room.local.has_history = false;
+            room.local.subscription.iter_mut().for_each(|subscription| subscription.backfilled_origins.clear());
+            self.save_room(now, store, room);
         }
     }
 

@@ -34,6 +34,8 @@ pub(super) struct LocalState {
     pub has_legacy_messages: bool,
     /// Whether this server has fetched the room's earlier messages since it joined.
     pub has_history: bool,
+    /// The depth of that fetch in each origin's logs, if it left out older messages.
+    pub truncated_depth: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +70,16 @@ impl Room {
 
     pub fn get_id(&self) -> RoomId {
         self.id
+    }
+
+    /// Returns whether other servers may have messages from before the part that this server has fetched.
+    pub fn has_earlier_messages(&self) -> bool {
+        self.local.truncated_depth.is_some()
+    }
+
+    /// Returns the origins whose earlier messages this server has requested. The requests may be complete.
+    pub fn list_backfilled_origins(&self) -> &[ServerId] {
+        self.local.subscription.as_ref().map_or(&[], |subscription| &subscription.backfilled_origins)
     }
 
     /// Returns `None` until the creator's record or an invitation has arrived.

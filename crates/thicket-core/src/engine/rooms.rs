@@ -16,9 +16,10 @@ impl Engine {
         let invitation = self.directory.check_draft(store, &draft)?;
         self.admit_draft(now, &draft, self.directory.list_room_servers(draft.room).into_iter().flatten().collect())?;
         invitation.into_iter().for_each(|plan| self.directory.commit_plan(now, store, plan));
+        let last_rank = draft.kind.has_room_clock().then(|| self.logs.get_last_rank(store, draft.room));
         let outgoing = self.directory.prepare_draft(now, store, draft);
         self.run_directory_actions(now, store);
-        let id = self.append_outgoing(store, outgoing);
+        let id = self.append_outgoing(store, outgoing, last_rank);
         self.publish_written(now, store);
         Ok(id)
     }
@@ -52,22 +53,30 @@ impl Engine {
         self.admission.admit_draft(now, &self.config.federation, &Draft { room, ..draft.clone() })
     }
 
-    fn append_outgoing(&mut self, store: &mut Store, outgoing: Outgoing) -> MessageId {
-        let finish_message = |message: &mut Message| self.directory.finish_message(&outgoing, message);
+    /// `last_rank` is that of the real room, which the draft of a private message no longer names.
+    fn append_outgoing(&mut self, store: &mut Store, outgoing: Outgoing, last_rank: Option<u64>) -> MessageId {
+        let finish_message = |message: &mut Message| {
+            last_rank.into_iter().for_each(|rank| message.sort_after(rank));
+            self.directory.finish_message(&outgoing, message);
+        };
         self.logs.append_message_with(store, outgoing.draft.clone(), self.minute, finish_message)
     }
 
     pub(super) fn run_directory_actions(&mut self, now: Instant, store: &mut Store) {
         while let Some(action) = self.directory.poll_action() {
             match action {
-                Action::Send(outgoing) => drop(self.append_outgoing(store, outgoing)),
+                Action::Send(outgoing) => drop(self.append_outgoing(store, outgoing, None)),
                 Action::Show(message, delivery) => self.show_message(store, message, delivery),
                 Action::Store(message) => self.store_forwarded_message(now, store, &message),
                 Action::SetSubscription { room, is_subscribed } => {
                     let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);
                     self.logs.set_membership(store, room, is_subscribed);
                 }
-                Action::Backfill { origin, depth } => self.logs.start_backfill(origin, depth),
+                Action::Backfill { room, origin, depth } => {
+                    if self.logs.start_backfill(origin, depth) {
+                        self.directory.mark_history_truncated(store, room, depth);
+                    }
+                }
             }
         }
     }

@@ -280,6 +280,7 @@ impl Logs {
         }
         self.raise_known_end(index, message.id.sequence + 1);
         self.mark_changed(index);
+        self.writer.record_rank(message);
         self.release_if_late(index, message);
         if message.kind == MessageKind::Lineage {
             self.apply_lineage(index, message);

@@ -189,15 +189,24 @@ impl Logs {
         false
     }
 
-    /// Examines the last `depth` passed sequence numbers of `origin` again, for rooms that were joined since.
-    pub fn start_backfill(&mut self, origin: ServerId, depth: u32) {
+    /// Examines the last `depth` passed sequence numbers of `origin` again, for rooms that were joined since. Returns whether
+    /// `depth` leaves out some that have not expired.
+    pub fn start_backfill(&mut self, origin: ServerId, depth: u32) -> bool {
+        let mut is_truncated = false;
         for index in self.list_origin_logs(origin).to_vec().into_iter().rev() {
             let state = self.edit_state(index);
             let start = state.shown_end.saturating_sub(depth).max(state.expired_end);
             state.backfill =
                 if state.backfill.is_empty() { start } else { start.min(state.backfill.start) }..state.shown_end;
+            // Sequence 0 is the log's header.
+            is_truncated |= start > state.expired_end.max(1);
             self.mark_ready(index);
         }
+        is_truncated
+    }
+
+    pub fn is_backfilling_origin(&self, origin: ServerId) -> bool {
+        self.list_origin_logs(origin).iter().any(|&index| !self[index].state.backfill.is_empty())
     }
 
     pub fn is_backfilling(&self) -> bool {

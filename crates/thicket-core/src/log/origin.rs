@@ -6,14 +6,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Log, LogIndex, Logs};
-use crate::message::{Draft, LogId, Message, MessageId, MessageKind};
+use crate::message::{Draft, LogId, Message, MessageId, MessageKind, RoomId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateKey, Store};
 use crate::wire::descriptor::{LogDescriptor, Placement};
 use crate::wire::lineage::{LineageEntry, LineageRecord, encode_lineage};
+use crate::wire::room_clock::is_clock_reference;
 
 /// This many entries fit in the largest payload. The rest go into a later record.
 const MAX_LINEAGE_ENTRIES: usize = 250;
@@ -37,6 +39,9 @@ pub(super) struct Writer {
     pub checkpoints: Checkpoints,
     /// Set once this process has learned of an own message that its disk lacked.
     pub is_rolled_back: bool,
+    /// The highest rank in each subscribed room among the messages stored since the start, held and relayed ones too. With
+    /// it, a server that is catching up or has just joined writes at the end of the history, not in the part that it shows.
+    stored_ranks: FxHashMap<RoomId, u64>,
     /// Set whenever it learns of another one, until [`Logs::take_new_rollback`].
     pub has_new_rollback: bool,
     written: VecDeque<WrittenMessage>,
@@ -48,6 +53,15 @@ pub struct WrittenMessage {
     pub message: Arc<Message>,
     /// An encrypted message does not name its user.
     pub author: Arc<str>,
+}
+
+impl Writer {
+    pub fn record_rank(&mut self, message: &Message) {
+        if is_clock_reference(message) {
+            let rank = self.stored_ranks.entry(message.room).or_default();
+            *rank = message.get_rank().max(*rank);
+        }
+    }
 }
 
 fn build_predecessor_entries(logs: &[&Log], is_final: bool) -> Vec<LineageEntry> {
@@ -72,6 +86,12 @@ impl Logs {
 
     pub fn is_current(&self, index: LogIndex) -> bool {
         self.writer.current.contains(&index)
+    }
+
+    /// Returns the rank after which a new message in `room` has to sort.
+    pub fn get_last_rank(&self, store: &mut Store, room: RoomId) -> u64 {
+        let shown_rank = store.run_operation(|storage| storage.get_last_rank(room));
+        shown_rank.max(self.writer.stored_ranks.get(&room).copied().unwrap_or(0))
     }
 
     pub fn is_rolled_back(&self) -> bool {

@@ -46,6 +46,9 @@ pub struct MemoryStorage {
     logs: FxHashMap<LogId, Vec<Row>>,
     timeline: Vec<TimelineEntry>,
     committed_timeline_length: usize,
+    last_ranks: FxHashMap<RoomId, u64>,
+    /// The values of `last_ranks` that the open transaction has replaced, oldest first.
+    replaced_ranks: Vec<(RoomId, u64)>,
     /// The writes that are not in `state` yet, oldest first.
     recent_state: Vec<(Bytes, Bytes)>,
     committed_state_length: usize,
@@ -132,8 +135,14 @@ impl Storage for MemoryStorage {
             if message.kind.expires() && !message.room.is_seeded() {
                 self.shown_by_room.entry(message.room).or_default().push(message.id);
             }
+            let rank = self.last_ranks.entry(message.room).or_default();
+            self.replaced_ranks.push((message.room, std::mem::replace(rank, message.get_rank().max(*rank))));
         }
         Ok(is_new)
+    }
+
+    fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError> {
+        Ok(self.last_ranks.get(&room).copied().unwrap_or(0))
     }
 
     fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError> {
@@ -197,6 +206,7 @@ impl Storage for MemoryStorage {
         self.committed_state_length = self.recent_state.len();
         self.uncommitted_messages.clear();
         self.directory_undo_log.clear();
+        self.replaced_ranks.clear();
         for row in self.uncommitted_deletions.drain(..).filter(|row| row.is_shown) {
             let is_match = |entry: &mut _| matches!(entry, TimelineEntry::Message(id, _) if *id == row.message.id);
             self.timeline.extract_if(.., is_match).next();
@@ -213,6 +223,7 @@ impl Storage for MemoryStorage {
             };
         }
         self.recent_state.truncate(self.committed_state_length);
+        self.last_ranks.extend(self.replaced_ranks.drain(..).rev());
         while let Some(row) = self.uncommitted_deletions.pop() {
             let id = row.message.id;
             match self.find_row(id) {

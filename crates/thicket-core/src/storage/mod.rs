@@ -51,6 +51,9 @@ pub trait Storage {
     /// If the stored message is encrypted, `message` is its plaintext. [`Self::read_messages`] still returns the former.
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError>;
 
+    /// Returns the highest [rank](Message::get_rank) that has been shown in `room`, also of a deleted message, or 0.
+    fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError>;
+
     /// Returns the sequence numbers of each gap of `log` in the timeline, oldest first.
     fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError>;
 

@@ -6,6 +6,7 @@ use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
 use super::fields::{read_created_room, read_sequence, read_servers, write_created_room, write_servers};
 use super::lineage::decode_lineage;
 use super::payload_length::{read_payload_length, write_payload_length};
+use super::room_clock::ClockCode;
 use crate::federation::Federation;
 use crate::message::{
     Addressing, Draft, MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId,
@@ -158,6 +159,8 @@ pub struct Envelope {
     /// [`UserCode::new_empty`] for an encrypted message.
     pub user: UserCode,
     pub sent_minute: u32,
+    /// `None` for a kind that has no room clock.
+    pub room_clock: Option<ClockCode>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -284,6 +287,7 @@ impl Body {
         message: &Message,
         encode_room: impl FnOnce(RoomId) -> RoomCode,
         encode_user: impl FnOnce(&Arc<str>) -> UserCode,
+        clock_code: ClockCode,
     ) -> Self {
         let envelope = (message.kind != MessageKind::Lineage).then(|| Envelope {
             room: encode_room(message.room),
@@ -291,6 +295,7 @@ impl Body {
             addressing: message.addressing.clone(),
             user: if message.addressing.is_encrypted() { UserCode::new_empty() } else { encode_user(&message.user) },
             sent_minute: message.sent_minute,
+            room_clock: message.kind.has_room_clock().then_some(clock_code),
         });
         Self { kind: message.kind, envelope, payload: message.payload.clone() }
     }
@@ -302,14 +307,16 @@ impl Body {
         text_model: u32,
         decode_room: impl FnOnce(RoomCode) -> DecodeResult<RoomId>,
         decode_user: impl FnOnce(UserCode) -> DecodeResult<Arc<str>>,
+        get_clock_reference: impl FnOnce(RoomId) -> u32,
     ) -> DecodeResult<Message> {
         let Self { kind, envelope, payload } = self;
-        let Some(Envelope { room, addressing, priority, user, sent_minute }) = envelope else {
+        let Some(Envelope { room, addressing, priority, user, sent_minute, room_clock }) = envelope else {
             decode_lineage(&payload)?;
             return Ok(Draft::from_lineage(payload).into_message(id, 0, text_model));
         };
         let (room, user) = (decode_room(room)?, decode_user(user)?);
-        Ok(Message { id, room, kind, priority, user, sent_minute, text_model, payload, addressing })
+        let room_clock = room_clock.map_or(Ok(0), |code| code.resolve(get_clock_reference(room)))?;
+        Ok(Message { id, room, kind, priority, user, sent_minute, room_clock, text_model, payload, addressing })
     }
 
     /// Returns the number of bits that the payload and its length took.
@@ -339,6 +346,7 @@ impl Body {
                 envelope.user.encode(writer);
             }
             writer.write_difference(envelope.sent_minute, base_minute);
+            envelope.room_clock.iter().for_each(|code| code.encode(writer));
         }
         let start = writer.get_bit_count();
         if is_encrypted {
@@ -365,6 +373,7 @@ impl Body {
                 user: if addressing.is_encrypted() { UserCode::new_empty() } else { UserCode::decode(reader)? },
                 addressing,
                 sent_minute: reader.read_difference(base_minute)?,
+                room_clock: kind.has_room_clock().then(|| ClockCode::decode(reader)).transpose()?,
             });
         }
         let bit_count = if envelope.as_ref().is_some_and(|envelope| envelope.addressing.is_encrypted()) {

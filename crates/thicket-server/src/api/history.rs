@@ -22,6 +22,7 @@ const MAX_PAGE_LIMIT: usize = 1000;
 pub(super) fn list_routes() -> Routes {
     Routes::new()
         .routes(routes!(list_messages))
+        .routes(routes!(fetch_earlier_messages))
         .routes(routes!(find_unread))
         .routes(routes!(mark_read))
         .routes(routes!(list_held_messages))
@@ -61,6 +62,10 @@ struct MessagePage {
     later: Option<String>,
     /// False if the page reached the end of the timeline in the direction of reading, which for `around` is backward.
     has_more: bool,
+    /// Other servers may have messages from before this server joined the room. `POST` to its `history` for more.
+    has_earlier: bool,
+    /// Such messages are on their way. They arrive like new ones, with `history` set.
+    fetching_earlier: bool,
     /// While this is true, the server is still fetching messages that it lacks.
     catching_up: bool,
 }
@@ -78,6 +83,7 @@ async fn list_messages(
 ) -> Result<Json<MessagePage>> {
     let room = service.rooms.resolve_room(&session, &path.room)?;
     let catching_up = service.feed.is_catching_up();
+    let earlier = service.room_history.find_earlier_messages(&session, room).await?;
     let (entries, mut page) = read_entries(&service, &session, room, parameters).await?;
     let build_view = |message: &MessageView| service.unread.add_unread_flag(&session, message.clone());
     for entry in &entries {
@@ -88,7 +94,12 @@ async fn list_messages(
             Item::Gap(gap) => page.gaps.push(gap.clone()),
         }
     }
-    Ok(Json(MessagePage { catching_up, ..page }))
+    Ok(Json(MessagePage {
+        has_earlier: earlier.may_exist,
+        fetching_earlier: earlier.are_being_fetched,
+        catching_up,
+        ..page
+    }))
 }
 
 /// Returns the entries, oldest first, and a page that has only their cursors.
@@ -132,6 +143,17 @@ async fn read_entries(
         (entries, result.has_more) = (page.entries.into_iter().rev().chain(entries).collect(), page.has_more);
     }
     Ok((entries, result))
+}
+
+/// Fetch more of a room's earlier messages from other servers
+#[utoipa::path(post, path = "/v1/rooms/{room}/history", params(RoomPath), responses((status = NO_CONTENT)))]
+async fn fetch_earlier_messages(
+    State(service): ServiceState,
+    session: Session,
+    Path(path): Path<RoomPath>,
+) -> Result<StatusCode> {
+    let room = service.rooms.resolve_room(&session, &path.room)?;
+    service.room_history.fetch_earlier_messages(&session, room).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Find the first unread message, and the first unread urgent one, in a room's history

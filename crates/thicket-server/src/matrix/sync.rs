@@ -267,8 +267,10 @@ impl ResponseBuilder {
             }
         }
         for &id in &changes.left {
-            let event =
-                events::format_member(id, &self.service.rooms.get_own_address(&self.session)?, Membership::Left);
+            let address = self.service.rooms.get_own_address(&self.session)?;
+            let mut event = events::format_member(id, &address, Membership::Left);
+            // Nothing is stored of a membership that has ended, so the token tells this leave from an earlier one.
+            event.event_id += &format!("-{:x}", compute_hash((process_tag, version_hash)));
             rooms.leave.insert(format_room_id(id), json!({"state": {"events": [event]}, "timeline": {"events": []}}));
         }
         Ok(SyncResponse {

@@ -96,7 +96,12 @@ impl Service {
                 authenticator.clone(),
                 feed.clone(),
             )),
-            room_history: Arc::new(RoomHistory::new(database.clone(), rooms.clone(), history.clone())),
+            room_history: Arc::new(RoomHistory::new(
+                context.node.clone(),
+                database.clone(),
+                rooms.clone(),
+                history.clone(),
+            )),
             previews: Previews::new(context.clone(), database.clone(), history.clone()),
             status: ServerStatus::new(context.clone(), rooms.clone(), feed.clone()),
             unread: Arc::new(Unread::new(

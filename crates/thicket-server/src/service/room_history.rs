@@ -9,6 +9,7 @@ use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineQuery};
 
 use super::history::{MAX_PAGE_BYTES, describe_absent_message, find_row, get_end_cursor, parse_message_id};
 use super::{Database, Entry, Error, History, Item, Result, Rooms, Session};
+use crate::driver::NodeHandle;
 
 const KEY_BATCH_COUNT: usize = 128;
 
@@ -38,15 +39,23 @@ pub struct HistoryPage {
     pub has_more: bool,
 }
 
+/// What this server lacks of the start of a room's history.
+#[derive(Default)]
+pub struct EarlierMessages {
+    pub may_exist: bool,
+    pub are_being_fetched: bool,
+}
+
 pub struct RoomHistory {
+    node: NodeHandle,
     database: Arc<Database>,
     rooms: Arc<Rooms>,
     history: Arc<History>,
 }
 
 impl RoomHistory {
-    pub(super) fn new(database: Arc<Database>, rooms: Arc<Rooms>, history: Arc<History>) -> Self {
-        Self { database, rooms, history }
+    pub(super) fn new(node: NodeHandle, database: Arc<Database>, rooms: Arc<Rooms>, history: Arc<History>) -> Self {
+        Self { node, database, rooms, history }
     }
 
     pub async fn read_page(
@@ -65,6 +74,24 @@ impl RoomHistory {
         let mut page = page.await??;
         page.entries.retain(|entry| self.history.is_entry_for_user(entry, session));
         Ok(page)
+    }
+
+    pub async fn find_earlier_messages(&self, session: &Session, room: RoomId) -> Result<EarlierMessages> {
+        let Some(state) = session.table.get_room(room) else { return Ok(EarlierMessages::default()) };
+        let are_being_fetched = !state.list_backfilled_origins().is_empty()
+            && self.node.inspect(move |node, _| node.is_fetching_history(room)).await?;
+        Ok(EarlierMessages { may_exist: state.has_earlier_messages(), are_being_fetched })
+    }
+
+    /// Does nothing while the previous request is in progress, so that repeating one does not multiply its cost.
+    pub async fn fetch_earlier_messages(&self, session: &Session, room: RoomId) -> Result<()> {
+        self.rooms.describe_joined_room(session, room)?;
+        let request = self.node.call(move |node, now| {
+            if !node.is_fetching_history(room) {
+                node.fetch_earlier_messages(now, room);
+            }
+        });
+        Ok(request.await?)
     }
 
     /// Returns the cursor before the message `message_id`.

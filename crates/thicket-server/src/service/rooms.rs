@@ -154,29 +154,28 @@ impl Rooms {
     pub async fn list_members(&self, view: &RoomView) -> Result<Vec<MemberView>> {
         let (id, server) = (view.id, self.context.server_id);
         let Some(room) = self.find_room(id) else { return Ok(Vec::new()) };
-        let mut local_names = BTreeSet::new();
+        let mut local_revisions = BTreeMap::new();
         if view.access == Access::Open {
-            local_names.extend(self.database.read(move |connection| rooms::list_room_users(connection, id)).await?);
+            local_revisions =
+                self.database.read(move |connection| rooms::list_member_revisions(connection, id)).await?;
         }
         let mut members = Vec::new();
         for member in room.list_members() {
             let is_local = member.user.server == server;
             // Another server does not report who joins an open room, so its administrators and posters count as joined.
-            let is_joined = if is_local {
-                local_names.remove(&*member.user.name)
-            } else {
-                member.is_administrator || member.is_poster
-            };
+            let local_revision = if is_local { local_revisions.remove(&*member.user.name) } else { None };
+            let is_joined = local_revision.is_some() || !is_local && (member.is_administrator || member.is_poster);
             members.push(MemberView {
                 address: self.get_address(member.user.server, &member.user.name),
                 membership: member.membership.unwrap_or(if is_joined { Membership::Joined } else { Membership::Left }),
                 administrator: member.is_administrator,
                 poster: member.is_poster,
                 inviter: member.inviter.map(|user| self.get_address(user.server, &user.name)),
-                revision: member.revision,
+                revision: member.revision.wrapping_add(local_revision.unwrap_or(0)),
             });
         }
-        members.extend(local_names.into_iter().map(|name| MemberView {
+        members.extend(local_revisions.into_iter().map(|(name, revision)| MemberView {
+            revision,
             administrator: room.is_administrator(&UserId { server, name: name.as_str().into() }),
             ..MemberView::from_joined_user(self.get_address(server, &name))
         }));

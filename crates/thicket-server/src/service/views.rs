@@ -108,7 +108,7 @@ pub struct MemberView {
     pub poster: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inviter: Option<UserAddress>,
-    /// Rises with each change to the other fields, except a join or leave of an open room.
+    /// Differs after each change to the other fields.
     #[serde(skip)]
     pub revision: u32,
 }

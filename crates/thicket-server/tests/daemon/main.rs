@@ -9,6 +9,7 @@ mod delivery;
 mod federation;
 mod fixture;
 mod forwarded;
+mod history;
 mod logins;
 mod matrix;
 mod matrix_specification;

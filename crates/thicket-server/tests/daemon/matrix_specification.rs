@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::client::*;
-use crate::matrix::{OPERATIONS, add_matrix_user, send_event};
+use crate::matrix::{OPERATIONS, add_matrix_user, send_event, sync_until};
 use crate::support::*;
 
 #[tokio::test]
@@ -69,4 +69,38 @@ async fn key_query_profile_errors_and_cors_follow_the_specification() {
     let preflight =
         amina.build_request("OPTIONS /sync").header("Origin", "http://client.invalid").send().await.unwrap();
     assert_contains(preflight.headers()["access-control-allow-headers"].to_str().unwrap(), &["x-requested-with"]);
+}
+
+#[tokio::test]
+async fn invitation_names_its_inviter_and_each_join_and_leave_has_its_own_event_id() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let [amina, jean] = ["amina", "jean"].map(|name| add_matrix_user(&server, name));
+    let mut response = jean.fetch_json("/sync").await;
+    let mut find_own_event = async |pointer: String| {
+        let events = sync_until(&jean, &mut response, &pointer).await;
+        events.as_array().unwrap().iter().find(|event| event["state_key"] == "@jean:hq").unwrap().clone()
+    };
+    for preset in ["private_chat", "public_chat"] {
+        let room =
+            get_string(&amina.call_api("POST /createRoom", json!({"name": preset, "preset": preset})).await, "room_id");
+        let mut event_ids = std::collections::BTreeSet::new();
+        for _ in 0..2 {
+            if preset == "private_chat" {
+                amina.call_api(&format!("POST /rooms/{room}/invite"), json!({"user_id": "@jean:hq"})).await;
+                assert_eq!(
+                    find_own_event(format!("/rooms/invite/{room}/invite_state/events")).await["sender"],
+                    "@amina:hq"
+                );
+            }
+            for action in ["join", "leave"] {
+                jean.call_api(&format!("POST /rooms/{room}/{action}"), json!({})).await;
+                event_ids.insert(get_string(
+                    &find_own_event(format!("/rooms/{action}/{room}/state/events")).await,
+                    "event_id",
+                ));
+            }
+        }
+        assert_eq!(event_ids.len(), 4, "{preset}");
+    }
 }

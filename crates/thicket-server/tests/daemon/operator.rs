@@ -1,6 +1,7 @@
 //! The operator's listener.
 
 use serde_json::json;
+use thicket_core::{Draft, MessageKind, Priority, RoomId};
 use thicket_server::Server;
 use thicket_server::keys::generate_secret;
 use thicket_server::testing::InjectedFaults;
@@ -150,9 +151,16 @@ async fn camp_that_is_behind_says_so_until_it_has_caught_up() {
     let (amina, jean) = (Client::add_user(&hq, "amina"), Client::add_user(&field, "jean"));
     amina.send_text("operations", "first").await;
     jean.wait_for_bodies("operations", &["first"]).await;
-    for _ in 0..5 {
-        amina.send_urgent_text(&String::from_iter((0..40).map(|_| hex::encode(generate_secret())))).await;
-    }
+    // One transaction, since coding each text could take longer than its link does.
+    let payload =
+        hq.get_context().codec.encode_text(&String::from_iter((0..4).map(|_| hex::encode(generate_secret())))).unwrap();
+    let (room, kind, priority) = (RoomId::from_configured_index(0), MessageKind::Text, Priority::Urgent);
+    let draft = Draft { room, kind, priority, user: "amina".into(), payload };
+    let send_messages = hq
+        .get_context()
+        .node
+        .call(move |node, now| (0..50).try_for_each(|_| node.send_message(now, draft.clone()).map(drop)));
+    send_messages.await.unwrap().unwrap();
     jean.wait_for_reply("/v1/status", |status| status["behind_s"].as_u64() >= Some(90)).await;
     assert_contains(
         get_report(&field).await,

@@ -56,6 +56,10 @@ impl Storage for Disk {
         self.contents.show_message(message, delivery)
     }
 
+    fn get_last_rank(&mut self, room: thicket_core::RoomId) -> Result<u64, StorageError> {
+        self.contents.get_last_rank(room)
+    }
+
     fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError> {
         self.contents.list_gaps(log)
     }

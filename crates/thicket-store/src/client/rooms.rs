@@ -1,12 +1,14 @@
 //! Local memberships and the directory's entries.
 
+use std::collections::BTreeMap;
+
 use rusqlite::{Connection, Result, params};
 use thicket_core::directory::carry_over_entries;
 use thicket_core::{RoomId, StateEntry};
 
 pub fn set_member(connection: &Connection, user: &str, room: RoomId, is_member: bool) -> Result<()> {
     let sql = if is_member {
-        "INSERT INTO room_members VALUES (?, ?) ON CONFLICT DO NOTHING"
+        "INSERT INTO room_members VALUES (?, ?, random() & 0x7fffffff) ON CONFLICT DO NOTHING"
     } else {
         "DELETE FROM room_members WHERE user = ? AND room = ?"
     };
@@ -16,6 +18,12 @@ pub fn set_member(connection: &Connection, user: &str, room: RoomId, is_member: 
 pub fn list_user_rooms(connection: &Connection, user: &str) -> Result<Vec<RoomId>> {
     let mut statement = connection.prepare_cached("SELECT room FROM room_members WHERE user = ?")?;
     statement.query_map([user], |row| Ok(RoomId(row.get::<_, i64>(0)? as u64)))?.collect()
+}
+
+/// Returns the revision of each local user's membership of `room`.
+pub fn list_member_revisions(connection: &Connection, room: RoomId) -> Result<BTreeMap<String, u32>> {
+    let mut statement = connection.prepare_cached("SELECT user, revision FROM room_members WHERE room = ?")?;
+    statement.query_map([room.0 as i64], |row| row.try_into())?.collect()
 }
 
 pub fn list_room_users(connection: &Connection, room: RoomId) -> Result<Vec<String>> {

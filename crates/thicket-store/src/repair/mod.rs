@@ -21,6 +21,7 @@ use salvage::{KeyRanges, salvage_key_range, salvage_table};
 pub use scan::PageScan;
 use tempfile::NamedTempFile;
 use thicket_core::is_log_state_key;
+use thicket_core::{RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT};
 
 use crate::directory::{lock_directory, lock_opening};
 use crate::integrity::{check_write_ahead_log, open_connection, reserve_page_trailer};
@@ -201,14 +202,14 @@ fn has_lost_only_log_states(source: &Connection) -> bool {
     })
 }
 
-/// Gives each shown message its timeline row again, with the time at which it was sent and the rank of the row before it.
+/// Gives each shown message its timeline row again, with the time at which it was sent.
 fn rebuild_timeline(connection: &Connection) -> Result<()> {
-    connection.execute_batch(
+    connection.execute_batch(&format!(
         "INSERT INTO timeline (position, room, shown_at_ms, message, delivery, is_urgent, rank)
-         SELECT timeline_position, room, sent_minute * 60000, id, 0, is_urgent, coalesce((
-             SELECT rank FROM timeline INDEXED BY timeline_by_room
-             WHERE room = messages.room AND position < timeline_position ORDER BY position DESC), 0)
+         SELECT timeline_position, room, sent_minute * 60000, id, 0, is_urgent,
+             iif(room_clock > 0,
+                 room_clock << {RANK_CLOCK_SHIFT} | (log >> 32 << {RANK_ORIGIN_SHIFT}) | min(sequence, (1 << {RANK_ORIGIN_SHIFT}) - 1), 0)
          FROM messages
-         WHERE timeline_position NOT NULL AND NOT EXISTS (SELECT 1 FROM timeline WHERE position = timeline_position)",
-    )
+         WHERE timeline_position NOT NULL AND NOT EXISTS (SELECT 1 FROM timeline WHERE position = timeline_position)"
+    ))
 }

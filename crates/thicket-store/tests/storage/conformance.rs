@@ -89,7 +89,10 @@ fn apply_operation(storage: &mut dyn Storage, operation: &Operation) -> String {
         }
         Operation::Show(id, delivery) => {
             let messages = storage.read_messages(id.log, id.sequence..u32::MAX, 1).unwrap();
-            format!("{:?}", messages.first().map(|message| storage.show_message(message, *delivery)))
+            let show_message = |message: &Arc<Message>| {
+                (storage.show_message(message, *delivery), storage.get_last_rank(message.room))
+            };
+            format!("{:?}", messages.first().map(show_message))
         }
         Operation::ShowGap(gap) => format!("{:?} {:?}", storage.show_gap(*gap), storage.list_gaps(gap.log)),
         Operation::DeleteText(id) => {
@@ -121,6 +124,7 @@ prop_compose! {
     fn generate_message()(
         id in generate_id(),
         (room, sent_minute, text_model, bytes) in any::<(u64, u32, u32, Vec<u8>)>(),
+        room_clock in 0..=thicket_core::MAX_ROOM_CLOCK,
         kind in select(&[MessageKind::Text, MessageKind::Directory, MessageKind::Roster, MessageKind::Lineage][..]),
         priority in select(&[Priority::Normal, Priority::Urgent][..]),
         user in "(?s).{0,8}|007",
@@ -130,7 +134,7 @@ prop_compose! {
         let payload = Payload { bit_count: (bytes.len() * 8).saturating_sub(padding_bits), bytes };
         let (room, user) = (RoomId(room), if key_selector.is_some() { "" } else { &user }.into());
         let addressing = thicket_core::Addressing { recipients: recipient.map(ServerId).into_iter().collect(), key_selector };
-        Arc::new(Message { id, room, kind, priority, user, sent_minute, text_model, payload, addressing })
+        Arc::new(Message { id, room, kind, priority, user, sent_minute, room_clock, text_model, payload, addressing })
     }
 }
 

@@ -30,6 +30,7 @@ fn create_message(sequence: u32) -> Arc<Message> {
         priority: Priority::Normal,
         user: "amina".into(),
         sent_minute: 30_000_000,
+        room_clock: 0,
         text_model: 0,
         addressing: Default::default(),
         payload: Payload::from(format!("payload {sequence}").into_bytes()),

@@ -98,6 +98,7 @@ fn write_history(data_directory: &Path, message_count: usize, has_body_cache: bo
             priority: Priority::Normal,
             user: format!("worker-{}", index % 41).into(),
             sent_minute: index as u32 / 300,
+            room_clock: 1 + index as u32 / 40,
             text_model: codec.get_sending_model(),
             addressing: Default::default(),
             payload: payloads[index % DISTINCT_BODY_COUNT].clone(),

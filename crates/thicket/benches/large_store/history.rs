@@ -64,6 +64,10 @@ impl Storage for OriginStorage {
         self.database.borrow_mut().show_message(message, delivery)
     }
 
+    fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError> {
+        self.database.borrow_mut().get_last_rank(room)
+    }
+
     fn list_gaps(&mut self, log: LogId) -> Result<Vec<Range<u32>>, StorageError> {
         self.database.borrow_mut().list_gaps(log)
     }

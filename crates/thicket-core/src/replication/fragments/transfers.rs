@@ -12,6 +12,7 @@ use crate::range_set::{OPEN_END, RangeSet};
 use crate::time::Instant;
 use crate::wire::bits::BitWriter;
 use crate::wire::item::{Body, Item, RoomCode, UserCode};
+use crate::wire::room_clock::ClockCode;
 
 pub struct Transfer {
     pub log: LogIndex,
@@ -77,8 +78,13 @@ impl Transfers {
     ) {
         let mut writer = BitWriter::default();
         let encode_user = |name: &Arc<str>| UserCode::Literal { name: name.clone(), new_index: None };
-        Body::from_message(message, |room| RoomCode::from_room(federation, room, |_| None), encode_user)
-            .encode(0, &mut writer);
+        Body::from_message(
+            message,
+            |room| RoomCode::from_room(federation, room, |_| None),
+            encode_user,
+            ClockCode::from_absolute(message.room_clock),
+        )
+        .encode(0, &mut writer);
         let encoding = writer.into_payload().bytes;
 
         let (all_bytes, key) = (RangeSet::from(0..encoding.len() as u32), (log, message.id.sequence));

@@ -231,7 +231,8 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             let encode_room = |room| {
                 RoomCode::from_room(&view.config.federation, room, |room| view.forest.find_peer_room_index(link, room))
             };
-            let body = Body::from_message(message, encode_room, |name| compressor.encode_user(name));
+            let clock_code = compressor.room_clocks.encode_clock(writer.frame.number, message);
+            let body = Body::from_message(message, encode_room, |name| compressor.encode_user(name), clock_code);
             if let Some(&UserCode::Literal { new_index, .. }) = body.envelope.as_ref().map(|envelope| &envelope.user) {
                 defined_user = new_index;
             }
@@ -246,6 +247,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             return false;
         }
         compressor.record_item(writer.frame.number, stream, sequences.end);
+        message.iter().for_each(|message| compressor.room_clocks.record_item(writer.frame.number, message));
 
         let channel = self.subscriptions.get_channel(key.log);
         if let Some(message) = message {

@@ -121,6 +121,7 @@ impl Scheduler {
                     SentItem::Answer { answer, defined_user, .. } => {
                         session.compressor.acknowledge_item(answer.stream, answer.sequences.end, defined_user);
                         if let Some(message) = answer.message {
+                            session.compressor.room_clocks.acknowledge_item(&message);
                             subscriptions.record_delivery(view, session, answer.key.log, message.id.sequence);
                         }
                     }

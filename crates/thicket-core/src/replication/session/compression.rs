@@ -9,6 +9,7 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use rustc_hash::FxHashMap;
 
+use super::room_clocks::ClockEncoder;
 use crate::log::LogIndex;
 use crate::range_set::OPEN_END;
 use crate::wire::bits::{DecodeError, DecodeResult, check_below};
@@ -45,6 +46,7 @@ struct SentStream {
 
 #[derive(Default)]
 pub struct Compressor {
+    pub room_clocks: ClockEncoder,
     streams: Vec<SentStream>,
     context: FrameContext,
     acknowledged_context: Option<FrameContext>,

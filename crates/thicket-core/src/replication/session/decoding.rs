@@ -34,7 +34,7 @@ impl Session {
         while let Some(item) = Item::decode(reader, context.stream_count, context.minute, run)? {
             run = item.get_run();
             let target = decompressor.get_target(item.get_stream());
-            let log = &view.logs[target.log];
+            let (log, is_fragment) = (&view.logs[target.log], matches!(item, Item::Fragment { .. }));
             let ((start, last), body, is_live) = match item {
                 Item::Message { stream, start, skipped_count, is_live, body } => {
                     (decompressor.decode_range(frame_number, stream, start, skipped_count)?, Some(body), is_live)
@@ -58,11 +58,21 @@ impl Session {
             };
             let id = MessageId { log: log.id, sequence: last };
             let decode_room = |code| resolve_room(view, self.link, code);
-            let message = body
-                .map(|body| {
-                    body.into_message(id, log.state.text_model, decode_room, |code| decompressor.decode_user(code))
-                })
-                .transpose()?;
+            let message = body.map(|body| {
+                let get_clock_reference = |room| self.clock_decoder.get_reference(frame_number, room);
+                body.into_message(
+                    id,
+                    log.state.text_model,
+                    decode_room,
+                    |code| decompressor.decode_user(code),
+                    get_clock_reference,
+                )
+            });
+            let message = message.transpose()?;
+            message
+                .iter()
+                .filter(|_| !is_fragment)
+                .for_each(|message| self.clock_decoder.record_item(frame_number, message));
             arrivals.extend(message.iter().filter(|message| message.kind == MessageKind::Text).map(|_| id));
             let rooms = if target.is_unfiltered {
                 RoomSet::get_universal().clone()

@@ -3,12 +3,14 @@
 mod compression;
 mod decoding;
 mod digests;
+mod room_clocks;
 
 use std::collections::VecDeque;
 
 use compression::Decompressor;
 pub use compression::{Compressor, FrameContext, StreamTarget};
 pub use decoding::{ReceivedAnswer, resolve_room};
+use room_clocks::ClockDecoder;
 use rustc_hash::FxHashMap;
 
 use super::fragments::Reassembler;
@@ -36,6 +38,7 @@ pub struct Session {
     awaits_digest_replies: bool,
     pub compressor: Compressor,
     pub decompressor: Decompressor,
+    pub clock_decoder: ClockDecoder,
     /// Passes to the link's next session, so that a long message resumes after a cut.
     pub reassembler: Reassembler,
     actions: Vec<Action>,
@@ -55,6 +58,7 @@ impl Session {
             awaits_digest_replies: false,
             compressor: Compressor::default(),
             decompressor: Decompressor::default(),
+            clock_decoder: ClockDecoder::default(),
             reassembler,
             actions: Vec::new(),
             queued_record_count: 0,

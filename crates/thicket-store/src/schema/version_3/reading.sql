@@ -33,3 +33,6 @@ CREATE TABLE delivery_answers (
 CREATE TRIGGER sent_message_deleted AFTER DELETE ON sent_messages BEGIN
     DELETE FROM delivery_answers WHERE log = old.log AND sequence = old.sequence;
 END;
+
+-- Random, so that the Matrix event for a second join differs from that for the first.
+ALTER TABLE room_members ADD COLUMN revision INTEGER NOT NULL DEFAULT 0;

@@ -20,7 +20,7 @@ const PAGE_BYTES: usize = 4096;
 const ADDITIONAL_ROWS: &str = "
     REPLACE INTO users VALUES ('amina', 'hash', 0, 1);
     REPLACE INTO tokens VALUES (x'01', 'amina', 'phone');
-    REPLACE INTO room_members VALUES ('amina', 1);
+    REPLACE INTO room_members VALUES ('amina', 1, 1);
     REPLACE INTO read_ranges VALUES ('amina', 1, 0, 2);
     REPLACE INTO account_data VALUES ('amina', 'type', '{}');
     REPLACE INTO sent_messages SELECT log, sequence, 'amina', '', id, 0, 0 FROM messages WHERE kind = 0;

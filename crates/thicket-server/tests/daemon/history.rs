@@ -1,0 +1,140 @@
+//! A room's history on a server that catches up or joins late.
+
+use serde_json::json;
+use thicket_core::{Draft, MessageKind, Priority, RoomId};
+
+use crate::client::*;
+use crate::federation::{build_chain, start_chain, start_chain_servers};
+use crate::support::*;
+
+/// Reads the history backward, three messages at a time.
+async fn list_history(client: &Client, room: &str) -> Vec<String> {
+    let (mut bodies, mut cursor) = (Vec::new(), "end".to_owned());
+    loop {
+        let page = client.fetch_json(&format!("/v1/rooms/{room}/messages?limit=3&before={cursor}")).await;
+        bodies.splice(..0, list_strings(&page["messages"], "/body").into_iter().map(str::to_owned));
+        if page["has_more"] == false {
+            return bodies;
+        }
+        cursor = get_string(&page, "previous");
+    }
+}
+
+async fn wait_for_message_count(client: &Client, room: &str, count: usize) {
+    let path = format!("/v1/rooms/{room}/messages");
+    client.wait_for_reply(&path, |page| list_strings(&page["messages"], "/body").len() == count).await;
+}
+
+#[tokio::test]
+async fn camp_that_catches_up_or_is_invited_shows_each_answer_after_its_question() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = start_chain_servers(&deployment).await;
+    let [amina, omar, jean] =
+        [(&hq, "amina"), (&relay, "omar"), (&field, "jean")].map(|(server, name)| Client::add_user(server, name));
+    field.stop().await.unwrap();
+    let private_room = get_string(
+        &amina.call_api("POST /v1/rooms", json!({"name": "private", "invite": ["omar@relay"]})).await,
+        "room",
+    );
+    let join_room = async |client: &Client| {
+        let request_line = format!("POST /v1/rooms/{private_room}/join");
+        wait_until("the invitation", async || client.fetch_status_code(&request_line).await == 204).await;
+    };
+    join_room(&omar).await;
+    let bodies = Vec::from_iter((0..8).map(|index| format!("{} {}", ["question", "answer"][index % 2], index / 2)));
+    for room in ["operations", &private_room] {
+        for (index, body) in bodies.iter().enumerate() {
+            let sender = [&amina, &omar][index % 2];
+            wait_for_message_count(sender, room, index).await;
+            sender.send_text(room, body).await;
+        }
+    }
+    wait_for_message_count(&amina, &private_room, bodies.len()).await;
+
+    let field = deployment.start_server("field").await;
+    let jean = Client::new(&field, &jean.token);
+    amina.call_api(&format!("POST /v1/rooms/{private_room}/invite"), json!({"user": "jean@field"})).await;
+    join_room(&jean).await;
+    for room in ["operations", &private_room] {
+        wait_for_message_count(&jean, room, bodies.len()).await;
+        assert_eq!(list_history(&jean, room).await, bodies);
+    }
+    let page = jean.fetch_json("/_matrix/client/v3/rooms/!1:thicket/messages?dir=b&limit=20").await;
+    assert!(list_strings(&page["chunk"], "/content/body").iter().rev().eq(&bodies), "{page}");
+}
+
+#[tokio::test]
+async fn late_arrival_sorts_further_up_and_is_unread_and_last_in_order_of_arrival() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = start_chain(&deployment).await;
+    let jean = Client::add_user(&field, "jean");
+    relay.stop().await.unwrap();
+    send_text(&hq, "late").await.unwrap();
+    let id = jean.send_text("operations", "second").await;
+    jean.call_api("PUT /v1/rooms/operations/read", json!({"message_id": id})).await;
+    let _relay = deployment.start_server("relay").await;
+    jean.wait_for_bodies("operations", &["first", "second", "late"]).await;
+    assert_eq!(list_history(&jean, "operations").await, ["first", "late", "second"]);
+    assert_eq!(jean.count_unread().await, json!([1, 0]));
+}
+
+#[tokio::test]
+async fn message_sent_from_an_empty_disk_stays_after_the_earlier_ones_of_its_camp() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = start_chain(&deployment).await;
+    let jean = Client::add_user(&field, "jean");
+    jean.send_text("operations", "second").await;
+    wait_for_texts(&hq, &["first", "second"]).await;
+    send_text(&hq, "third").await.unwrap();
+    wait_for_message_count(&jean, "operations", 3).await;
+    for server in [hq, relay] {
+        server.stop().await.unwrap();
+    }
+    std::fs::remove_dir_all(deployment.load_config("hq").data_directory).unwrap();
+    let hq = deployment.start_server("hq").await;
+    send_text(&hq, "fourth").await.unwrap();
+    let _relay = deployment.start_server("relay").await;
+    wait_for_message_count(&jean, "operations", 4).await;
+    assert_eq!(list_history(&jean, "operations").await, ["first", "second", "third", "fourth"]);
+}
+
+#[tokio::test]
+async fn camp_that_joins_an_open_room_reports_earlier_messages_and_fetches_them_on_request() {
+    let [hq_address, field_address] = [(); 2].map(|()| allocate_udp_address());
+    let deployment = Deployment::new(&format!(
+        "rooms = [{{ name = 'operations', camps = ['hq'] }}]
+         camps = [{{ name = 'hq', address = '{hq_address}' }}, {{ name = 'field', address = '{field_address}' }}]
+         links = [{{ a = 'hq', b = 'field', bps = 2000, latency_ms = 1000, jitter = 1.0 }}]"
+    ));
+    let [hq, field] = [deployment.start_server("hq").await, deployment.start_server("field").await];
+    let amina = Client::add_user(&hq, "amina");
+    let mut accounts = open_accounts(&field);
+    accounts.add_user("jean", None, &[]).unwrap();
+    let jean = Client::new(&field, &accounts.create_token("jean").unwrap().token);
+    let create_room = async |name| amina.call_api("POST /v1/rooms", json!({"name": name, "access": "open"})).await;
+    create_room("orders").await;
+    amina.send_text("orders", "boil all water").await;
+    let (room, kind, priority) = (RoomId::from_configured_index(0), MessageKind::Text, Priority::Normal);
+    let payload = hq.get_context().codec.encode_text("a").unwrap();
+    let draft = Draft { room, kind, priority, user: "amina".into(), payload };
+    let send_messages = hq
+        .get_context()
+        .node
+        .call(move |node, now| (0..1100).try_for_each(|_| node.send_message(now, draft.clone()).map(drop)));
+    send_messages.await.unwrap().unwrap();
+    amina.send_text("orders", "shift change").await;
+    create_room("last").await;
+    jean.wait_for_reply("/v1/rooms", |reply| list_strings(&reply["rooms"], "/name").contains(&"last")).await;
+
+    jean.call_api("POST /v1/rooms/orders/join", json!({})).await;
+    let wait_for_page = async |expected: &[&str]| {
+        let path = "/v1/rooms/orders/messages?before=end";
+        jean.wait_for_reply(path, |page| {
+            page["fetching_earlier"] == false && list_strings(&page["messages"], "/body") == expected
+        })
+        .await
+    };
+    assert_eq!(wait_for_page(&["shift change"]).await["has_earlier"], true);
+    jean.call_api("POST /v1/rooms/orders/history", json!({})).await;
+    assert_eq!(wait_for_page(&["boil all water", "shift change"]).await["has_earlier"], false);
+}
