@@ -27,6 +27,8 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [planner.md](planner.md) | The verdict, the upgrades and the byte estimates of `thicket plan` |
 | [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
 | [directory.md](directory.md) | Administrators, encryption and small rooms |
+| [causal-order.md](causal-order.md) | A room's order in about three bits a message |
+| [clients.md](clients.md) | Previews, unread messages, tabs, and what people are told about reachability and delay |
 | [storage.md](storage.md) | SQLite, retention and roster changes |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |

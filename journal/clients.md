@@ -1,0 +1,58 @@
+# What people are shown
+
+Using the page, the APIs and the operator's tools as staff would showed orders that could be missed, and status that said all was
+well. These are the decisions behind the fixes. None was chosen by a benchmark unless a figure is given.
+
+## The page
+
+The page patched the DOM by hand, so a message could only be appended. Causal order, previews and translations all need a page that
+renders from data. It now has one store and lit-html 3.3 (7 kB). Preact with htm is of similar size, but lit-html needs no
+component model for a page this small, and works under Trusted Types with one policy.
+
+A browser allows six HTTP/1.1 connections to a server, and each tab held one. Options:
+
+| Option | Why not |
+|---|---|
+| HTTP/2 | Browsers use it only with TLS, which many camps lack |
+| Web Locks | Needs a secure context too |
+| A shared worker | Missing from older Android browsers |
+| Only visible tabs stream | Hidden tabs make no sound, and six visible windows still fail |
+| One stream, shared over a `BroadcastChannel` | Chosen. The tab that was shown last reads it |
+
+A first version of the shared-phone fix stopped checking the token once a tab had shown the sign-in form, so that tab missed the next
+user's sign-in. The browser test found it.
+
+## Previews
+
+A notice in memory would be lost at a restart, and replaying all held messages at each connection would repeat them. A preview is
+therefore a timeline row: the cursors that every client has already pass it once, and it counts as unread. Showing the message deletes
+the row and remembers its position, so that reading the preview counts as reading the message.
+
+In Matrix the preview has its own event ID. With the message's ID, clients would drop the real event and keep the wrong order. A
+redaction of the preview would show "message deleted" under an evacuation order.
+
+## Unread messages
+
+One read position for each room cannot say "I saw the urgent message but not the 200 before it", nor keep a late arrival unread. Read
+marks are ranges of arrival positions, merged when nothing unread lies between them, so a user who reads everything has one row.
+Urgent messages have their own partial index, so their count does not depend on how many others came after them.
+
+## Delivery answers
+
+A query is shorter than its message and overtook it, so camps answered "missing" a second before they showed the order. Repeating the
+query would cost a second flood. A server that lacks the message now keeps the query open for two minutes instead. Later repeats happen
+only while a client reads an incomplete answer, so an answer that nobody looks at costs nothing.
+
+## Reachability and delay
+
+Only a root knows who is in its tree, and only a supplier knows how long its queue is. Both now tell their neighbours, and only when
+something is wrong. A report from the root alone was not enough, because a silent link stays in the trees for minutes: each node also
+reports the servers beyond its own silent links.
+
+The reports first had a timer of their own. Its random jitter changed every seeded simulation, and one test's precondition no longer
+held. They now share an existing timer, which also saves a wake-up.
+
+The first test of the delay report failed once in six runs. The report was right: coding each long random text took longer than the
+link took to carry it, so no queue formed. The test now queues its messages in one transaction.
+
+Not done: nets carry neither report.
