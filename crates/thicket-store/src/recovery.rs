@@ -55,11 +55,13 @@ pub(crate) fn keep_roster_updates(connection: &Connection, payloads: Vec<Vec<u8>
 
 /// Makes the tables of a repaired database agree with each other.
 pub(crate) fn secure_repaired_database(connection: &Connection, report: &RepairReport) -> Result<()> {
-    // A new account must not inherit from a lost one with its name.
-    for table in
-        ["tokens", "room_members", "account_data"].iter().filter(|_| report.incomplete_tables.contains("users"))
-    {
-        connection.execute(&format!("DELETE FROM {table} WHERE user NOT IN (SELECT name FROM users)"), [])?;
+    if report.incomplete_tables.contains("users") {
+        // A new account must not inherit from a lost one with its name.
+        for table in ["tokens", "room_members", "account_data"] {
+            connection.execute(&format!("DELETE FROM {table} WHERE user NOT IN (SELECT name FROM users)"), [])?;
+        }
+        // These accounts are no longer a later state of those in any backup, so a restore must not keep them.
+        initialize_database(connection)?;
     }
     if report.is_rolled_back {
         revoke_all_tokens(connection)?;

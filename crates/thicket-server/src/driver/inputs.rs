@@ -13,8 +13,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::handle::Input;
 use crate::links::UdpSockets;
 
-/// The most inputs that one transaction takes from the queue, and from each socket. It bounds the delay of the first.
+/// The most inputs that one transaction takes from the queue. It bounds the delay of the first.
 const MAX_BATCH_INPUTS: usize = 256;
+/// The same for each socket. A datagram may hold dozens of messages, and a client's send waits for all of them.
+const MAX_BATCH_DATAGRAMS: usize = 8;
 const MAX_UDP_DATAGRAM_BYTES: usize = 65_536;
 
 type QueuedInput = (Input, OwnedSemaphorePermit);
@@ -67,7 +69,7 @@ impl InputReceiver {
         }
         let mut datagrams = Vec::new();
         for ((socket, _), _) in sockets.into_iter().zip(&is_readable[1..]).filter(|(_, is_readable)| **is_readable) {
-            let received = socket.receive_datagrams(&mut self.buffer, MAX_BATCH_INPUTS);
+            let received = socket.receive_datagrams(&mut self.buffer, MAX_BATCH_DATAGRAMS);
             datagrams.extend(received.map(|(source, datagram)| Input::UdpDatagram {
                 socket: socket.clone(),
                 source,

@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::Path;
 
-use thicket_store::client::accounts::{find_token, insert_token};
+use thicket_store::client::accounts::{find_token, find_user, insert_token, insert_user};
 use thicket_store::repair::{PageScan, Repair, list_reports, list_unreported_losses};
 use thicket_store::timeline::TimelineItem;
-use thicket_store::{DATABASE_FILE_NAME, create_backup};
+use thicket_store::{DATABASE_FILE_NAME, create_backup, restore_backup};
 
 use super::*;
 
@@ -140,4 +140,19 @@ fn rest_of_protocol_state_is_kept_only_if_damage_is_among_logs() {
         let key_count = open_verified_storage(directory.path()).load_state().unwrap().len();
         assert!(if keeps_state { (200..256).contains(&key_count) } else { key_count == 0 }, "key_count={key_count}");
     }
+}
+
+#[test]
+fn restore_after_loss_of_users_returns_accounts_of_backup_without_tokens() {
+    let directory = tempfile::tempdir().unwrap();
+    let (connection, backup_path) = (open_writer(directory.path()), directory.path().join("backup.db"));
+    insert_user(&connection, "amina", Some("a password hash")).unwrap();
+    insert_token(&connection, b"hash", "amina", "phone").unwrap();
+    drop(connection);
+    create_backup(directory.path(), &backup_path).unwrap();
+    zero_pages(directory.path(), &["a password hash".to_owned()]);
+    Repair::begin(directory.path()).unwrap().finish(Default::default()).unwrap();
+    assert_eq!(find_token(&open_writer(directory.path()), b"hash").unwrap(), None);
+    let summary = restore_backup(&backup_path, directory.path(), &create_identity(), UnsentPolicy::Protect).unwrap();
+    assert!(!summary.has_current_accounts && find_user(&open_writer(directory.path()), "amina").unwrap().is_some());
 }

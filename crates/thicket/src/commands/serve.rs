@@ -42,14 +42,17 @@ impl Command {
             LogFormat::Json => logger.json().flatten_event(true).init(),
         }
         let config = self.config.load_config()?;
-        tokio::runtime::Builder::new_multi_thread()
+        let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(WORKER_THREAD_COUNT)
             // Woken clients wait in the global queue. They get their responses before new requests are parsed.
             .global_queue_interval(1)
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
             .enable_all()
-            .build()?
-            .block_on(run_server(config))
+            .build()?;
+        let result = runtime.block_on(run_server(config));
+        // The database is closed. The copy for a repair, or a DNS query, may still be running.
+        runtime.shutdown_background();
+        result
     }
 }
 
