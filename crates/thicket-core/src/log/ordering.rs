@@ -63,9 +63,11 @@ impl Logs {
     fn read_complete_run(&self, store: &mut Store, index: LogIndex, sequences: Range<u32>) -> (Vec<Arc<Message>>, u32) {
         let log = &self[index];
         let covered_end = log.coverage.find_first_uncovered(sequences.start, &self.own_rooms).min(sequences.end);
-        let messages = store.read_messages(log.id, sequences.start..sequences.end.min(covered_end + 1), READ_BATCH);
+        // A stripe passes one message and then waits for the others, so the rest of a full batch would be read again.
+        let limit = if log.extension.placement.last_stripe > 0 { 2 } else { READ_BATCH };
+        let messages = store.read_messages(log.id, sequences.start..sequences.end.min(covered_end + 1), limit);
         let stored_end = messages.last().map_or(0, |message| message.id.sequence + 1);
-        let end = if messages.len() == READ_BATCH { stored_end } else { stored_end.max(covered_end) };
+        let end = if messages.len() == limit { stored_end } else { stored_end.max(covered_end) };
         (messages, end)
     }
 
