@@ -14,7 +14,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [link-conditions.md](link-conditions.md) | Fades, bit errors, wrong rates, collisions, overlapping rate controls and allowances |
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |
 | [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
-| [text-model.md](text-model.md) | Context mixing, a neural model and their mix |
+| [text-model.md](text-model.md) | Context mixing, a neural model and their mix; distillation for 25 languages |
 | [admission.md](admission.md) | How distant congestion becomes `busy` |
 | [hints.md](hints.md) | Presence and typing in spare airtime |
 | [catch-up.md](catch-up.md) | Returning after a cut |

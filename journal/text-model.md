@@ -128,3 +128,99 @@ So the trainer does not touch the network.
 
 The test vectors pass with the AVX-512 kernel, and under QEMU with the AVX2 and portable kernels (`-cpu Haswell` and
 `-cpu Nehalem`). They have not been run on ARM, and the speed of the other two kernels is unmeasured.
+
+# The second model: 25 languages
+
+## Problem
+
+The first model spent 257 bits on a message of the world mix, and 15 to 24 bits on a character of any script that it
+had not seen. The requirements were 120 bits on the world mix, 121 on the relief mix and 8.5 bits a character for an
+unseen alphabet, with goals of 110, 112 and 7, in 5 ms a message and 40 MB for both models.
+
+**Result: 109.2 bits on the world mix, 117.5 on the relief mix, and 4.9 to 8.1 bits a character, 6.1 on average, in 18
+unseen scripts. The relief mix misses its goal by 5.5 bits, and Haitian Creole costs 2.6% more than before.** The network
+alone takes 113.5 and 118.9 bits. So the 17 MB of counts gain 4.3 bits on the world mix but only 1.4 on the relief mix.
+
+Choices were made on lines held out from `train/`. The development files were only measured, once on a checkpoint and
+once at the end. Each network was trained once, so no figure below isolates a part of the network.
+
+## Size of the network
+
+One core reads 20 to 25 GB/s from beyond its 2 MB L2 cache on this Xeon, so 5 ms allow about 4 MB for each of 18 tokens.
+That is 7 or 8 million weights of 4 bits. Times are CPU time a message with the machine oversubscribed, when the first
+model took 1.2 to 1.6 ms.
+
+| Version, 7.3 million layer weights | Encode, ms | Decode, ms |
+| --- | ---: | ---: |
+| Test profile, with overflow checks | 9.7 | 14.9 |
+| Release | 3.8 to 4.5 | 7.1 to 7.6 |
+| The activation vectorized (17% of the profile: `clamp` on references branched), and software prefetch | 3.0 | 5.2 |
+
+The final network has 6.8 million. The encoder unpacks each weight once for four tokens. An embedding of each token in
+every block's values would have used the spare file size, but would have doubled what machines exchange in training, so
+it was removed untried. The count table has that space instead.
+
+## Distillation
+
+The corpus has 9 million tokens, too few for this network. SmolLM2-135M was fine-tuned on the English sources with
+adapters of rank 48, for 4.6 million tokens, and then sampled. It has other tokens than the codec, so the network learns
+from its text and not from its probabilities. It may have seen some of these public texts in pretraining. SmolLM2-360M
+wrote 13,700 lines of everyday and field messages from model-written prompts, which the teacher then imitated.
+
+| Held-out lines, bits a message | Teacher, with the end | Network, without the end |
+| --- | ---: | ---: |
+| Common Voice, English | 57.2 | 68.1 |
+| Disaster reports | 174.1 | 233.3 |
+| Disaster SMS | 136.7 | 143.2 |
+| Self-dialogue | 65.6 | 75.7 |
+| Ubuntu IRC | 108.8 | 115.8 |
+
+**The network is the limit, not the teacher.** The gap is largest on edited prose, where vocabulary and knowledge count.
+
+The plan was a GPU, with a second teacher for the other languages. Three requests for one failed, so that code never ran
+at full size and was discarded. One part is worth recording: to fit an upload limit, the teacher was compressed to 2.4
+bits a weight by error-compensated rounding with steps set by sensitivity. Clipping levels at 127 raised its loss from
+5.3 to 15.2, because a few huge weights matter; without clipping the loss rose by 0.42.
+
+## Training on CPUs
+
+24 virtual machines of 8 cores, some of which lost a quarter of their time to other tenants.
+
+| Attempt | Result |
+| --- | --- |
+| Synchronous steps with OpenMP and a ring reduction | Over 9 s a step for the teacher; most machines waited |
+| Workers that never wait, and two all-to-all exchanges (0.4 s for 24 MB, against 0.9 s for the ring) | 0.5 s a step |
+| The teacher at a learning rate of 0.003 | Diverged; 0.0006 did not. The gradients are up to three steps old |
+| The network with worker threads | 54,000 tokens/s: compiled kernels hold the interpreter lock |
+| The same with processes and shared memory | 178,000 tokens/s, 0.63 s a step |
+
+The network saw about 380 million tokens in 36 minutes, with 4-bit weights throughout, while two cores of each machine
+went on sampling. An epoch had the samples so far, the English corpus once, the other sources three times, and about 10
+million tokens from the grammars. The samples came to about 370 MB. Every source but one was still
+improving when the learning rate reached zero, so this is not convergence.
+
+## Counts
+
+On a checkpoint at 30% of the training, for 4,575 held-out lines, with the length. A context is (words, most bytes).
+
+| Table | Bits |
+| --- | ---: |
+| None | 116.9 |
+| (1, 1), (1, 7), (2, 16), as in the first model; kept | 106.9 |
+| (1, 3), (1, 12), (2, 24) | 107.1 |
+| (1, 12), (2, 24), (3, 36) | 107.1 |
+| (1, 5), (1, 24), (2, 32) | 107.4 |
+
+I expected scripts of three bytes a letter to need longer contexts. They do not.
+
+## Unseen scripts
+
+Each letter of a script without tokens becomes one of 128 shared tokens. The network was trained on corpus lines whose
+letters were replaced at random by those of such scripts, and on Hindi and Nepali shifted into the other Indic blocks.
+It thus knows which code points are letters, but has seen no real text in them. I tested on real text in 18 such scripts
+instead of training again with known ones left out.
+
+## The length
+
+The first model was measured with a fitted code for the length, 8.1 bits, while frames used Exp-Golomb at 8.7. Instead
+of counting the worse code, frames now use the fitted one.

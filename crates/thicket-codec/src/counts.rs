@@ -21,15 +21,11 @@ struct Context {
 }
 
 pub(crate) const TABLE_CONTEXT_COUNT: usize = 3;
-
-fn list_table_contexts(version: Version) -> [Context; TABLE_CONTEXT_COUNT] {
-    let limits = match version {
-        Version::One => [(1, 1), (1, 7), (2, 16)],
-        Version::Two => [(1, 3), (1, 12), (2, 24)],
-    };
-    limits.map(|(word_count, max_bytes)| Context { word_count, max_bytes })
-}
-
+const TABLE_CONTEXTS: [Context; TABLE_CONTEXT_COUNT] = [
+    Context { word_count: 1, max_bytes: 1 },
+    Context { word_count: 1, max_bytes: 7 },
+    Context { word_count: 2, max_bytes: 16 },
+];
 /// Context lengths of the counts within a text, in tokens.
 pub(crate) const RECENT_ORDERS: [usize; 3] = [0, 1, 2];
 /// Only this many of the latest tokens are counted, which keeps coding time linear in the length of the text.
@@ -91,7 +87,7 @@ pub(crate) fn validate_table(table: &[Record]) -> Result<(), FormatError> {
 /// Returns the records of the table for context `context_index` at the end of `text`.
 pub(crate) fn find_table_records<'a>(sections: Sections<'a>, text: &[u8], context_index: usize) -> &'a [Record] {
     let (table, check_shift) = (sections.table, get_check_shift(sections.version));
-    let hash = hash_context(text, list_table_contexts(sections.version)[context_index], check_shift);
+    let hash = hash_context(text, TABLE_CONTEXTS[context_index], check_shift);
     let (bucket, check) = (get_bucket(table, (hash >> 32) as usize).unwrap_or_default(), hash as u32 >> check_shift);
     // A binary search would wait for one cache miss after another.
     let find_start = |check: u32| {
@@ -125,7 +121,7 @@ pub(crate) fn build_table<'a>(
     for tokens in messages {
         let mut text = Vec::new();
         for &token in tokens {
-            let hashes = list_table_contexts(base.version).map(|context| hash_context(&text, context, check_shift));
+            let hashes = TABLE_CONTEXTS.map(|context| hash_context(&text, context, check_shift));
             occurrences.extend(hashes.map(|hash| hash | u64::from(token) << COUNT_BITS));
             text.extend(vocabulary.get_bytes(token));
         }

@@ -51,9 +51,8 @@ fn build_network(base: &Sections, dimension_bits: u8) -> Vec<u8> {
         }
         Version::Two => {
             let [block_count, width, hidden_width] = [widths[0] / 64, widths[1], widths[2]];
-            let block_bytes = token_count * (64 + 4)
-                + get_layer_bytes(2 * width + 256 + hidden_width, width)
-                + get_layer_bytes(width, hidden_width);
+            let block_bytes =
+                get_layer_bytes(2 * width + 256 + hidden_width, width) + get_layer_bytes(width, hidden_width);
             let weight_bytes = 128 * 128
                 + token_count * (width / 2 + 4)
                 + pair_count * (width / 4 + 4)

@@ -26,6 +26,8 @@ struct Aligned<Bytes: ?Sized>(Bytes);
 
 static BUILTIN_FILE: &Aligned<[u8]> = &Aligned(*include_bytes!("../model/builtin.model"));
 static BUILTIN_MODEL: Model = Model { storage: Storage::Static(&BUILTIN_FILE.0) };
+static FIRST_BUILTIN_FILE: &Aligned<[u8]> = &Aligned(*include_bytes!("../model/13bc73c8.model"));
+static FIRST_BUILTIN_MODEL: Model = Model { storage: Storage::Static(&FIRST_BUILTIN_FILE.0) };
 
 /// A coded text: `bit_count` bits, most significant bit first, padded with zeros to whole bytes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -67,7 +69,7 @@ impl Model {
 
     /// Returns `13bc73c8`, the built-in model of earlier releases, with which stored messages may be coded.
     pub fn get_first_builtin() -> &'static Model {
-        &BUILTIN_MODEL
+        &FIRST_BUILTIN_MODEL
     }
 
     /// Copies the model file at `path` into memory and validates the copy. Later changes to the file have no effect.
@@ -167,11 +169,7 @@ impl Model {
         }
         let mut decoder = Decoder::new(bytes, bit_count);
         let is_modelled = decoder.decode_bit(RAW_PROBABILITY);
-        let text = if is_modelled { self.decode_tokens(decoder)? } else { decode_raw_bytes(decoder)? };
-        if text.len() > MAX_TEXT_BYTES {
-            return Err(DecodeError::TextTooLong);
-        }
-        Ok(text)
+        if is_modelled { self.decode_tokens(decoder) } else { decode_raw_bytes(decoder) }
     }
 
     /// Returns `None` if `text` has more than [`MAX_TOKEN_COUNT`] tokens.
@@ -209,7 +207,11 @@ impl Model {
                 return Err(DecodeError::TextTooLong);
             }
         }
-        Ok(restore_text(parse_utf8(predictor.get_text())?, sections.version))
+        let text = restore_text(&String::from_utf8_lossy(predictor.get_text()), sections.version);
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(DecodeError::TextTooLong);
+        }
+        parse_utf8(predictor.get_text()).map(|_| text)
     }
 }
 

@@ -36,7 +36,7 @@ pub struct TrainOptions<'a> {
 
 impl Default for TrainOptions<'_> {
     fn default() -> Self {
-        Self { base_model: Model::get_builtin(), max_table_bytes: 12_000_000, tuning_messages: &[] }
+        Self { base_model: Model::get_builtin(), max_table_bytes: 17_000_000, tuning_messages: &[] }
     }
 }
 

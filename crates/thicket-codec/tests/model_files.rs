@@ -77,7 +77,7 @@ fn trained_model_codes_a_new_language_in_far_fewer_bits() {
 
 #[test]
 fn training_gives_the_same_model_on_every_machine() {
-    assert_eq!(train_greek_model(&TrainOptions::default()).get_id().to_u32(), 0x2c94_90ec);
+    assert_eq!(train_greek_model(&TrainOptions::default()).get_id().to_u32(), 0x0bf9_0b86);
 }
 
 #[test]

@@ -19,6 +19,17 @@ def read_data_lines(name: str) -> list[str]:
     return [line for line in lines if line and not line.startswith("#")]
 
 
+def read_data_sections(name: str) -> dict[str, list[str]]:
+    """Returns the lines that follow each `[section]` line of a data file."""
+    sections: dict[str, list[str]] = {}
+    for line in read_data_lines(name):
+        if re.fullmatch(r"\[[a-z-]+\]", line):
+            lines = sections[line[1:-1]] = []
+        else:
+            lines.append(line)
+    return sections
+
+
 class TextGenerator:
     """A seeded generator. `town_names` supplies the grammar's `town` rule."""
 

@@ -5,9 +5,9 @@ from collections import defaultdict
 import torch
 from torch import Tensor, nn
 
-MOMENTUM = 0.95
+MOMENTUM = 0.9
 # Multipliers of the learning rate and the weight decay. A fast pair embedding memorizes rare pairs.
-ADAM_SETTINGS = {"token_embedding.weight": (4.0, 0.25), "pair_embedding.weight": (1.0, 5.0)}
+ADAM_SETTINGS = {"token_embedding": (6.0, 0.1), "pair_embedding": (3.0, 0.5)}
 DEFAULT_ADAM_SETTINGS = (0.7, 0.5)
 
 
@@ -23,7 +23,7 @@ def orthogonalize_matrices(matrices: Tensor) -> Tensor:
 
 
 class Optimizer:
-    """Unlike `torch.optim.Muon`, batches matrices of equal shape, since kernel launches limit these small networks."""
+    """Unlike `torch.optim.Muon`, processes the matrices of equal shape in one batch."""
 
     def __init__(self, network: nn.Module, weight_decay: float) -> None:
         self.weight_decay = weight_decay
@@ -33,10 +33,10 @@ class Optimizer:
             if parameter.ndim == 2 and "embedding" not in name and not name.startswith("output"):
                 self.matrices[parameter.shape].append(parameter)
             else:
-                scale, decay = ADAM_SETTINGS.get(name, DEFAULT_ADAM_SETTINGS)
+                scale, decay = ADAM_SETTINGS.get(name.split(".")[-1], DEFAULT_ADAM_SETTINGS)
                 adam_groups.append({"params": [parameter], "scale": scale, "weight_decay": weight_decay * decay})
         self.momenta = {shape: torch.zeros_like(torch.stack(group)) for shape, group in self.matrices.items()}
-        self.adam = torch.optim.AdamW(adam_groups, betas=(0.9, 0.99), eps=1e-10, fused=True)
+        self.adam = torch.optim.AdamW(adam_groups, betas=(0.8, 0.98), eps=1e-10, fused=True)
 
     @torch.no_grad()
     def apply_gradients(self, learning_rate: float) -> None:
@@ -46,6 +46,6 @@ class Optimizer:
         for shape, group in self.matrices.items():
             gradients = torch.stack([matrix.grad for matrix in group if matrix.grad is not None])
             momentum = self.momenta[shape].lerp_(gradients, 1 - MOMENTUM)
-            for matrix, update in zip(group, orthogonalize_matrices(gradients.lerp_(momentum, MOMENTUM)), strict=True):
-                matrix.mul_(1 - learning_rate * self.weight_decay)
-                matrix.add_(update, alpha=-learning_rate * 0.2 * max(shape) ** 0.5)
+            updates = orthogonalize_matrices(gradients.lerp_(momentum, MOMENTUM)).float().contiguous()
+            torch._foreach_mul_(group, 1 - learning_rate * self.weight_decay)
+            torch._foreach_add_(group, updates.unbind(), alpha=-learning_rate * 0.2 * max(shape) ** 0.5)

@@ -14,6 +14,9 @@ pub const MIN_MTU_BYTES: usize = 48;
 /// The most stations on one net.
 pub const MAX_NET_STATIONS: usize = 32;
 
+/// The [`Config::text_model`] of the current built-in model, which has the shortest code on the wire.
+pub const BUILTIN_TEXT_MODEL: u32 = 1;
+
 /// Returns the smallest MTU that holds a net's longest header and some data.
 pub fn get_min_net_mtu_bytes(station_count: usize) -> usize {
     MIN_MTU_BYTES.max(40 + 2 * station_count)
@@ -115,7 +118,7 @@ pub struct Config {
     pub links: Vec<LinkConfig>,
     pub modems: Vec<ModemConfig>,
     pub nets: Vec<NetConfig>,
-    /// Names the model that codes this node's text: 0 for the first built-in model, otherwise a prefix of its hash.
+    /// Names the model that codes this node's text: the index of a built-in model, or a prefix of a file's hash.
     pub text_model: u32,
 }
 

@@ -32,7 +32,10 @@ mod tree;
 mod wire;
 
 pub use config::get_min_net_mtu_bytes;
-pub use config::{Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig, Station};
+pub use config::{
+    BUILTIN_TEXT_MODEL, Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig,
+    Station,
+};
 pub use config_error::ConfigError;
 pub use engine::{NetTransmit, Transmit};
 pub use event::{BusyReason, Event, SendError};

@@ -1,15 +1,24 @@
 //! Codes message text with the configured models.
 
 use std::collections::HashMap;
+use std::sync::LazyLock;
 
 use anyhow::{Context, ensure};
 use thicket_codec::{DecodeError, EncodeError, Model};
-use thicket_core::{Message, Payload};
+use thicket_core::{BUILTIN_TEXT_MODEL, Message, Payload};
 
 use crate::config::TextConfig;
 
-/// The value of [`Message::text_model`] for the built-in model.
-const BUILTIN_MODEL: u32 = 0;
+/// The [`Message::text_model`] of the built-in model of release 0.1.0.
+const FIRST_BUILTIN_TEXT_MODEL: u32 = 0;
+
+/// Most servers never read the first model, so it is verified at its first use. It is `None` if it is damaged.
+static FIRST_BUILTIN_MODEL: LazyLock<Option<&Model>> = LazyLock::new(|| {
+    let model = Model::get_first_builtin();
+    let result = model.verify_contents().inspect_err(|error| tracing::error!(%error, "{DAMAGED_EXECUTABLE}"));
+    result.ok().map(|()| model)
+});
+const DAMAGED_EXECUTABLE: &str = "a text model in the executable is damaged; reinstall it";
 
 /// Why a stored message has no readable text. Show this instead of the text.
 #[derive(Debug, thiserror::Error)]
@@ -20,24 +29,30 @@ pub enum TextError {
     InvalidPayload(#[from] DecodeError),
 }
 
-/// The built-in model and every configured model file.
-#[derive(Default)]
+/// The built-in models and every configured model file.
 pub struct TextCodec {
     sending_model: u32,
     loaded_models: HashMap<u32, Model>,
 }
 
+impl Default for TextCodec {
+    fn default() -> Self {
+        Self { sending_model: BUILTIN_TEXT_MODEL, loaded_models: HashMap::new() }
+    }
+}
+
 impl TextCodec {
     pub fn load(config: &TextConfig) -> anyhow::Result<Self> {
-        Model::get_builtin().verify_contents().context("the executable is damaged in its text model; reinstall it")?;
+        Model::get_builtin().verify_contents().context(DAMAGED_EXECUTABLE)?;
         let mut codec = Self::default();
         for path in config.additional_models.iter().chain(&config.model) {
             let model = Model::open(path)?;
             let hash = model.get_id();
-            if hash == Model::get_builtin().get_id() {
-                continue;
-            }
-            let prefix = hash.to_u32();
+            let prefix = match hash {
+                _ if hash == Model::get_builtin().get_id() => BUILTIN_TEXT_MODEL,
+                _ if hash == Model::get_first_builtin().get_id() => FIRST_BUILTIN_TEXT_MODEL,
+                _ => hash.to_u32(),
+            };
             let is_unique = codec.find_model(prefix).is_none_or(|other| other.get_id() == hash);
             ensure!(is_unique, "text model {} has the same hash prefix {prefix:08x} as another model", path.display());
             codec.loaded_models.insert(prefix, model);
@@ -65,7 +80,11 @@ impl TextCodec {
     }
 
     pub(crate) fn find_model(&self, text_model: u32) -> Option<&Model> {
-        if text_model == BUILTIN_MODEL { Some(Model::get_builtin()) } else { self.loaded_models.get(&text_model) }
+        self.loaded_models.get(&text_model).or_else(|| match text_model {
+            BUILTIN_TEXT_MODEL => Some(Model::get_builtin()),
+            FIRST_BUILTIN_TEXT_MODEL => *FIRST_BUILTIN_MODEL,
+            _ => None,
+        })
     }
 }
 
@@ -73,10 +92,11 @@ impl TextCodec {
 mod tests {
     use super::*;
 
-    /// Stored messages with `text_model` 0 decode correctly only with this model. Never change the expected hash: give
-    /// a new built-in model its hash prefix as `text_model`, and keep this one loaded.
+    /// Stored messages decode correctly only with these models. Never change an expected hash: give a new built-in
+    /// model the next number, and keep the earlier ones.
     #[test]
-    fn text_model_zero_is_the_first_builtin_model() {
-        assert_eq!(TextCodec::default().find_model(0).map(|model| model.get_id().to_u32()), Some(0x13bc_73c8));
+    fn builtin_models_keep_their_numbers() {
+        let find_hash = |text_model| TextCodec::default().find_model(text_model).map(|model| model.get_id().to_u32());
+        assert_eq!([0, 1, 2].map(find_hash), [Some(0x13bc_73c8), Some(0x5310_0ca9), None]);
     }
 }

@@ -69,7 +69,7 @@ pub fn build_node_configs(
             links: links.collect(),
             modems: modems.iter().map(ModemConfig::to_core_config).collect(),
             nets: media.list_nets(node).into_iter().map(build_net).collect(),
-            text_model: 0,
+            text_model: thicket_core::BUILTIN_TEXT_MODEL,
         };
         let node_name = &scenario.nodes[node].name;
         config.validate().map_err(|error| ConfigError { field: format!("{} of {node_name}", error.field), ..error })?;

@@ -1,7 +1,7 @@
 //! The network of version 2 models: a decoder-only transformer.
 //!
-//! A decoder reads every layer weight for each token but only one row of each embedding, so most of the weights are in
-//! embeddings: of the last token, of the last two tokens, and of the last token again in the values of each block.
+//! A decoder reads every layer weight for each token but only a few rows of an embedding, so an embedding of the last
+//! two tokens adds capacity at almost no cost in time.
 //!
 //! The section holds the dimensions, the table of rotations, the token and pair embeddings, each block's fields in
 //! the order of [`Block`], and the output layer.
@@ -67,7 +67,6 @@ impl<'a> Embedding<'a> {
 }
 
 struct Block<'a> {
-    value_embedding: Embedding<'a>,
     /// Produces the queries, the keys and the values.
     heads: Layer<'a>,
     attention_output: Layer<'a>,
@@ -80,7 +79,6 @@ struct Block<'a> {
 impl<'a> Block<'a> {
     fn parse(section: &mut &'a [u8], width: usize, hidden_width: usize) -> Result<Self, FormatError> {
         Ok(Self {
-            value_embedding: Embedding::parse(section, VOCABULARY_SIZE, KEY_WIDTH)?,
             heads: Layer::parse(section, width + 2 * KEY_WIDTH, width)?,
             attention_output: Layer::parse(section, width, width)?,
             hidden: Layer::parse(section, hidden_width, width)?,
@@ -89,15 +87,14 @@ impl<'a> Block<'a> {
         })
     }
 
-    /// `states` and `last_tokens` have one entry for each step.
-    fn update_states(&mut self, states: &mut [i32], last_tokens: &[usize], rotations: &[Rotation]) {
+    /// `states` has one vector for each step.
+    fn update_states(&mut self, states: &mut [i32], rotations: &[Rotation]) {
         let width = self.heads.column_count;
-        let mut heads = self.heads.compute_outputs(&normalize_vectors(states, width));
+        let heads = self.heads.compute_outputs(&normalize_vectors(states, width));
         let mut attended = Vec::with_capacity(states.len());
-        for (heads, &token) in heads.chunks_mut(self.heads.row_count).zip(last_tokens) {
+        for heads in heads.chunks(self.heads.row_count) {
             let position = self.caches[0].len() % CONTEXT_TOKENS;
-            let (queries_and_keys, values) = heads.split_at_mut(width + KEY_WIDTH);
-            self.value_embedding.add_row(token, values);
+            let (queries_and_keys, values) = heads.split_at(width + KEY_WIDTH);
             let mut rotated = normalize_vectors(queries_and_keys, HEAD_WIDTH);
             rotate_heads(rotated.as_chunks_mut().0, &rotations[position]);
             let (queries, keys) = rotated.as_chunks().0.split_at(width / HEAD_WIDTH);
@@ -144,10 +141,9 @@ impl<'a> Transformer<'a> {
 
     pub(super) fn compute_logits(&mut self, tokens: &[Token], steps: Range<usize>) -> Vec<i32> {
         let width = self.output.column_count;
-        let (mut states, mut last_tokens) = (vec![0; steps.len() * width], Vec::new());
+        let mut states = vec![0; steps.len() * width];
         for (step, state) in steps.zip(states.chunks_mut(width)) {
             let pair = get_last_pair(&tokens[..step], VOCABULARY_SIZE);
-            last_tokens.push(pair as usize % VOCABULARY_SIZE);
             self.token_embedding.add_row(pair as usize % VOCABULARY_SIZE, state);
             for (half, multiplier) in state.chunks_mut(width / 2).zip(PAIR_HASH_MULTIPLIERS) {
                 self.pair_embedding
@@ -155,7 +151,7 @@ impl<'a> Transformer<'a> {
             }
         }
         for block in &mut self.blocks {
-            block.update_states(&mut states, &last_tokens, self.rotations);
+            block.update_states(&mut states, self.rotations);
         }
         self.output.compute_outputs(&normalize_vectors(&states, width))
     }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
+use crate::config::BUILTIN_TEXT_MODEL;
 use crate::federation::MAX_TREE_COUNT;
 
 /// Where a log travels. A busy origin writes its messages in turn to several logs, the *stripes*, which use different trees.
@@ -23,24 +24,30 @@ impl Placement {
 }
 
 /// Fixed by the origin when it starts the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogDescriptor {
     pub text_model: u32,
     pub placement: Placement,
 }
 
+impl Default for LogDescriptor {
+    fn default() -> Self {
+        Self { text_model: BUILTIN_TEXT_MODEL, placement: Placement::default() }
+    }
+}
+
 impl LogDescriptor {
-    /// The built-in model 0 has the short code, so its long code is free to announce a placement.
+    /// The built-in model has the short code, so its long code is free to announce a placement.
     pub fn encode(self, writer: &mut BitWriter) {
         let Placement { tree_offset, stripe, last_stripe } = self.placement;
         if self.placement != Placement::default() {
             writer.write_flag(true);
-            writer.write_bits(0u8, 32);
+            writer.write_bits(BUILTIN_TEXT_MODEL, 32);
             writer.write_bounded(tree_offset.into(), MAX_TREE_COUNT as u32);
             writer.write_golomb(last_stripe.into(), 0);
             writer.write_bounded(stripe.into(), u32::from(last_stripe) + 1);
         }
-        if writer.write_flag(self.text_model != 0) {
+        if writer.write_flag(self.text_model != BUILTIN_TEXT_MODEL) {
             writer.write_bits(self.text_model, 32);
         }
     }
@@ -48,13 +55,13 @@ impl LogDescriptor {
     pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
         let read_model = |reader: &mut BitReader| reader.read_flag()?.then(|| reader.read_bits(32)).transpose();
         let model = read_model(reader)?;
-        if model != Some(0) {
-            return Ok(Self { text_model: model.unwrap_or(0), ..Self::default() });
+        if model != Some(BUILTIN_TEXT_MODEL) {
+            return Ok(Self { text_model: model.unwrap_or(BUILTIN_TEXT_MODEL), ..Self::default() });
         }
         let tree_offset = reader.read_bounded(MAX_TREE_COUNT as u32)? as u8;
         let last_stripe = check_below("last stripe", reader.read_golomb(0)?, MAX_TREE_COUNT)?;
         let stripe = reader.read_bounded(last_stripe + 1)? as u8;
         let placement = Placement { tree_offset, stripe, last_stripe: last_stripe as u8 };
-        Ok(Self { text_model: read_model(reader)?.unwrap_or(0), placement })
+        Ok(Self { text_model: read_model(reader)?.unwrap_or(BUILTIN_TEXT_MODEL), placement })
     }
 }

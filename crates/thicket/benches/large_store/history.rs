@@ -124,7 +124,7 @@ pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usiz
             links: Vec::new(),
             modems: Vec::new(),
             nets: Vec::new(),
-            text_model: 0,
+            text_model: thicket_core::BUILTIN_TEXT_MODEL,
         };
         let mut node = Node::new(config, storage, generate_secret(), now, 0)?;
         node.commit(now)?;
