@@ -1,6 +1,7 @@
 """Starts Dire Wolf or Mercury modems on a channel."""
 
 import os
+import signal
 import socket
 import subprocess
 import time
@@ -42,6 +43,7 @@ class Rig(ExitStack):
         if any(name != "lo" and is_interface_up(name) for _, name in socket.if_nameindex()):
             raise SystemExit("Dire Wolf listens on every interface, so start the rig with scripts/test-modems")
         self.directory = directory.absolute()
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
 
     def start_process(
         self, name: str, command: list[str], stdin: IO[bytes] | None = None, home: Path | None = None
