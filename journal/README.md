@@ -32,6 +32,8 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [storage.md](storage.md) | SQLite, retention and roster changes |
 | [disk-writes.md](disk-writes.md) | The compact write-ahead log |
 | [operations.md](operations.md) | Damage, restores, roster conflicts and peers behind NAT |
+| [disk-writes.md](disk-writes.md) | The compact write-ahead log |
+| [operations.md](operations.md) | Damage, restores, roster conflicts and peers behind NAT |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
 | [simulator-speed.md](simulator-speed.md) | The CPU time of a simulated hour, and of a server |
