@@ -24,7 +24,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [gaps.md](gaps.md) | When a message counts as lost |
 | [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
 | [net-baselines.md](net-baselines.md) | The model of a net, flooding and links on it, and the floors with loss |
-| [planner.md](planner.md) | The verdict, the upgrades and the byte estimates of `thicket plan` |
+| [planner.md](planner.md) | The verdict, the upgrades and the byte estimates of `thicket plan`; following only urgent messages |
 | [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
 | [directory.md](directory.md) | Administrators, encryption and small rooms |
 | [causal-order.md](causal-order.md) | A room's order in about three bits a message |
