@@ -30,6 +30,9 @@ put a grant that long behind 100 s of newer messages. Bit-packing the members an
 `small_rooms` p99 of `new-rooms`, seeds 9101 to 9103, from 99.6, 73.7 and 132.6 s to 97.9, 66.8 and 90.9 s, together with
 other changes to the trees. The wrapped keys, 16 bytes for each server, are now over half of a grant.
 
+On the fresh seeds 9201 to 9203 it was 120.9, 66.4 and 79.4 s, and the bystanders' p99 55.1, 48.6 and 45.2 s. With the same
+rooms configured, seed 9201 gave 40.0 and 40.3 s, so grants and joins are what is left to shrink.
+
 ## What the fuzzer and the audit found
 
 Each is a record that was addressed from an outdated view of the room.
@@ -37,3 +40,4 @@ Each is a record that was addressed from an outdated view of the room.
 - A server that seemed to have left, and returned through its own restored disk, never got what was sent meanwhile.
 - A restored server invited another one, and then recovered a leave that the new server was never sent.
 - A text whose origin had not heard of an invitation never reached the invitee. The inviter now passes it on.
+- The same happened in a small open room, which has no inviter. Its servers now stay subscribed, which costs state at relays.

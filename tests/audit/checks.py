@@ -260,12 +260,20 @@ class Audit:
             )
             is_closed = (
                 status == 503
-                and attempt["room"] in self.list_private_rooms()
+                and attempt["room"] not in CONFIGURED_ROOMS
                 and self.is_write_lost(attempt["server"], 0, 0, attempt["end"])
                 and attempt["server"] in self.find_recovering_servers(attempt["start"], attempt["end"])
             )
             expected_statuses = (0, 403, 404) if attempt.get("has_left") else (0, 201)
-            is_explained = is_busy or is_disk_full or is_closed
+            # The peer's account counts as lost until the sender has the record that restores it.
+            is_peer_lost = (
+                status == 409
+                and attempt["room"].startswith("direct-")
+                and any(
+                    self.is_write_lost(name, 0, 0, attempt["end"]) for name in self.record["rooms"][attempt["room"]]
+                )
+            )
+            is_explained = is_busy or is_disk_full or is_closed or is_peer_lost
             if status not in expected_statuses and not (is_explained or self.is_access_lost(attempt)):
                 yield f"unexpected reply: {attempt}"
 

@@ -13,15 +13,15 @@ use crate::message::{Priority, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 
-/// The servers of a room subscribe to it once it has had more than this many. A list of recipients costs about 7 bits
+/// The servers of a private room subscribe to it once it has had more than this many. A list of recipients costs about 7 bits
 /// for each in every message, and a subscription costs a record in every tree and memory at every relay.
 const MAX_ADDRESSED_SERVERS: usize = 12;
 /// A server that joins an open room examines this many recent messages, divided among the room's servers.
 const RECENT_HISTORY_COUNT: usize = 2000;
 /// Each request for more history reaches this many times as far back.
 const HISTORY_GROWTH_FACTOR: u32 = 8;
-/// It stays subscribed to a small open room for that purpose for at least this long.
-const HISTORY_SUBSCRIPTION_S: f64 = 600.0;
+/// It checks at this interval whether that has finished.
+const HISTORY_CHECK_INTERVAL_S: f64 = 600.0;
 /// A positive answer to an invitation waits this long, since the user's join or reply can carry it.
 const ANSWER_DELAY_S: f64 = 30.0;
 /// The tag of the removal that every server derives from a retirement.
@@ -130,7 +130,8 @@ impl Directory {
             is_present || !is_open
         } else {
             // Without the description, an open room is known only from records that overtook the creator's.
-            is_present && (is_large || !is_private && !room.local.has_history)
+            // An open room has no inviter to pass on the messages of an origin that has not heard of this server's join.
+            is_present && (is_large || !is_private)
         };
         if is_needed != room.local.subscription.is_some() {
             self.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: is_needed });
@@ -187,7 +188,7 @@ impl Directory {
 
     pub(super) fn schedule_history_check(&mut self, now: Instant, room: &Room) {
         if !room.is_private() && !room.is_seeded() && room.local.subscription.is_some() && !room.local.has_history {
-            self.history_checks.push_back((now.add_seconds(HISTORY_SUBSCRIPTION_S), room.id));
+            self.history_checks.push_back((now.add_seconds(HISTORY_CHECK_INTERVAL_S), room.id));
         }
     }
 

@@ -99,6 +99,21 @@ fn history_fetch_that_waits_for_destroyed_message_continues_once_it_is_a_gap() {
 }
 
 #[test]
+fn open_room_message_reaches_server_that_joined_while_its_origin_was_cut_off() {
+    let mut scenario = build_chain(3, 1200);
+    scenario.add_cut(START_S, 3000.0, 0);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S - 200.0);
+    let room = create_room(&mut simulator, Access::Open, &[]).unwrap();
+    run_until_second(&mut simulator, START_S + 10.0);
+    join_room(&mut simulator, 2, room);
+    run_until_second(&mut simulator, START_S + 2000.0);
+    let id = send_room_text(&mut simulator, 0, room);
+    run_until_second(&mut simulator, START_S + 4000.0);
+    assert!(simulator.get_disk(2).contents.get_timeline().contains(&TimelineEntry::Message(id, Delivery::InOrder)));
+}
+
+#[test]
 fn change_at_backlog_limit_is_saved_whole_or_not_at_all() {
     let scenario = build_chain(3, 1200);
     let mut simulator = start_simulator(&scenario);
