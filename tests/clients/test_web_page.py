@@ -109,3 +109,25 @@ async def test_camps_that_are_cut_off_together_see_how_many_can_be_reached(start
     await expect(page.locator("#reachability")).to_contain_text("2 of this room's 4 camps can be reached")
     await expect(page.locator("#status")).to_contain_text("This camp is cut off")
     await expect(page.locator("#timeline .state")).to_have_text("✓ left this camp, but 2 camps cannot be reached now")
+
+
+async def test_late_arrival_is_put_before_later_messages_and_earlier_ones_can_be_requested(start_federation, open_page):
+    federation = start_federation(["hq", "relay", "field"])
+    amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
+    federation.stop_server("relay")
+    amina.send_message("operations", "late")
+    page = await open_page(jean, **PHONE)
+
+    async def report_earlier_messages(route):
+        """A real room needs over 1,000 messages for this flag, which the server's tests provide."""
+        await route.fulfill(json=await (await route.fetch()).json() | {"has_earlier": True})
+
+    await page.route("**/messages?*", report_earlier_messages)
+    await open_room(page, "operations")
+    await send_from_page(page, "early")
+    federation.start_server("relay")
+    await expect(page.locator("#timeline .body")).to_have_text(["late", "early"])
+    async with page.expect_response("**/rooms/operations/history") as response:
+        await click_button(page, "Fetch earlier messages")
+    assert (await response.value).status == 204
+    await page.unroute_all(behavior="ignoreErrors")
