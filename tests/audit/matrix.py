@@ -19,7 +19,7 @@ def submit_matrix_message(server, request):
 
 
 def list_message_ids(events):
-    return [event["event_id"][1:] for event in events if not event["event_id"].startswith("$gap-")]
+    return [event["event_id"][1:] for event in events if not event["event_id"].startswith(("$gap-", "$preview-"))]
 
 
 def read_earlier_ids(server, room_id, token):

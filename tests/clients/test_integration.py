@@ -47,7 +47,7 @@ def test_bridge_example_sends_and_receives_for_its_own_users(camps, tmp_path, re
     peer.call_api("rooms/operations/messages", {"body": "inbound"})
     wait_until(lambda: "inbound" in output_path.read_text())
     wait_until(
-        lambda: "Dr. Osei" in [message["user"] for message in peer.call_api("rooms/operations/messages")["messages"]]
+        lambda: "dr. osei" in [message["user"] for message in peer.call_api("rooms/operations/messages")["messages"]]
     )
 
 

@@ -111,7 +111,9 @@ fn find_reachability_alert(report: &StatusReport) -> Option<Alert> {
         let action =
             "Check the modems, antennas and power. Staff can keep writing, but must pass urgent news another way.";
         let alert = Alert { duration_s: heard_s.unwrap_or(report.uptime_s), ..Alert::new("cut off", problem, action) };
-        return (heard_s.is_some() || report.uptime_s >= CONNECT_TIMEOUT_S).then_some(alert);
+        // A peer is heard during its handshake, before its link is up.
+        let has_lost_link = node.links.iter().any(|link| link.state == LinkState::Unresponsive);
+        return (has_lost_link || report.uptime_s >= CONNECT_TIMEOUT_S).then_some(alert);
     }
     let names = node.unreachable_servers.iter().map(|&server| report.get_server_name(server));
     let mut listed_names = Vec::from_iter(names.take(MAX_LISTED_SERVER_COUNT));
