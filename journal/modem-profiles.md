@@ -13,23 +13,48 @@ arrives. These are real processes in real time, one run each, with Dire Wolf 1.6
 
 | Modem | Frame bytes | A frame alone arrives after, s | Keyed for, s | Interval within a burst, s | Profile |
 | --- | ---: | ---: | ---: | ---: | --- |
-| Dire Wolf, 1,200 baud | 240 | 1.98 | 2.06 | 1.65 | 1,180 bps, 4 bytes of overhead, 300 ms of preamble |
-| Dire Wolf, 300 baud | 128 | 3.90 | 3.96 | 3.57 | 295 bps, the same |
+| Dire Wolf, 1,200 baud | 240 | 1.98 | 2.06 | 1.65 | 1,180 bps, 64 bytes of overhead, no preamble |
+| Dire Wolf, 300 baud | 128 | 3.90 | 3.96 | 3.57 | 295 bps, 19 bytes of overhead, no preamble |
 | Mercury DATAC3 | 20 or 123 | 3.61 to 3.70 | 3.42 | 3.83 | 262 bps, blocks of 126 bytes, no preamble |
 | Mercury DATAC1 | 20 or 507 | 4.69 to 4.73 | 4.40 | 4.82 | 842 bps, blocks of 510 bytes, no preamble |
 
-The latencies of the profiles, 150 and 200 ms, are not measurements. The rig has no sound card, so they are an allowance
-for one, and for Dire Wolf's 100 ms of tail.
+The latencies of the profiles, 30 and 150 ms, are not measurements. The rig has no sound card, so they are an allowance
+for one. How far ahead Dire Wolf writes its audio may also differ on a real one.
 
 ## What was wrong at first
 
 - **Mercury as 316 bps with a preamble of 500 ms.** That fits one frame. But Mercury keys the radio again for every
   frame, so a burst of ten would have overrun its turn by 6 s. The profile folds the preamble into the rate.
+- **Dire Wolf with one preamble for a burst.** That holds only for frames that are queued before it keys the radio, and
+  the protocol offers each just before it is due. Six stations then had a p90 of 131 s, with 53 of 153 transmissions
+  collided: bursts overran, and the waiting stations keyed together. Offering frames 0.8 s ahead gave 60 s and 18 of
+  133, but a direct test showed a new preamble even at 1.5 s. Counting 400 ms for every frame gave 39 s and 2 of 181.
+  Each run had two stations hidden from the coordinator; the last had another seed.
+- **No carrier sense.** In the simulator, four Mercury stations delivered nothing: all became coordinators within one
+  frame, and collided in every cycle. Random pauses and a wider stagger gave a p90 of 892 s, because slots still
+  overlapped by the error of the clocks. A guard time that covers the jitter gave 32 s, and 25 s on the real modems.
 - **Sending every modem the KISS commands for persistence and slot time.** Mercury gives commands 2 and 3 another
   meaning, data to transmit, which I found in its documentation before trying. Commands now go only to a modem with
   carrier sense. Without a profile, a modem is assumed to have it unless its frames have a fixed size.
 - **A pipe of one page for Dire Wolf's audio.** No frame was decoded. With four pages all were; I take the cause to be
   that the writer wakes only when a whole page is free, which leaves gaps in the audio.
+
+## Nets on the rig
+
+`run_net.py`, one run each, with six minutes of chat (seven on Mercury). The busiest station is killed after two. The
+later version lets the station that hears the most others coordinate, and has the second text model.
+
+| Net | Earlier p90, s | Later p90, s |
+| --- | ---: | ---: |
+| 6 Dire Wolf stations | 39 | 10 |
+| The same, with a kill | 162 | 210 |
+| 12 stations | 79 | 19 |
+| The same, with a kill | 439, and 105 of 1,717 undelivered | 250 |
+| 4 Mercury stations | 25 | 26 |
+
+The two columns have different seeds, and so different hidden pairs. **The 60 s required after a kill are missed.** In
+the earlier run with 12 stations nobody replaced the dead coordinator in 11 minutes. In both later runs 48 transmissions
+collided, against none without a kill. I did not find the cause of either.
 
 ## Links that share a port
 
