@@ -82,6 +82,9 @@ directions for two minutes. We guessed that treating the death as a [stall](fade
 
 It was not. Either way each tree must be requested log by log over 100 to 300 bps links, about 600 bits a tree and hop, while those links also carry a backlog.
 
+Noticing a silence after 12 missing messages, and leaving after 8 s, gave 109, 158, 126, 110 and 122 s on seeds 1 to 5, against 139, 166, 125, 126 and 118 s.
+Leaving after 3 s gave 126, 140, 108, 178 and 120 s. That is within the noise and doubles the repairs, so it was not kept.
+
 ### Failure notices, alone
 
 They were deleted after this comparison on `relay-death` with 100 servers. Each cell is the bystanders' worst window in seconds.
