@@ -59,3 +59,13 @@ delays. On shared modems they raised the worst server of `any-to-any` to 265 s, 
 A name and a header cost about 82 bits for each log, which is 1,000 s on a 100 bps link. Messages waited behind them, since records go first. A parent now holds
 back the names of logs that have nothing for the child while the link has a backlog. With 10 minutes of traffic, the worst server's p99 on seeds 1 and 2 fell
 from 750 and 622 s to 236 and 404 s. Waiting 150 s for planned roots instead of 60 s changed nothing.
+
+Over a whole hour with coded text, the worst server on seeds 11 to 13 still had 1,615, 315 and 702 s. The slowest deliveries then wait on full links of 100 to 300 bps.
+With 1,100 s of traffic on those seeds:
+
+| Variant | p99 and worst server |
+|---|---|
+| All changes | 40/483, 40/406, 52/372 |
+| No layout | 46/501, 45/271, 54/540 |
+| Names never wait | 42/593, 40/540, 45/595 |
+| No queues as stalls | 40/397, 40/160, 44/387 |
