@@ -1,5 +1,7 @@
 //! The Thicket protocol as a state machine without I/O, clocks or unseeded randomness. Start at [`Node`].
 
+#![forbid(unsafe_code)]
+
 mod admission;
 mod broadcast;
 mod config;

@@ -40,66 +40,16 @@ use rand::RngExt;
 use rand_chacha::ChaCha12Rng;
 pub use room::{MemberStatus, Room};
 pub(crate) use sending::Outgoing;
-pub use state::{Access, Description, Membership, Role, UserId};
+pub use state::{Membership, Role};
 pub use table::RoomTable;
 
 use crate::config::Key;
+pub use crate::config::{Access, Description, RoomSeed, Roster, RosterServer, UserId};
 use crate::federation::Federation;
 use crate::message::{Delivery, Message, MessageId, RoomId, ServerId};
 use crate::storage::Store;
+pub use crate::storage::{ACCOUNT_ID_BITS, Account, AccountId};
 use crate::time::Instant;
-
-pub const ACCOUNT_ID_BITS: u32 = 28;
-
-/// Distinguishes the accounts that have had one name on one server. It is random, and below 2^[`ACCOUNT_ID_BITS`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct AccountId(pub u32);
-
-impl AccountId {
-    /// Stands for every account that predates account IDs, and for every user who has no account.
-    pub const SHARED: Self = Self(0);
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Account {
-    pub id: AccountId,
-    pub is_disabled: bool,
-}
-
-/// What the coalition's key has said about servers and rooms.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Roster {
-    /// By server index.
-    pub servers: Vec<RosterServer>,
-    /// A configured room without an entry has no administrator and no restrictions.
-    pub rooms: Vec<Arc<RoomSeed>>,
-}
-
-impl Roster {
-    fn get_server(&self, server: ServerId) -> Option<&RosterServer> {
-        self.servers.get(usize::from(server.0))
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct RosterServer {
-    pub public_key: Key,
-    /// Rises whenever `public_key` changes.
-    pub version: u16,
-    pub is_retired: bool,
-}
-
-/// An open room whose servers and administrators the coalition's key names.
-#[derive(Clone, Debug, PartialEq)]
-pub struct RoomSeed {
-    /// [`RoomId::is_seeded`] holds.
-    pub id: RoomId,
-    pub description: Description,
-    pub servers: BTreeSet<ServerId>,
-    pub administrators: BTreeSet<UserId>,
-    /// Whether only administrators may post, until one of them changes that or names others.
-    pub is_restricted: bool,
-}
 
 /// What the engine does for the directory, in the order queued.
 pub(crate) enum Action {

@@ -7,14 +7,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::marks::{MarkKind, Marks};
-use super::{ACCOUNT_ID_BITS, AccountId};
+use super::{ACCOUNT_ID_BITS, Access, AccountId, Description, UserId};
 use crate::message::{RoomId, ServerId};
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct UserId {
-    pub server: ServerId,
-    pub name: Arc<str>,
-}
 
 impl UserId {
     /// Returns the key under which a room has the marks of `server` itself.
@@ -43,26 +37,6 @@ pub(super) fn derive_direct_room(mut users: [&UserId; 2], generation: u8) -> Roo
     let hasher =
         users.iter().fold(Sha256::new_with_prefix("thicket direct room"), |hasher, user| user.hash_into(hasher));
     RoomId::from_pair_hash(get_digest_prefix(hasher), generation)
-}
-
-/// Who may join a room. Rooms that are not open are *private*.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Access {
-    Open,
-    InviteOnly,
-    /// Two users. The invited one is joined without having to accept.
-    Direct,
-}
-
-/// What is fixed when a room is created.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Description {
-    /// Empty for a direct room.
-    pub name: String,
-    pub access: Access,
-    /// Whether every message in the room is urgent.
-    pub is_urgent: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{StateEntry, Storage, StorageError};
-use crate::directory::Account;
+use super::{Account, StateEntry, Storage, StorageError};
 use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId};
 
 /// State writes enter the hash table in batches of this length, so that their cache misses overlap.

@@ -1,5 +1,6 @@
 //! The interface to durable storage.
 
+mod account;
 mod latched;
 mod memory;
 mod state;
@@ -7,12 +8,12 @@ mod state;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use account::{ACCOUNT_ID_BITS, Account, AccountId};
 pub(crate) use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
 pub use state::is_log_state_key;
 pub(crate) use state::{StateKey, StoredState, describe_damage};
 
-use crate::directory::Account;
 use crate::message::{Delivery, Gap, LogId, Message, RoomId, ServerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

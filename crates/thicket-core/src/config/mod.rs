@@ -1,10 +1,13 @@
 //! What a node is told at its start.
 
+mod roster;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use roster::{Access, Description, RoomSeed, Roster, RosterServer, UserId};
+
 use crate::config_error::{ConfigError, check_value};
-use crate::directory::Roster;
 use crate::federation::Federation;
 use crate::message::ServerId;
 

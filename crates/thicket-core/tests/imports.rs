@@ -1,0 +1,52 @@
+//! Checks that the top-level modules of this crate have no import cycle.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+/// Returns the code of the file or directory at `path`, without comments and unit tests.
+fn read_code(path: &Path) -> String {
+    if path.file_stem().is_some_and(|stem| stem == "tests") {
+        return String::new();
+    }
+    if path.is_dir() {
+        return fs::read_dir(path).unwrap().map(|entry| read_code(&entry.unwrap().path())).collect();
+    }
+    let source = fs::read_to_string(path).unwrap();
+    let lines = source.lines().take_while(|line| *line != "mod tests {");
+    lines.flat_map(|line| [line.split("//").next().unwrap(), "\n"]).collect()
+}
+
+fn split_identifiers(code: &str) -> impl Iterator<Item = &str> {
+    code.split(|character: char| !character.is_alphanumeric() && character != '_').filter(|word| !word.is_empty())
+}
+
+#[test]
+fn modules_have_no_import_cycle() {
+    let source_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let root_code = read_code(&source_directory.join("lib.rs"));
+    let mut exporting_modules = BTreeMap::new();
+    for statement in root_code.split("pub use ").skip(1) {
+        let mut names = split_identifiers(statement.split(';').next().unwrap());
+        let module = names.next().unwrap();
+        exporting_modules.extend(names.filter(|name| name.starts_with(char::is_uppercase)).map(|name| (name, module)));
+    }
+    let mut imports: BTreeMap<String, BTreeSet<String>> = BTreeMap::new();
+    for path in fs::read_dir(&source_directory).unwrap().map(|entry| entry.unwrap().path()) {
+        let (module, code) = (path.file_stem().unwrap().to_str().unwrap(), read_code(&path));
+        let names = code.split("crate::").skip(1).flat_map(|rest| match rest.strip_prefix('{') {
+            Some(list) => split_identifiers(list.split(';').next().unwrap()).take(usize::MAX),
+            None => split_identifiers(rest).take(1),
+        });
+        let modules = names.map(|name| exporting_modules.get(name).copied().unwrap_or(name));
+        imports
+            .entry(module.to_owned())
+            .or_default()
+            .extend(modules.filter(|other| *other != module).map(str::to_owned));
+    }
+    assert!(imports["engine"].contains("replication"), "the imports were not parsed");
+    while let Some((leaf, _)) = imports.iter().find(|(_, used)| used.iter().all(|other| !imports.contains_key(other))) {
+        imports.remove(&leaf.clone());
+    }
+    assert!(imports.is_empty(), "these modules are in an import cycle or import one: {imports:#?}");
+}
