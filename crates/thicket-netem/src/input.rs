@@ -5,8 +5,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
-
-const BYTE_ORDER_MARK: char = '\u{feff}';
+use thicket_server::files::decode_text;
 
 /// A file that cannot be accessed, or whose content is invalid.
 #[derive(Debug, thiserror::Error)]
@@ -32,18 +31,16 @@ impl FileError {
 
 /// Returns the UTF-8 content of `path` without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
-    let mut text = std::fs::read_to_string(path).map_err(|cause| FileError::from_io(path, cause))?;
-    if text.starts_with(BYTE_ORDER_MARK) {
-        text.remove(0);
-    }
-    Ok(text)
+    let text = std::fs::read(path).and_then(|bytes| decode_text(&bytes).map(str::to_owned));
+    text.map_err(|cause| FileError::from_io(path, cause))
 }
 
 /// Reads the non-blank lines of a file, without byte order mark or line terminator.
 pub struct LineReader {
     path: PathBuf,
     reader: BufReader<File>,
-    buffer: String,
+    buffer: Vec<u8>,
+    line: String,
     line_number: usize,
 }
 
@@ -51,7 +48,7 @@ impl LineReader {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let file = File::open(path).map_err(|cause| FileError::from_io(path, cause))?;
         let reader = BufReader::with_capacity(1 << 16, file);
-        Ok(Self { path: path.to_owned(), reader, buffer: String::new(), line_number: 0 })
+        Ok(Self { path: path.to_owned(), reader, buffer: Vec::new(), line: String::new(), line_number: 0 })
     }
 
     /// Advances to the next line, or returns false at the end of the file.
@@ -59,17 +56,20 @@ impl LineReader {
         loop {
             self.buffer.clear();
             self.line_number += 1;
-            match self.reader.read_line(&mut self.buffer) {
-                Ok(0) => return Ok(false),
-                Ok(_) if self.get_line().trim_start().is_empty() => {}
-                Ok(_) => return Ok(true),
+            match self.reader.read_until(b'\n', &mut self.buffer).and_then(|_| decode_text(&self.buffer)) {
+                Ok("") => return Ok(false),
+                Ok(line) if line.trim_start().is_empty() => {}
+                Ok(line) => {
+                    line.trim_end_matches(['\r', '\n']).clone_into(&mut self.line);
+                    return Ok(true);
+                }
                 Err(cause) => return Err(self.locate_error(cause.to_string())),
             }
         }
     }
 
     pub fn get_line(&self) -> &str {
-        self.buffer.trim_start_matches(BYTE_ORDER_MARK).trim_end_matches(['\r', '\n'])
+        &self.line
     }
 
     pub fn locate_error(&self, message: String) -> FileError {

@@ -5,6 +5,7 @@ use std::path::Path;
 use itertools::Itertools;
 
 use super::{Demo, ManifestNode};
+use thicket_sim::analysis::Resilience;
 use thicket_sim::scenario::{Link, Media};
 use thicket_sim::table::format_table;
 
@@ -26,17 +27,26 @@ impl Demo {
                 let rates = link_rates.chain(media.list_nets(index).into_iter().map(format_net)).join(" ");
                 [node.name.clone(), node.url.clone(), node.user.clone(), node.password.clone(), rates]
             });
-        let (first, last) = (&nodes[0], &nodes[nodes.len() - 1]);
+        let members = nodes.iter().filter(|node| self.room.servers.contains(&node.name)).collect_vec();
+        let is_administrator =
+            |node: &&&ManifestNode| self.room.administrators.contains(&format!("{}@{}", node.user, node.name));
+        let first = members.iter().find(is_administrator).unwrap_or(&members[0]);
+        let last = members.iter().rfind(|node| node.name != first.name).unwrap_or(first);
+        let unreachable_camps = Resilience::new(&self.scenario).disconnected_nodes;
+        let warning = match unreachable_camps.is_empty() {
+            true => String::new(),
+            false => format!("\nWarning: no link or net joins {} to the other camps.\n", unreachable_camps.join(", ")),
+        };
         format!(
-            "Thicket demo: {camp_count} camps, each a server process, joined by emulated radio and satellite links
+            "Thicket runs {camp_count} camps, each a server process, joined by emulated radio and satellite links
 of {rates} bps with {latencies} s of latency.
 
-{table}
+{table}{warning}
 Open two of these URLs, sign in, and write in the room {room:?}. A message takes several seconds a hop.
 
 Or, from other terminals:
-  {thicket} tail --url {last_url} --token {last_token} {room}
-  {thicket} send --url {first_url} --token {first_token} {room} 'Water arrives at 14:00'
+  {thicket} tail --url {last_url} --token {last_token} {room_argument}
+  {thicket} send --url {first_url} --token {first_token} {room_argument} 'Water arrives at 14:00'
 
 Cut a camp off, keep writing, then heal its links and watch it catch up:
   {thicket} link --socket {socket} cut {last_name}
@@ -50,10 +60,11 @@ Cut a camp off, keep writing, then heal its links and watch it catch up:
             latencies = format_range(|link| f64::from(link.latency_ms) / 1000.0),
             table = format_table(["camp", "web page", "user", "password", "links (bps)"], rows),
             room = self.manifest.room,
+            room_argument = quote_argument(&self.manifest.room),
             thicket = quote_path(program),
             first_url = first.url,
             first_token = first.token,
-            last_name = last.name,
+            last_name = quote_argument(&last.name),
             last_url = last.url,
             last_token = last.token,
             socket = quote_path(&self.manifest.link_socket),
@@ -71,5 +82,9 @@ impl ManifestNode {
 }
 
 fn quote_path(path: &Path) -> String {
-    shlex::try_quote(&path.to_string_lossy()).expect("a path has no NUL byte").into_owned()
+    quote_argument(&path.to_string_lossy())
+}
+
+fn quote_argument(text: &str) -> String {
+    shlex::try_quote(text).expect("paths and validated names have no NUL byte").into_owned()
 }

@@ -1,5 +1,7 @@
-//! A small federation of real processes behind the emulator, with one account in each camp.
+//! A federation of real processes behind the emulator, with one account in each camp: `thicket demo` and `thicket rehearse`.
 
+mod accounts;
+mod federation;
 mod instructions;
 mod topology;
 
@@ -13,26 +15,24 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use thicket_core::ServerId;
-use thicket_server::accounts::{Accounts, generate_password};
-use thicket_server::config::ServerConfig;
+use thicket_server::accounts::generate_password;
 use thicket_server::files::create_private_file;
 use thicket_server::keys::ServerKey;
+use thicket_server::roster::RosterRoom;
 
 use crate::cluster::client::{create_http_client, fetch_status};
-use crate::cluster::config::{build_roster, build_server_config};
+use crate::cluster::config::build_server_config;
 use crate::cluster::directory::{NodeFiles, WorkDirectory, ignore_not_found};
 use crate::cluster::ports::{PortReservation, reserve_ports};
 use crate::cluster::process::ServerProcess;
 use crate::emulator::control::ControlSocket;
 use crate::emulator::{Emulator, EmulatorOptions, Endpoint, Proxies, ScenarioClock};
+use accounts::{prepare_account, select_user};
+pub use federation::DemoFederation;
 use thicket_sim::scenario::Scenario;
-use topology::build_scenario;
 
 pub const MANIFEST_FILE_NAME: &str = "demo.json";
 const TOPOLOGY_SEED: u64 = 1;
-const ROOM_NAMES: [&str; 3] = ["operations", "logistics", "medical"];
-const USER_NAMES: [&str; 12] =
-    ["amina", "bruno", "chen", "daria", "emeka", "farah", "goran", "hana", "ines", "jean", "kofi", "lucia"];
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A lost handshake can delay the trees. The demo is announced after this long anyway, since messages wait for a path.
 const TREE_FORMATION_TIMEOUT: Duration = Duration::from_secs(45);
@@ -41,7 +41,7 @@ const SERVER_START_TIMEOUT: Duration = Duration::from_secs(180);
 /// The content of `demo.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
-    /// A room that all the users are in.
+    /// The room with the most camps. In the built-in federation, all the users are in it.
     pub room: String,
     /// The control socket for `thicket link`.
     pub link_socket: PathBuf,
@@ -63,6 +63,8 @@ pub struct ManifestNode {
 pub struct Demo {
     scenario: Scenario,
     manifest: Manifest,
+    /// The room that `manifest` names.
+    room: RosterRoom,
     manifest_path: PathBuf,
     /// `None` after the process has exited.
     processes: Vec<Option<ServerProcess>>,
@@ -74,13 +76,14 @@ pub struct Demo {
 }
 
 impl Demo {
-    /// Starts `node_count` processes of `executable`. Continues an earlier demo in `directory`; without a `directory`,
+    /// Starts a process of `executable` for each camp. Continues an earlier demo in `directory`; without a `directory`,
     /// the files are temporary. The servers are killed when the calling thread ends, so use a current-thread runtime.
-    pub fn start(executable: &Path, node_count: usize, directory: Option<&Path>) -> Result<Self> {
-        let scenario = build_scenario(node_count)?;
+    pub fn start(executable: &Path, federation: &DemoFederation, directory: Option<&Path>) -> Result<Self> {
+        let scenario = federation.scenario.clone();
+        let node_count = scenario.nodes.len();
         let temporary_directory = TempDir::with_prefix("thicket-demo-")?;
         let directory = directory.unwrap_or(temporary_directory.path());
-        let nodes_directory = open_nodes_directory(&directory.join("nodes"), node_count)?;
+        let nodes_directory = open_nodes_directory(&directory.join("nodes"), &federation.get_identity())?;
         let manifest_path = directory.join(MANIFEST_FILE_NAME);
         ignore_not_found(fs::remove_file(&manifest_path))?;
         // A socket's path is limited to about 100 bytes, which `directory` may exceed.
@@ -90,31 +93,37 @@ impl Demo {
         let node_files: Vec<_> =
             scenario.nodes.iter().map(|node| nodes_directory.create_node_files(&node.name)).try_collect()?;
         let keys: Vec<_> = node_files.iter().map(load_or_create_key).try_collect()?;
-        build_roster(&scenario, &keys).save(&nodes_directory.get_roster_path())?;
         let ports = reserve_ports(node_count)?;
         let endpoints = ports.iter().map(|port| Endpoint::Fixed(port.address)).collect();
         let proxies = Proxies::bind(&scenario, endpoints, (Ipv4Addr::LOCALHOST, 0).into())?;
         let build_config =
             |node: usize| build_server_config(&scenario, node, &node_files[node], ports[node].address, &proxies);
         let configs: Vec<_> = (0..node_count).map(build_config).collect();
+        let roster = federation.build_roster(&keys, &configs)?;
+        roster.save(&nodes_directory.get_roster_path())?;
+        let count_camps =
+            |room: &&RosterRoom| configs.iter().filter(|config| room.servers.contains(&config.name)).count();
+        let room = roster.rooms.iter().rev().max_by_key(count_camps).filter(|room| count_camps(room) > 0);
+        let room = room.context("no room has a camp that is not retired; add a room")?.clone();
         let clock = ScenarioClock::new(SystemTime::now(), 1.0)?;
         let options = EmulatorOptions { seed: TOPOLOGY_SEED, clock, proxies, tunnel: None, is_recording: false };
         let emulator = Emulator::start(&scenario, options)?;
         emulator.configure_modems();
 
         let (mut nodes, mut processes) = (Vec::new(), Vec::new());
-        for ((config, files), user) in configs.into_iter().zip(node_files).zip(USER_NAMES.into_iter().cycle()) {
+        for (node, (config, files)) in configs.into_iter().zip(node_files).enumerate() {
             config.save(&files.config)?;
-            let password = generate_password();
-            let token = prepare_account(&config, user, &password)?;
+            let (user, password) = (select_user(&roster, &config.name, node), generate_password());
+            let token = prepare_account(&config, &roster, &user, &password)?;
             let process = ServerProcess::spawn(executable, &files)?;
-            let (url, pid, user) = (format!("http://{}", config.listen), process.get_id(), user.to_owned());
+            let (url, pid) = (format!("http://{}", config.listen), process.get_id());
             nodes.push(ManifestNode { name: config.name, url, pid, config: files.config, user, password, token });
             processes.push(Some(process));
         }
         Ok(Self {
             scenario,
-            manifest: Manifest { room: ROOM_NAMES[0].to_owned(), link_socket, nodes },
+            manifest: Manifest { room: room.name.clone(), link_socket, nodes },
+            room,
             manifest_path,
             processes,
             emulator,
@@ -139,7 +148,7 @@ impl Demo {
     /// Waits until all servers agree on the root of every tree and have joined their net, and then writes `demo.json`.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let (start_time, http_client) = (Instant::now(), create_http_client()?);
-        let are_agreed = |roots: Vec<Option<_>>| roots[0].is_some() && roots.iter().all_equal();
+        let are_agreed = |roots: Vec<Option<_>>| roots.iter().all(Option::is_some) && roots.iter().all_equal();
         while !self.fetch_roots(&http_client).await.is_ok_and(are_agreed)
             && start_time.elapsed() < TREE_FORMATION_TIMEOUT
         {
@@ -192,11 +201,10 @@ impl Drop for Demo {
     }
 }
 
-fn open_nodes_directory(path: &Path, node_count: usize) -> Result<WorkDirectory> {
+fn open_nodes_directory(path: &Path, identity: &str) -> Result<WorkDirectory> {
     let mut directory = WorkDirectory::open(path)?;
-    let identity = format!("demo of {node_count} nodes");
     match directory.get_identity() {
-        None => directory.reset_content(&identity)?,
+        None => directory.reset_content(identity)?,
         Some(actual) if actual == identity => {}
         Some(actual) => bail!("{} holds a {actual}, not a {identity}; use another directory", path.display()),
     }
@@ -208,15 +216,4 @@ fn load_or_create_key(files: &NodeFiles) -> Result<ServerKey> {
         ServerKey::generate().save(&files.key)?;
     }
     ServerKey::load(&files.key)
-}
-
-/// Creates `user`, or resets its password if an earlier demo created it. Returns a new token.
-fn prepare_account(config: &ServerConfig, user: &str, password: &str) -> Result<String> {
-    let mut accounts = Accounts::open(config)?;
-    if accounts.list_users()?.iter().any(|existing| existing.name == user) {
-        accounts.reset_password(user, password)?;
-    } else {
-        accounts.add_user(user, Some(password), &ROOM_NAMES.map(str::to_owned))?;
-    }
-    Ok(accounts.create_token(user)?.token)
 }

@@ -4,8 +4,9 @@ use anyhow::Result;
 use thicket_sim::generator::{GeneratorOptions, Preset, generate_scenario};
 use thicket_sim::scenario::{Link, Net, Node, Room, Scenario};
 
-use super::{ROOM_NAMES, TOPOLOGY_SEED};
+use super::TOPOLOGY_SEED;
 
+const ROOM_NAMES: [&str; 3] = ["operations", "logistics", "medical"];
 const NET_NAME: &str = "valley";
 /// The camps whose only radio is on the net.
 const NET_CAMP_COUNT: usize = 3;

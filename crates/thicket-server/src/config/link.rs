@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thicket_core::{Budget, Key, ServerId};
 
+use super::rate::deserialize_bps;
 use super::{UdpConfig, is_default};
 
 pub const DEFAULT_FRAME_OVERHEAD_BYTES: u32 = 28;
@@ -38,6 +39,7 @@ pub struct HalfDuplexConfig {
 #[serde(deny_unknown_fields)]
 pub struct ModemConfig {
     pub name: String,
+    #[serde(deserialize_with = "deserialize_bps")]
     pub bps: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub budget: Option<BudgetConfig>,
@@ -73,6 +75,7 @@ pub struct LinkConfig {
     pub name: String,
     /// The roster name of the server at the other end.
     pub peer: String,
+    #[serde(deserialize_with = "deserialize_bps")]
     pub bps: u32,
     pub latency_ms: u32,
     #[serde(default)]

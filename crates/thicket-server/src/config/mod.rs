@@ -5,6 +5,7 @@ mod client;
 mod link;
 mod loaded;
 mod net;
+mod rate;
 mod resolve;
 mod udp;
 mod validation;

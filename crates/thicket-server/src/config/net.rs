@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use thicket_core::{Budget, Station};
 
+use super::rate::deserialize_optional_bps;
 use super::{BudgetConfig, DEFAULT_FRAME_OVERHEAD_BYTES, DEFAULT_MTU_BYTES, KissConfig, UdpConfig};
 use crate::links::kiss::AX25_HEADER_BYTES;
 
@@ -85,6 +86,7 @@ pub struct NetConfig {
     /// The roster names of all stations, this server included. Every station must list the same ones.
     pub stations: Vec<String>,
     pub profile: Option<ModemProfile>,
+    #[serde(default, deserialize_with = "deserialize_optional_bps")]
     pub bps: Option<u32>,
     pub latency_ms: Option<u32>,
     pub jitter: Option<f64>,

@@ -76,7 +76,7 @@ pub struct Link {
     pub settings: Table,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Room {
     pub name: String,

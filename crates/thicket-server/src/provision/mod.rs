@@ -58,7 +58,7 @@ pub fn provision_federation(
 
     let is_new_key = summary.is_new_federation && !coalition_key_path.try_exists()?;
     let coalition_key = if is_new_key { CoalitionKey::generate() } else { CoalitionKey::load(coalition_key_path)? };
-    let mut roster = previous.unwrap_or_else(|| build_empty_roster(file, coalition_key.get_public_key()));
+    let mut roster = previous.unwrap_or_else(|| build_empty_roster(file, Some(coalition_key.get_public_key())));
     ensure!(
         roster.coalition_key == Some(coalition_key.get_public_key()),
         "{} is not the coalition_key of {}",
@@ -102,6 +102,23 @@ pub fn provision_federation(
     Ok(summary)
 }
 
+/// Returns the roster of a new federation whose camps have `configs`, with the keys of `get_public_key` and no coalition key.
+pub fn build_founding_roster(
+    file: &FederationFile,
+    configs: &[ServerConfig],
+    get_public_key: impl Fn(&str) -> PublicKey,
+) -> Result<Roster> {
+    let build_entry = |camp: &Camp| RosterServer {
+        retired: camp.retired,
+        ..RosterServer::new(&camp.name, get_public_key(&camp.name))
+    };
+    let mut roster = Roster { servers: file.camps.iter().map(build_entry).collect(), ..build_empty_roster(file, None) };
+    rooms::update_rooms(file, &mut roster, true)?;
+    roster.find_problems().into_result()?;
+    roster.layout = plan_roster_layout(&roster, configs)?;
+    Ok(roster)
+}
+
 fn plan_roster_layout(roster: &Roster, configs: &[ServerConfig]) -> Result<Option<Layout>> {
     let ids: HashMap<_, _> = roster.servers.iter().map(|server| &server.name).zip(0..=u16::MAX).collect();
     let mut links_by_server = vec![Vec::new(); roster.servers.len()];
@@ -114,10 +131,10 @@ fn plan_roster_layout(roster: &Roster, configs: &[ServerConfig]) -> Result<Optio
 }
 
 /// Returns a roster with the settings of `file`, and no servers or rooms.
-fn build_empty_roster(file: &FederationFile, coalition_key: PublicKey) -> Roster {
+fn build_empty_roster(file: &FederationFile, coalition_key: Option<PublicKey>) -> Roster {
     let defaults = Roster::default();
     Roster {
-        coalition_key: Some(coalition_key),
+        coalition_key,
         tree_count: file.tree_count.unwrap_or(defaults.tree_count),
         redundancy: file.redundancy.unwrap_or(defaults.redundancy),
         ..defaults

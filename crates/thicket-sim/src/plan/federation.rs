@@ -18,6 +18,8 @@ use crate::scenario::{
     ScenarioNames, convert_us_to_seconds,
 };
 
+/// The room of all camps that a file without rooms gets.
+pub const DEFAULT_ROOM_NAME: &str = "all-camps";
 const DEFAULT_STAFF_COUNT: u32 = 40;
 /// Five messages a second among 12,000 staff.
 const DEFAULT_MESSAGES_PER_STAFF_S: f64 = 1.0 / 2400.0;
@@ -31,6 +33,11 @@ const NET_BUFFER_FRAMES: u32 = 100;
 /// A modem without carrier sense never hears a carrier in time.
 const NO_CARRIER_DETECT_MS: u32 = u32::MAX;
 
+/// Returns the camps, links, nets and rooms of `file`, which was read from `path`, without traffic or off hours.
+pub fn build_topology(file: &FederationFile, path: &Path) -> Result<Scenario> {
+    Ok(FederationModel::new(file, path)?.topology)
+}
+
 pub(super) struct FederationModel {
     /// Has no faults and no workload.
     topology: Scenario,
@@ -40,8 +47,9 @@ pub(super) struct FederationModel {
 }
 
 impl FederationModel {
-    /// A relative path of a text model starts at `directory`.
-    pub(super) fn new(file: &FederationFile, directory: &Path) -> Result<Self> {
+    /// A relative path of a text model starts at the directory of `path`, from which `file` was read.
+    pub(super) fn new(file: &FederationFile, path: &Path) -> Result<Self> {
+        let directory = path.parent().unwrap_or(Path::new(""));
         let FederationFile { tree_count, redundancy, .. } = *file;
         let topology = Scenario { name: "plan".to_owned(), tree_count, redundancy, ..Scenario::default() };
         let mut model = Self { topology, traffic: TrafficPlan::default(), schedules: Vec::new() };
@@ -201,7 +209,7 @@ impl FederationModel {
             rooms.iter().map(|room| (build_room(room), room.traffic_share, room.urgent)).collect();
         entries.retain(|(room, ..)| !room.nodes.is_empty());
         if entries.is_empty() {
-            entries.push((Room::new("all-camps".to_owned(), all_nodes()), None, false));
+            entries.push((Room::new(DEFAULT_ROOM_NAME.to_owned(), all_nodes()), None, false));
         }
         let count_staff =
             |nodes: &[usize]| nodes.iter().map(|&node| f64::from(self.traffic.staff_counts[node])).sum::<f64>();

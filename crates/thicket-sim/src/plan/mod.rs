@@ -23,6 +23,7 @@ use crate::report::Report;
 use crate::scenario::{MICROSECONDS_PER_SECOND, Scenario, convert_seconds_to_us};
 use crate::simulator::{Simulator, SimulatorOptions};
 use federation::FederationModel;
+pub use federation::{DEFAULT_ROOM_NAME, build_topology};
 pub use upgrades::{Recommendations, Upgrade};
 pub use usage::SenderUsage;
 pub use verdict::{CampVerdict, Verdict};
@@ -78,7 +79,7 @@ impl Planner {
         let limit_s = options.urgent_limit_s;
         ensure!(limit_s.is_finite() && limit_s > 0.0, "urgent_limit_s is {limit_s}, expected a number above 0");
         ensure!(!options.seeds.is_empty(), "seeds is empty, expected at least one");
-        let model = FederationModel::new(&FederationFile::load(path)?, path.parent().unwrap_or(Path::new("")))?;
+        let model = FederationModel::new(&FederationFile::load(path)?, path)?;
         let scenarios =
             options.seeds.iter().map(|&seed| model.generate_scenario(&options, seed)).collect::<Result<_>>()?;
         Ok(Self { model, options, scenarios })

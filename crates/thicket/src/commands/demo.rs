@@ -1,10 +1,10 @@
-//! `thicket demo`: runs a small federation on this machine.
+//! `thicket demo` and `thicket rehearse`: run a federation on this machine.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Result;
-use thicket_cluster::demo::{Demo, ManifestNode};
+use thicket_cluster::demo::{Demo, DemoFederation, ManifestNode};
 use thicket_cluster::interrupt::listen_for_interrupt;
 
 use crate::output::print_line;
@@ -19,28 +19,47 @@ pub struct Command {
     directory: Option<PathBuf>,
 }
 
-impl Command {
-    #[tokio::main(flavor = "current_thread")]
-    pub async fn run(self) -> Result<()> {
-        let interrupt = listen_for_interrupt()?;
-        tokio::select! {
-            () = interrupt => Ok(()),
-            result = self.run_demo() => result,
-        }
-    }
+#[derive(clap::Args)]
+pub struct RehearseCommand {
+    /// The TOML file that lists camps, links, nets and rooms
+    federation_file: PathBuf,
+    /// Keep the camps' files here, and continue an earlier rehearsal from them [default: a temporary directory]
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: Option<PathBuf>,
+}
 
-    async fn run_demo(&self) -> Result<()> {
-        let start_time = Instant::now();
-        let program = std::env::args_os().next().map_or("thicket".into(), PathBuf::from);
-        let mut demo = Demo::start(&std::env::current_exe()?, self.node_count, self.directory.as_deref())?;
-        demo.wait_for_servers().await?;
-        print_line!("{}", demo.format_instructions(&program))?;
-        print_line!("The camps are connecting. You can sign in already.")?;
-        demo.wait_until_ready().await?;
-        print_line!("Ready after {} s. Press Ctrl-C to stop.", start_time.elapsed().as_secs())?;
-        let report_exit = |node: &ManifestNode, error| {
-            eprintln!("\n{}: {error}\nTo restart it: {}", node.name, node.format_command(&program, "serve"));
-        };
-        demo.supervise_servers(report_exit).await
+impl Command {
+    pub fn run(self) -> Result<()> {
+        run_until_interrupted(&DemoFederation::generate(self.node_count)?, self.directory.as_deref())
     }
+}
+
+impl RehearseCommand {
+    pub fn run(self) -> Result<()> {
+        run_until_interrupted(&DemoFederation::load(&self.federation_file)?, self.directory.as_deref())
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn run_until_interrupted(federation: &DemoFederation, directory: Option<&Path>) -> Result<()> {
+    let interrupt = listen_for_interrupt()?;
+    tokio::select! {
+        () = interrupt => Ok(()),
+        result = run_federation(federation, directory) => result,
+    }
+}
+
+async fn run_federation(federation: &DemoFederation, directory: Option<&Path>) -> Result<()> {
+    let start_time = Instant::now();
+    let program = std::env::args_os().next().map_or("thicket".into(), PathBuf::from);
+    let mut demo = Demo::start(&std::env::current_exe()?, federation, directory)?;
+    demo.wait_for_servers().await?;
+    print_line!("{}", demo.format_instructions(&program))?;
+    print_line!("The camps are connecting. You can sign in already.")?;
+    demo.wait_until_ready().await?;
+    print_line!("Ready after {} s. Press Ctrl-C to stop.", start_time.elapsed().as_secs())?;
+    let report_exit = |node: &ManifestNode, error| {
+        eprintln!("\n{}: {error}\nTo restart it: {}", node.name, node.format_command(&program, "serve"));
+    };
+    demo.supervise_servers(report_exit).await
 }

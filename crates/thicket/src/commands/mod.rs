@@ -28,6 +28,8 @@ mod user;
 pub enum Command {
     /// Run a small federation on this machine, over emulated radio links
     Demo(demo::Command),
+    /// Run the camps of a federation file on this machine, over emulated links and nets
+    Rehearse(demo::RehearseCommand),
     /// Generate a scenario, compute its physical limits, or check a run of it
     #[command(subcommand)]
     Scenario(scenario::Command),
@@ -39,7 +41,7 @@ pub enum Command {
     Cluster(cluster::Command),
     /// Run the link emulator between any UDP programs
     Emulate(emulate::Command),
-    /// List, cut, heal or change the links of a running demo or emulator
+    /// List, cut, heal or change the links of a running demo, rehearsal or emulator
     Link(link::Command),
     /// Run one server
     Serve(serve::Command),
@@ -55,7 +57,7 @@ pub enum Command {
     /// List a server's rooms, or open its private rooms after a restore
     #[command(subcommand)]
     Room(room::Command),
-    /// Simulate a federation file, and list its overloaded camps and single points of failure
+    /// Simulate a federation file, say whether it works, and recommend upgrades
     Plan(plan::Command),
     /// Write the roster, each camp's configuration and signed roster updates from a federation file
     Provision(provision::Command),
@@ -82,6 +84,7 @@ impl Command {
         match self {
             Self::Codec(command) => command.run(),
             Self::Demo(command) => command.run(),
+            Self::Rehearse(command) => command.run(),
             Self::Scenario(command) => command.run(),
             Self::Sim(command) => command.run(),
             Self::Cluster(command) => command.run(),

@@ -1,32 +1,10 @@
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use serde_json::json;
 use thicket_cluster::demo::Manifest;
 
-use crate::support::{Program, list_node_processes, read_json, wait_until};
+use crate::support::{Program, find_printed_arguments, list_node_processes, read_json, request_messages, wait_until};
 
 const DEMO_ARGUMENTS: &str = "demo --nodes 2 --dir demo";
-
-/// Returns the arguments of the first command in the demo's instructions that start with `prefix`.
-fn find_printed_arguments(demo: &Program, prefix: &str) -> String {
-    demo.read_output().lines().find_map(|line| Some(line[line.find(prefix)?..].to_owned())).unwrap()
-}
-
-/// Posts `body` to the room of `node`, or reads its messages. Returns `None` if the request fails.
-fn request_messages(manifest: &Manifest, node: usize, body: Option<&str>) -> Option<String> {
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    let url = format!("{}/v1/rooms/{}/messages", manifest.nodes[node].url, manifest.room);
-    let request = ureq::http::Request::builder()
-        .method(if body.is_some() { "POST" } else { "GET" })
-        .uri(url)
-        .header("Authorization", format!("Bearer {}", manifest.nodes[node].token))
-        .header("Content-Type", "application/json");
-    let response = match body {
-        Some(body) => agent.run(request.body(json!({"body": body}).to_string()).unwrap()),
-        None => agent.run(request.body(()).unwrap()),
-    };
-    response.ok()?.body_mut().read_to_string().ok()
-}
 
 #[test]
 fn delivers_to_manually_restarted_node_and_keeps_history() {

@@ -4,4 +4,5 @@ mod cluster;
 mod demo;
 mod emulate;
 mod hosts;
+mod rehearsal;
 mod support;

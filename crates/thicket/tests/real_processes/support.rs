@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
+use thicket_cluster::demo::Manifest;
 use thicket_sim::scenario::{Action, ActionKind, PresenceStatus, Priority, Scenario};
 
 const TIMEOUT: Duration = Duration::from_secs(240);
@@ -124,4 +125,25 @@ pub fn create_scenario(duration_s: u64, faults: Value) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     scenario.save(directory.path()).unwrap();
     directory
+}
+
+/// Returns the arguments of the first command in the demo's instructions that start with `prefix`.
+pub fn find_printed_arguments(demo: &Program, prefix: &str) -> String {
+    demo.read_output().lines().find_map(|line| Some(line[line.find(prefix)?..].to_owned())).unwrap()
+}
+
+/// Posts `body` to the room of `node`, or reads its messages. Returns `None` if the request fails.
+pub fn request_messages(manifest: &Manifest, node: usize, body: Option<&str>) -> Option<String> {
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let url = format!("{}/v1/rooms/{}/messages", manifest.nodes[node].url, manifest.room);
+    let request = ureq::http::Request::builder()
+        .method(if body.is_some() { "POST" } else { "GET" })
+        .uri(url)
+        .header("Authorization", format!("Bearer {}", manifest.nodes[node].token))
+        .header("Content-Type", "application/json");
+    let response = match body {
+        Some(body) => agent.run(request.body(json!({"body": body}).to_string()).unwrap()),
+        None => agent.run(request.body(()).unwrap()),
+    };
+    response.ok()?.body_mut().read_to_string().ok()
 }
