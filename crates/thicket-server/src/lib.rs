@@ -23,5 +23,5 @@ pub mod text;
 mod web;
 
 #[cfg(fuzzing)]
-pub use links::kiss::fuzzing::check_ax25_header;
+pub use links::kiss::fuzzing::{check_ax25_header, check_kiss_stream};
 pub use server::{Server, ServerContext};

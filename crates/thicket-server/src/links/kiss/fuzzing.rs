@@ -1,7 +1,7 @@
-//! The entry point for the `ax25` target in `fuzz/`, and property tests of the same function.
+//! The entry points for the `ax25` and `kiss` targets in `fuzz/`, and property tests of the same functions.
 
 use super::Route;
-use super::framing::DataFrame;
+use super::framing::{DataFrame, FrameDecoder, encode_frame};
 use crate::config::KissConfig;
 
 const CALLSIGN: &str = "N0CALL-1";
@@ -31,6 +31,17 @@ pub fn check_ax25_header(input: &[u8]) {
     }
 }
 
+/// Decodes `input` as a modem's byte stream, and checks that each frame survives a round trip.
+pub fn check_kiss_stream(input: &[u8]) {
+    let decode_frames = |bytes: &[u8]| {
+        let mut decoder = FrameDecoder::default();
+        Vec::from_iter(bytes.iter().filter_map(|&byte| decoder.decode_byte(byte)))
+    };
+    for frame in decode_frames(input) {
+        assert_eq!(decode_frames(&encode_frame(&frame)), [frame]);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::collection::vec;
@@ -42,6 +53,11 @@ mod tests {
             inputs in vec(vec(prop_oneof![30 => Just(0), 2 => (0..8).prop_map(|bit| 1u8 << bit), 1 => any::<u8>()], 0..32), 20),
         ) {
             inputs.iter().for_each(|input| super::check_ax25_header(input));
+        }
+
+        #[test]
+        fn decoded_frames_round_trip(input in vec(prop_oneof![Just(0), Just(0xc0), 0xdb..=0xddu8, any::<u8>()], 0..64)) {
+            super::check_kiss_stream(&input);
         }
 
         #[test]
