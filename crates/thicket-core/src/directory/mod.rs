@@ -10,6 +10,7 @@
 //! and the roster. After each it derives what else has to follow (`reconciliation`), and queues [`Action`]s.
 
 mod changes;
+mod comparison;
 mod keys;
 mod legacy;
 mod marks;
@@ -80,6 +81,8 @@ pub(crate) struct Directory {
     deadlines: BTreeSet<(Instant, RoomId)>,
     /// When to check whether each open room that was joined has its history, in ascending order.
     history_checks: VecDeque<(Instant, RoomId)>,
+    /// When to compare each state with the next server's, in ascending order.
+    comparisons: VecDeque<(Instant, RoomId, comparison::StateDigest)>,
     /// The stored messages that this server cannot use yet, by their key's hint.
     pending_messages: BTreeMap<(u8, MessageId), receiving::PendingMessage>,
     /// The hints whose pending messages may have become usable.
@@ -102,7 +105,8 @@ impl Directory {
     /// Returns when to call [`Self::handle_timeout`].
     pub fn get_timeout(&self) -> Instant {
         let deadlines = self.deadlines.first().into_iter().chain(self.history_checks.front());
-        deadlines.map(|&(deadline, _)| deadline).fold(self.key_request_at, Instant::min)
+        let comparison_at = self.comparisons.front().map(|&(deadline, ..)| deadline);
+        deadlines.map(|&(deadline, _)| deadline).chain(comparison_at).fold(self.key_request_at, Instant::min)
     }
 
     /// Returns a copy to edit and pass to [`Self::save_room`].

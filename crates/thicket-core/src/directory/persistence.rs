@@ -101,6 +101,8 @@ pub fn carry_over_entries(
         restrictions.description = None;
         room.local.unsent.merge(&restrictions);
         room.state.merge(&later.state);
+        room.local.is_compared |= room.is_private() || later.is_private();
+        room.local.is_comparison_due = room.local.is_compared;
         room.local.has_legacy_messages |= later.local.has_legacy_messages;
         let new_keys = later.keys.iter().filter(|key| room.keys.iter().all(|known| known.secret != key.secret));
         room.keys.extend(new_keys.map(|key| key.without_holders()).collect::<Vec<_>>());
@@ -130,6 +132,7 @@ impl Directory {
             is_carried_over: stored.is_carried_over && !stored.is_closed,
             deadlines: Default::default(),
             history_checks: Default::default(),
+            comparisons: Default::default(),
             pending_messages: stored
                 .pending_messages
                 .iter()
@@ -147,6 +150,7 @@ impl Directory {
             directory.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: true });
             directory.schedule_history_check(now, room);
         }
+        directory.table.clone().list_rooms().for_each(|room| directory.resume_comparison(now, room));
         directory.record_own_public_key(store, stored.own_public_key);
         directory.review_all_rooms(now, store);
         Ok(directory)

@@ -236,6 +236,10 @@ impl Directory {
                 room.local.outdated_servers.extend(room.get_description().map(|_| origin));
                 self.save_room(now, store, room);
             }
+            Some(Record::StateDigest(digest)) if origin != self.server => self.handle_state_digest(origin, digest),
+            Some(Record::StateRequest(digest)) if origin != self.server => {
+                self.handle_state_request(now, store, origin, digest)
+            }
             Some(_) => {}
             None => {
                 if let Some(room) = legacy::apply_record(self.server, message, |id| self.copy_room(id)) {

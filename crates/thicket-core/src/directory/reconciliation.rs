@@ -47,6 +47,7 @@ impl Directory {
         let previous = self.table.get_room(room.id).cloned();
         if previous.as_deref() != Some(&room) {
             self.reconcile_room(now, store, &mut room);
+            self.schedule_comparison(now, &mut room, previous.as_deref());
             self.store_room(store, room, previous);
         }
     }
@@ -55,6 +56,7 @@ impl Directory {
     pub(super) fn review_room(&mut self, now: Instant, store: &mut Store, mut room: Room) {
         self.reconcile_room(now, store, &mut room);
         let previous = self.table.get_room(room.id).cloned();
+        self.schedule_comparison(now, &mut room, previous.as_deref());
         self.store_room(store, room, previous);
     }
 
@@ -208,6 +210,7 @@ impl Directory {
             self.schedule_history_check(now, &room);
             self.save_room(now, store, room);
         }
+        self.send_due_digests(now, store);
         if self.key_request_at <= now {
             self.request_keys(now, store);
         }

@@ -6,6 +6,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::comparison::StateDigest;
 use super::keys::{Epoch, RoomKey};
 use super::state::RoomState;
 use crate::message::{MAX_USER_NAME_BYTES, MessageId, RoomId};
@@ -32,6 +33,10 @@ pub(super) enum Record {
     Grant(KeyGrant, RoomState),
     /// Unencrypted: the origin, whose public key starts with `fingerprint`, cannot decrypt `message`.
     KeyRequest { fingerprint: [u8; 4], message: MessageId },
+    /// Unencrypted: the origin has this state of a private room that the recipient is in.
+    StateDigest(StateDigest),
+    /// Unencrypted: the origin has no room with the digest that the recipient has sent.
+    StateRequest(StateDigest),
 }
 
 impl Record {

@@ -36,6 +36,9 @@ pub(super) struct LocalState {
     pub has_history: bool,
     /// The depth of that fetch in each origin's logs, if it left out older messages.
     pub truncated_depth: Option<u32>,
+    /// Whether each new state is compared with the next server's, and whether the present one has yet to be.
+    pub is_compared: bool,
+    pub is_comparison_due: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

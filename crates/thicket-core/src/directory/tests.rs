@@ -560,3 +560,24 @@ proptest! {
         prop_assert!([room, direct_room].iter().all(|&room| cluster.get_room(1, room).has_same_state(cluster.get_room(0, room))));
     }
 }
+
+#[test]
+fn server_whose_inviter_is_cut_off_gets_concurrent_change_through_comparison() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    let promotion = Change::SetRole { user: get_user("jean@1"), role: Role::Administrator, is_granted: true };
+    cluster.change_room("amina@0", room, promotion).unwrap();
+    cluster.synchronize_all();
+    cluster.change_room("jean@1", room, Change::SetRestricted(true)).unwrap();
+    cluster.change_room("amina@0", room, Change::Invite(get_user("jean@2"))).unwrap();
+    for index in [1, 2] {
+        cluster.list_missing(index).into_iter().for_each(|message_index| cluster.deliver_message(index, message_index));
+    }
+    assert!(!cluster.get_room(2, room).is_restricted());
+    (0..4).for_each(|_| cluster.synchronize_servers(&[1, 2]));
+    assert!(cluster.get_room(2, room).is_restricted());
+
+    let message_count = cluster.messages.len();
+    (0..8).for_each(|_| cluster.synchronize_servers(&[1, 2]));
+    assert!(cluster.messages.len() <= message_count + 3, "only the last digests and one request may follow");
+}
