@@ -143,3 +143,9 @@ pricing and 3% to the caller of `get_tree`, and so overstated the last three row
 The request for huge pages was the only unsafe code that changed the allocator's settings, and it made the process keep
 all freed memory, which does not suit a planner that runs several simulations at once. It was deleted, at the cost that
 the table above shows.
+
+## Coded text between runs
+
+The built-in model for 25 languages takes about 10 ms a body, so the 15,000 bodies of an acceptance scenario took one core 150 s or more
+before a run of 70 to 150 s began. Shortened raw bodies avoid that, but change the lengths. `THICKET_TEXT_CACHE` keeps the real payloads
+in a file instead, so a run is identical with and without it.

@@ -1,13 +1,23 @@
 //! Memoized text coding. The codec is a pure function, so one call serves every node.
 
+use std::path::{Path, PathBuf};
+
+use itertools::Itertools;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use thicket_codec::{DecodeError, Model};
 use thicket_core::Payload;
 
 use crate::history::compute_body_crc32;
-use crate::input::FileError;
+use crate::input::{FileError, parse_json, read_text};
 use crate::scenario::{ActionKind, Scenario};
+
+/// Names a directory in which coded bodies are kept between runs. It is unset by default because the codec is then not
+/// exercised; set it for sweeps, where coding takes longer than the run. See `journal/simulator-speed.md`.
+const CACHE_VARIABLE: &str = "THICKET_TEXT_CACHE";
+
+/// By body: its payload, and the CRC-32 of the text that the payload decodes to.
+type CodedBodies = FxHashMap<String, (Payload, u32)>;
 
 /// A model is an index in `models`, or `None` for the built-in one.
 pub(super) struct TextCache<'a> {
@@ -39,14 +49,16 @@ impl<'a> TextCache<'a> {
             _ => None,
         });
         let bodies: FxHashSet<_> = bodies.collect();
-        let code_body = |(model, body)| {
-            let (payload, checksum) = cache.encode_body(model, body);
-            (((model, body), payload.clone()), (payload, (model, checksum)))
-        };
-        (cache.payloads, cache.checksums) = match is_raw {
-            true => bodies.into_iter().map(code_body).unzip(),
-            false => bodies.into_par_iter().map(code_body).unzip(),
-        };
+        let directory = std::env::var_os(CACHE_VARIABLE).filter(|_| !is_raw).map(PathBuf::from);
+        for (model, bodies) in bodies.into_iter().into_group_map() {
+            let path = directory.as_ref().map(|path| path.join(format!("{}.json", cache.get_model(model).get_id())));
+            let coded = load_or_code_bodies(path.as_deref(), &bodies, |body| cache.encode_body(model, body))?;
+            for body in bodies {
+                let (payload, checksum) = coded[body].clone();
+                cache.payloads.insert((model, body), payload.clone());
+                cache.checksums.insert(payload, (model, checksum));
+            }
+        }
         Ok(cache)
     }
 
@@ -82,7 +94,51 @@ impl<'a> TextCache<'a> {
     }
 }
 
+/// Calls `encode_body` on all cores for each of `bodies` that the file at `path` lacks, and adds the results to the file.
+fn load_or_code_bodies(
+    path: Option<&Path>,
+    bodies: &[&str],
+    encode_body: impl Fn(&str) -> (Payload, u32) + Sync,
+) -> Result<CodedBodies, FileError> {
+    let mut coded: CodedBodies = match path.filter(|path| path.exists()) {
+        Some(path) => parse_json(&read_text(path)?).map_err(|message| FileError::from_message(path, message))?,
+        None => CodedBodies::default(),
+    };
+    let missing: Vec<_> = bodies.iter().filter(|&&body| !coded.contains_key(body)).collect();
+    coded.par_extend(missing.par_iter().map(|body| (body.to_string(), encode_body(body))));
+    if let Some(path) = path.filter(|_| !missing.is_empty()) {
+        save_coded_bodies(path, &coded).map_err(|error| FileError::from_io(path, error))?;
+    }
+    Ok(coded)
+}
+
+/// Replaces the file atomically, since concurrent runs may share it.
+fn save_coded_bodies(path: &Path, coded: &CodedBodies) -> std::io::Result<()> {
+    let directory = path.parent().expect("path is a directory joined with a file name");
+    std::fs::create_dir_all(directory)?;
+    let file = tempfile::NamedTempFile::new_in(directory)?;
+    std::fs::write(&file, serde_json::to_vec(coded)?)?;
+    Ok(file.into_temp_path().persist(path)?)
+}
+
 /// An undecodable payload yields the checksum of the error text, which the checker reports as wrong content.
 fn compute_text_crc32(text: Result<String, DecodeError>) -> u32 {
     compute_body_crc32(&text.unwrap_or_else(|error| error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn codes_only_bodies_that_cache_file_lacks() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cache/model.json");
+        let code_bodies = |bodies: &[&str], checksum| {
+            load_or_code_bodies(Some(&path), bodies, |body| (body.as_bytes().to_vec().into(), checksum)).unwrap()
+        };
+        code_bodies(&["first"], 1);
+        let coded = code_bodies(&["first", "second"], 2);
+        assert_eq!((&coded["first"], coded["second"].1), (&(b"first".to_vec().into(), 1), 2));
+    }
 }
