@@ -122,13 +122,18 @@ impl Downstream {
     }
 
     pub fn remove_child(&mut self, station: usize) {
-        self.children.by_station.remove(&station);
+        let was_subscribed =
+            self.children.by_station.remove(&station).is_some_and(|child| child.subscription_count > 0);
         self.children.update_rooms();
         self.outgoing.requests.retain(|_, request| {
             request.audience &= !(1 << station);
             request.audience != 0
         });
         self.outgoing.control.retain(|control| !matches!(control, Control::Item(NetItem::Subscribed { station: other, .. }) if *other == station));
+        // The station may still decode the stream, whose later answers ignore its rooms.
+        if was_subscribed {
+            self.outgoing.control.push_back(Control::Item(NetItem::Subscribed { station, count: 0 }));
+        }
         self.outgoing
             .requests_to_send
             .retain(|item| !matches!(item, NetItem::Want { station: other, .. } if *other == Some(station)));

@@ -79,7 +79,7 @@ impl Upstream {
             count.saturating_sub(self.dropped_count + 1).min(self.versions.len().saturating_sub(1) as u32);
         self.versions.drain(..obsolete_count as usize);
         self.dropped_count += obsolete_count;
-        self.is_confirmed = !self.versions.is_empty();
+        self.is_confirmed = count > 0 && !self.versions.is_empty();
     }
 
     /// Returns the rooms for which an answer from the parent holds, whichever unconfirmed subscriptions it has seen. A

@@ -37,6 +37,7 @@ pub struct Election {
     started_at: Instant,
     /// When the last datagram arrived that this station could not read.
     activity_at: Instant,
+    /// When this station started or first followed the current term.
     followed_since: Instant,
 }
 
@@ -138,11 +139,12 @@ impl Election {
         let is_followed = match (self.term, self.source) {
             _ if term.coordinator == self.own => false,
             (None, _) => true,
-            (Some(current), _) if is_new_term => {
-                (term.get_rank(), is_newer) > (current.get_rank(), false)
+            (Some(current), source) if is_new_term => {
+                // Relays repeat a dead coordinator's plan for a while, so only one that is newer than this term counts.
+                (term.get_rank(), is_newer) > (current.get_rank(), false) && planned_at >= self.followed_since
                     || is_fresher && self.is_orphan(now, medium)
-                    // A coordinator that has resigned follows the new term.
-                    || frame.sender == current.coordinator && is_newer
+                    // The station that gave this one its plans has left their term.
+                    || is_newer && source.is_some_and(|source| [source.station, current.coordinator].contains(&frame.sender))
             }
             (_, None) => false,
             (_, Some(source)) => {
@@ -230,8 +232,9 @@ impl Election {
     }
 
     /// The caller then sets the first schedule.
-    pub fn start_term(&mut self, term: Term) {
+    pub fn start_term(&mut self, now: Instant, term: Term) {
         self.clock.become_reference();
+        self.followed_since = now;
         (self.term, self.source, self.schedule) = (Some(term), None, None);
     }
 }

@@ -144,11 +144,13 @@ impl Router {
                 let timeout_count = if neighbor.report.is_none() && other != term.coordinator { 0.8 } else { 3.0 };
                 let is_lost = is_expected && is_silent(now, stations, parent, timeout_count);
                 let is_child = neighbor.parent == Some(station.neighbors.own) && neighbor.path.depth > 0;
+                let is_usable =
+                    !is_lost && !is_child && !is_withdrawn(now, station, neighbor.path.backbone, local_path);
                 let path = neighbor
                     .path
                     .add_hop()
                     .map(Path::get_rank)
-                    .filter(|&rank| rank > local_path.get_rank() && !is_lost && !is_child);
+                    .filter(|&rank| rank > local_path.get_rank() && is_usable);
                 let has_not_failed = self.failed_joins.get(&parent).is_none_or(|&(_, until)| now >= until);
                 let (bps, is_coordinator) = (station.medium.config.bps as u64, other == term.coordinator);
                 candidates.extend(path.map(|rank| (Preference { has_not_failed, rank, bps, is_coordinator }, parent)));
@@ -156,6 +158,15 @@ impl Router {
         }
         candidates
     }
+}
+
+/// Returns whether the root of `backbone` is a station of this net that now advertises another one. Paths to it are then loops.
+fn is_withdrawn(now: Instant, station: &NetStation, backbone: Backbone, local_path: Path) -> bool {
+    let Backbone::Minority { root: Reverse(root), .. } = backbone else { return false };
+    let present = station.neighbors.list_present(now, &station.medium).map(|(other, neighbor)| (other, neighbor.path));
+    present
+        .chain([(station.neighbors.own, local_path)])
+        .any(|(other, path)| station.medium.config.stations[other].server == root && path.backbone != backbone)
 }
 
 fn is_silent(now: Instant, stations: &[NetStation], parent: Parent, timeout_count: f64) -> bool {

@@ -76,7 +76,7 @@ pub enum NetItem {
         servers: Vec<ServerId>,
         rooms: Vec<RoomId>,
     },
-    /// All later answers hold for the child's interest after its first `count` subscriptions.
+    /// All later answers hold for the child's interest after its first `count` subscriptions. With 0 they no longer hold for it.
     Subscribed {
         station: usize,
         count: u32,

@@ -54,11 +54,10 @@ impl NetStation {
             if now < self.election.get_claim_time(&self.medium, &self.neighbors, now) {
                 return;
             }
-            self.election.start_term(self.keys.start_term(
-                rng.random(),
-                own,
-                self.election.get_claim_rank(now, &self.medium),
-            ));
+            self.election.start_term(
+                now,
+                self.keys.start_term(rng.random(), own, self.election.get_claim_rank(now, &self.medium)),
+            );
             self.grants.cancel_request();
             self.grants.unconfirmed_stations = u32::MAX >> (32 - self.medium.count_stations()) & !(1 << own);
             self.planner = Planner::default();
