@@ -18,6 +18,7 @@ mod room_names;
 pub mod roster;
 mod server;
 mod service;
+pub mod spreadsheet;
 pub mod testing;
 pub mod text;
 mod web;

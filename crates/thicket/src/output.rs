@@ -37,6 +37,12 @@ macro_rules! print_line {
 }
 pub(crate) use print_line;
 
+/// Returns the date and the minute of `unix_time_ms` in the system's time zone.
+pub fn format_time(unix_time_ms: i64) -> String {
+    let time = jiff::Timestamp::from_millisecond(unix_time_ms).unwrap_or(jiff::Timestamp::MAX);
+    jiff::tz::TimeZone::system().to_datetime(time).strftime("%F %R").to_string()
+}
+
 /// Exits with a failure status. Prints `error`, unless it only means that standard output is closed.
 pub fn exit_with_error(error: &Error) -> ! {
     if error.is::<ClosedOutput>() {

@@ -1,14 +1,20 @@
 //! Users, passwords and tokens.
 
+mod import;
+mod labels;
 mod password;
 mod password_check;
 mod rate_limit;
 mod rooms;
+mod staff_list;
 mod temporary_tokens;
 
 use std::collections::HashMap;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
+pub use import::{ImportSummary, IssuedPassword};
+pub(crate) use labels::{describe_user_agent, normalize_label};
 pub use password::generate_password;
 pub(crate) use password_check::PasswordChecker;
 pub use rooms::RoomSummary;
@@ -16,6 +22,7 @@ use rooms::StoredRooms;
 use sha2::{Digest, Sha256};
 pub(crate) use temporary_tokens::TemporaryTokens;
 use thicket_core::directory::{get_user_skeleton, normalize_user_name};
+use thicket_store::client::accounts::Device;
 use thicket_store::client::room_requests::{RoomAction, insert_request};
 use thicket_store::client::{accounts, open_shared_connection};
 use thicket_store::list_roster_payloads;
@@ -48,15 +55,41 @@ impl Credentials {
         Self { token: generate_token(), device: device.unwrap_or_else(|| hex::encode_upper(&generate_secret()[..5])) }
     }
 
-    pub(crate) fn save(self, connection: &Connection, user: &str) -> rusqlite::Result<Self> {
-        accounts::insert_token(connection, &hash_token(&self.token), user, &self.device).map(|()| self)
+    pub(crate) fn save(
+        self,
+        connection: &Connection,
+        user: &str,
+        device_name: Option<String>,
+    ) -> rusqlite::Result<Self> {
+        let created_at_ms = Some(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64);
+        let device = Device { id: self.device.clone(), name: device_name, created_at_ms, last_used_at_ms: None };
+        accounts::insert_token(connection, &hash_token(&self.token), user, &device).map(|()| self)
     }
+}
+
+/// Returns `name` in its normalized form, unless that could be mistaken for an address or a list.
+fn normalize_account_name(name: &str) -> Result<String> {
+    let name = normalize_user_name(name).context("invalid user")?;
+    ensure!(!name.contains(['@', ':', ' ', ',']), "user is {name:?}, but must not contain '@', ':', ',' or a space");
+    Ok(name)
+}
+
+fn get_user(connection: &Connection, name: &str) -> Result<accounts::UserRow> {
+    accounts::find_user(connection, &normalize_user_name(name).context("invalid user")?)?
+        .with_context(|| format!("user {name:?} does not exist"))
+}
+
+/// Also revokes the tokens of `user`.
+fn replace_password(connection: &Connection, user: &str, password_hash: &str) -> Result<()> {
+    accounts::delete_tokens(connection, user, None)?;
+    Ok(accounts::set_password_hash(connection, user, password_hash)?)
 }
 
 pub struct UserSummary {
     pub name: String,
+    pub display_name: Option<String>,
     pub is_disabled: bool,
-    pub devices: Vec<String>,
+    pub devices: Vec<Device>,
     pub rooms: Vec<String>,
 }
 
@@ -96,11 +129,7 @@ impl Accounts {
 
     /// Returns `name` in its normalized form, unless that could be mistaken for an existing user or for an address.
     fn check_new_name(&mut self, name: &str) -> Result<String> {
-        let name = normalize_user_name(name).context("invalid user")?;
-        ensure!(
-            !name.contains(['@', ':', ' ', ',']),
-            "user is {name:?}, but must not contain '@', ':', ',' or a space"
-        );
+        let name = normalize_account_name(name)?;
         let names_by_skeleton = match &mut self.names_by_skeleton {
             Some(names) => names,
             None => {
@@ -117,10 +146,19 @@ impl Accounts {
     /// Also revokes the user's tokens.
     pub fn reset_password(&mut self, name: &str, password: &str) -> Result<()> {
         let password_hash = password::hash_password(password)?;
+        self.edit_user(name, |connection, user| replace_password(connection, &user.name, &password_hash))
+    }
+
+    /// A blank `display_name` removes it.
+    pub fn set_display_name(&mut self, name: &str, display_name: &str) -> Result<()> {
+        let display_name = normalize_label("the display name", display_name)?;
         self.edit_user(name, |connection, user| {
-            accounts::delete_tokens(connection, &user.name, None)?;
-            Ok(accounts::set_password_hash(connection, &user.name, &password_hash)?)
+            Ok(accounts::set_display_name(connection, &user.name, display_name.as_deref())?)
         })
+    }
+
+    pub fn list_devices(&self, name: &str) -> Result<Vec<Device>> {
+        Ok(accounts::list_devices(&self.connection, &get_user(&self.connection, name)?.name)?)
     }
 
     /// Disabling also revokes the user's tokens.
@@ -137,7 +175,7 @@ impl Accounts {
     pub fn create_token(&mut self, name: &str) -> Result<Credentials> {
         self.edit_user(name, |connection, user| {
             ensure!(!user.is_disabled, "user {name:?} is disabled");
-            Ok(Credentials::generate(None).save(connection, &user.name)?)
+            Ok(Credentials::generate(None).save(connection, &user.name, Some("thicket user token".to_owned()))?)
         })
     }
 
@@ -157,6 +195,7 @@ impl Accounts {
                 devices: accounts::list_devices(&self.connection, &user.name)?,
                 rooms: stored_rooms.list_joined_rooms(&self.connection, &user)?,
                 is_disabled: user.is_disabled,
+                display_name: user.display_name,
                 name: user.name,
             })
         };
@@ -169,9 +208,7 @@ impl Accounts {
         edit: impl FnOnce(&Connection, accounts::UserRow) -> Result<T>,
     ) -> Result<T> {
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let user = accounts::find_user(&transaction, &normalize_user_name(name).context("invalid user")?)?
-            .with_context(|| format!("user {name:?} does not exist"))?;
-        let value = edit(&transaction, user)?;
+        let value = edit(&transaction, get_user(&transaction, name)?)?;
         transaction.commit()?;
         Ok(value)
     }

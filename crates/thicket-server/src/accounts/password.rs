@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use argon2::password_hash::phc::PasswordHash;
 use argon2::password_hash::{PasswordHasher, PasswordVerifier as _};
 use argon2::{Argon2, Params};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use tokio::sync::oneshot;
 
 use crate::keys::generate_secret;
@@ -15,7 +16,7 @@ const PASSWORD_BYTES: RangeInclusive<usize> = 8..=1024;
 /// Less memory and more passes than the default of 19 MiB and 2, so that a server stays within 32 MB.
 const MEMORY_KIB: u32 = 7168;
 const PASS_COUNT: u32 = 5;
-const MAX_QUEUED_VERIFICATIONS: usize = 256;
+const MAX_QUEUED_JOBS: usize = 256;
 
 /// Returns a password of 80 random bits, without characters that are easily confused.
 pub fn generate_password() -> String {
@@ -37,7 +38,16 @@ pub(super) fn hash_password(password: &str) -> Result<String> {
     Ok(hash.to_string())
 }
 
-fn is_password_correct(password: &str, hash: Option<&str>) -> bool {
+/// Returns `count` pairs of a new password and its hash, computed on all cores.
+pub(super) fn generate_hashed_passwords(count: usize) -> Result<Vec<(String, String)>> {
+    let generate_pair = |_| {
+        let password = generate_password();
+        hash_password(&password).map(|hash| (password, hash))
+    };
+    (0..count).into_par_iter().map(generate_pair).collect()
+}
+
+pub(super) fn is_password_correct(password: &str, hash: Option<&str>) -> bool {
     if !PASSWORD_BYTES.contains(&password.len()) {
         return false;
     }
@@ -49,26 +59,22 @@ fn is_password_correct(password: &str, hash: Option<&str>) -> bool {
     Argon2::default().verify_password(password.as_bytes(), &hash).is_ok()
 }
 
-type Verification = (String, Option<String>, oneshot::Sender<bool>);
+type Job = Box<dyn FnOnce() + Send>;
 
-/// Verifies passwords on one thread. On a thread pool, the allocator would retain Argon2's memory for each thread.
+/// Runs Argon2 on one thread. On a thread pool, the allocator would retain its memory for each thread.
 #[derive(Default)]
-pub(crate) struct PasswordVerifier(OnceLock<mpsc::SyncSender<Verification>>);
+pub(crate) struct PasswordWorker(OnceLock<mpsc::SyncSender<Job>>);
 
-impl PasswordVerifier {
-    /// Returns whether `password` matches `hash`, or `None` if the queue is full.
-    pub async fn verify_password(&self, password: String, hash: Option<String>) -> Option<bool> {
+impl PasswordWorker {
+    /// Returns the result of `job`, or `None` if the queue is full.
+    pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> Option<T> {
         let queue = self.0.get_or_init(|| {
-            let (sender, receiver) = mpsc::sync_channel::<Verification>(MAX_QUEUED_VERIFICATIONS);
-            std::thread::spawn(move || {
-                for (password, hash, reply) in receiver {
-                    reply.send(is_password_correct(&password, hash.as_deref())).ok();
-                }
-            });
+            let (sender, receiver) = mpsc::sync_channel::<Job>(MAX_QUEUED_JOBS);
+            std::thread::spawn(move || receiver.into_iter().for_each(|job| job()));
             sender
         });
         let (reply, result) = oneshot::channel();
-        queue.try_send((password, hash, reply)).ok()?;
+        queue.try_send(Box::new(move || drop(reply.send(job())))).ok()?;
         result.await.ok()
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{Mutex, Semaphore};
 
-use super::password::PasswordVerifier;
+use super::password::{PasswordWorker, hash_password, is_password_correct};
 use super::rate_limit::LoginLimiter;
 use crate::service::lock_mutex;
 
@@ -16,17 +16,13 @@ const FULL_QUEUE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct PasswordChecker {
     queue_permits: Semaphore,
     /// Held from counting an attempt until its outcome is known, so that logins in progress never count as failures.
-    verifier: Mutex<PasswordVerifier>,
+    worker: Mutex<PasswordWorker>,
     limiter: std::sync::Mutex<LoginLimiter>,
 }
 
 impl Default for PasswordChecker {
     fn default() -> Self {
-        Self {
-            queue_permits: Semaphore::new(MAX_QUEUED_LOGINS),
-            verifier: Mutex::default(),
-            limiter: Default::default(),
-        }
+        Self { queue_permits: Semaphore::new(MAX_QUEUED_LOGINS), worker: Mutex::default(), limiter: Default::default() }
     }
 }
 
@@ -41,12 +37,20 @@ impl PasswordChecker {
     ) -> Result<bool, Duration> {
         lock_mutex(&self.limiter).check_limits(Instant::now(), user, address)?;
         let _permit = self.queue_permits.try_acquire().map_err(|_| FULL_QUEUE_RETRY_INTERVAL)?;
-        let verifier = self.verifier.lock().await;
+        let worker = self.worker.lock().await;
         lock_mutex(&self.limiter).begin_attempt(Instant::now(), user, address)?;
-        let is_correct = verifier.verify_password(password, hash).await.ok_or(FULL_QUEUE_RETRY_INTERVAL)?;
+        let is_correct = worker
+            .run_job(move || is_password_correct(&password, hash.as_deref()))
+            .await
+            .ok_or(FULL_QUEUE_RETRY_INTERVAL)?;
         if is_correct {
             lock_mutex(&self.limiter).record_success(user, address);
         }
         Ok(is_correct)
+    }
+
+    /// Returns the outcome of hashing `password`, or the time after which to retry.
+    pub async fn hash_password(&self, password: String) -> Result<anyhow::Result<String>, Duration> {
+        self.worker.lock().await.run_job(move || hash_password(&password)).await.ok_or(FULL_QUEUE_RETRY_INTERVAL)
     }
 }

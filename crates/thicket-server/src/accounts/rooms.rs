@@ -47,8 +47,8 @@ impl<'a> StoredRooms<'a> {
         room.get_description().is_some() && (room.has_server(self.server) || !room.is_seeded() && !room.is_private())
     }
 
-    /// Adds the user `name` to the room that `text` identifies or names, or takes the user out of it.
-    pub fn set_membership(&self, connection: &Connection, name: &str, text: &str, is_member: bool) -> Result<()> {
+    /// Returns the room that `text` identifies or names, if [`Self::set_membership`] is allowed for it.
+    pub fn check_membership(&self, name: &str, text: &str, is_member: bool) -> Result<&Room> {
         let user = UserId { server: self.server, name: name.into() };
         let is_visible = |room: &Room| self.is_listed(room);
         let id =
@@ -57,10 +57,18 @@ impl<'a> StoredRooms<'a> {
             })?;
         let room = self.table.get_room(id).expect("find_room returns a room of the table");
         ensure!(!is_member || !room.is_removed(&user), RoomError::Removed(user.name));
+        if room.is_private() && is_member && matches!(room.get_membership(&user), None | Some(Membership::Left)) {
+            bail!("{}; one of the room's administrators must invite the user", RoomError::NotInvited(user.name));
+        }
+        Ok(room)
+    }
+
+    /// Adds the user `name` to the room that `text` identifies or names, or takes the user out of it.
+    pub fn set_membership(&self, connection: &Connection, name: &str, text: &str, is_member: bool) -> Result<()> {
+        let room = self.check_membership(name, text, is_member)?;
+        let id = room.get_id();
         if !room.is_private() {
             rooms::set_member(connection, name, id, is_member)?;
-        } else if is_member && matches!(room.get_membership(&user), None | Some(Membership::Left)) {
-            bail!("{}; one of the room's administrators must invite the user", RoomError::NotInvited(user.name));
         }
         if !room.is_seeded() {
             insert_request(connection, name, if is_member { RoomAction::Join(id) } else { RoomAction::Leave(id) })?;

@@ -1,5 +1,6 @@
 //! The native HTTP API. `docs/api.md` describes it, and `/v1/openapi.json` specifies it.
 
+mod account;
 mod events;
 mod history;
 mod messages;
@@ -40,6 +41,7 @@ struct Document;
 pub(crate) fn build_router(service: Arc<Service>) -> Router {
     let routes = [
         users::list_routes(),
+        account::list_routes(),
         rooms::list_routes(),
         messages::list_routes(),
         history::list_routes(),

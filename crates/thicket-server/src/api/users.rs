@@ -4,21 +4,20 @@ use std::net::SocketAddr;
 
 use axum::Json;
 use axum::extract::{ConnectInfo, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
 use thicket_core::Presence;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{Routes, ServiceState};
-use crate::http::extract::JsonBody;
-use crate::service::{PresenceView, Result, Session, StatusView, UserAddress};
+use crate::http::extract::{JsonBody, choose_device_name};
+use crate::service::{PresenceView, Result, Session, StatusView};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
         .routes(routes!(log_in))
         .routes(routes!(log_out))
-        .routes(routes!(get_identity))
         .routes(routes!(get_status))
         .routes(routes!(list_servers))
         .routes(routes!(list_presence, set_presence))
@@ -29,6 +28,8 @@ pub(super) fn list_routes() -> Routes {
 struct LoginRequest {
     user: String,
     password: String,
+    /// Shown in the user's list of devices. The default is derived from the header `User-Agent`.
+    device_name: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -42,9 +43,12 @@ struct LoginResponse {
 async fn log_in(
     State(service): ServiceState,
     ConnectInfo(address): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
     JsonBody(request): JsonBody<LoginRequest>,
 ) -> Result<Json<LoginResponse>> {
-    let credentials = service.authenticator.log_in(address.ip(), request.user, request.password, None).await?;
+    let device_name = choose_device_name(request.device_name.as_deref(), &headers)?;
+    let credentials =
+        service.authenticator.log_in(address.ip(), request.user, request.password, None, device_name).await?;
     Ok(Json(LoginResponse { token: credentials.token, device: credentials.device }))
 }
 
@@ -52,12 +56,6 @@ async fn log_in(
 #[utoipa::path(post, path = "/v1/logout", responses((status = NO_CONTENT)))]
 async fn log_out(State(service): ServiceState, session: Session) -> Result<StatusCode> {
     service.authenticator.log_out(&session).await.map(|()| StatusCode::NO_CONTENT)
-}
-
-/// Get the token's user
-#[utoipa::path(get, path = "/v1/me", responses((status = OK, body = UserAddress)))]
-async fn get_identity(State(service): ServiceState, session: Session) -> Result<Json<UserAddress>> {
-    service.rooms.get_own_address(&session).map(Json)
 }
 
 /// Get the server's connectivity, catch-up progress and load

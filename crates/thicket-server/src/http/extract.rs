@@ -12,7 +12,8 @@ use axum::{Extension, Json};
 use serde::de::DeserializeOwned;
 
 use super::MAX_REQUEST_BYTES;
-use crate::service::Error;
+use crate::accounts::describe_user_agent;
+use crate::service::{Error, parse_device_name};
 
 pub const NOT_JSON_REASON: &str = "not_json";
 /// The body is JSON, but a field is missing, unknown or of the wrong type.
@@ -64,6 +65,12 @@ impl From<PathRejection> for Error {
 pub fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+}
+
+/// Returns the name for the device of a login: `requested_name`, or else a description of the client.
+pub fn choose_device_name(requested_name: Option<&str>, headers: &HeaderMap) -> Result<Option<String>, Error> {
+    let describe_client = || describe_user_agent(headers.get(header::USER_AGENT)?.to_str().ok()?);
+    Ok(parse_device_name(requested_name.unwrap_or_default())?.or_else(describe_client))
 }
 
 /// The response has no body until the API's layer calls [`add_error_body`].

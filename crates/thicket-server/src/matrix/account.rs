@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use axum::Json;
 use axum::extract::{ConnectInfo, State};
+use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
@@ -13,15 +14,15 @@ use super::events::{ROOM_VERSION, format_display_name, format_presence};
 use super::ids::{check_own_user_id, format_address, format_user_id, parse_address, resolve_user_id};
 use super::responses::KEY_COUNTS;
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply};
-use crate::http::extract::{JsonBody, Path};
+use crate::http::extract::{JsonBody, Path, choose_device_name};
 use crate::service::Error;
 
-const PASSWORD_LOGIN: &str = "m.login.password";
+pub(super) const PASSWORD_LOGIN: &str = "m.login.password";
 
 pub(super) fn list_routes() -> Routes {
-    let disabled = json!({"enabled": false});
+    let [disabled, enabled] = [false, true].map(|is_enabled| json!({"enabled": is_enabled}));
     let capabilities = json!({"capabilities": {
-        "m.change_password": disabled, "m.set_displayname": disabled, "m.set_avatar_url": disabled,
+        "m.change_password": enabled, "m.set_displayname": enabled, "m.set_avatar_url": disabled,
         "m.3pid_changes": disabled, "m.room_versions": {"default": ROOM_VERSION, "available": {ROOM_VERSION: "stable"}},
     }});
     let message_rule = json!({
@@ -53,7 +54,7 @@ pub(super) fn list_routes() -> Routes {
         .route("/keys/query", post(query_keys))
         .route("/keys/claim", post(async |_: Client| Json(json!({"one_time_keys": {}, "failures": {}}))))
         .route("/profile/{user}", get(get_profile))
-        .route("/profile/{user}/displayname", get(get_profile))
+        .route("/profile/{user}/displayname", get(get_profile).put(set_display_name))
         .route("/presence/{user}/status", get(get_presence).put(set_presence))
         .route("/user/{user}/account_data/{type}", get(get_account_data).put(put_account_data))
 }
@@ -68,6 +69,7 @@ struct LoginRequest {
     #[serde(default)]
     password: String,
     device_id: Option<String>,
+    initial_device_display_name: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -78,6 +80,7 @@ struct Identifier {
 async fn log_in(
     State(service): ServiceState,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
     JsonBody(request): JsonBody<LoginRequest>,
 ) -> Reply {
     if request.r#type != PASSWORD_LOGIN {
@@ -88,7 +91,9 @@ async fn log_in(
     let user = parse_address(&name).map_or(name, |address| address.user).to_ascii_lowercase();
     let user_id = format_user_id(&user, &service.context.config.name);
     let device = request.device_id.filter(|device| !device.is_empty());
-    let credentials = service.authenticator.log_in(peer.ip(), user, request.password, device).await?;
+    // An unusable name is no reason to refuse a login, since the user of a client rarely chooses it.
+    let device_name = choose_device_name(request.initial_device_display_name.as_deref(), &headers).unwrap_or_default();
+    let credentials = service.authenticator.log_in(peer.ip(), user, request.password, device, device_name).await?;
     Ok(Json(json!({"user_id": user_id, "access_token": credentials.token, "device_id": credentials.device})))
 }
 
@@ -112,10 +117,32 @@ async fn query_keys(_: Client, JsonBody(query): JsonBody<KeyQuery>) -> Json<Valu
 }
 
 async fn get_profile(State(service): ServiceState, Client(session): Client, Path(user_id): Path<String>) -> Reply {
-    if !service.history.is_known_user(&session, resolve_user_id(&service, &user_id)?).await? {
+    let user = resolve_user_id(&service, &user_id)?;
+    if !service.history.is_known_user(&session, user.clone()).await? {
         return Err(Error::NotFound(format!("user {user_id:?} is unknown on this server")));
     }
-    Ok(Json(json!({"displayname": format_display_name(&parse_address(&user_id)?)})))
+    let display_name = service.profiles.find_display_name(user).await?;
+    Ok(Json(json!({"displayname": format_display_name(&parse_address(&user_id)?, display_name.as_deref())})))
+}
+
+#[derive(Deserialize)]
+struct ProfileRequest {
+    displayname: Option<String>,
+}
+
+async fn set_display_name(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path(user_id): Path<String>,
+    JsonBody(request): JsonBody<ProfileRequest>,
+) -> Reply {
+    check_own_user_id(&service, &session, &user_id)?;
+    let (text, address) = (request.displayname.unwrap_or_default(), service.rooms.get_own_address(&session)?);
+    // A client offers the whole of `format_display_name` for editing.
+    let suffix = format_display_name(&address, Some(""));
+    let text =
+        if text == format_display_name(&address, None) { "" } else { text.strip_suffix(&suffix).unwrap_or(&text) };
+    service.profiles.set_display_name(&session, text).await.map(build_empty_reply)
 }
 
 async fn get_presence(State(service): ServiceState, _: Client, Path(user_id): Path<String>) -> Reply {

@@ -1,6 +1,6 @@
 //! Presents messages and rooms as Matrix events. State events are derived, and never stored or sent.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
@@ -150,11 +150,12 @@ fn format_state_event(
     }
 }
 
-pub fn format_display_name(address: &UserAddress) -> String {
-    format!("{} ({})", address.user, address.server)
+/// Always includes the address, because anybody can choose any `display_name`, and clients show nothing else.
+pub fn format_display_name(UserAddress { user, server }: &UserAddress, display_name: Option<&str>) -> String {
+    display_name.map_or_else(|| format!("{user} ({server})"), |name| format!("{name} ({user}@{server})"))
 }
 
-pub fn format_member(room: RoomId, address: &UserAddress, membership: Membership) -> Event {
+pub fn format_member(room: RoomId, address: &UserAddress, display_name: Option<&str>, membership: Membership) -> Event {
     let user_id = format_address(address);
     let (membership, sender) = match membership {
         Membership::Invited => ("invite", SYSTEM_USER_ID),
@@ -162,14 +163,14 @@ pub fn format_member(room: RoomId, address: &UserAddress, membership: Membership
         Membership::Left => ("leave", &*user_id),
         Membership::Removed | Membership::Unknown | Membership::Disabled => ("leave", SYSTEM_USER_ID),
     };
-    let content = Content::Member { membership, displayname: format_display_name(address) };
+    let content = Content::Member { membership, displayname: format_display_name(address, display_name) };
     format_state_event(room, "m.room.member", &user_id, sender, content)
 }
 
 /// Names the inviter as the sender of an invitation. Clients ignore an event whose ID they have seen, so a membership
 /// that recurs gets a new ID.
 pub fn format_listed_member(room: RoomId, member: &MemberView) -> Event {
-    let mut event = format_member(room, &member.address, member.membership);
+    let mut event = format_member(room, &member.address, member.display_name.as_deref(), member.membership);
     if let (Membership::Invited, Some(inviter)) = (member.membership, &member.inviter) {
         event.sender = format_address(inviter);
     }
@@ -179,21 +180,24 @@ pub fn format_listed_member(room: RoomId, member: &MemberView) -> Event {
     event
 }
 
-/// Returns the senders of `entries`. An open room's remote members are known only through what they send.
-pub fn list_senders(entries: &[Arc<Entry>]) -> BTreeSet<UserAddress> {
+/// Returns the senders of `entries` with their display names. An open room's remote members are known only through what they send.
+pub fn list_senders(entries: &[Arc<Entry>]) -> BTreeMap<UserAddress, Option<String>> {
     let get_sender = |entry: &Arc<Entry>| match &entry.item {
-        Item::Message(message) | Item::Preview(message) => {
-            Some(UserAddress { user: message.user.clone(), server: message.origin.clone() })
-        }
+        Item::Message(message) | Item::Preview(message) => Some((
+            UserAddress { user: message.user.clone(), server: message.origin.clone() },
+            message.display_name.clone(),
+        )),
         Item::Gap(_) => None,
     };
     entries.iter().filter_map(get_sender).collect()
 }
 
 /// Returns member events for `users` if `room` is open, and otherwise none, since its member list is exact.
-pub fn format_inferred_members(room: &RoomView, users: BTreeSet<UserAddress>) -> Vec<Event> {
+pub fn format_inferred_members(room: &RoomView, users: BTreeMap<UserAddress, Option<String>>) -> Vec<Event> {
     let users = users.iter().filter(|_| room.access == Access::Open);
-    users.map(|user| format_member(room.id, user, Membership::Joined)).collect()
+    users
+        .map(|(user, display_name)| format_member(room.id, user, display_name.as_deref(), Membership::Joined))
+        .collect()
 }
 
 pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Event> {

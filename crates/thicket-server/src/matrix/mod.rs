@@ -1,6 +1,7 @@
 //! The part of the Matrix Client-Server API that text chat needs. `docs/matrix.md` lists it.
 
 mod account;
+mod devices;
 mod events;
 mod ids;
 mod messages;
@@ -29,7 +30,13 @@ type Routes = Router<Arc<Service>>;
 type Reply = Result<Json<Value>>;
 
 pub(crate) fn build_router(service: Arc<Service>) -> Router {
-    let routes = [account::list_routes(), rooms::list_routes(), messages::list_routes(), sync::list_routes()];
+    let routes = [
+        account::list_routes(),
+        devices::list_routes(),
+        rooms::list_routes(),
+        messages::list_routes(),
+        sync::list_routes(),
+    ];
     let routes = routes.into_iter().fold(Routes::new(), Routes::merge);
     let versions = json!({"versions": ["r0.6.1", "v1.1", "v1.2", "v1.3"], "unstable_features": {}});
     // Any origin is safe, because a request is authorized by its token and never by a cookie.

@@ -170,9 +170,12 @@ async fn load_room(service: &Arc<Service>, session: &Session, room_id: &str) -> 
     if room.access == Access::Open {
         let page =
             service.history.read_room_page(session, room.id, PageQuery::new(None, true, RECENT_MESSAGE_COUNT)).await?;
-        let senders = list_senders(&page.entries).into_iter().filter(|user| user.server != service.context.config.name);
-        let senders: Vec<_> = senders.filter(|user| members.iter().all(|member| member.address != *user)).collect();
-        members.extend(senders.into_iter().map(MemberView::from_joined_user));
+        let senders =
+            list_senders(&page.entries).into_iter().filter(|(user, _)| user.server != service.context.config.name);
+        let senders: Vec<_> =
+            senders.filter(|(user, _)| members.iter().all(|member| member.address != *user)).collect();
+        members
+            .extend(senders.into_iter().map(|(user, display_name)| MemberView::from_joined_user(user, display_name)));
     }
     Ok((room, members))
 }
@@ -189,8 +192,10 @@ async fn list_joined_members(
     Path(room_id): Path<String>,
 ) -> Reply {
     let (_, members) = load_room(&service, &session, &room_id).await?;
-    let users = members.iter().filter(|member| member.membership == Membership::Joined).map(|member| &member.address);
-    let profiles = users.map(|user| (format_address(user), json!({"display_name": format_display_name(user)})));
+    let users = members.iter().filter(|member| member.membership == Membership::Joined);
+    let profiles = users.map(|MemberView { address, display_name, .. }| {
+        (format_address(address), json!({"display_name": format_display_name(address, display_name.as_deref())}))
+    });
     Ok(Json(json!({"joined": profiles.collect::<Map<_, _>>()})))
 }
 

@@ -1,5 +1,6 @@
 //! `/sync` and its filters.
 
+use std::collections::btree_map::Entry::Vacant;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex};
@@ -268,7 +269,7 @@ impl ResponseBuilder {
         }
         for &id in &changes.left {
             let address = self.service.rooms.get_own_address(&self.session)?;
-            let mut event = events::format_member(id, &address, Membership::Left);
+            let mut event = events::format_member(id, &address, None, Membership::Left);
             // Nothing is stored of a membership that has ended, so the token tells this leave from an earlier one.
             event.event_id += &format!("-{:x}", compute_hash((process_tag, version_hash)));
             rooms.leave.insert(format_room_id(id), json!({"state": {"events": [event]}, "timeline": {"events": []}}));
@@ -348,8 +349,13 @@ impl ResponseBuilder {
         let typing_users = service.hints.list_typing_users(room.id);
         let typing = EphemeralEvent::Typing { user_ids: typing_users.iter().map(format_address).collect() };
         let mut active_users = events::list_senders(&entries);
-        active_users.extend(typing_users);
-        active_users.retain(|user| {
+        for user in typing_users {
+            if let Vacant(entry) = active_users.entry(user) {
+                let id = service.rooms.resolve_user(&entry.key().user, &entry.key().server);
+                entry.insert(if let Ok(id) = id { service.profiles.find_display_name(id).await? } else { None });
+            }
+        }
+        active_users.retain(|user, _| {
             let user_id = Some(format_address(user));
             state_events.iter().all(|event| event.state_key != user_id)
         });

@@ -5,15 +5,13 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::StringRecord;
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
 use crate::files::read_text;
+use crate::spreadsheet::{MAX_TITLE_ROWS, Sheet, describe_line};
 
-const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
-/// The header must be among the first rows.
-const MAX_TITLE_ROWS: usize = 20;
 const IGNORED_COLUMNS: [&str; 4] = ["note", "notes", "comment", "comments"];
 /// These are never numbers, even if a cell looks like one.
 const TEXT_FIELDS: [&str; 9] =
@@ -30,38 +28,18 @@ pub(super) fn read_rows<Row: DeserializeOwned>(path: &Path, key_columns: &[&str]
 }
 
 fn parse_rows<Row: DeserializeOwned>(text: &str, key_columns: &[&str]) -> Result<Vec<Row>> {
-    for delimiter in DELIMITERS {
-        let mut builder = ReaderBuilder::new();
-        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
-        let mut records = builder.from_reader(text.as_bytes()).into_records();
-        let mut headers = records
-            .by_ref()
-            .take(MAX_TITLE_ROWS)
-            .flatten()
-            .map(|record| Vec::from_iter(record.iter().map(normalize_column)));
-        let Some(columns) =
-            headers.find(|columns| key_columns.iter().all(|key| columns.iter().any(|column| column == key)))
-        else {
-            continue;
-        };
-        let mut rows = Vec::new();
-        for record in records {
-            let record = record?;
-            let describe_line = || format!("line {}", record.position().map_or(0, csv::Position::line));
-            let table = build_table(&columns, &record, delimiter).with_context(describe_line)?;
-            if !table.is_empty() {
-                rows.push(table.try_into().with_context(describe_line)?);
-            }
+    let sheet = Sheet::parse(text, |columns| key_columns.iter().all(|key| columns.iter().any(|column| column == key)))?
+        .with_context(|| {
+            format!("none of the first {MAX_TITLE_ROWS} rows is a header with the columns {key_columns:?}")
+        })?;
+    let mut rows = Vec::new();
+    for record in &sheet.records {
+        let table = build_table(&sheet.columns, record, sheet.delimiter).with_context(|| describe_line(record))?;
+        if !table.is_empty() {
+            rows.push(table.try_into().with_context(|| describe_line(record))?);
         }
-        return Ok(rows);
     }
-    bail!("none of the first {MAX_TITLE_ROWS} rows is a header with the columns {key_columns:?}")
-}
-
-/// Converts a heading such as `Latency (ms)` to `latency_ms`.
-fn normalize_column(heading: &str) -> String {
-    let words = heading.split(|character: char| !character.is_alphanumeric() && character != '.');
-    Vec::from_iter(words.filter(|word| !word.is_empty())).join("_").to_lowercase()
+    Ok(rows)
 }
 
 fn build_table(columns: &[String], record: &StringRecord, delimiter: u8) -> Result<Table> {

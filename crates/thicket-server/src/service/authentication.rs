@@ -2,12 +2,15 @@
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use thicket_core::directory::{MAX_NAME_BYTES, normalize_user_name};
+use thicket_store::client::accounts::UserRow;
 use thicket_store::client::{accounts, room_requests, rooms, unread};
+use thicket_store::rusqlite::{self, Connection};
 
 use super::session::{AccessVersion, AccountAccess};
-use super::{Database, Error, Result, Rooms, Session, lock_mutex};
+use super::{Database, Devices, Error, Result, Rooms, Session, lock_mutex};
 use crate::accounts::{Credentials, PasswordChecker, TemporaryTokens, TokenHash, hash_token};
 
 fn normalize_name(name: &str) -> Result<String> {
@@ -23,20 +26,37 @@ fn check_device(device: &str) -> Result<()> {
     })
 }
 
+/// The user may have been disabled or reset during the verification of the password in `row`.
+fn is_password_current(connection: &Connection, row: &UserRow) -> rusqlite::Result<bool> {
+    let current = accounts::find_user(connection, &row.name)?;
+    Ok(current.is_some_and(|current| !current.is_disabled && current.password_hash == row.password_hash))
+}
+
+fn describe_rate_limit(retry_after: Duration) -> Error {
+    Error::RateLimited { requests: "login attempts", retry_after }
+}
+
 /// Turns passwords into tokens, and tokens into sessions.
 pub struct Authenticator {
     database: Arc<Database>,
     rooms: Arc<Rooms>,
+    devices: Arc<Devices>,
     service_tokens: Vec<TokenHash>,
     password_checker: PasswordChecker,
     temporary_tokens: Mutex<TemporaryTokens>,
 }
 
 impl Authenticator {
-    pub(super) fn new(database: Arc<Database>, rooms: Arc<Rooms>, service_tokens: Vec<TokenHash>) -> Self {
+    pub(super) fn new(
+        database: Arc<Database>,
+        rooms: Arc<Rooms>,
+        devices: Arc<Devices>,
+        service_tokens: Vec<TokenHash>,
+    ) -> Self {
         Self {
             database,
             rooms,
+            devices,
             service_tokens,
             password_checker: PasswordChecker::default(),
             temporary_tokens: Mutex::default(),
@@ -48,6 +68,7 @@ impl Authenticator {
         let acting_user = acting_user.map(normalize_name).transpose()?;
         let acting_user = acting_user.as_deref();
         let session = self.load_session(hash_token(token), acting_user.map(Arc::from)).await?;
+        self.devices.record_use(&session);
         match acting_user {
             Some(user) if session.user.as_deref() != Some(user) => {
                 Err(Error::Forbidden(format!("user is {user:?}, but only a service token can act as another user")))
@@ -97,24 +118,16 @@ impl Authenticator {
         user: String,
         password: String,
         device: Option<String>,
+        device_name: Option<String>,
     ) -> Result<Credentials> {
         let user = normalize_name(&user)?;
         device.as_deref().map(check_device).transpose()?;
-        let name = user.clone();
-        let account = self.database.read(move |connection| {
-            Ok((accounts::find_user(connection, &name)?, accounts::get_access_version(connection)?))
-        });
-        let (row, access_version) = account.await?;
-        let hash = row.as_ref().filter(|row| !row.is_disabled).and_then(|row| row.password_hash.clone());
-        let outcome = self.password_checker.check_password(&user, address, password, hash).await;
-        if !outcome.map_err(|retry_after| Error::RateLimited { requests: "login attempts", retry_after })? {
-            return Err(Error::IncorrectPassword);
-        }
-        let (name, credentials) = (user.clone(), Credentials::generate(device.clone()));
+        let (row, access_version) = self.verify_password(address, &user, password).await?;
+        let credentials = Credentials::generate(device.clone());
         let saved_credentials = self.database.write(move |connection| {
-            // The user may have been disabled or reset during the verification.
-            let is_unchanged = accounts::find_user(connection, &name)? == row;
-            is_unchanged.then(|| credentials.save(connection, &name)).transpose()
+            is_password_current(connection, &row)?
+                .then(|| credentials.save(connection, &row.name, device_name))
+                .transpose()
         });
         saved_credentials
             .await
@@ -125,6 +138,44 @@ impl Authenticator {
                 Some(credentials)
             })
             .ok_or(Error::IncorrectPassword)
+    }
+
+    /// Returns the account of `user` and the access version as they were when the verification began.
+    async fn verify_password(&self, address: IpAddr, user: &str, password: String) -> Result<(UserRow, i64)> {
+        let name = user.to_owned();
+        let account = self.database.read(move |connection| {
+            Ok((accounts::find_user(connection, &name)?, accounts::get_access_version(connection)?))
+        });
+        let (row, access_version) = account.await?;
+        let hash = row.as_ref().filter(|row| !row.is_disabled).and_then(|row| row.password_hash.clone());
+        let is_correct =
+            self.password_checker.check_password(user, address, password, hash).await.map_err(describe_rate_limit)?;
+        Ok((row.filter(|_| is_correct).ok_or(Error::IncorrectPassword)?, access_version))
+    }
+
+    /// A wrong `current_password` counts as a failed login.
+    pub async fn change_password(
+        &self,
+        session: &Session,
+        address: IpAddr,
+        current_password: String,
+        new_password: String,
+        signs_out_other_devices: bool,
+    ) -> Result<()> {
+        let (user, device) = session.get_device()?;
+        let (row, _) = self.verify_password(address, &user, current_password).await?;
+        let hash = self.password_checker.hash_password(new_password).await.map_err(describe_rate_limit)?;
+        let hash = hash.map_err(|error| Error::Invalid(format!("the new {error}")).with_reason("password_length"))?;
+        let is_changed = self.database.write(move |connection| {
+            if !is_password_current(connection, &row)? {
+                return Ok(false);
+            }
+            if signs_out_other_devices {
+                accounts::delete_other_tokens(connection, &user, &device)?;
+            }
+            accounts::set_password_hash(connection, &user, &hash).map(|()| true)
+        });
+        is_changed.await?.then_some(()).ok_or(Error::IncorrectPassword)
     }
 
     pub async fn log_out(&self, session: &Session) -> Result<()> {

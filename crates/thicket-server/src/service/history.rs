@@ -9,6 +9,7 @@ use thicket_store::history::{OrderKey, get_gap_key};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
 
+use super::profiles::find_display_name;
 use super::{Database, Entry, Error, GapView, Item, MessageView, Result, Rooms, Session};
 use crate::ServerContext;
 
@@ -211,6 +212,7 @@ impl History {
             room: self.rooms.format_room(message.room),
             origin: self.context.node.get_roster().get_server_name(message.id.log.origin),
             user: message.user.to_string(),
+            display_name: find_display_name(connection, self.context.server_id, message.id.log.origin, &message.user)?,
             undecodable: body.is_err(),
             body: body.unwrap_or_else(|error| error.to_string()),
             priority: message.priority,

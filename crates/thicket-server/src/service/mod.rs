@@ -6,6 +6,7 @@ mod account_data;
 mod authentication;
 mod database;
 mod delivery;
+mod devices;
 mod error;
 mod feed;
 mod follower;
@@ -13,6 +14,7 @@ mod hints;
 mod history;
 mod membership;
 mod previews;
+mod profiles;
 mod recent_messages;
 mod room_history;
 mod rooms;
@@ -23,11 +25,14 @@ mod unread;
 mod views;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use account_data::AccountData;
 use authentication::Authenticator;
 use database::Database;
 use delivery::Deliveries;
+use devices::Devices;
+pub(crate) use devices::{DeviceView, parse_device_name};
 pub(crate) use error::{Error, Result};
 use feed::Feed;
 pub(crate) use feed::{FeedPosition, Notice, Updates};
@@ -36,6 +41,7 @@ use history::History;
 pub(crate) use history::PageQuery;
 use membership::RoomChanges;
 use previews::Previews;
+use profiles::Profiles;
 use recent_messages::RecentMessages;
 use room_history::RoomHistory;
 pub(crate) use room_history::{HistoryPage, HistoryRequest};
@@ -51,11 +57,15 @@ pub(crate) use views::*;
 use crate::ServerContext;
 use crate::accounts::hash_token;
 
+const SAVE_INTERVAL: Duration = Duration::from_secs(600);
+
 pub(crate) struct Service {
     pub context: ServerContext,
     database: Arc<Database>,
     pub rooms: Arc<Rooms>,
     pub authenticator: Arc<Authenticator>,
+    pub devices: Arc<Devices>,
+    pub profiles: Profiles,
     pub history: Arc<History>,
     pub room_history: Arc<RoomHistory>,
     pub previews: Previews,
@@ -77,7 +87,9 @@ impl Service {
             context.config.client.load_service_tokens()?.iter().map(|token| hash_token(token)).collect();
         let database = Arc::new(Database::new(context.node.clone(), context.readers.clone()));
         let rooms = Arc::new(Rooms::new(context.clone(), database.clone()));
-        let authenticator = Arc::new(Authenticator::new(database.clone(), rooms.clone(), service_tokens));
+        let devices = Arc::new(Devices::new(context.node.clone(), database.clone()));
+        let authenticator =
+            Arc::new(Authenticator::new(database.clone(), rooms.clone(), devices.clone(), service_tokens));
         let history = Arc::new(History::new(context.clone(), database.clone(), rooms.clone()));
         let recent_messages = Arc::new(RecentMessages::new(context.server_id));
         let feed = Arc::new(Feed::new(
@@ -116,6 +128,8 @@ impl Service {
             sender: Sender::new(context.clone(), database.clone(), rooms.clone(), feed.clone()),
             deliveries: Deliveries::new(context.clone(), database.clone(), rooms.clone(), history.clone()),
             account_data: AccountData::new(database.clone(), feed.clone()),
+            profiles: Profiles::new(context.server_id, database.clone()),
+            devices,
             context,
             database,
             rooms,
@@ -123,7 +137,18 @@ impl Service {
             history,
             feed,
         });
-        Ok((service.clone(), follower::follow_node(service, events)))
+        let (follower, saver) = (follower::follow_node(service.clone(), events), service.clone().save_periodically());
+        Ok((service, async move { _ = tokio::join!(follower, saver) }))
+    }
+
+    /// Stores what changes too often to write each change, at an interval and at shutdown.
+    async fn save_periodically(self: Arc<Self>) {
+        let interval = self.context.node.get_clock().convert_to_real(SAVE_INTERVAL);
+        while !self.context.shutdown.is_cancelled() {
+            self.context.shutdown.run_until_cancelled(tokio::time::sleep(interval)).await;
+            // The values stay in memory after a failure, which the status reports.
+            self.devices.save_uses().await.ok();
+        }
     }
 }
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use thicket_core::directory::{Access, Membership, Room, RoomError, RoomTable, UserId, normalize_user_name};
 use thicket_core::{RoomId, ServerId};
 use thicket_store::client::rooms;
+use thicket_store::rusqlite::{self, Connection};
 
+use super::profiles::find_display_name;
 use super::{Database, Error, MemberView, Result, RoomView, Session, UserAddress};
 use crate::ServerContext;
 use crate::room_names::{self, LookupError};
@@ -151,14 +153,16 @@ impl Rooms {
     }
 
     /// Lists all users of a private room. For an open room, lists the local users and those with a role or a removal.
-    pub async fn list_members(&self, view: &RoomView) -> Result<Vec<MemberView>> {
-        let (id, server) = (view.id, self.context.server_id);
-        let Some(room) = self.find_room(id) else { return Ok(Vec::new()) };
-        let mut local_revisions = BTreeMap::new();
-        if view.access == Access::Open {
-            local_revisions =
-                self.database.read(move |connection| rooms::list_member_revisions(connection, id)).await?;
-        }
+    pub async fn list_members(self: &Arc<Self>, view: &RoomView) -> Result<Vec<MemberView>> {
+        let Some(room) = self.find_room(view.id) else { return Ok(Vec::new()) };
+        let is_open = view.access == Access::Open;
+        self.database.read_with(self, move |rooms, connection| rooms.query_members(connection, &room, is_open)).await
+    }
+
+    fn query_members(&self, connection: &Connection, room: &Room, is_open: bool) -> rusqlite::Result<Vec<MemberView>> {
+        let server = self.context.server_id;
+        let mut local_revisions =
+            if is_open { rooms::list_member_revisions(connection, room.get_id())? } else { BTreeMap::new() };
         let mut members = Vec::new();
         for member in room.list_members() {
             let is_local = member.user.server == server;
@@ -167,6 +171,7 @@ impl Rooms {
             let is_joined = local_revision.is_some() || !is_local && (member.is_administrator || member.is_poster);
             members.push(MemberView {
                 address: self.get_address(member.user.server, &member.user.name),
+                display_name: find_display_name(connection, server, member.user.server, &member.user.name)?,
                 membership: member.membership.unwrap_or(if is_joined { Membership::Joined } else { Membership::Left }),
                 administrator: member.is_administrator,
                 poster: member.is_poster,
@@ -174,11 +179,16 @@ impl Rooms {
                 revision: member.revision.wrapping_add(local_revision.unwrap_or(0)),
             });
         }
-        members.extend(local_revisions.into_iter().map(|(name, revision)| MemberView {
-            revision,
-            administrator: room.is_administrator(&UserId { server, name: name.as_str().into() }),
-            ..MemberView::from_joined_user(self.get_address(server, &name))
-        }));
+        for (name, revision) in local_revisions {
+            members.push(MemberView {
+                revision,
+                administrator: room.is_administrator(&UserId { server, name: name.as_str().into() }),
+                ..MemberView::from_joined_user(
+                    self.get_address(server, &name),
+                    find_display_name(connection, server, server, &name)?,
+                )
+            });
+        }
         Ok(members)
     }
 }

@@ -50,6 +50,12 @@ impl Session {
         self.user.as_ref().ok_or_else(describe_error)
     }
 
+    /// Returns the user and the device. Fails for a service token.
+    pub(super) fn get_device(&self) -> Result<(Arc<str>, String)> {
+        let describe_error = || Error::Invalid("a service token has no account, password or devices".to_owned());
+        self.user.clone().zip(self.device.clone()).ok_or_else(describe_error)
+    }
+
     pub(super) fn get_user_id(&self) -> Option<UserId> {
         Some(UserId { server: self.server, name: self.user.clone()? })
     }

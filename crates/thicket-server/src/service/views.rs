@@ -31,6 +31,9 @@ pub struct MessageView {
     /// The sender's server.
     pub origin: String,
     pub user: String,
+    /// The sender's own choice of a name, where this server knows it. Show it beside `user`, since it is not unique.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub display_name: Option<String>,
     pub body: String,
     #[schema(value_type = String, pattern = "^(normal|urgent)$")]
     pub priority: Priority,
@@ -100,6 +103,8 @@ pub struct UserAddress {
 pub struct MemberView {
     #[serde(flatten)]
     pub address: UserAddress,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub display_name: Option<String>,
     /// `unknown` means that the user's server has no such account.
     #[schema(value_type = String, pattern = "^(invited|joined|left|removed|unknown|disabled)$")]
     pub membership: Membership,
@@ -114,9 +119,10 @@ pub struct MemberView {
 }
 
 impl MemberView {
-    pub fn from_joined_user(address: UserAddress) -> Self {
+    pub fn from_joined_user(address: UserAddress, display_name: Option<String>) -> Self {
         Self {
             address,
+            display_name,
             membership: Membership::Joined,
             administrator: false,
             poster: false,

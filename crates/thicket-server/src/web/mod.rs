@@ -40,6 +40,7 @@ const ASSETS: &[(&str, &str)] = &include_assets![
     "vendor/lit-html/directives/live.js",
     "vendor/lit-html/directives/repeat.js",
     "vendor/lit-html/lit-html.js",
+    "views/account.js",
     "views/application.js",
     "views/banners.js",
     "views/common.js",

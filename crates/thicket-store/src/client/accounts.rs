@@ -9,18 +9,28 @@ pub struct UserRow {
     pub password_hash: Option<String>,
     pub is_disabled: bool,
     pub account_id: AccountId,
+    pub display_name: Option<String>,
+}
+
+/// The holder of one token.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Device {
+    pub id: String,
+    pub name: Option<String>,
+    pub created_at_ms: Option<i64>,
+    pub last_used_at_ms: Option<i64>,
 }
 
 fn decode_user(row: &rusqlite::Row<'_>) -> Result<UserRow> {
-    let account_id = AccountId(row.get("account_id")?);
-    Ok(UserRow { name: row.get(0)?, password_hash: row.get(1)?, is_disabled: row.get(2)?, account_id })
+    let (account_id, display_name) = (AccountId(row.get("account_id")?), row.get("display_name")?);
+    Ok(UserRow { name: row.get(0)?, password_hash: row.get(1)?, is_disabled: row.get(2)?, account_id, display_name })
 }
 
 /// Returns `false` if the user exists.
 pub fn insert_user(connection: &Connection, name: &str, password_hash: Option<&str>) -> Result<bool> {
     let sql = "INSERT INTO users (name, password_hash, account_id) VALUES (?, ?, max(1, random() & ?))
                ON CONFLICT DO NOTHING";
-    Ok(connection.execute(sql, params![name, password_hash, (1u32 << ACCOUNT_ID_BITS) - 1])? == 1)
+    Ok(connection.prepare_cached(sql)?.execute(params![name, password_hash, (1u32 << ACCOUNT_ID_BITS) - 1])? == 1)
 }
 
 pub fn find_user(connection: &Connection, name: &str) -> Result<Option<UserRow>> {
@@ -35,14 +45,26 @@ pub fn set_password_hash(connection: &Connection, name: &str, password_hash: &st
     connection.execute("UPDATE users SET password_hash = ? WHERE name = ?", [password_hash, name]).map(drop)
 }
 
+pub fn find_display_name(connection: &Connection, name: &str) -> Result<Option<String>> {
+    let mut statement = connection.prepare_cached("SELECT display_name FROM users WHERE name = ?")?;
+    statement.query_row([name], |row| row.get(0)).optional().map(Option::flatten)
+}
+
+pub fn set_display_name(connection: &Connection, name: &str, display_name: Option<&str>) -> Result<()> {
+    let sql = "UPDATE users SET display_name = ?1 WHERE name = ?2 AND display_name IS NOT ?1";
+    connection.prepare_cached(sql)?.execute(params![display_name, name]).map(drop)
+}
+
 pub fn set_disabled(connection: &Connection, name: &str, is_disabled: bool) -> Result<()> {
     connection.execute("UPDATE users SET is_disabled = ? WHERE name = ?", params![is_disabled, name]).map(drop)
 }
 
 /// Replaces the earlier token of `device`, if any.
-pub fn insert_token(connection: &Connection, hash: &[u8], user: &str, device: &str) -> Result<()> {
-    delete_tokens(connection, user, Some(device))?;
-    connection.execute("INSERT INTO tokens VALUES (?, ?, ?)", params![hash, user, device]).map(drop)
+pub fn insert_token(connection: &Connection, hash: &[u8], user: &str, device: &Device) -> Result<()> {
+    let Device { id, name, created_at_ms, last_used_at_ms } = device;
+    delete_tokens(connection, user, Some(id))?;
+    let values = params![hash, user, id, name, created_at_ms, last_used_at_ms];
+    connection.execute("INSERT INTO tokens VALUES (?, ?, ?, ?, ?, ?)", values).map(drop)
 }
 
 /// Returns the user and the device of a token.
@@ -51,11 +73,33 @@ pub fn find_token(connection: &Connection, hash: &[u8]) -> Result<Option<(String
     statement.query_row([hash], |row| row.try_into()).optional()
 }
 
-pub fn list_devices(connection: &Connection, user: &str) -> Result<Vec<String>> {
-    connection
-        .prepare_cached("SELECT device FROM tokens WHERE user = ?")?
-        .query_map([user], |row| row.get(0))?
-        .collect()
+/// Returns the devices of `user`, oldest first.
+pub fn list_devices(connection: &Connection, user: &str) -> Result<Vec<Device>> {
+    let mut statement = connection.prepare_cached(
+        "SELECT device, device_name, created_at_ms, last_used_at_ms FROM tokens WHERE user = ?
+         ORDER BY created_at_ms, device",
+    )?;
+    let decode_device = |row: &rusqlite::Row<'_>| {
+        let (id, name, created_at_ms, last_used_at_ms) = row.try_into()?;
+        Ok(Device { id, name, created_at_ms, last_used_at_ms })
+    };
+    statement.query_map([user], decode_device)?.collect()
+}
+
+/// Returns `false` if `user` has no such device.
+pub fn set_device_name(connection: &Connection, user: &str, device: &str, name: Option<&str>) -> Result<bool> {
+    let sql = "UPDATE tokens SET device_name = ? WHERE user = ? AND device = ?";
+    Ok(connection.execute(sql, params![name, user, device])? == 1)
+}
+
+pub fn record_device_use(connection: &Connection, user: &str, device: &str, unix_time_ms: i64) -> Result<()> {
+    let sql = "UPDATE tokens SET last_used_at_ms = ? WHERE user = ? AND device = ?";
+    connection.prepare_cached(sql)?.execute(params![unix_time_ms, user, device]).map(drop)
+}
+
+/// Deletes the tokens of `user`, except that of `device`.
+pub fn delete_other_tokens(connection: &Connection, user: &str, device: &str) -> Result<()> {
+    connection.execute("DELETE FROM tokens WHERE user = ? AND device != ?", [user, device]).map(drop)
 }
 
 /// Deletes the token of `device`, or all tokens of `user`. Returns their number.

@@ -39,7 +39,13 @@ impl Fixture {
 
 fn add_user(connection: &Connection, name: &str) {
     accounts::insert_user(connection, name, None).unwrap();
-    accounts::insert_token(connection, name.as_bytes(), name, "phone").unwrap();
+    accounts::insert_token(
+        connection,
+        name.as_bytes(),
+        name,
+        &accounts::Device { id: "phone".into(), ..Default::default() },
+    )
+    .unwrap();
     set_member(connection, name, RoomId(1), true).unwrap();
 }
 

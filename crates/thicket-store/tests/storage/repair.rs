@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use thicket_store::client::accounts::{find_token, find_user, insert_token, insert_user};
+use thicket_store::client::accounts::{Device, find_token, find_user, insert_token, insert_user};
 use thicket_store::repair::{PageScan, Repair, list_reports, list_unreported_losses};
 use thicket_store::timeline::TimelineItem;
 use thicket_store::{DATABASE_FILE_NAME, create_backup, restore_backup};
@@ -74,7 +74,8 @@ fn writes_during_copy_are_kept() {
     storage.delete_text(LOG, 100).unwrap();
     storage.put_state(b"key", b"value").unwrap();
     commit_messages(&mut storage, MESSAGE_COUNT + 1..MESSAGE_COUNT + 50);
-    insert_token(&open_writer(directory.path()), b"hash", "amina", "phone").unwrap();
+    insert_token(&open_writer(directory.path()), b"hash", "amina", &Device { id: "phone".into(), ..Device::default() })
+        .unwrap();
     storage.close().unwrap();
     repair.finish(changes).unwrap();
 
@@ -147,7 +148,7 @@ fn restore_after_loss_of_users_returns_accounts_of_backup_without_tokens() {
     let directory = tempfile::tempdir().unwrap();
     let (connection, backup_path) = (open_writer(directory.path()), directory.path().join("backup.db"));
     insert_user(&connection, "amina", Some("a password hash")).unwrap();
-    insert_token(&connection, b"hash", "amina", "phone").unwrap();
+    insert_token(&connection, b"hash", "amina", &Device { id: "phone".into(), ..Device::default() }).unwrap();
     drop(connection);
     create_backup(directory.path(), &backup_path).unwrap();
     zero_pages(directory.path(), &["a password hash".to_owned()]);

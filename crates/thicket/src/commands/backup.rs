@@ -11,7 +11,8 @@ use crate::output::print_line;
 
 const ACCOUNTS_KEPT: &str = "kept the current users, tokens, memberships and idempotency keys";
 const ACCOUNTS_REVERTED: &str = "the current accounts could not be read, so they are those of the backup and every token \
-    is revoked. Repeat any later `thicket user disable`, `reset` or `leave` before you start the server";
+    is revoked. Repeat any later `thicket user disable`, `reset` or `leave` before you start the server. The passwords \
+    are those of the backup too, even where users have changed them since; `thicket user reset-all` replaces them";
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -5,6 +5,15 @@ type StringKey = keyof typeof import("./strings/en.json");
 interface UserAddress {
   user: string;
   server: string;
+  display_name?: string;
+}
+
+interface Device {
+  device: string;
+  name: string | null;
+  created_at_ms: number | null;
+  last_used_at_ms: number | null;
+  current: boolean;
 }
 
 interface Room {
@@ -39,6 +48,7 @@ interface Message {
   room: string;
   origin: string;
   user: string;
+  display_name?: string;
   body: string;
   priority: "normal" | "urgent";
   sent_at_ms: number;

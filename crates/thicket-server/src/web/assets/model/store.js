@@ -82,5 +82,5 @@ export function isOwnAddress({ user, server }) {
 
 /** @param {Message} message */
 export function getSender(message) {
-  return { user: message.user, server: message.origin };
+  return { user: message.user, server: message.origin, display_name: message.display_name };
 }

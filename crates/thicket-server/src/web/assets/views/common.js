@@ -29,11 +29,14 @@ export function renderPresence(address) {
   return html`<span class="presence ${status}" title=${getText(`presence.${status}`)}></span>`;
 }
 
-/** @param {UserAddress} address */
+/**
+ * Anybody can choose any display name, so the address always follows it.
+ * @param {UserAddress} address
+ */
 export function renderUser(address) {
   return html`<span
-    >${renderPresence(formatAddress(address))}<strong><bdi>${address.user}</bdi></strong>
-    <bdi class="muted">${address.server}</bdi></span
+    >${renderPresence(formatAddress(address))}<strong><bdi>${address.display_name ?? address.user}</bdi></strong>
+    <bdi class="muted">${address.display_name ? formatAddress(address) : address.server}</bdi></span
   >`;
 }
 

@@ -4,6 +4,7 @@ import { html, nothing, repeat } from "../libraries.js";
 import { getRoomLink, getSelectedRoom, store } from "../model/store.js";
 import { signOut } from "../session.js";
 import { getText } from "../strings.js";
+import { openAccountDialog } from "./account.js";
 import { formatUnreadCount, renderLanguageMenu, renderPresence } from "./common.js";
 import { openCreateDialog, openDirectDialog } from "./room_dialogs.js";
 
@@ -48,6 +49,7 @@ export function renderRoomList() {
     <footer>
       <button id="new-room" @click=${openCreateDialog}>${getText("create.title")}</button>
       <button id="new-direct" @click=${openDirectDialog}>${getText("direct.title")}</button>
+      <button id="show-account" @click=${() => openAccountDialog()}>${getText("account.title")}</button>
       ${renderLanguageMenu()}
     </footer>
   </nav>`;

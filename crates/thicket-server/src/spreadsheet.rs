@@ -1,0 +1,149 @@
+//! Reads CSV files as spreadsheets save them, and writes ones whose text a spreadsheet does not interpret.
+
+use std::borrow::Cow;
+
+use csv::{QuoteStyle, ReaderBuilder, StringRecord, Terminator, Trim, WriterBuilder};
+use serde::Deserialize;
+
+/// The header must be among the first rows.
+pub(crate) const MAX_TITLE_ROWS: usize = 20;
+/// Without it, Excel reads a file in the system's legacy encoding.
+pub const BYTE_ORDER_MARK: &str = "\u{feff}";
+
+pub(crate) struct Sheet {
+    /// Normalized by [`normalize_column`].
+    pub columns: Vec<String>,
+    pub delimiter: u8,
+    /// The rows below the header, with trimmed cells.
+    pub records: Vec<StringRecord>,
+}
+
+impl Sheet {
+    /// The header is the first row whose columns satisfy `is_header`, with the delimiter that gives it the most columns.
+    pub fn parse(text: &str, is_header: impl Fn(&[String]) -> bool) -> csv::Result<Option<Self>> {
+        // Of equal candidates the last one wins, which is the comma.
+        let candidates = [b'\t', b';', b','].into_iter().filter_map(|delimiter| {
+            let mut builder = ReaderBuilder::new();
+            builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+            let mut records = builder.from_reader(text.as_bytes()).into_records();
+            let rows = records.by_ref().take(MAX_TITLE_ROWS).flatten();
+            let mut headers = rows.map(|record| Vec::from_iter(record.iter().map(normalize_column)));
+            Some((headers.find(|columns| is_header(columns))?, delimiter, records))
+        });
+        let best = candidates.max_by_key(|(columns, ..)| columns.len());
+        best.map(|(columns, delimiter, records)| {
+            Ok(Self { columns, delimiter, records: records.collect::<Result<_, _>>()? })
+        })
+        .transpose()
+    }
+}
+
+/// Returns the context for an error in `record`.
+pub(crate) fn describe_line(record: &StringRecord) -> String {
+    format!("line {}", record.position().map_or(0, csv::Position::line))
+}
+
+/// Converts a heading such as `Latency (ms)` to `latency_ms`.
+fn normalize_column(heading: &str) -> String {
+    let words = heading.split(|character: char| !character.is_alphanumeric() && character != '.');
+    Vec::from_iter(words.filter(|word| !word.is_empty())).join("_").to_lowercase()
+}
+
+/// A spreadsheet expects the semicolon where the comma is the decimal mark.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Delimiter {
+    #[default]
+    Comma,
+    Semicolon,
+}
+
+/// Returns one line of CSV.
+pub fn format_row(cells: impl IntoIterator<Item = impl AsRef<str>>, delimiter: Delimiter) -> String {
+    let mut builder = WriterBuilder::new();
+    builder.quote_style(QuoteStyle::Always).terminator(Terminator::CRLF).buffer_capacity(512);
+    builder.delimiter(match delimiter {
+        Delimiter::Comma => b',',
+        Delimiter::Semicolon => b';',
+    });
+    let mut writer = builder.from_writer(Vec::new());
+    cells.into_iter().try_for_each(|cell| writer.write_field(cell.as_ref())).expect("writing to a vector succeeds");
+    writer.write_record(None::<&str>).expect("writing to a vector succeeds");
+    String::from_utf8(writer.into_inner().expect("writing to a vector succeeds")).expect("the cells are UTF-8")
+}
+
+/// Prefixes an apostrophe if a spreadsheet could take `text` for a formula, a number, a date or a truth value. Text that
+/// starts with an apostrophe gets another, so removing one always gives the original.
+pub fn escape_text(text: &str) -> Cow<'_, str> {
+    let content = text.trim();
+    let is_formula =
+        content.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) || text.starts_with(['\t', '\r']);
+    let is_boolean =
+        ["true", "false", "vrai", "faux", "verdadero", "falso"].iter().any(|word| content.eq_ignore_ascii_case(word));
+    if is_formula || is_numeric(content) || is_boolean || text.starts_with(['\'', '#']) {
+        format!("'{text}").into()
+    } else {
+        text.into()
+    }
+}
+
+/// Returns whether `text` may be a number, an amount, a time or a date in one of the page's languages.
+fn is_numeric(text: &str) -> bool {
+    const MONTHS: &str = "january february march april may june july august september october november december \
+        janvier février mars avril mai juin juillet août septembre octobre novembre décembre \
+        enero febrero marzo abril mayo junio julio agosto septiembre octubre noviembre diciembre";
+    let is_month =
+        |word: &str| word.len() >= 3 && MONTHS.split(' ').any(|month| month.starts_with(&word.to_lowercase()));
+    // Such as `PM`, `USD` or an exponent's `e`. It never comes first, so `ali2` is text.
+    let is_unit = |word: &str| word.chars().count() <= 3;
+    let mut words = text.split(|character: char| !character.is_alphabetic());
+    text.contains(char::is_numeric)
+        && words.next().is_some_and(|word| word.is_empty() || is_month(word))
+        && words.all(|word| is_unit(word) || is_month(word))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escapes_what_a_spreadsheet_would_interpret() {
+        for text in [
+            "=1+1",
+            " =A1",
+            "+509 3701",
+            "-5 degrees here",
+            "@room go",
+            "007",
+            "3/4",
+            "1e5",
+            "3 March 2027 10:00 AM",
+            "Mar-3",
+            "$5",
+            "2027年3月",
+            "TRUE",
+            "#N/A",
+            "'tis",
+        ] {
+            assert_eq!(escape_text(text), format!("'{text}"));
+        }
+        for text in [
+            "",
+            "Road closed",
+            "40 tents arrive at 14:00",
+            "a=b",
+            "camp-1",
+            "40 tents",
+            "ali2",
+            "mario2",
+            "نحتاج إلى طبيب",
+        ] {
+            assert_eq!(escape_text(text), text);
+        }
+    }
+
+    #[test]
+    fn quotes_delimiters_quotes_and_line_breaks() {
+        assert_eq!(format_row(["a;b", "\"c\"\nd", ""], Delimiter::Semicolon), "\"a;b\";\"\"\"c\"\"\nd\";\"\"\r\n");
+    }
+}

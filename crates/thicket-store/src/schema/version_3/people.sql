@@ -1,0 +1,6 @@
+ALTER TABLE users ADD COLUMN display_name TEXT;
+
+-- What a person recognizes a device by. Each is NULL if it is unknown, as for the tokens from before schema version 3.
+ALTER TABLE tokens ADD COLUMN device_name TEXT;
+ALTER TABLE tokens ADD COLUMN created_at_ms INTEGER;
+ALTER TABLE tokens ADD COLUMN last_used_at_ms INTEGER;
