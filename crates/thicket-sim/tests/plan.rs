@@ -153,10 +153,12 @@ fn example_from_csv_files_reports_usage_and_full_mesh() {
 
 #[test]
 fn unknown_field_in_every_link_is_reported_once() {
-    let links = (0..60)
-        .map(|index| format!("[[links]]\nname = 'l{index}'\na = 'hq'\nb = 'hub'\nbps = 1\nlatency_ms = 1\nbaud = 1\n"));
+    let links = (0..60).map(|index| {
+        format!("[[links]]\nname = 'l{index}'\na = 'hq'\nb = 'hub'\nbps = 100\nlatency_ms = 1\nbaud = 1\n")
+    });
     let error = format!("{:#}", load_planner(&(CAMPS.to_owned() + &links.collect::<String>()), 1.0).err().unwrap());
     assert!(error.matches("unknown field `baud`").count() == 1 && error.contains("and 57 more"), "{error}");
+    assert!(["`latency_ms`", "`fade`", "a column named notes"].iter().all(|text| error.contains(text)), "{error}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::Table;
@@ -18,6 +18,10 @@ use crate::problems::Problems;
 
 /// Many NATs forget a UDP mapping after 30 s.
 const NAT_KEEP_ALIVE_S: f64 = 25.0;
+const CAMP_FIELDS: [&str; 8] =
+    ["public_key", "address", "retired", "keep_config", "latitude", "longitude", "staff", "hours"];
+const LINK_FIELDS: [&str; 10] =
+    ["a", "b", "a_udp", "b_udp", "a_kiss", "b_kiss", "loss", "bit_error_rate", "fade", "hours"];
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -210,22 +214,33 @@ impl Camp {
     pub fn build_config(&self) -> Result<ServerConfig> {
         ensure!(!self.settings.contains_key("links"), "links must be listed in [[links]], outside the camp");
         ensure!(!self.settings.contains_key("nets"), "nets must be listed in [[nets]], outside the camp");
-        parse_settings(&self.settings, &[("name", &self.name)])
+        parse_settings(&self.settings, &[("name", &self.name)], &CAMP_FIELDS)
     }
 }
 
-/// Deserializes `settings` together with `extra_fields`.
-pub(super) fn parse_settings<T: DeserializeOwned>(settings: &Table, extra_fields: &[(&str, &str)]) -> Result<T> {
+/// Deserializes `settings` together with `extra_fields`. An unknown field's error also lists `entry_fields`, which are
+/// those of the entry that holds `settings`.
+pub(super) fn parse_settings<T: DeserializeOwned>(
+    settings: &Table,
+    extra_fields: &[(&str, &str)],
+    entry_fields: &[&str],
+) -> Result<T> {
     let mut table = settings.clone();
     table.extend(extra_fields.iter().map(|&(name, value)| (name.to_owned(), value.into())));
-    table.try_into().map_err(|error: toml::de::Error| anyhow::Error::msg(error.to_string().trim().replace('\n', " ")))
+    table.try_into().map_err(|error: toml::de::Error| match error.to_string().trim() {
+        // The error of a nested field has its path on a second line.
+        text if text.starts_with("unknown field") && !text.contains('\n') => {
+            anyhow!("{text}, `{}`; in a CSV file, a column named notes is ignored", entry_fields.join("`, `"))
+        }
+        text => anyhow!(text.replace('\n', " ")),
+    })
 }
 
 pub(super) fn build_link(link: &Link, peer: &str) -> Result<LinkConfig> {
     if let Some(field) = ["peer", "udp", "kiss"].into_iter().find(|&field| link.settings.contains_key(field)) {
         bail!("{field} differs between the two ends; use a, b, a_udp, b_udp, a_kiss or b_kiss");
     }
-    parse_settings(&link.settings, &[("name", &link.get_name()), ("peer", peer)])
+    parse_settings(&link.settings, &[("name", &link.get_name()), ("peer", peer)], &LINK_FIELDS)
 }
 
 /// Appends `link` to the configurations of both of its ends.

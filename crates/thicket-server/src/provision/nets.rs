@@ -13,6 +13,7 @@ use crate::problems::Problems;
 
 /// The size of the header that `station` and `peer_station` select, which a net does without.
 const STATION_HEADER_BYTES: u32 = 2;
+const NET_FIELDS: [&str; 6] = ["radios", "loss", "hidden", "bit_error_rate", "fade", "hours"];
 
 #[derive(Debug, Deserialize)]
 pub struct Net {
@@ -47,7 +48,7 @@ impl Net {
     pub fn build_config(&self, station: &str) -> Result<NetConfig> {
         let mut settings = self.settings.clone();
         settings.insert("stations".to_owned(), self.stations.clone().into());
-        let mut config: NetConfig = parse_settings(&settings, &[("name", &self.name)])?;
+        let mut config: NetConfig = parse_settings(&settings, &[("name", &self.name)], &NET_FIELDS)?;
         if let Some(radio) = self.radios.get(station) {
             config.budget = radio.budget.or(config.budget);
             if radio.udp.is_some() || radio.kiss.is_some() {

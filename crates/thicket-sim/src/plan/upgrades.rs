@@ -16,6 +16,8 @@ use crate::scenario::{Link, Media, Medium, Scenario};
 /// Common modem rates. Higher ones double the last.
 const RATES_BPS: [u32; 4] = [300, 600, 1200, 2400];
 const MIN_RATE_FACTOR: f64 = 4.0;
+/// A higher rate is doubled at most this many times while late messages still wait longest at the upgraded resource.
+const MAX_RATE_DOUBLINGS: usize = 2;
 /// An upgraded link is sized so that the messages behind it fill at most this share.
 const TARGET_UTILIZATION: f64 = 0.3;
 /// A link may be the limit once this much of its airtime, or of its budget in one window, is in use.
@@ -50,15 +52,10 @@ pub struct Recommendations {
     pub combined: Option<Upgrade>,
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Change {
     Upgrade { resource: Resource, bps: Option<u32>, lifts_budget: bool, removes_loss: bool },
     AddLink { a: usize, b: usize },
-}
-
-struct Candidate {
-    description: String,
-    change: Change,
 }
 
 impl Upgrade {
@@ -93,23 +90,37 @@ impl Plan<'_> {
         let candidates = list_candidates(scenario, report, 2 * count);
         let progress = create_simulation_progress(candidates.iter().map(|_| scenario));
         progress.set_message("trying upgrades");
-        let simulate_changes = |description: &str, changes: &[&Change]| -> Result<Upgrade> {
+        // Also returns the resource at which late messages then wait longest.
+        let simulate_changes = |description: String, changes: &[Change]| -> Result<(Upgrade, Option<Resource>)> {
             let mut upgraded = scenario.clone();
             changes.iter().for_each(|change| change.apply_to(&mut upgraded));
             let report = planner.run_simulation(&upgraded, report.run.seed, None, &progress)?;
-            Ok(Upgrade::new(description.to_owned(), &report, limit_s))
+            let bottleneck = rank_late_resources(&report, None).first().map(|activity| activity.resource);
+            Ok((Upgrade::new(description, &report, limit_s), bottleneck))
         };
-        let results = candidates
-            .par_iter()
-            .with_max_len(1)
-            .map(|Candidate { description, change }| Ok((simulate_changes(description, &[change])?, change)));
+        let simulate_change = |change: Change| simulate_changes(change.describe(scenario, report), &[change]);
+        let size_change = |mut change: Change| {
+            let (mut upgrade, mut bottleneck) = simulate_change(change)?;
+            for _ in 0..MAX_RATE_DOUBLINGS {
+                let Some(faster) = change.double_rate_of(bottleneck).filter(|_| upgrade.failing_camp_count > 0) else {
+                    break;
+                };
+                progress.inc_length(scenario.duration_s as u64);
+                match simulate_change(faster)? {
+                    result if result.0.is_better_than(&upgrade) => (change, (upgrade, bottleneck)) = (faster, result),
+                    _ => break,
+                }
+            }
+            Ok((upgrade, change))
+        };
+        let results = candidates.par_iter().with_max_len(1).copied().map(size_change);
         let mut results: Vec<_> = results.collect::<Result<_>>()?;
         results.retain(|(upgrade, _)| upgrade.is_better_than(&current));
         results.sort_by(|x, y| x.0.compare_results(&y.0));
         let (upgrades, changes): (Vec<_>, Vec<_>) = results.into_iter().take(count).unzip();
         let combined = (upgrades.len() > 1 && upgrades[0].failing_camp_count > 0).then(|| {
             progress.inc_length(scenario.duration_s as u64);
-            simulate_changes("all of these together", &changes)
+            simulate_changes("all of these together".to_owned(), &changes).map(|(upgrade, _)| upgrade)
         });
         let (seed, candidate_count, combined) = (report.run.seed, candidates.len(), combined.transpose()?);
         self.recommendations = Some(Recommendations { seed, candidate_count, current, upgrades, combined });
@@ -118,7 +129,7 @@ impl Plan<'_> {
 }
 
 /// Returns links for the disconnected camps, and then upgrades where messages waited longest and of what is fullest.
-fn list_candidates(scenario: &Scenario, report: &Report, count: usize) -> Vec<Candidate> {
+fn list_candidates(scenario: &Scenario, report: &Report, count: usize) -> Vec<Change> {
     let is_disconnected = |node: &usize| report.resilience.disconnected_nodes.contains(&scenario.nodes[*node].name);
     let (disconnected, connected): (Vec<_>, Vec<_>) = (0..scenario.nodes.len()).partition(is_disconnected);
     let peers = if connected.is_empty() { &disconnected } else { &connected };
@@ -135,7 +146,7 @@ fn list_candidates(scenario: &Scenario, report: &Report, count: usize) -> Vec<Ca
         let candidate = propose_upgrade(scenario, report, activity);
         if candidates.len() >= count {
             break;
-        } else if candidates.iter().all(|other| other.change != candidate.change) {
+        } else if !candidates.contains(&candidate) {
             candidates.push(candidate);
         }
     }
@@ -144,7 +155,7 @@ fn list_candidates(scenario: &Scenario, report: &Report, count: usize) -> Vec<Ca
 }
 
 /// Links `node` to the nearest of `peers`, or without positions to the one with the fastest links.
-fn propose_link(scenario: &Scenario, node: usize, peers: &[usize]) -> Option<Candidate> {
+fn propose_link(scenario: &Scenario, node: usize, peers: &[usize]) -> Option<Change> {
     let get_cost = |peer: usize| match scenario.nodes[node].position.zip(scenario.nodes[peer].position) {
         Some((from, to)) => {
             (from.latitude - to.latitude).hypot((from.longitude - to.longitude) * from.latitude.to_radians().cos())
@@ -158,21 +169,14 @@ fn propose_link(scenario: &Scenario, node: usize, peers: &[usize]) -> Option<Can
     };
     let peer =
         peers.iter().copied().filter(|&peer| peer != node).min_by(|&x, &y| get_cost(x).total_cmp(&get_cost(y)))?;
-    let (a, b, bps) = (&scenario.nodes[node].name, &scenario.nodes[peer].name, format_count(NEW_LINK_BPS.into()));
-    Some(Candidate {
-        description: format!("add a link of {bps} bps between {a} and {b}"),
-        change: Change::AddLink { a: node, b: peer },
-    })
+    Some(Change::AddLink { a: node, b: peer })
 }
 
-fn propose_upgrade(scenario: &Scenario, report: &Report, activity: &ResourceActivity) -> Candidate {
+fn propose_upgrade(scenario: &Scenario, report: &Report, activity: &ResourceActivity) -> Change {
     let link_indexes = list_links(scenario, activity.resource);
     let links = || link_indexes.iter().map(|&index| &scenario.links[index]);
-    let counters = report.links.iter().filter(|link| link_indexes.contains(&link.index)).flat_map(|link| link.counters);
-    let (lost_count, delivered_count) =
-        counters.fold((0, 0), |sum, counters| (sum.0 + counters.lost_frames, sum.1 + counters.delivered_frames));
-    let loss = lost_count as f64 / (lost_count + delivered_count).max(1) as f64;
-    let (lifts_budget, removes_loss) = (activity.budget_share >= LIMITING_LOAD, loss > LIMITING_LOSS);
+    let (lifts_budget, removes_loss) =
+        (activity.budget_share >= LIMITING_LOAD, compute_loss(report, &link_indexes) > LIMITING_LOSS);
 
     let is_inside = |node: usize, names: &[String]| names.contains(&scenario.nodes[node].name);
     let cuts = report.bounds.congested_cuts.iter();
@@ -183,24 +187,15 @@ fn propose_upgrade(scenario: &Scenario, report: &Report, activity: &ResourceActi
         && activity.utilization < TARGET_UTILIZATION
         && required_bps <= activity.bps.into();
     let bps = (!is_rate_sufficient).then(|| round_rate_up(required_bps.max(MIN_RATE_FACTOR * f64::from(activity.bps))));
+    Change::Upgrade { resource: activity.resource, bps, lifts_budget, removes_loss }
+}
 
-    let changes = [
-        bps.map(|bps| {
-            format!("raise the rate from {} to {} bps", format_count(activity.bps.into()), format_count(bps.into()))
-        }),
-        lifts_budget.then(|| "lift the budget".to_owned()),
-        removes_loss.then(|| {
-            format!("cut the loss from {} to {}, without fades", format_percent(loss), format_percent(UPGRADED_LOSS))
-        }),
-    ];
-    Candidate {
-        description: format!(
-            "{}: {}",
-            activity.get_title(),
-            Vec::from_iter(changes.into_iter().flatten()).join(", and ")
-        ),
-        change: Change::Upgrade { resource: activity.resource, bps, lifts_budget, removes_loss },
-    }
+/// Returns the fraction of the frames on `link_indexes` that were lost.
+fn compute_loss(report: &Report, link_indexes: &[usize]) -> f64 {
+    let counters = report.links.iter().filter(|link| link_indexes.contains(&link.index)).flat_map(|link| link.counters);
+    let (lost_count, delivered_count) =
+        counters.fold((0, 0), |sum, counters| (sum.0 + counters.lost_frames, sum.1 + counters.delivered_frames));
+    lost_count as f64 / (lost_count + delivered_count).max(1) as f64
 }
 
 fn round_rate_up(min_bps: f64) -> u32 {
@@ -222,6 +217,38 @@ fn list_links(scenario: &Scenario, resource: Resource) -> Vec<usize> {
 }
 
 impl Change {
+    /// `scenario` and `report` are without the change.
+    fn describe(self, scenario: &Scenario, report: &Report) -> String {
+        let format_bps = |bps: u32| format_count(bps.into());
+        match self {
+            Self::AddLink { a, b } => {
+                let (a, b) = (&scenario.nodes[a].name, &scenario.nodes[b].name);
+                format!("add a link of {} bps between {a} and {b}", format_bps(NEW_LINK_BPS))
+            }
+            Self::Upgrade { resource, bps, lifts_budget, removes_loss } => {
+                let activity = report.resources.iter().find(|activity| activity.resource == resource);
+                let activity = activity.expect("an upgrade is proposed for one of the report's resources");
+                let [loss, upgraded_loss] =
+                    [compute_loss(report, &list_links(scenario, resource)), UPGRADED_LOSS].map(format_percent);
+                let parts = [
+                    bps.map(|bps| {
+                        format!("raise the rate from {} to {} bps", format_bps(activity.bps), format_bps(bps))
+                    }),
+                    lifts_budget.then(|| "lift the budget".to_owned()),
+                    removes_loss.then(|| format!("cut the loss from {loss} to {upgraded_loss}, without fades")),
+                ];
+                format!("{}: {}", activity.get_title(), parts.into_iter().flatten().join(", and "))
+            }
+        }
+    }
+
+    /// Returns this change with twice its rate, if it raises the rate of `bottleneck`.
+    fn double_rate_of(mut self, bottleneck: Option<Resource>) -> Option<Self> {
+        let Self::Upgrade { resource, bps: Some(bps), .. } = &mut self else { return None };
+        *bps = round_rate_up(2.0 * f64::from(*bps));
+        (Some(*resource) == bottleneck).then_some(self)
+    }
+
     fn apply_to(&self, scenario: &mut Scenario) {
         match *self {
             Self::AddLink { a, b } => {
