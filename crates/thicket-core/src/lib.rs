@@ -46,7 +46,9 @@ pub use link::derive_public_key;
 pub use message::*;
 pub use node::Node;
 pub use status::*;
-pub use storage::{MemoryStorage, StateEntry, Storage, StorageError, TimelineEntry, is_log_state_key};
+pub use storage::{
+    MemoryStorage, Relation, StateEntry, Storage, StorageError, StoredAcknowledgement, TimelineEntry, is_log_state_key,
+};
 pub use time::Instant;
 pub use tree::plan_layout;
 pub use wire::descriptor::Placement;

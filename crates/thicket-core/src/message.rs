@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-/// The largest payload: a body of 8,192 bytes that the text model cannot compress, with room for its escape code.
-pub const MAX_PAYLOAD_BYTES: usize = 8_200;
+/// The largest payload of a draft: a body of 8,192 bytes that the text model cannot compress, with room for its escape code.
+pub const MAX_DRAFT_BYTES: usize = 8_200;
+/// The longest reference to another message.
+pub const MAX_TARGET_BYTES: usize = 16;
+pub const MAX_PAYLOAD_BYTES: usize = MAX_DRAFT_BYTES + MAX_TARGET_BYTES;
 pub const MAX_USER_NAME_BYTES: usize = 64;
 /// The same after encryption, which may add the author's name, padding and a tag.
 pub const MAX_ENCRYPTED_PAYLOAD_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_USER_NAME_BYTES + 16;
@@ -191,6 +194,43 @@ impl MessageKind {
     pub const ROOM_HISTORY: Self = Self::Extension(0);
     /// The origin has lost stored data, and with it any message that had not left it. The payload is empty.
     pub const DISK_LOSS: Self = Self::Extension(1);
+    /// Text that answers its [target](Message::get_target).
+    pub const REPLY: Self = Self::Extension(2);
+    /// The whole new text of its target, from the same author.
+    pub const CORRECTION: Self = Self::Extension(3);
+    /// The user has read its target, and will act on it.
+    pub const ACKNOWLEDGEMENT: Self = Self::Extension(4);
+    /// Erases the text of its target and of that message's corrections.
+    pub const WITHDRAWAL: Self = Self::Extension(5);
+    /// What is stored and relayed in place of a withdrawn message. It keeps all fields but the kind and the payload.
+    pub const TOMBSTONE: Self = Self::Extension(6);
+    /// Acknowledgements of its target by users of any servers.
+    pub const ACKNOWLEDGEMENT_LIST: Self = Self::Extension(7);
+    /// Asks the origin of its target for an [`Self::ACKNOWLEDGEMENT_LIST`].
+    pub const ACKNOWLEDGEMENT_QUERY: Self = Self::Extension(8);
+
+    pub fn has_text(self) -> bool {
+        matches!(self, Self::Text | Self::REPLY | Self::CORRECTION)
+    }
+
+    pub fn has_target(self) -> bool {
+        matches!(self, Self::REPLY | Self::CORRECTION | Self::WITHDRAWAL) || self.is_acknowledgement()
+    }
+
+    /// Returns whether messages of this kind are the conversation of a room, which all its servers get.
+    pub fn is_chat(self) -> bool {
+        self.has_text() || matches!(self, Self::WITHDRAWAL | Self::TOMBSTONE)
+    }
+
+    /// Returns whether messages of this kind carry or request acknowledgements. Each has one recipient.
+    pub fn is_acknowledgement(self) -> bool {
+        matches!(self, Self::ACKNOWLEDGEMENT | Self::ACKNOWLEDGEMENT_LIST | Self::ACKNOWLEDGEMENT_QUERY)
+    }
+
+    /// Returns whether the payload may end within a byte.
+    pub(crate) fn has_bit_payload(self) -> bool {
+        self == Self::Text || self.has_target()
+    }
 
     /// Returns whether retention deletes messages of this kind. The other kinds are records, which are kept for ever.
     pub fn expires(self) -> bool {
@@ -261,7 +301,7 @@ pub const RANK_ORIGIN_SHIFT: u32 = 20;
 pub const RANK_CLOCK_SHIFT: u32 = RANK_ORIGIN_SHIFT + u16::BITS;
 pub const MAX_ROOM_CLOCK: u32 = (1 << (63 - RANK_CLOCK_SHIFT)) - 1;
 
-/// One entry of a log. Every field is the same on every server.
+/// One entry of a log. Every field is the same on every server, until a [tombstone](MessageKind::TOMBSTONE) replaces it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message {
     pub id: MessageId,
@@ -310,6 +350,21 @@ pub struct Addressing {
 impl Addressing {
     pub fn is_encrypted(&self) -> bool {
         self.key_selector.is_some()
+    }
+}
+
+/// One user's statement that they have read a message and will act on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    pub server: ServerId,
+    pub user: Arc<str>,
+    /// The wall clock of `server`, in minutes since the Unix epoch.
+    pub sent_minute: u32,
+}
+
+impl Acknowledgement {
+    pub fn has_same_user(&self, other: &Self) -> bool {
+        self.server == other.server && self.user == other.user
     }
 }
 

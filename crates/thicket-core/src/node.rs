@@ -13,7 +13,7 @@ use crate::engine::{Engine, NetTransmit, Transmit};
 use crate::event::{Event, SendError};
 use crate::message::NetId;
 use crate::message::{
-    Draft, Hint, HintKind, LinkId, LogId, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind,
+    Draft, Hint, HintKind, LinkId, LogId, MAX_DRAFT_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind,
     RoomId, ServerId,
 };
 use crate::status::{PreviousCounters, Status, TreeStatus};
@@ -161,8 +161,15 @@ impl<S: Storage + 'static> Node<S> {
 
     /// Writes a message in the open transaction. It is saved once [`Self::commit`] succeeds.
     pub fn send_message(&mut self, now: Instant, draft: Draft) -> Result<MessageId, SendError> {
-        validate_draft(&draft).map_err(SendError::InvalidDraft)?;
-        self.apply_timed_input(now, |engine, store| engine.send_message(now, store, draft))?
+        validate_draft(&draft, false).map_err(SendError::InvalidDraft)?;
+        self.apply_timed_input(now, |engine, store| engine.send_message(now, store, draft, None))?
+    }
+
+    /// Like [`Self::send_message`], for a kind that [has a target](MessageKind::has_target), which is a stored message of the
+    /// draft's room. The draft's payload is its text, if it has any. Only a reply keeps the draft's priority.
+    pub fn send_relation(&mut self, now: Instant, draft: Draft, target: MessageId) -> Result<MessageId, SendError> {
+        validate_draft(&draft, true).map_err(SendError::InvalidDraft)?;
+        self.apply_timed_input(now, |engine, store| engine.send_relation(now, store, draft, target))?
     }
 
     /// Offers a hint to the other servers. A typing hint for a room that this server is not in is ignored.
@@ -388,14 +395,16 @@ fn roll_back(now: Instant, config: &Config, store: &mut Store, error: StorageErr
     Failure { error, restart_at: now.add_seconds(RESTART_INTERVAL_S), status }
 }
 
-fn validate_draft(Draft { kind, user, payload, .. }: &Draft) -> Result<(), String> {
+fn validate_draft(Draft { kind, user, payload, .. }: &Draft, has_target: bool) -> Result<(), String> {
     let byte_count = payload.bytes.len();
-    if *kind == MessageKind::Lineage {
-        Err("kind Lineage is reserved for the transport".to_owned())
+    if matches!(*kind, MessageKind::Lineage | MessageKind::TOMBSTONE | MessageKind::ACKNOWLEDGEMENT_LIST) {
+        Err(format!("kind {kind:?} is reserved for the transport"))
+    } else if kind.has_target() != has_target {
+        Err(format!("kind {kind:?} {} a target", if has_target { "cannot have" } else { "needs" }))
     } else if user.len() > MAX_USER_NAME_BYTES {
         Err(format!("user has {} bytes, but the limit is {MAX_USER_NAME_BYTES}", user.len()))
-    } else if byte_count > MAX_PAYLOAD_BYTES {
-        Err(format!("payload has {byte_count} bytes, but the limit is {MAX_PAYLOAD_BYTES}"))
+    } else if byte_count > MAX_DRAFT_BYTES {
+        Err(format!("payload has {byte_count} bytes, but the limit is {MAX_DRAFT_BYTES}"))
     } else if payload.bit_count.div_ceil(8) != byte_count {
         Err(format!("payload has {byte_count} bytes, but bit_count is {}", payload.bit_count))
     } else {

@@ -13,6 +13,7 @@ mod identity;
 mod integrity;
 mod reader;
 pub mod recovery;
+pub mod relations;
 pub mod repair;
 mod replacement;
 mod restore;
@@ -22,6 +23,7 @@ mod schema;
 mod storage;
 mod table_copy;
 pub mod timeline;
+mod tombstones;
 
 pub use backup::create_backup;
 pub use compact_log::{LogFormat, set_log_format};

@@ -1,6 +1,6 @@
 //! Converts between the core's types and column values.
 
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, Row, params};
 use thicket_core::{Addressing, Delivery, LogId, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
 
 use crate::error::create_damage_error;
@@ -30,7 +30,7 @@ pub(crate) fn encode_kind(kind: MessageKind) -> u16 {
     }
 }
 
-fn decode_kind(row: &Row<'_>, column: usize) -> rusqlite::Result<MessageKind> {
+pub(crate) fn decode_kind(row: &Row<'_>, column: usize) -> rusqlite::Result<MessageKind> {
     match row.get(column)? {
         0 => Ok(MessageKind::Text),
         1 => Ok(MessageKind::Directory),
@@ -82,7 +82,7 @@ pub(crate) fn decode_wire_message(row: &Row<'_>) -> rusqlite::Result<Message> {
     })
 }
 
-fn decode_row(row: &Row<'_>) -> rusqlite::Result<(Message, Ciphertext)> {
+pub(crate) fn decode_row(row: &Row<'_>) -> rusqlite::Result<(Message, Ciphertext)> {
     let addressing_bytes: Option<Vec<u8>> = row.get(11)?;
     // Bytes that do not decode are damaged, and so fail the checksum.
     let (addressing, ciphertext) =
@@ -104,6 +104,25 @@ fn decode_row(row: &Row<'_>) -> rusqlite::Result<(Message, Ciphertext)> {
         return Err(create_damage_error(description));
     }
     Ok((message, ciphertext))
+}
+
+/// Makes the row `row_id` read as `message` to clients. `encrypted` is the message of which that is the plaintext.
+pub(crate) fn update_message(
+    connection: &Connection,
+    row_id: i64,
+    message: &Message,
+    encrypted: Option<&Message>,
+) -> rusqlite::Result<()> {
+    let mut statement = connection.prepare_cached(
+        "UPDATE messages SET (kind, room, user, bit_count, payload, checksum, addressing) = (?, ?, ?, ?, ?, ?, ?)
+         WHERE id = ?",
+    )?;
+    let (kind, room, payload) = (encode_kind(message.kind), message.room.0 as i64, &message.payload);
+    let addressing = encode_addressing(message, encrypted);
+    let (bit_count, checksum) = (payload.bit_count as i64, compute_checksum(message, addressing.as_deref()));
+    statement
+        .execute(params![kind, room, message.user, bit_count, payload.bytes, checksum, addressing, row_id])
+        .map(drop)
 }
 
 /// SQLite does not detect a flipped bit within a value, and a damaged payload would decode to plausible, wrong text.

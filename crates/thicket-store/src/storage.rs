@@ -9,7 +9,8 @@ use std::time::Duration;
 use rusqlite::{Connection, params};
 use thicket_core::directory::Account;
 use thicket_core::{
-    Delivery, Gap, LogId, Message, MessageKind, Priority, RoomId, ServerId, StateEntry, Storage, StorageError,
+    Delivery, Gap, LogId, Message, MessageId, MessageKind, Priority, Relation, RoomId, ServerId, StateEntry, Storage,
+    StorageError, StoredAcknowledgement,
 };
 
 use crate::client::{accounts, rooms};
@@ -19,10 +20,11 @@ use crate::identity::claim_database;
 use crate::repair::{ChangedRows, lost_messages};
 use crate::replacement::remove_unfinished_copy;
 use crate::rows::{
-    MESSAGE_COLUMNS, compute_checksum, decode_wire_message, encode_addressing, encode_delivery, encode_kind, encode_log,
+    MESSAGE_COLUMNS, compute_checksum, decode_wire_message, encode_addressing, encode_delivery, encode_kind,
+    encode_log, update_message,
 };
 use crate::timeline::{GAP_ROOM, PREVIEW_DELIVERY, find_preview_position};
-use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity};
+use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity, relations, tombstones};
 
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
 const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(50);
@@ -153,17 +155,19 @@ impl SqliteStorage {
         result
     }
 
-    /// Appends a preview of `message` to the timeline and returns its position, unless the message has one or is shown.
+    /// Appends a preview of `message` to the timeline and returns its position, unless the message has one, is shown or
+    /// has been withdrawn.
     pub fn show_preview(&mut self, message: &Message) -> Result<Option<u64>, StorageError> {
         let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
         self.write(|connection| {
             let mut statement = connection.prepare_cached(
                 "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, rank)
-                 SELECT ?, ?, id, ?, is_urgent, ? FROM messages WHERE log = ? AND sequence = ? AND timeline_position ISNULL",
+                 SELECT ?, ?, id, ?, is_urgent, ? FROM messages
+                 WHERE log = ? AND sequence = ? AND kind = ? AND timeline_position ISNULL",
             )?;
             let (room, rank) = (message.room.0 as i64, get_last_rank(connection, message.room)?);
-            let parameters =
-                params![room, unix_time_ms, PREVIEW_DELIVERY, rank, encode_log(message.id.log), message.id.sequence];
+            let (log, kind) = (encode_log(message.id.log), encode_kind(message.kind));
+            let parameters = params![room, unix_time_ms, PREVIEW_DELIVERY, rank, log, message.id.sequence, kind];
             if find_preview_position(connection, message.id)?.is_some() || statement.execute(parameters)? == 0 {
                 return Ok(None);
             }
@@ -205,14 +209,7 @@ fn record_epoch(connection: &Connection, position: i64, tag: i64) -> rusqlite::R
 /// Makes the row `row_id` read as `plaintext` to clients, and keeps its encrypted form for the links.
 fn store_plaintext(connection: &Connection, row_id: i64, plaintext: &Message) -> rusqlite::Result<()> {
     let mut statement = connection.prepare_cached(&format!("SELECT {MESSAGE_COLUMNS} FROM messages WHERE id = ?"))?;
-    let addressing = encode_addressing(plaintext, Some(&statement.query_row([row_id], decode_wire_message)?));
-    let mut statement = connection.prepare_cached(
-        "UPDATE messages SET (room, user, bit_count, payload, checksum, addressing) = (?, ?, ?, ?, ?, ?) WHERE id = ?",
-    )?;
-    let (room, payload) = (plaintext.room.0 as i64, &plaintext.payload);
-    let checksum = compute_checksum(plaintext, addressing.as_deref());
-    let values = params![room, plaintext.user, payload.bit_count as i64, payload.bytes, checksum, addressing, row_id];
-    statement.execute(values).map(drop)
+    update_message(connection, row_id, plaintext, Some(&statement.query_row([row_id], decode_wire_message)?))
 }
 
 impl Storage for SqliteStorage {
@@ -277,10 +274,12 @@ impl Storage for SqliteStorage {
         let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
         let mut origin_ranks = std::mem::take(&mut self.origin_ranks);
         let result = self.write(|connection| {
-            let (row_id, is_shown): (i64, bool) = connection
-                .prepare_cached("SELECT id, timeline_position NOT NULL FROM messages WHERE log = ? AND sequence = ?")?
+            let (row_id, is_shown, kind): (i64, bool, u16) = connection
+                .prepare_cached(
+                    "SELECT id, timeline_position NOT NULL, kind FROM messages WHERE log = ? AND sequence = ?",
+                )?
                 .query_row(params![encode_log(message.id.log), message.id.sequence], |row| row.try_into())?;
-            if is_shown {
+            if is_shown || kind != encode_kind(message.kind) {
                 return Ok(false);
             }
             if message.addressing.is_encrypted() {
@@ -298,7 +297,10 @@ impl Storage for SqliteStorage {
             if let Some(position) = preview_position {
                 connection.prepare_cached("DELETE FROM timeline WHERE position = ?")?.execute([position])?;
             }
-            let rank = origin_ranks.assign_rank(connection, message, delivery)?;
+            let rank = match message.kind.is_acknowledgement() {
+                true => get_last_rank(connection, message.room)? as u64,
+                false => origin_ranks.assign_rank(connection, message, delivery)?,
+            };
             // Like a gap, a disk loss concerns every room of its origin.
             let room = if message.kind == MessageKind::DISK_LOSS { GAP_ROOM } else { message.room };
             let (room, is_urgent) = (room.0 as i64, message.priority == Priority::Urgent);
@@ -361,6 +363,36 @@ impl Storage for SqliteStorage {
         })
     }
 
+    fn replace_with_tombstone(&mut self, tombstone: &Arc<Message>) -> Result<(), StorageError> {
+        self.request_log_truncation();
+        self.write(|connection| tombstones::replace_message(connection, tombstone))
+    }
+
+    fn put_relation(&mut self, target: MessageId, relation: Relation) -> Result<(), StorageError> {
+        self.write(|connection| relations::put_relation(connection, target, relation))
+    }
+
+    fn list_relations(&mut self, target: MessageId) -> Result<Vec<Relation>, StorageError> {
+        self.read(|connection| relations::list_relations(connection, target))
+    }
+
+    fn put_acknowledgement(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+        stored: &StoredAcknowledgement,
+    ) -> Result<(), StorageError> {
+        self.write(|connection| relations::put_acknowledgement(connection, room, target, stored))
+    }
+
+    fn list_acknowledgements(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+    ) -> Result<Vec<StoredAcknowledgement>, StorageError> {
+        self.read(|connection| relations::list_acknowledgements(connection, room, target))
+    }
+
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {
         self.read(rooms::load_directory_entries)
     }
@@ -378,7 +410,7 @@ impl Storage for SqliteStorage {
         self.read(|connection| {
             let mut statement = connection.prepare_cached(&format!(
                 "SELECT {MESSAGE_COLUMNS} FROM timeline JOIN messages ON messages.id = timeline.message
-                 WHERE timeline.room = ? AND is_expiring ORDER BY position DESC"
+                 WHERE timeline.room = ? AND (has_text OR kind IN (9, 10)) ORDER BY position DESC"
             ))?;
             let rows = statement.query_map([room.0 as i64], decode_wire_message)?;
             rows.take(limit).map(|message| message.map(Arc::new)).collect()

@@ -11,7 +11,7 @@ use super::state::{RoomState, derive_direct_room};
 use super::{
     Access, AccountId, Description, Directory, Membership, NameError, Role, Room, UserId, normalize_room_name,
 };
-use crate::message::{Draft, MessageKind, Priority, RoomId, ServerId};
+use crate::message::{Draft, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -69,6 +69,12 @@ pub enum RoomError {
     NotPoster(Arc<str>),
     #[error("the message cannot reach user {0:?}, whose account is unknown or disabled, or whose server is retired")]
     Unreachable(Arc<str>),
+    #[error("message {0} is not in the room on this server")]
+    UnknownTarget(MessageId),
+    #[error("message {0} was withdrawn")]
+    Withdrawn(MessageId),
+    #[error("user {0:?} did not write message {1}")]
+    NotAuthor(Arc<str>, MessageId),
     #[error("the room's administrators are named in the federation file")]
     SeededAdministrator,
     #[error("an open room has no invitations, since every user can join it")]
@@ -387,12 +393,12 @@ impl Directory {
             return Err(RoomError::Removed(user.name));
         } else if !room.has_server(self.server) || room.get_description().is_none() {
             return Err(RoomError::ServerNotInRoom);
-        } else if !room.may_post(&user) {
+        } else if draft.kind.has_text() && !room.may_post(&user) {
             return Err(RoomError::NotPoster(user.name));
         } else if room.get_access() == Some(Access::Direct) && room.get_membership(&user).is_none() {
             return Err(RoomError::NotMember(user.name));
         }
-        let peer = room.find_peer(self.server, Some(&draft.user));
+        let peer = room.find_peer(self.server, Some(&draft.user)).filter(|_| draft.kind.has_text());
         let Some(peer) = peer.filter(|peer| room.get_membership(peer) != Some(Membership::Joined)) else {
             return Ok(None);
         };

@@ -20,7 +20,7 @@ use super::Roster;
 use super::marks::MarkKind;
 use super::state::{RoomState, get_digest_prefix};
 use crate::config::Key;
-use crate::message::{Message, MessageId, Payload, Priority, ServerId};
+use crate::message::{Message, MessageId, MessageKind, Payload, Priority, ServerId};
 
 const SECRET_BYTES: usize = 16;
 const TAG_BYTES: usize = 8;
@@ -186,8 +186,10 @@ impl<'a> Envelope<'a> {
 pub(super) struct RoomCipher(Ccm<Aes128, U8, U10>);
 
 impl RoomCipher {
-    pub fn new(secret: &Secret) -> Self {
-        Self(Ccm::new(&derive_bytes::<16>(secret, &[b"message"]).into()))
+    /// A tombstone has the nonce of the message that it replaces, and therefore a key of its own.
+    pub fn new(secret: &Secret, kind: MessageKind) -> Self {
+        let context: &[u8] = if kind == MessageKind::TOMBSTONE { b"tombstone" } else { b"message" };
+        Self(Ccm::new(&derive_bytes::<16>(secret, &[context]).into()))
     }
 
     /// Returns the author and the payload of `message`, if it was encrypted with this key and for `known_author`. That is
@@ -207,7 +209,7 @@ impl RoomCipher {
             Some(author) => (author.clone(), &bytes[..]),
             None => postcard::take_from_bytes(&bytes).ok()?,
         };
-        Some((author, remove_padding(padded, message.kind == crate::MessageKind::Text)?))
+        Some((author, remove_padding(padded, message.kind.has_bit_payload())?))
     }
 }
 
@@ -236,9 +238,9 @@ impl Encryption {
         if !self.is_author_known {
             bytes = postcard::to_extend(&author, bytes).expect("a string is serializable");
         }
-        bytes.extend(add_padding(&message.payload, message.kind == crate::MessageKind::Text));
+        bytes.extend(add_padding(&message.payload, message.kind.has_bit_payload()));
         let associated_data = build_associated_data(message, Some(&author).filter(|_| self.is_author_known));
-        let (cipher, nonce) = (RoomCipher::new(&self.secret), encode_nonce(message.id).into());
+        let (cipher, nonce) = (RoomCipher::new(&self.secret, message.kind), encode_nonce(message.id).into());
         let tag = cipher.0.encrypt_inout_detached(&nonce, &associated_data, (&mut bytes[plaintext_start..]).into());
         bytes.extend(tag.expect("the payload is below the limit of CCM"));
         message.payload = bytes.into();
@@ -256,19 +258,19 @@ fn build_associated_data(message: &Message, known_author: Option<&Arc<str>>) -> 
     postcard::to_stdvec(&(fields, known_author)).expect("the value is serializable")
 }
 
-/// Coded text is a bit string, so a one and up to 7 zeros follow it. Other payloads are whole bytes.
-fn add_padding(payload: &Payload, is_text: bool) -> Vec<u8> {
+/// A one and up to 7 zeros follow a bit string, such as coded text. Other payloads are whole bytes.
+fn add_padding(payload: &Payload, is_bit_string: bool) -> Vec<u8> {
     let mut bytes = payload.bytes.clone();
-    if is_text {
+    if is_bit_string {
         bytes.resize(payload.bit_count / 8 + 1, 0);
         bytes[payload.bit_count / 8] |= 0x80 >> (payload.bit_count % 8);
     }
     bytes
 }
 
-fn remove_padding(padded: &[u8], is_text: bool) -> Option<Payload> {
+fn remove_padding(padded: &[u8], is_bit_string: bool) -> Option<Payload> {
     let mut bytes = padded.to_vec();
-    if !is_text {
+    if !is_bit_string {
         return Some(bytes.into());
     }
     let last = bytes.last_mut().filter(|byte| **byte != 0)?;

@@ -20,6 +20,7 @@ mod persistence;
 mod receiving;
 mod reconciliation;
 mod record;
+mod relations;
 mod room;
 mod sending;
 mod state;

@@ -15,6 +15,7 @@ use super::{Access, Action, Directory, Outgoing, Room, UserId, legacy};
 use crate::message::{Delivery, Hint, HintKind, Message, MessageId, MessageKind, Priority, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::relation::AcknowledgementBody;
 
 /// A key is requested this long after a message needed it, since the log that has it is probably on its way.
 pub(super) const KEY_REQUEST_DELAY_S: f64 = 600.0;
@@ -125,7 +126,7 @@ impl Directory {
         }
         self.merge_private_state(&mut room, message, &state);
         let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty();
-        if message.kind == MessageKind::Text && origin != self.server && !self.is_recovering() {
+        if message.kind.is_chat() && origin != self.server && !self.is_recovering() {
             self.forward_to_invitees(&mut room, message, &secret);
         }
         self.save_room(now, store, room);
@@ -147,7 +148,14 @@ impl Directory {
         } else if message.addressing.is_encrypted() {
             Some(Arc::new(self.decrypt_message(message, &Envelope::parse(message)?)?.0))
         } else {
-            let must_be_encrypted = |room: &Arc<Room>| room.is_private() && !room.local.has_legacy_messages;
+            let message = &match message.kind.is_acknowledgement() {
+                true => {
+                    Arc::new(Message { room: AcknowledgementBody::decode(message).ok()?.1, ..Message::clone(message) })
+                }
+                false => message.clone(),
+            };
+            let may_be_legacy = |room: &Room| room.local.has_legacy_messages && !message.kind.has_target();
+            let must_be_encrypted = |room: &Arc<Room>| room.is_private() && !may_be_legacy(room);
             let is_public_id =
                 message.room.is_created() || message.room.is_seeded() || message.room == RoomId::FEDERATION;
             (is_public_id && !self.table.get_room(message.room).is_some_and(must_be_encrypted)).then(|| message.clone())
@@ -155,7 +163,7 @@ impl Directory {
     }
 
     /// Tries the known keys. Returns the plaintext message, which names the key's room, and the key.
-    fn decrypt_message(&self, message: &Message, envelope: &Envelope) -> Option<(Message, Secret)> {
+    pub(super) fn decrypt_message(&self, message: &Message, envelope: &Envelope) -> Option<(Message, Secret)> {
         let origin = message.id.log.origin;
         let rooms = || self.table.list_rooms_by_key_hint(envelope.hint);
         let has_origin =
@@ -257,7 +265,7 @@ impl Directory {
             let is_due = message.id.log.origin == self.server || message.addressing.recipients.contains(&self.server);
             let plaintext = match message.addressing.is_encrypted() {
                 true => self.preview_message(&message),
-                false => Some(message.clone()).filter(|message| message.kind == MessageKind::Text),
+                false => Some(message.clone()).filter(|message| message.kind.is_chat()),
             };
             if let Some(plaintext) =
                 plaintext.filter(|plaintext| plaintext.room == history.room && plaintext.kind.expires() && !is_due)
@@ -314,7 +322,7 @@ impl Directory {
 
 /// `room` is that of the key, if it is known. The result names it, and otherwise no room.
 fn decrypt_with_key(message: &Message, envelope: &Envelope, secret: &Secret, room: Option<&Room>) -> Option<Message> {
-    let (cipher, no_author) = (RoomCipher::new(secret), Arc::default());
+    let (cipher, no_author) = (RoomCipher::new(secret, message.kind), Arc::default());
     let (user, payload) = if [MessageKind::Directory, MessageKind::ROOM_HISTORY].contains(&message.kind) {
         cipher.decrypt(message, envelope, Some(&no_author))?
     } else {

@@ -12,9 +12,10 @@ use super::marks::MarkKind;
 use super::record::{KeyGrant, Record, encode_value};
 use super::state::RoomState;
 use super::{Access, Action, Directory, Plan, Room};
-use crate::message::{Draft, Hint, HintKind, Message, MessageKind, Priority, RoomId, ServerId};
+use crate::message::{Draft, Hint, HintKind, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::relation::prepend_target;
 
 /// With these limits a record fits in a message: it has at most this many wrapped keys, earlier keys and bytes of members.
 const MAX_GRANT_RECIPIENTS: usize = 128;
@@ -27,14 +28,20 @@ const HISTORY_BYTES: usize = 8000;
 /// A message that lacks only its ID.
 pub(crate) struct Outgoing {
     pub draft: Draft,
-    recipients: Vec<ServerId>,
-    encryption: Option<Encryption>,
+    /// The message that this one refers to. Its code depends on this one's ID.
+    pub target: Option<MessageId>,
+    pub(crate) recipients: Vec<ServerId>,
+    pub(crate) encryption: Option<Encryption>,
 }
 
 impl Outgoing {
+    fn new(draft: Draft, recipients: Vec<ServerId>, encryption: Option<Encryption>) -> Self {
+        Self { draft, target: None, recipients, encryption }
+    }
+
     pub(super) fn from_record(room: RoomId, record: &Record, priority: Priority, recipients: Vec<ServerId>) -> Self {
         let (kind, payload) = (MessageKind::Directory, record.encode().into());
-        Self { draft: Draft { room, kind, priority, user: Arc::default(), payload }, recipients, encryption: None }
+        Self::new(Draft { room, kind, priority, user: Arc::default(), payload }, recipients, None)
     }
 }
 
@@ -67,6 +74,9 @@ impl Directory {
     /// Turns the message of `outgoing`, which now has its ID, into the form that is stored and sent.
     pub fn finish_message(&mut self, outgoing: &Outgoing, message: &mut Message) {
         message.addressing.recipients.clone_from(&outgoing.recipients);
+        if let Some(target) = outgoing.target {
+            message.payload = prepend_target(message.id, target, &message.payload);
+        }
         if let Some(encryption) = &outgoing.encryption {
             encryption.encrypt_message(&mut self.pairwise_keys, message);
         }
@@ -92,14 +102,18 @@ impl Directory {
             Some(room) if room.is_private() => {
                 let mut room = Room::clone(&room);
                 self.send_deferred_records(&mut room, draft.priority);
-                let is_author_known = !self.introduce_author(&room, &draft.user);
+                // An acknowledgement reaches one server, so it does not introduce its author to the others.
+                let is_author_known = match draft.kind.is_acknowledgement() {
+                    true => draft.user.is_empty(),
+                    false => !self.introduce_author(&room, &draft.user),
+                };
                 let outgoing = self.encrypt_for_room(&mut room, draft, is_author_known);
                 self.save_room(now, store, room);
                 outgoing
             }
             room => {
                 let recipients = room.map(|room| self.get_destination(&room).1).unwrap_or_default();
-                Outgoing { draft, recipients, encryption: None }
+                Outgoing::new(draft, recipients, None)
             }
         }
     }
@@ -188,7 +202,7 @@ impl Directory {
         }
         let (wire_room, recipients) = self.get_destination(room);
         let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known };
-        Outgoing { draft: Draft { room: wire_room, ..draft }, recipients, encryption: Some(encryption) }
+        Outgoing::new(Draft { room: wire_room, ..draft }, recipients, Some(encryption))
     }
 
     /// Returns the index of the key to send with, and whether it is new.
@@ -289,11 +303,7 @@ impl Directory {
             payload: encode_value(&messages).into(),
         };
         let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known: true };
-        self.actions.push_back(Action::Send(Outgoing {
-            draft,
-            recipients: servers.to_vec(),
-            encryption: Some(encryption),
-        }));
+        self.actions.push_back(Action::Send(Outgoing::new(draft, servers.to_vec(), Some(encryption))));
     }
 
     /// Returns `hint` as it crosses the links, or `None` if no other server is to get it.

@@ -16,11 +16,13 @@ macro_rules! build_view {
     };
 }
 
+mod acknowledgements;
 mod catch_up;
 mod health;
 mod maintenance;
 mod nets;
 mod receiving;
+mod relations;
 mod replicating;
 mod rooms;
 mod spreading;

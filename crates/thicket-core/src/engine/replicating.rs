@@ -93,6 +93,7 @@ impl Engine {
         message: &Arc<Message>,
         is_live: bool,
     ) {
+        let message = &self.apply_stored_message(store, message);
         self.show_or_hold(now, store, log, message);
         let tree = self.call_replicator(now, store, |replicator, view| {
             replicator.forward_message(view, log, message, is_live);

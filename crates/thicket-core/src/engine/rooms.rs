@@ -11,13 +11,19 @@ use crate::storage::Store;
 use crate::time::Instant;
 
 impl Engine {
-    pub fn send_message(&mut self, now: Instant, store: &mut Store, draft: Draft) -> Result<MessageId, SendError> {
+    pub fn send_message(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        draft: Draft,
+        target: Option<MessageId>,
+    ) -> Result<MessageId, SendError> {
         self.publish_written(now, store);
         let invitation = self.directory.check_draft(store, &draft)?;
         self.admit_draft(now, &draft, self.directory.list_room_servers(draft.room).into_iter().flatten().collect())?;
         invitation.into_iter().for_each(|plan| self.directory.commit_plan(now, store, plan));
         let last_rank = draft.kind.has_room_clock().then(|| self.logs.get_last_rank(store, draft.room));
-        let outgoing = self.directory.prepare_draft(now, store, draft);
+        let outgoing = Outgoing { target, ..self.directory.prepare_draft(now, store, draft) };
         self.run_directory_actions(now, store);
         let id = self.append_outgoing(store, outgoing, last_rank);
         self.publish_written(now, store);
@@ -44,7 +50,12 @@ impl Engine {
     }
 
     /// `servers` is empty for a configured room, and for the federation room.
-    fn admit_draft(&mut self, now: Instant, draft: &Draft, servers: Vec<crate::ServerId>) -> Result<(), SendError> {
+    pub(super) fn admit_draft(
+        &mut self,
+        now: Instant,
+        draft: &Draft,
+        servers: Vec<crate::ServerId>,
+    ) -> Result<(), SendError> {
         self.update_shedding(now);
         if servers.is_empty() {
             return self.admission.admit_draft(now, &self.config.federation, draft);
@@ -54,7 +65,12 @@ impl Engine {
     }
 
     /// `last_rank` is that of the real room, which the draft of a private message no longer names.
-    fn append_outgoing(&mut self, store: &mut Store, outgoing: Outgoing, last_rank: Option<u64>) -> MessageId {
+    pub(super) fn append_outgoing(
+        &mut self,
+        store: &mut Store,
+        outgoing: Outgoing,
+        last_rank: Option<u64>,
+    ) -> MessageId {
         let finish_message = |message: &mut Message| {
             last_rank.into_iter().for_each(|rank| message.sort_after(rank));
             self.directory.finish_message(&outgoing, message);
@@ -66,7 +82,7 @@ impl Engine {
         while let Some(action) = self.directory.poll_action() {
             match action {
                 Action::Send(outgoing) => drop(self.append_outgoing(store, outgoing, None)),
-                Action::Show(message, delivery) => self.show_message(store, message, delivery),
+                Action::Show(message, delivery) => self.show_message(now, store, message, delivery),
                 Action::Store(message) => self.store_forwarded_message(now, store, &message),
                 Action::SetSubscription { room, is_subscribed } => {
                     let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);

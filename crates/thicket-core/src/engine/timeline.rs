@@ -25,7 +25,7 @@ impl Engine {
                     self.directory.receive_message(now, store, &message, delivery);
                     self.run_directory_actions(now, store);
                 }
-                Release::Message(message, delivery) => self.show_message(store, message, delivery),
+                Release::Message(message, delivery) => self.show_message(now, store, message, delivery),
                 Release::Gap(gap) => self.show_gap(store, gap),
             }
         }
@@ -37,8 +37,12 @@ impl Engine {
         self.events.extend(self.logs.is_held(log, message).then(|| Event::Held(message.clone())));
     }
 
-    pub(super) fn show_message(&mut self, store: &mut Store, message: Arc<Message>, delivery: Delivery) {
+    pub(super) fn show_message(&mut self, now: Instant, store: &mut Store, message: Arc<Message>, delivery: Delivery) {
+        let Some(message) = self.apply_released_message(store, message) else { return };
         if store.run_operation(|storage| storage.show_message(&message, delivery)) {
+            if message.kind.is_acknowledgement() {
+                self.receive_acknowledgement(now, store, &message);
+            }
             self.events.push(Event::Shown(message, delivery));
         }
     }

@@ -382,5 +382,6 @@ fn conflicts_with_stored(store: &mut Store, message: &Arc<Message>) -> bool {
     }
     // A failure of this read is not latched, because the protocol does not need its result.
     let stored = store.storage.read_messages(log, sequence..sequence + 1, 1).unwrap_or_default();
-    stored.first().is_some_and(|stored| stored != message)
+    let is_withdrawn = |stored: &Message| [stored.kind, message.kind].contains(&MessageKind::TOMBSTONE);
+    stored.first().is_some_and(|stored| stored != message && !is_withdrawn(stored))
 }

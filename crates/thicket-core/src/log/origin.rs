@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Log, LogIndex, Logs};
-use crate::message::{Draft, LogId, Message, MessageId, MessageKind, RoomId};
+use crate::message::{Draft, LogId, Message, MessageId, RoomId};
 use crate::range_set::RangeSet;
 use crate::storage::{StateKey, Store};
 use crate::wire::descriptor::{LogDescriptor, Placement};
@@ -196,7 +196,7 @@ impl Logs {
             let stripes = self.writer.current.iter().copied();
             let index = stripes.min_by_key(|&index| self[index].state.known_end).expect("a log is current");
             let sequence = self[index].state.known_end.max(1);
-            if draft.kind == MessageKind::Text || index == self.get_current() {
+            if draft.kind.is_chat() || draft.kind.is_acknowledgement() || index == self.get_current() {
                 return self.write_message(store, index, sequence, draft, sent_minute, finish_message);
             }
             self.write_message(store, index, sequence, build_lineage_draft(Vec::new(), false), 0, |_| {});

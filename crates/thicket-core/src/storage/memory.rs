@@ -7,7 +7,8 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Account, StateEntry, Storage, StorageError};
+use super::relations::TargetIndex;
+use super::{Account, Relation, StateEntry, Storage, StorageError, StoredAcknowledgement};
 use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId};
 
 /// State writes enter the hash table in batches of this length, so that their cache misses overlap.
@@ -53,6 +54,10 @@ pub struct MemoryStorage {
     committed_state_length: usize,
     uncommitted_messages: Vec<MessageId>,
     uncommitted_deletions: Vec<Row>,
+    /// The messages that the open transaction has replaced by tombstones.
+    replaced_messages: Vec<Arc<Message>>,
+    relations: TargetIndex<Relation>,
+    acknowledgements: TargetIndex<(RoomId, StoredAcknowledgement)>,
 }
 
 impl MemoryStorage {
@@ -74,6 +79,12 @@ impl MemoryStorage {
     /// Returns the number of logs of which a message has been inserted.
     pub fn count_logs(&self) -> usize {
         self.logs.len()
+    }
+
+    /// Returns the previous message with the ID of `message`. Changes nothing if there is none.
+    fn replace_message(&mut self, message: Arc<Message>) -> Option<Arc<Message>> {
+        let (rows, index) = self.find_row(message.id);
+        Some(std::mem::replace(&mut rows[index.ok()?].message, message))
     }
 
     /// Returns the rows of the log of `id`, and the result of a binary search for `id` in them.
@@ -128,10 +139,10 @@ impl Storage for MemoryStorage {
         let (rows, Ok(index)) = self.find_row(message.id) else {
             return Err(StorageError::Other(format!("message {} is not stored", message.id)));
         };
-        let is_new = !std::mem::replace(&mut rows[index].is_shown, true);
+        let is_new = rows[index].message.kind == message.kind && !std::mem::replace(&mut rows[index].is_shown, true);
         if is_new {
             self.timeline.push(TimelineEntry::Message(message.id, delivery));
-            if message.kind.expires() && !message.room.is_seeded() {
+            if message.kind.is_chat() && !message.room.is_seeded() {
                 self.shown_by_room.entry(message.room).or_default().push(message.id);
             }
             let rank = self.last_ranks.entry(message.room).or_default();
@@ -161,7 +172,53 @@ impl Storage for MemoryStorage {
         let rows = self.logs.entry(log).or_default();
         let deleted_rows = rows.extract_if(.., |row| row.sequence < end && row.message.kind.expires());
         self.uncommitted_deletions.extend(deleted_rows);
+        let is_deleted = |id: MessageId| id.log == log && id.sequence < end;
+        self.relations.remove_values(|relation| is_deleted(relation.message));
+        self.acknowledgements.remove_values(|(_, stored)| is_deleted(stored.carrier));
         Ok(())
+    }
+
+    fn replace_with_tombstone(&mut self, tombstone: &Arc<Message>) -> Result<(), StorageError> {
+        let replaced = self.replace_message(tombstone.clone());
+        self.replaced_messages.extend(replaced);
+        Ok(())
+    }
+
+    fn put_relation(&mut self, target: MessageId, relation: Relation) -> Result<(), StorageError> {
+        if !self.relations.get_list(target).iter().any(|other| other.message == relation.message) {
+            self.relations.edit_list(target).push(relation);
+        }
+        Ok(())
+    }
+
+    fn list_relations(&mut self, target: MessageId) -> Result<Vec<Relation>, StorageError> {
+        Ok(self.relations.get_list(target).to_vec())
+    }
+
+    fn put_acknowledgement(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+        acknowledgement: &StoredAcknowledgement,
+    ) -> Result<(), StorageError> {
+        let list = self.acknowledgements.edit_list(target);
+        match list
+            .iter_mut()
+            .find(|(other, stored)| *other == room && stored.entry.has_same_user(&acknowledgement.entry))
+        {
+            Some((_, stored)) => stored.is_confirmed |= acknowledgement.is_confirmed,
+            None => list.push((room, acknowledgement.clone())),
+        }
+        Ok(())
+    }
+
+    fn list_acknowledgements(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+    ) -> Result<Vec<StoredAcknowledgement>, StorageError> {
+        let list = self.acknowledgements.get_list(target).iter().filter(|(other, _)| *other == room);
+        Ok(list.map(|(_, stored)| stored.clone()).collect())
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {
@@ -195,6 +252,9 @@ impl Storage for MemoryStorage {
             || !self.uncommitted_messages.is_empty()
             || !self.directory_undo_log.is_empty()
             || !self.uncommitted_deletions.is_empty()
+            || !self.replaced_messages.is_empty()
+            || self.relations.has_writes()
+            || self.acknowledgements.has_writes()
             || self.timeline.len() > self.committed_timeline_length;
         if self.is_full && has_writes {
             return Err(StorageError::Full("the disk is full".to_owned()));
@@ -206,6 +266,9 @@ impl Storage for MemoryStorage {
         self.uncommitted_messages.clear();
         self.directory_undo_log.clear();
         self.replaced_ranks.clear();
+        self.replaced_messages.clear();
+        self.relations.commit();
+        self.acknowledgements.commit();
         for row in self.uncommitted_deletions.drain(..).filter(|row| row.is_shown) {
             let is_match = |entry: &mut _| matches!(entry, TimelineEntry::Message(id, _) if *id == row.message.id);
             self.timeline.extract_if(.., is_match).next();
@@ -234,6 +297,11 @@ impl Storage for MemoryStorage {
                 }
             }
         }
+        while let Some(message) = self.replaced_messages.pop() {
+            self.replace_message(message);
+        }
+        self.relations.roll_back();
+        self.acknowledgements.roll_back();
         for entry in self.timeline.split_off(self.committed_timeline_length) {
             if let TimelineEntry::Message(id, _) = entry
                 && let (rows, Ok(index)) = self.find_row(id)

@@ -3,6 +3,7 @@
 mod account;
 mod latched;
 mod memory;
+mod relations;
 mod state;
 
 use std::ops::Range;
@@ -11,10 +12,11 @@ use std::sync::Arc;
 pub use account::{ACCOUNT_ID_BITS, Account, AccountId};
 pub(crate) use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
+pub use relations::{Relation, StoredAcknowledgement};
 pub use state::is_log_state_key;
 pub(crate) use state::{StateKey, StoredState, describe_damage};
 
-use crate::message::{Delivery, Gap, LogId, Message, RoomId, ServerId};
+use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId, ServerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("storage failed: {0}")]
@@ -47,7 +49,8 @@ pub trait Storage {
         limit: usize,
     ) -> Result<Vec<Arc<Message>>, StorageError>;
 
-    /// Appends a stored message to the timeline that clients read. Returns `false` if it is there already.
+    /// Appends a stored message to the timeline that clients read. Returns `false` if it is there already, or if the stored
+    /// message has another kind, as a tombstone has.
     ///
     /// If the stored message is encrypted, `message` is its plaintext. [`Self::read_messages`] still returns the former.
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError>;
@@ -65,6 +68,30 @@ pub trait Storage {
     /// from the timeline too.
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError>;
 
+    /// Replaces the stored message that has the ID of `tombstone`, and every copy of its text. It stays in the timeline.
+    fn replace_with_tombstone(&mut self, tombstone: &Arc<Message>) -> Result<(), StorageError>;
+
+    /// Indexes a stored message by its `target`, unless it is indexed already. Deleting the message deletes the entry.
+    fn put_relation(&mut self, target: MessageId, relation: Relation) -> Result<(), StorageError>;
+
+    /// Returns the entries of [`Self::put_relation`], in any order.
+    fn list_relations(&mut self, target: MessageId) -> Result<Vec<Relation>, StorageError>;
+
+    /// Records an acknowledgement of the message `target` of `room`. If its user has one, it can only set `is_confirmed`.
+    fn put_acknowledgement(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+        acknowledgement: &StoredAcknowledgement,
+    ) -> Result<(), StorageError>;
+
+    /// Returns the entries of [`Self::put_acknowledgement`], oldest first.
+    fn list_acknowledgements(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+    ) -> Result<Vec<StoredAcknowledgement>, StorageError>;
+
     /// Returns the entries of the directory, in any order.
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError>;
 
@@ -74,7 +101,7 @@ pub trait Storage {
     /// Returns the account of the local user `name`. The application owns the accounts.
     fn find_account(&mut self, name: &str) -> Result<Option<Account>, StorageError>;
 
-    /// Returns the last `limit` messages that were shown in `room` and can expire, newest first and as they were inserted.
+    /// Returns the last `limit` messages that were shown in `room` and [are chat](crate::MessageKind::is_chat), newest first and as they were inserted.
     fn read_room_history(&mut self, room: RoomId, limit: usize) -> Result<Vec<Arc<Message>>, StorageError>;
 
     /// Returns the directory records that an earlier release stored for `server`, without those that it only relayed.

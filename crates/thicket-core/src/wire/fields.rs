@@ -48,25 +48,31 @@ pub fn read_created_room(reader: &mut BitReader) -> DecodeResult<RoomId> {
     Ok(RoomId::from_creator(read_server(reader)?, reader.read_bits(32)?))
 }
 
+/// `room` is configured, or was made by [`RoomId::from_creator`].
+pub fn write_room(room: RoomId, writer: &mut BitWriter) {
+    writer.write_flag(room.get_configured_index().is_some());
+    match room.get_configured_index() {
+        Some(index) => writer.write_golomb(index as u32, 3),
+        None => write_created_room(room, writer),
+    }
+}
+
+pub fn read_room(reader: &mut BitReader) -> DecodeResult<RoomId> {
+    match reader.read_flag()? {
+        true => Ok(RoomId::from_configured_index(check_below("room index", reader.read_golomb(3)?, 1 << 24)? as usize)),
+        false => read_created_room(reader),
+    }
+}
+
 /// `rooms` does not contain [`RoomId::FEDERATION`].
 pub fn write_rooms(rooms: &[RoomId], writer: &mut BitWriter) {
     writer.write_golomb(rooms.len() as u32, 1);
-    for &room in rooms {
-        writer.write_flag(room.get_configured_index().is_some());
-        match room.get_configured_index() {
-            Some(index) => writer.write_golomb(index as u32, 3),
-            None => write_created_room(room, writer),
-        }
-    }
+    rooms.iter().for_each(|&room| write_room(room, writer));
 }
 
 pub fn read_rooms(reader: &mut BitReader) -> DecodeResult<Vec<RoomId>> {
     let count = check_below("room count", reader.read_golomb(1)?, 1 << 8)?;
-    let read_room = |_| match reader.read_flag()? {
-        true => Ok(RoomId::from_configured_index(check_below("room index", reader.read_golomb(3)?, 1 << 24)? as usize)),
-        false => read_created_room(reader),
-    };
-    (0..count).map(read_room).collect()
+    (0..count).map(|_| read_room(reader)).collect()
 }
 
 /// Reads an Exp-Golomb code and adds `base`. The result plus 1 is less than [`OPEN_END`].

@@ -15,6 +15,7 @@ pub mod net_frame;
 pub mod net_item;
 pub mod payload_length;
 pub mod receipt;
+pub mod relation;
 pub mod room_clock;
 pub mod spending;
 mod type_code;

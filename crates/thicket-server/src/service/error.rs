@@ -114,6 +114,9 @@ impl From<RoomError> for Error {
             Removed(_) => (Self::Forbidden, Some("removed")),
             NotAdministrator(_) => (Self::Forbidden, Some("not_administrator")),
             NotPoster(_) => (Self::Forbidden, Some("not_poster")),
+            UnknownTarget(_) => (Self::NotFound, Some("unknown_message")),
+            Withdrawn(_) => (Self::Conflict, Some("withdrawn")),
+            NotAuthor(..) => (Self::Forbidden, Some("not_author")),
             Unreachable(_) => (Self::Conflict, Some("unreachable_user")),
             Closed => (Self::Unavailable, Some("private_rooms_closed")),
         };

@@ -7,7 +7,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use thicket_core::{Delivery, Gap, LogId, MemoryStorage, Message, MessageId, StateEntry, Storage, StorageError};
+use thicket_core::{
+    Delivery, Gap, LogId, MemoryStorage, Message, MessageId, Relation, RoomId, StateEntry, Storage, StorageError,
+    StoredAcknowledgement,
+};
 
 use super::gaps::SEARCH_PERIOD_US;
 
@@ -70,6 +73,35 @@ impl Storage for Disk {
 
     fn delete_text(&mut self, log: LogId, end: u32) -> Result<(), StorageError> {
         self.contents.delete_text(log, end)
+    }
+
+    fn replace_with_tombstone(&mut self, tombstone: &Arc<Message>) -> Result<(), StorageError> {
+        self.contents.replace_with_tombstone(tombstone)
+    }
+
+    fn put_relation(&mut self, target: MessageId, relation: Relation) -> Result<(), StorageError> {
+        self.contents.put_relation(target, relation)
+    }
+
+    fn list_relations(&mut self, target: MessageId) -> Result<Vec<Relation>, StorageError> {
+        self.contents.list_relations(target)
+    }
+
+    fn put_acknowledgement(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+        stored: &StoredAcknowledgement,
+    ) -> Result<(), StorageError> {
+        self.contents.put_acknowledgement(room, target, stored)
+    }
+
+    fn list_acknowledgements(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+    ) -> Result<Vec<StoredAcknowledgement>, StorageError> {
+        self.contents.list_acknowledgements(room, target)
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {

@@ -14,6 +14,7 @@ mod link_reports;
 mod nets;
 mod operations;
 mod overload;
+mod relations;
 mod repair;
 mod request_in_gap;
 mod restarts;

@@ -23,7 +23,7 @@ fn build_nets(audible_pairs: &[Vec<(usize, usize)>], links: &[(usize, usize)]) -
 }
 
 /// Servers 0 and 1 have links to server 2, and share a net with servers 3 to 7.
-fn build_fed_net() -> Scenario {
+pub fn build_fed_net() -> Scenario {
     build_nets(&[list_pairs(&[0, 1, 3, 4, 5, 6, 7])], &[(0, 2), (1, 2), (0, 1)])
 }
 

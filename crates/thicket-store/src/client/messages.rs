@@ -13,7 +13,7 @@ pub struct SentMessage {
     /// Idempotency keys are unique for one user and scope.
     pub key_scope: String,
     pub idempotency_key: Option<String>,
-    /// Detects the reuse of a key for a different request.
+    /// Detects the reuse of a key for a different request. It is 0 once the message is withdrawn.
     pub request_hash: i64,
     /// Whether a neighbour has stored the message.
     pub is_forwarded: bool,
@@ -57,8 +57,10 @@ pub fn mark_forwarded(connection: &Connection, id: MessageId) -> Result<()> {
     connection.prepare_cached(sql)?.execute(params![encode_log(id.log), id.sequence]).map(drop)
 }
 
+/// Does nothing if the message has been withdrawn or deleted since `body` was decoded.
 pub fn insert_decoded_body(connection: &Connection, position: u64, body: &str) -> Result<()> {
-    let sql = "INSERT OR IGNORE INTO decoded_bodies SELECT position, ? FROM timeline WHERE position = ?";
+    let sql = "INSERT OR IGNORE INTO decoded_bodies
+               SELECT position, ? FROM timeline JOIN messages ON messages.id = message WHERE position = ? AND has_text";
     connection.prepare_cached(sql)?.execute(params![body, position as i64]).map(drop)
 }
 
@@ -85,7 +87,7 @@ pub fn is_recent_author(
 ) -> Result<bool> {
     let mut statement = connection.prepare_cached(
         "SELECT 1 FROM (SELECT message FROM timeline WHERE room = ? ORDER BY position DESC LIMIT ?)
-         JOIN messages ON messages.id = message WHERE log >> 32 = ? AND user = ? AND kind = 0",
+         JOIN messages ON messages.id = message WHERE log >> 32 = ? AND user = ? AND has_text",
     )?;
     statement.exists(params![room.0 as i64, limit, server.0, user])
 }

@@ -54,7 +54,7 @@ pub struct MessageSummary {
 
 const SUMMARY_QUERY: &str = "SELECT rank, position, preview_position, iif(log >> 32 = ?1, user, NULL)
     FROM timeline JOIN messages ON messages.id = timeline.message
-    WHERE timeline.room = ?2 AND position >= ?3 AND position < ?4 AND kind = 0 AND (delivery != 3 OR timeline.is_urgent)";
+    WHERE timeline.room = ?2 AND position >= ?3 AND position < ?4 AND has_text AND (delivery != 3 OR timeline.is_urgent)";
 
 /// Selects the messages of one room, as one server shows them.
 #[derive(Clone, Copy)]

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use thicket_core::{Gap, MemoryStorage, TimelineEntry};
+use thicket_core::{Acknowledgement, Gap, MemoryStorage, Relation, StoredAcknowledgement, TimelineEntry};
 use thicket_store::timeline::TimelineItem;
 
 use super::*;
@@ -74,6 +74,10 @@ enum Operation {
     Show(MessageId, Delivery),
     ShowGap(Gap),
     DeleteText(MessageId),
+    /// Replaces the first stored message at or after this ID by a tombstone.
+    Erase(MessageId),
+    /// Stores a correction with the first ID, which refers to the second and carries an acknowledgement of it by this user.
+    Refer(MessageId, MessageId, &'static str, bool),
     Commit,
     RollBack,
     /// A rollback, after which the SQLite store is opened again.
@@ -101,6 +105,28 @@ fn apply_operation(storage: &mut dyn Storage, operation: &Operation) -> String {
                 storage.delete_text(id.log, id.sequence),
                 storage.read_messages(id.log, 0..u32::MAX, 9)
             )
+        }
+        Operation::Erase(id) => {
+            let messages = storage.read_messages(id.log, id.sequence..u32::MAX, 1).unwrap();
+            for message in messages.iter().filter(|message| message.kind.has_text()) {
+                let tombstone =
+                    Message { kind: MessageKind::TOMBSTONE, payload: Payload::default(), ..(**message).clone() };
+                storage.replace_with_tombstone(&Arc::new(tombstone)).unwrap();
+                assert!(!storage.show_message(message, Delivery::InOrder).unwrap());
+            }
+            format!("{:?}", storage.read_messages(id.log, 0..u32::MAX, 9))
+        }
+        &Operation::Refer(id, target, user, is_confirmed) => {
+            let message = Message { id, kind: MessageKind::CORRECTION, ..(*create_message(0)).clone() };
+            let (kind, room) = (message.kind, message.room);
+            if storage.insert_message(&Arc::new(message)).unwrap() {
+                let entry = Acknowledgement { server: id.log.origin, user: user.into(), sent_minute: id.sequence };
+                storage.put_relation(target, Relation { message: id, kind, room }).unwrap();
+                storage
+                    .put_acknowledgement(room, target, &StoredAcknowledgement { entry, carrier: id, is_confirmed })
+                    .unwrap();
+            }
+            format!("{:?} {:?}", storage.list_relations(target), storage.list_acknowledgements(room, target))
         }
         Operation::Commit => format!("{:?}", storage.commit()),
         Operation::RollBack | Operation::Restart => {
@@ -147,6 +173,10 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         5 => (generate_id(), delivery).prop_map(|(id, delivery)| Operation::Show(id, delivery)),
         1 => generate_id().prop_map(|id| Operation::ShowGap(Gap { log: id.log, start: id.sequence, end: u32::MAX })),
         3 => generate_id().prop_map(Operation::DeleteText),
+        2 => generate_id().prop_map(Operation::Erase),
+        4 => (generate_id(), 0..2u32, select(&["amina", "jean"][..]), any::<bool>()).prop_map(
+            |(id, sequence, user, is_confirmed)| Operation::Refer(id, MessageId { log: LOG, sequence }, user, is_confirmed)
+        ),
         3 => Just(Operation::Commit),
         1 => Just(Operation::RollBack),
         1 => Just(Operation::Restart),

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use thicket_core::{
-    Config, Delivery, Draft, Gap, Instant, LogId, Message, MessageKind, Node, Priority, RoomId, ServerId, StateEntry,
-    Storage, StorageError,
+    Config, Delivery, Draft, Gap, Instant, LogId, Message, MessageId, MessageKind, Node, Priority, Relation, RoomId,
+    ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
 use thicket_server::keys::generate_secret;
 use thicket_server::roster::Roster;
@@ -80,7 +80,35 @@ impl Storage for OriginStorage {
         self.database.borrow_mut().delete_text(log, end)
     }
 
-    /// [`write_history`] commits for all origins at once.
+    fn replace_with_tombstone(&mut self, tombstone: &Arc<Message>) -> Result<(), StorageError> {
+        self.database.borrow_mut().replace_with_tombstone(tombstone)
+    }
+
+    fn put_relation(&mut self, target: MessageId, relation: Relation) -> Result<(), StorageError> {
+        self.database.borrow_mut().put_relation(target, relation)
+    }
+
+    fn list_relations(&mut self, target: MessageId) -> Result<Vec<Relation>, StorageError> {
+        self.database.borrow_mut().list_relations(target)
+    }
+
+    fn put_acknowledgement(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+        stored: &StoredAcknowledgement,
+    ) -> Result<(), StorageError> {
+        self.database.borrow_mut().put_acknowledgement(room, target, stored)
+    }
+
+    fn list_acknowledgements(
+        &mut self,
+        room: RoomId,
+        target: MessageId,
+    ) -> Result<Vec<StoredAcknowledgement>, StorageError> {
+        self.database.borrow_mut().list_acknowledgements(room, target)
+    }
+
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {
         Ok(Vec::new())
     }
@@ -101,6 +129,7 @@ impl Storage for OriginStorage {
         self.database.borrow_mut().read_room_history(room, limit)
     }
 
+    /// [`write_history`] commits for all origins at once.
     fn commit(&mut self) -> Result<(), StorageError> {
         Ok(())
     }

@@ -6,7 +6,7 @@ use super::{MAX_PARTIAL_MESSAGES, MessageKey};
 use crate::log::LogIndex;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::tuning::MAX_ACTIVE_TRANSFERS;
-use crate::wire::bits::{BitReader, DecodeError, DecodeResult, check_below};
+use crate::wire::bits::{BitReader, DecodeResult, check_below};
 use crate::wire::item::Body;
 
 struct PartialMessage {
@@ -31,16 +31,15 @@ impl Reassembler {
         bytes: &[u8],
         is_stored: impl Fn(LogIndex, u32) -> bool,
     ) -> DecodeResult<(Option<Body>, bool)> {
-        let mut partial = self.partials.remove(&key).unwrap_or_else(|| {
+        // The length differs if a tombstone has replaced the message since an earlier session.
+        let partial = self.partials.remove(&key).filter(|partial| partial.encoding.len() == total_length as usize);
+        let mut partial = partial.unwrap_or_else(|| {
             if self.partials.len() >= 4 * MAX_ACTIVE_TRANSFERS {
                 self.partials.retain(|&(log, sequence), _| !is_stored(log, sequence));
             }
             PartialMessage { encoding: vec![0; total_length as usize], received: RangeSet::default() }
         });
         check_below("partial message count", self.partials.len() as u64, MAX_PARTIAL_MESSAGES)?;
-        if partial.encoding.len() != total_length as usize {
-            return Err(DecodeError::InvalidValue { field: "total_length", value: total_length.into() });
-        }
         let range = RangeSet::from(offset..offset + bytes.len() as u32);
         let is_repeated = !partial.received.get_intersection(&range).is_empty();
         partial.encoding[offset as usize..][..bytes.len()].copy_from_slice(bytes);

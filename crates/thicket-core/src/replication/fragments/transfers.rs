@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::{MAX_PARTIAL_MESSAGES, MessageKey};
 use crate::federation::Federation;
 use crate::log::LogIndex;
-use crate::message::{Message, MessageId, Priority};
+use crate::message::{Message, MessageId, MessageKind, Priority};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::time::Instant;
 use crate::wire::bits::BitWriter;
@@ -89,6 +89,8 @@ impl Transfers {
 
         let (all_bytes, key) = (RangeSet::from(0..encoding.len() as u32), (log, message.id.sequence));
         let partial = self.peer_partials.iter().find(|(other, bytes)| *other == key && !bytes.is_superset(&all_bytes));
+        // What the peer has kept may be of the message that a tombstone replaces.
+        let partial = partial.filter(|_| message.kind != MessageKind::TOMBSTONE);
         let unsent = partial.map_or(all_bytes.clone(), |(_, bytes)| all_bytes.get_difference(bytes));
         let (message, unacknowledged) = (message.clone(), unsent.clone());
         self.unfinished.push(Transfer {

@@ -1,0 +1,91 @@
+//! Who may refer to a message, and the forms that tombstones and acknowledgements take in each kind of room.
+
+use std::sync::Arc;
+
+use super::keys::{Encryption, Envelope};
+use super::{Directory, Outgoing, Room, RoomError};
+use crate::message::{Draft, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
+use crate::storage::Store;
+use crate::time::Instant;
+
+impl Directory {
+    /// Returns the plaintext of the message `id` of `room`. It has text, or is a tombstone.
+    pub fn find_target(&self, store: &mut Store, room: RoomId, id: MessageId) -> Result<Arc<Message>, RoomError> {
+        let stored = store.read_message(id).filter(|message| message.kind.is_chat() && room != RoomId::FEDERATION);
+        let target = stored.and_then(|message| self.preview_message(&message));
+        target
+            .filter(|target| target.room == room && target.kind != MessageKind::WITHDRAWAL)
+            .ok_or(RoomError::UnknownTarget(id))
+    }
+
+    /// Checks that the user of `draft` may refer to `target` in that way. Returns the ID to name and the priority to send with.
+    pub fn check_relation(
+        &self,
+        store: &mut Store,
+        draft: &Draft,
+        target: MessageId,
+    ) -> Result<(MessageId, Priority), RoomError> {
+        let message = self.find_target(store, draft.room, target)?;
+        let is_author = target.log.origin == self.server && message.user == draft.user;
+        let is_administrator = |room: &Arc<Room>| room.is_administrator(&self.get_local_user(&draft.user));
+        match draft.kind {
+            MessageKind::REPLY => Ok((target, draft.priority)),
+            _ if message.kind == MessageKind::TOMBSTONE => Err(RoomError::Withdrawn(target)),
+            // A correction reaches the same servers as its target, those that follow only urgent messages included.
+            MessageKind::CORRECTION if is_author => {
+                let original = message.get_target().filter(|_| message.kind == MessageKind::CORRECTION);
+                Ok((original.unwrap_or(target), message.priority))
+            }
+            MessageKind::CORRECTION => Err(RoomError::NotAuthor(draft.user.clone(), target)),
+            // A server that follows only urgent messages has normal ones too: its own, and those from before it switched.
+            MessageKind::WITHDRAWAL if is_author || self.table.get_room(draft.room).is_some_and(is_administrator) => {
+                Ok((target, Priority::Urgent))
+            }
+            MessageKind::WITHDRAWAL => Err(RoomError::NotAuthor(draft.user.clone(), target)),
+            _ => Ok((target, Priority::Normal)),
+        }
+    }
+
+    /// Returns what replaces the `stored` message, or `None` unless this server can tell that it is in `room`. Every server
+    /// derives the same tombstone.
+    pub fn build_tombstone(&mut self, stored: &Message, room: RoomId) -> Option<Message> {
+        let erase_text = |message| Message { kind: MessageKind::TOMBSTONE, payload: Payload::default(), ..message };
+        if !stored.addressing.is_encrypted() {
+            return (stored.room == room).then(|| erase_text(stored.clone()));
+        }
+        let (plaintext, secret) =
+            self.decrypt_message(stored, &Envelope::parse(stored)?).filter(|(plaintext, _)| plaintext.room == room)?;
+        // Later messages may rely on this one to have named its author.
+        let encryption = Encryption { secret, wraps_key: false, is_author_known: false };
+        let mut tombstone = erase_text(Message { room: stored.room, ..plaintext });
+        encryption.encrypt_message(&mut self.pairwise_keys, &mut tombstone);
+        Some(tombstone)
+    }
+
+    /// Returns whether the messages of `room` are encrypted.
+    pub fn is_private(&self, room: RoomId) -> bool {
+        self.table.get_room(room).is_some_and(|room| room.is_private())
+    }
+
+    /// Returns whether `server` may be told who has acknowledged a message of `room`.
+    pub fn may_read_acknowledgements(&self, room: RoomId, server: ServerId) -> bool {
+        match self.table.get_room(room) {
+            Some(room) => room.has_server(server) && !(room.is_private() && self.table.are_private_rooms_closed),
+            None => self.federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains_urgent(room)),
+        }
+    }
+
+    /// Like [`Self::prepare_draft`], for a draft that only `recipient` is to get.
+    pub fn prepare_addressed_draft(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        draft: Draft,
+        recipient: ServerId,
+    ) -> Outgoing {
+        let mut outgoing = self.prepare_draft(now, store, draft);
+        outgoing.draft.room = RoomId::UNDISCLOSED;
+        outgoing.recipients = Vec::from_iter((recipient != self.server).then_some(recipient));
+        outgoing
+    }
+}

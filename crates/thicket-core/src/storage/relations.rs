@@ -1,0 +1,70 @@
+//! What the storage indexes about the messages that refer to another one.
+
+use rustc_hash::FxHashMap;
+
+use crate::message::{Acknowledgement, MessageId, MessageKind, RoomId};
+
+/// A stored message that refers to a target. The target need not be stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Relation {
+    pub message: MessageId,
+    /// The kind that `message` had when it was indexed. It may be a tombstone since.
+    pub kind: MessageKind,
+    pub room: RoomId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredAcknowledgement {
+    pub entry: Acknowledgement,
+    /// The first stored message that had the entry. Deleting that message deletes the entry.
+    pub carrier: MessageId,
+    /// Whether a message from the origin of the acknowledged message has had the entry.
+    pub is_confirmed: bool,
+}
+
+/// Lists of values by target, with a rollback, for [`MemoryStorage`](super::MemoryStorage).
+#[derive(Clone)]
+pub(super) struct TargetIndex<T> {
+    lists: FxHashMap<MessageId, Vec<T>>,
+    /// The lists that the open transaction has replaced, oldest first.
+    undo_log: Vec<(MessageId, Vec<T>)>,
+}
+
+impl<T> Default for TargetIndex<T> {
+    fn default() -> Self {
+        Self { lists: FxHashMap::default(), undo_log: Vec::new() }
+    }
+}
+
+impl<T: Clone> TargetIndex<T> {
+    pub fn get_list(&self, target: MessageId) -> &[T] {
+        self.lists.get(&target).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn edit_list(&mut self, target: MessageId) -> &mut Vec<T> {
+        let list = self.lists.entry(target).or_default();
+        if self.undo_log.last().is_none_or(|(other, _)| *other != target) {
+            self.undo_log.push((target, list.clone()));
+        }
+        list
+    }
+
+    pub fn remove_values(&mut self, is_removed: impl Fn(&T) -> bool) {
+        let lists = self.lists.iter().filter(|(_, list)| list.iter().any(&is_removed));
+        for target in Vec::from_iter(lists.map(|(&target, _)| target)) {
+            self.edit_list(target).retain(|value| !is_removed(value));
+        }
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.undo_log.is_empty()
+    }
+
+    pub fn commit(&mut self) {
+        self.undo_log.clear();
+    }
+
+    pub fn roll_back(&mut self) {
+        self.lists.extend(self.undo_log.drain(..).rev());
+    }
+}
