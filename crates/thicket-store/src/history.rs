@@ -135,7 +135,8 @@ pub(crate) fn get_last_rank(connection: &Connection, room: RoomId) -> Result<i64
     statement.query_row([room.0 as i64], |row| row.get(0))
 }
 
-/// A cache of each origin's highest rank in each room.
+/// A cache of each origin's highest rank in each room, among the messages shown in order. Any other may be newer than those
+/// that are shown after it.
 ///
 /// A server that has lost its disk may write before it has its history back, with a clock below that of its own earlier
 /// messages. Every server that shows such a message raises its rank, so that the history keeps the origin's send order.
@@ -149,16 +150,18 @@ impl OriginRanks {
     pub fn assign_rank(&mut self, connection: &Connection, message: &Message, delivery: Delivery) -> Result<u64> {
         let (key, own_rank) = ((message.room, message.id.log.origin), message.get_rank());
         if own_rank == 0 || delivery != Delivery::InOrder {
-            self.0.entry(key).and_modify(|rank| *rank = own_rank.max(*rank));
             return Ok(own_rank);
         }
         let rank = match self.0.get(&key) {
             Some(&rank) => rank.max(own_rank),
             None => connection
                 .prepare_cached(
-                    "SELECT rank FROM timeline WHERE room = ? AND rank > ? AND rank >> ? & 65535 = ? ORDER BY rank DESC",
+                    "SELECT rank FROM timeline WHERE room = ? AND rank > ? AND rank >> ? & 65535 = ? AND delivery = 0
+                     ORDER BY rank DESC",
                 )?
-                .query_row(params![message.room.0 as i64, own_rank as i64, RANK_ORIGIN_SHIFT, key.1.0], |row| row.get::<_, i64>(0))
+                .query_row(params![message.room.0 as i64, own_rank as i64, RANK_ORIGIN_SHIFT, key.1.0], |row| {
+                    row.get::<_, i64>(0)
+                })
                 .optional()?
                 .map_or(own_rank, |rank| rank as u64),
         };

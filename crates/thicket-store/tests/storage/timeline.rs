@@ -47,3 +47,18 @@ fn cursor_survives_restart_but_not_loss_of_its_row() {
     assert_validity(SqliteStorage::open(directory.path()).unwrap(), [true, true, false]);
     assert_validity(create_storage().1, [true, false, false]);
 }
+
+#[test]
+fn only_messages_shown_in_order_raise_the_rank_of_later_ones() {
+    for (first_delivery, is_raised) in [(Delivery::InOrder, true), (Delivery::History, false)] {
+        let (_directory, mut storage) = create_storage();
+        for (sequence, room_clock, delivery) in [(4, 9, first_delivery), (2, 5, Delivery::InOrder)] {
+            let message = Arc::new(Message { room_clock, ..Message::clone(&create_message(sequence)) });
+            storage.insert_message(&message).unwrap();
+            storage.show_message(&message, delivery).unwrap();
+        }
+        storage.commit().unwrap();
+        let rows = read_committed_timeline(&storage);
+        assert_eq!(rows[1].rank >= rows[0].rank, is_raised, "first_delivery={first_delivery:?}");
+    }
+}
