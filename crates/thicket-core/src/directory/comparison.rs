@@ -43,7 +43,9 @@ impl Directory {
         if let Some(previous) = previous.filter(|previous| previous.is_private() && previous.state != room.state) {
             room.local.is_compared |= previous.get_description().is_some()
                 && Room::has_invitation(&room.state.get_difference(&previous.state));
-            room.local.is_comparison_due = room.local.is_compared;
+            // A server's own exit needs no comparison, but what it learns afterwards may reveal a server that missed it.
+            let is_own_exit = previous.has_server(self.server) && !room.has_server(self.server);
+            room.local.is_comparison_due = room.local.is_compared && !is_own_exit;
             self.resume_comparison(now, room);
         }
     }
@@ -64,9 +66,8 @@ impl Directory {
                 continue;
             }
             let mut servers = room.list_servers();
-            if servers.remove(&self.server)
-                && let Some(&next_server) = servers.range(self.server..).next().or(servers.first())
-            {
+            servers.remove(&self.server);
+            if let Some(&next_server) = servers.range(self.server..).next().or(servers.first()) {
                 self.send_comparison_record(next_server, &Record::StateDigest(digest));
             }
             room.local.is_comparison_due = false;

@@ -55,6 +55,7 @@ impl Logs {
             && state.gaps.iter().any(|gap| gap.contains(&sequence))
             && self.is_visible(message)
         {
+            self.mark_log_shown(index);
             self.releases.push_back(Release::Message(message.clone(), Delivery::Recovered));
         }
     }
@@ -140,15 +141,20 @@ impl Logs {
         self.find_or_add_log(LogId { origin, incarnation: incarnation.wrapping_add_signed(distance) }, descriptor)
     }
 
-    /// Returns whether the next message of log `index` is certain to be newer than those of its origin that were shown.
-    fn record_shown_message(&mut self, store: &mut Store, index: LogIndex) -> Delivery {
-        // The first stripe has the lineage records, and stands for its group.
+    /// Returns the first stripe of log `index`, which has the lineage records and stands for its group.
+    fn mark_log_shown(&mut self, index: LogIndex) -> LogIndex {
         let index = self.find_stripe(index, 0);
         if !self[index].state.has_shown_messages {
             self.edit_state(index).has_shown_messages = true;
             let origin_logs = &self.by_origin[usize::from(self[index].id.origin.0)];
             origin_logs.iter().for_each(|&other| self.logs[other].is_newest = false);
         }
+        index
+    }
+
+    /// Returns whether the next message of log `index` is certain to be newer than those of its origin that were shown.
+    fn record_shown_message(&mut self, store: &mut Store, index: LogIndex) -> Delivery {
+        let index = self.mark_log_shown(index);
         let is_newest = self.is_current(index)
             || self[index].is_newest
             || self.follows_shown_logs(index) && !self.continues_headerless_log(store, index);
