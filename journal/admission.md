@@ -75,7 +75,25 @@ constants only lengthened it. A proportional term, the smoothed price times (tar
 | **Gain 0.3** | **391 to 579** | 508 | 0 |
 | Gain 0.3, and smoothing slowed near the target (not kept: one more constant) | 406 to 577 | 519 | 0 |
 
+## A general price from the root, surges and slow start
+
+p99 in seconds on 300 servers, with `--duration-s 2400`, on seed 1 (and 2). The constants were chosen on these runs.
+
+| Onset of the general price | `overload` | `radio-overload` | `nets-overload` | Refused in `radio` at 2.5 messages/s |
+|---|---|---|---|---|
+| 20% of servers delayed by 14 s | 232 | 1,101 | 1,124 | 372 to 521 |
+| 40% | 283 | 1,519 | 1,194 | 3 to 6 |
+| 40%, or 2.5 times the mean rate with 3%, price 120 s | 194 (201) | 1,019 | 895 | 0 to 6 |
+| **40%, or twice the mean rate with 1%, price 200 s** | **174 (171)** | **893** | **480** | 0 to 6 |
+
+The first 5 minutes decide every figure, so the time of the onset matters and the shape of the price hardly does. Delay alone
+cannot be both early and specific: `radio` near its limit looks like the first minute of an overload. The rate of messages
+separates them. In 12-server tests the surge price left the bottleneck idle (98 of 500 accepted), so small federations ignore surges.
+
+Slow start alone took `burst` from 367 and 407 s to 38 and 40 s. Discounting the backlog of a restart took `blackout` from
+about 1,000 refusals to 0. `laggard` refuses 15 to 120 sends with and without all this.
+
 ## Not tried
 
-A derivative term in the delay (estimated to save 12 s of the 90 s before the onset), and shortest-first order. Queueing
+Shortest-first order. Queueing
 is 2.7 s of the slowest 1%'s 45.6 s on peak, which bounds what any order of the live queue can gain.

@@ -91,3 +91,11 @@ Each was switched off alone, in version 6, on ten seeds.
 `metered` went from a p99 of 14,411 s to 36.3 and 36.5 s on seeds 1 and 2, with nothing refused. The first version charged
 acknowledgements to the pacing bucket without a bound, which held messages for 2.6 days after the budget had come back. A tail probe
 and a later request made up about a third of the cost of an isolated message, so under an allowance the message carries the request.
+
+## Later results
+
+Counting the resends of a lossy link as latency in the choice of a parent took `bit-errors` from 68 to 60 s over 4 seeds. Faster
+retries and keep-alives gained nothing on `long-fades` over 6 seeds.
+
+`radio` with 100 servers has a p99 of about 480 s over 32 seeds, against 413 s at 574a35f. About 5% comes from the timestamps and the
+loss fit. The wait for order also rose from 11 to 15 s, and control traffic by 15%. This was not resolved.

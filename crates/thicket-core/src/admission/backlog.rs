@@ -6,15 +6,11 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::tuning::*;
 use crate::config::Config;
 use crate::log::{LogIndex, Logs};
 use crate::message::{Draft, Message, MessageKind, Priority, RoomId};
 use crate::storage::Store;
-
-/// A normal message is accepted while the backlog plus its user's part of it is below this, so one user can fill half.
-/// It holds about 28,000 typical messages.
-const MAX_BACKLOG_BITS: usize = 8 * (512 << 10);
-const READ_BATCH: usize = 256;
 
 struct UnsentMessage {
     bit_count: u32,
@@ -39,7 +35,7 @@ impl Backlog {
         let get_unread = |&log: &LogIndex| (log, logs[log].state.forwarded_end..logs[log].state.known_end);
         let mut backlog = Self {
             unread: logs.list_own_logs().iter().map(get_unread).collect(),
-            is_standalone: config.links.is_empty(),
+            is_standalone: config.links.is_empty() && config.nets.is_empty(),
             ..Self::default()
         };
         backlog.read_messages(logs, store);

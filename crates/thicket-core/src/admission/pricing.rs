@@ -10,42 +10,11 @@ use std::ops::Range;
 use rustc_hash::FxBuildHasher;
 
 use super::signal::BEHIND_DELAY_S;
+use super::tuning::*;
 use crate::federation::Federation;
 use crate::message::{RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::time::Instant;
-
-/// A lower price is not enforced.
-pub const MIN_PRICE_S: f64 = 0.05;
-/// However congested a room is, each server can send a typical message at this interval.
-pub const MAX_PRICE_S: f64 = 300.0;
-/// A room becomes congested when this share of its members is delayed by [`ONSET_DELAY_S`], and the delays add up to
-/// [`ONSET_MARGIN_S`] more than that minimum. The margin decides in small rooms.
-const ONSET_SHARE: f64 = 0.25;
-const ONSET_DELAY_S: f64 = 40.0;
-const ONSET_MARGIN_S: f64 = 400.0;
-/// The room stays congested for this long afterwards. That costs nothing while no member is delayed.
-const CONGESTION_TIMEOUT_S: f64 = 3600.0;
-/// The price is the sum of the members' squared delays, divided by this and by the square root of their number.
-const PRICE_SCALE_S: f64 = 300.0;
-/// A price below this is reduced by its ratio to this, which gives fine steps where only the noisiest origins are refused.
-const LOW_PRICE_S: f64 = 30.0;
-/// For this long after a refusal, the price determines this server's rate, and [`limit_change`] applies.
-const BINDING_S: f64 = 60.0;
-/// In messages a second, per second.
-const MAX_RATE_INCREASE: f64 = 0.002;
-const MIN_RISE_TIME_S: f64 = 100.0;
-/// The smoothed price is multiplied by this power of the target's ratio to it. That ratio is limited in both directions.
-const PROPORTIONAL_GAIN: f64 = 0.3;
-const MAX_TARGET_RATIO: f64 = 20.0;
-/// Members that have fallen behind are ignored while they are less than this share of the room.
-const MAX_BEHIND_SHARE: f64 = 0.35;
-/// In a room of this size, the slowest member is ignored, and one more for each hundred.
-const LARGE_ROOM_SIZE: usize = 8;
-/// The price of all rooms rises to its maximum as the delay toward the root passes through this range.
-const OUTBOUND_DELAY_RANGE_S: Range<f64> = 180.0..900.0;
-/// That of large rooms does with the share of all servers that are delayed, which crosses slow links before their list.
-const DELAYED_SHARE_RANGE: Range<f64> = 0.25..0.45;
 
 #[derive(Default)]
 struct CongestedRoom {
@@ -78,11 +47,22 @@ impl Prices {
         room
     }
 
-    pub fn set_general_delays(&mut self, outbound_delay_s: f64, delayed_share: f64) {
-        let get_fraction =
-            |value: f64, range: Range<f64>| ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0);
-        self.outbound_price_s = MAX_PRICE_S * get_fraction(outbound_delay_s, OUTBOUND_DELAY_RANGE_S).powi(2);
-        self.general_price_s = MAX_PRICE_S * get_fraction(delayed_share, DELAYED_SHARE_RANGE);
+    pub fn set_general_prices(&mut self, outbound_delay_s: f64, general_price_s: f64) {
+        let Range { start, end } = OUTBOUND_DELAY_RANGE_S;
+        self.outbound_price_s = MAX_PRICE_S * ((outbound_delay_s - start) / (end - start)).clamp(0.0, 1.0).powi(2);
+        self.general_price_s = general_price_s;
+    }
+
+    /// In a general overload the list of delayed servers lags, so a room's own price may raise the general one only so far.
+    fn combine_prices(&self, room_price_s: f64) -> f64 {
+        let limit_s =
+            if self.general_price_s > 0.0 { MAX_ROOM_PRICE_FACTOR * self.general_price_s } else { MAX_PRICE_S };
+        room_price_s.min(limit_s).max(self.general_price_s)
+    }
+
+    /// Returns the highest price of a large room, without the outbound price.
+    pub fn get_large_room_price_s(&self) -> f64 {
+        self.combine_prices(self.highest_room_price_s)
     }
 
     /// `delayed_servers` lists each server that reports a delay, with that delay in seconds.
@@ -126,7 +106,7 @@ impl Prices {
     }
 
     /// A room whose members are unknown is taken to have all founding servers.
-    fn count_members(&self, federation: &Federation, room: RoomId) -> usize {
+    pub fn count_members(&self, federation: &Federation, room: RoomId) -> usize {
         self.find_members(federation, room).map_or(federation.get_founder_count(), Vec::len).max(1)
     }
 
@@ -164,16 +144,14 @@ impl Prices {
     }
 
     pub fn get_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
-        let price_s = self.congested_rooms.get(&room).map_or(0.0, |state| state.price_s).max(self.outbound_price_s);
-        if self.count_members(federation, room) >= LARGE_ROOM_SIZE {
-            price_s.max(self.general_price_s)
-        } else {
-            price_s
-        }
+        let price_s = self.congested_rooms.get(&room).map_or(0.0, |state| state.price_s);
+        let small_room_price_s = SMALL_ROOM_PRICE_SHARE * (self.general_price_s - SMALL_ROOM_EXEMPTION_S);
+        let is_large = self.count_members(federation, room) >= LARGE_ROOM_SIZE;
+        self.outbound_price_s.max(if is_large { self.combine_prices(price_s) } else { price_s.max(small_room_price_s) })
     }
 
     pub fn get_highest_price_s(&self) -> f64 {
-        self.highest_room_price_s.max(self.general_price_s).max(self.outbound_price_s)
+        self.get_large_room_price_s().max(self.outbound_price_s)
     }
 }
 

@@ -8,18 +8,10 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::pricing::MIN_PRICE_S;
-use crate::message::{Draft, Priority, RoomId};
+use super::tuning::*;
+use crate::message::Draft;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
-
-/// Prices are for a message of this size, and scale with the size.
-const PRICED_MESSAGE_BITS: f64 = 150.0;
-/// A send is accepted while the debt is at most this, halved for each sixth of the recent sends that its user made.
-const MAX_DEBT_S: f64 = 120.0;
-const MAX_HALVING_COUNT: usize = 6;
-const RECENT_SEND_COUNT: usize = 64;
-const RECENT_SEND_TIMEOUT_S: f64 = 600.0;
 
 /// A rate at which urgent messages are exempt from the price. Beyond it they are treated as normal ones.
 struct UrgentQuota {
@@ -30,37 +22,34 @@ struct UrgentQuota {
 const SERVER_QUOTA: UrgentQuota = UrgentQuota { interval_s: 8.0, burst_count: 40.0 };
 const USER_QUOTA: UrgentQuota = UrgentQuota { interval_s: 30.0, burst_count: 12.0 };
 
+fn compute_weight(draft: &Draft) -> f64 {
+    draft.payload.estimate_item_bits() as f64 / PRICED_MESSAGE_BITS
+}
+
 #[derive(Default)]
 pub struct RateLimiter {
     debt: TokenBucket,
     highest_price_s: f64,
     /// The time and the user of the last priced sends, newest first.
     recent_sends: VecDeque<(Instant, Arc<str>)>,
-    /// The time of the last send to each room, if it had no price.
-    free_sends: FxHashMap<RoomId, Instant>,
+    /// The time and the weight of the last sends to large rooms, newest first.
+    large_room_sends: VecDeque<(Instant, f64)>,
     urgent_debt: TokenBucket,
     urgent_debts_by_user: FxHashMap<Arc<str>, TokenBucket>,
 }
 
 impl RateLimiter {
-    /// Charges `draft` at `price_s`, or returns the seconds until it could be accepted.
-    pub fn charge_draft(&mut self, now: Instant, draft: &Draft, price_s: f64) -> Result<(), f64> {
-        let weight = draft.payload.estimate_item_bits() as f64 / PRICED_MESSAGE_BITS;
-        if price_s < MIN_PRICE_S {
-            self.free_sends.insert(draft.room, now);
-            return Ok(());
+    /// Charges `draft` at `price_s`, or returns the seconds until it could be accepted. If its room `is_large`, a later
+    /// general price applies to it too.
+    pub fn charge_draft(&mut self, now: Instant, draft: &Draft, price_s: f64, is_large: bool) -> Result<(), f64> {
+        if price_s >= MIN_PRICE_S {
+            self.charge_debt(now, &draft.user, compute_weight(draft) * price_s)?;
         }
-        // Sends just before the congestion was known count too, or each server would add a further burst to it.
-        if let Some(sent_at) = self.free_sends.remove(&draft.room) {
-            self.debt.spend_seconds(now, (price_s - now.get_seconds_since(sent_at)).max(0.0));
+        if is_large {
+            self.large_room_sends.truncate(RECENT_SEND_COUNT - 1);
+            self.large_room_sends.push_front((now, compute_weight(draft)));
         }
-        let quota_result = match draft.priority {
-            Priority::Urgent => self.charge_urgent_quota(now, &draft.user, weight),
-            Priority::Normal => Err(f64::INFINITY),
-        };
-        quota_result.or_else(|quota_wait_s| {
-            self.charge_debt(now, &draft.user, weight * price_s).map_err(|wait_s| wait_s.min(quota_wait_s))
-        })
+        Ok(())
     }
 
     /// Reduces the debt in proportion when the highest price falls, or refusals would outlast the congestion by minutes.
@@ -68,13 +57,29 @@ impl RateLimiter {
         if price_s < self.highest_price_s {
             self.debt = TokenBucket::with_deficit(now, self.debt.get_deficit_s(now) * price_s / self.highest_price_s);
         }
+        // Sends just before the rise count too, or each server would add a further burst to the queues.
+        if price_s > self.highest_price_s {
+            let (mut cost_s, mut debt_s) = (0.0, self.debt.get_deficit_s(now));
+            let sends = self.large_room_sends.iter().map(|&(sent_at, weight)| (now.get_seconds_since(sent_at), weight));
+            for (age_s, weight) in sends.take_while(|&(age_s, _)| age_s < RETROACTIVE_S) {
+                cost_s += weight * price_s;
+                debt_s = debt_s.max((cost_s - age_s).min(MAX_DEBT_S + price_s));
+            }
+            self.debt = TokenBucket::with_deficit(now, debt_s);
+        }
         self.highest_price_s = price_s;
     }
 
-    fn charge_urgent_quota(&mut self, now: Instant, user: &Arc<str>, weight: f64) -> Result<(), f64> {
+    /// Charges an urgent `draft` to the quotas, or returns the seconds until they would allow it. The server's quota
+    /// shrinks at a high `price_s`, since all servers within theirs can overload the network together.
+    pub fn charge_urgent_quota(&mut self, now: Instant, draft: &Draft, price_s: f64) -> Result<(), f64> {
+        let (user, weight) = (&draft.user, compute_weight(draft));
+        let interval_s = SERVER_QUOTA.interval_s.max(URGENT_PRICE_SHARE * price_s);
+        let server_quota =
+            UrgentQuota { interval_s, burst_count: SERVER_QUOTA.burst_count * SERVER_QUOTA.interval_s / interval_s };
         self.urgent_debts_by_user.retain(|_, debt| debt.get_deficit_s(now) > 0.0);
         let user_debt = self.urgent_debts_by_user.entry(user.clone()).or_default();
-        let debts = [(&mut self.urgent_debt, SERVER_QUOTA), (user_debt, USER_QUOTA)];
+        let debts = [(&mut self.urgent_debt, server_quota), (user_debt, USER_QUOTA)];
         let wait_s = debts
             .iter()
             .map(|(debt, quota)| debt.get_deficit_s(now) - quota.interval_s * quota.burst_count)

@@ -6,6 +6,8 @@
 
 use smallvec::SmallVec;
 
+use super::general_price::{GeneralPrice, encode_price};
+use super::tuning::*;
 use crate::link_map::LinkMap;
 use crate::message::{LinkId, ServerId};
 use crate::replication::Replicator;
@@ -14,24 +16,9 @@ use crate::time::Instant;
 use crate::wire::congestion::{LEVEL_COUNT, LevelChanges};
 use crate::wire::control::Record;
 
-/// The tree along which the levels of servers spread.
-const SIGNAL_TREE: usize = 0;
-/// The delay of level 1. Each further level multiplies it by the square root of 2.
-const FIRST_LEVEL_S: f64 = 20.0;
 /// A path at this level has fallen behind. So has a server with such a path.
 const BEHIND_LEVEL: u8 = LEVEL_COUNT - 1;
 pub const BEHIND_DELAY_S: f64 = get_delay_s(BEHIND_LEVEL);
-/// The share of all servers that one level of the federation's key stands for.
-const SHARE_PER_LEVEL: f64 = 0.05;
-/// A smaller federation counts as this large, since one congested link can delay most of its servers.
-const MIN_SERVER_COUNT: usize = 100;
-/// The share of a link that the levels of servers may take, and likewise the other keys.
-const AIRTIME_SHARE: f64 = 0.03;
-/// The typical size of a record apart from its changes, and of one change.
-const RECORD_BITS: f64 = 32.0;
-const CHANGE_BITS: f64 = 9.0;
-/// However slow the link, changes wait no longer than this.
-const MAX_RECORD_INTERVAL_S: f64 = 240.0;
 
 const fn get_delay_s(level: u8) -> f64 {
     let factor = if level.is_multiple_of(2) { std::f64::consts::FRAC_1_SQRT_2 } else { 1.0 };
@@ -89,7 +76,8 @@ struct Exchange {
 }
 
 /// With T trees, key t is the delay from the root of tree t to the receiver, key T + t is the delay from the sender to
-/// that root, key 2T is the share of all servers that are delayed, and key 2T + 1 + s is the level of server s.
+/// that root, key 2T is the share of all servers that are delayed, key 2T + 1 is the general price, and key 2T + 2 + s is the
+/// level of server s.
 pub struct Signal {
     tree_count: usize,
     exchanges: LinkMap<Exchange>,
@@ -98,8 +86,12 @@ pub struct Signal {
     /// The queueing delay that this server's own messages meet on their way to the root.
     pub outbound_delay_s: f64,
     share_level: u8,
+    pub general_price: GeneralPrice,
+    pub price_level: u8,
     /// Below 1 when the root counts fewer delayed servers than `server_levels`, which lags on a slow link, still lists.
     freshness: f64,
+    /// The last time at which the trees were resuming after a restart.
+    pub resumed_at: Option<Instant>,
 }
 
 impl Signal {
@@ -110,7 +102,10 @@ impl Signal {
             server_levels: LevelTable::default(),
             outbound_delay_s: 0.0,
             share_level: 0,
+            general_price: GeneralPrice::default(),
+            price_level: 0,
             freshness: 1.0,
+            resumed_at: None,
         }
     }
 
@@ -134,6 +129,10 @@ impl Signal {
         2 * self.tree_count
     }
 
+    fn get_price_key(&self) -> usize {
+        self.get_share_key() + 1
+    }
+
     /// Returns the share of all servers that are delayed but have not fallen behind, as the root counts it.
     pub fn get_delayed_share(&self) -> f64 {
         f64::from(self.share_level) * SHARE_PER_LEVEL
@@ -144,6 +143,12 @@ impl Signal {
         exchange.map_or(0, |exchange| exchange.received.get_level(key))
     }
 
+    /// Returns the queueing delay that a recent outage or restart can explain.
+    fn get_transient_backlog_s(&self, view: &View) -> f64 {
+        let age_s = self.resumed_at.map_or(RESTART_RECOVERY_S, |resumed_at| view.now.get_seconds_since(resumed_at));
+        view.forest.get_outage_backlog_s(view.now).max(RESTART_BACKLOG_S * (1.0 - age_s / RESTART_RECOVERY_S))
+    }
+
     fn get_outbound_delay_s(&self, view: &View, replicator: &Replicator, tree: usize) -> f64 {
         let own_delay_s =
             view.forest.get_parent(tree).map_or(0.0, |parent| replicator.estimate_drain_s(view.links, parent));
@@ -151,28 +156,43 @@ impl Signal {
     }
 
     /// Recomputes the levels from the queues and the neighbours' tables, and returns the records that are due.
-    pub fn update_levels(&mut self, view: &View, replicator: &Replicator) -> Vec<(LinkId, Record)> {
+    ///
+    /// `attached_delays_s` has the servers that this one feeds over nets, each with the delay on its net.
+    pub fn update_levels(
+        &mut self,
+        view: &View,
+        replicator: &Replicator,
+        attached_delays_s: &[(ServerId, f64)],
+    ) -> Vec<(LinkId, Record)> {
         let (own_tree, mut records) = (view.get_tree(view.logs.get_current(), 0), Vec::new());
-        self.outbound_delay_s = (self.get_outbound_delay_s(view, replicator, own_tree)
-            - view.forest.get_outage_backlog_s(view.now))
-        .max(0.0);
-        let reports = self.collect_reports(view);
+        self.outbound_delay_s =
+            (self.get_outbound_delay_s(view, replicator, own_tree) - self.get_transient_backlog_s(view)).max(0.0);
+        let mut reports = self.collect_reports(view);
+        self.add_attached_reports(view, attached_delays_s, &mut reports);
         self.server_levels.0.clear();
         reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
-        let share = reports.iter().filter(|&&(_, level, _)| level < BEHIND_LEVEL).count() as f64
-            / view.config.federation.get_founder_count().max(MIN_SERVER_COUNT) as f64;
+        let levels = reports.iter().map(|&(_, level, _)| level).filter(|&level| level < BEHIND_LEVEL);
+        let server_count = view.config.federation.get_founder_count().max(MIN_SERVER_COUNT);
+        let share = levels.clone().count() as f64 / server_count as f64;
+        self.price_level = match view.forest.get_parent(SIGNAL_TREE) {
+            Some(_) => self.get_parent_level(view, SIGNAL_TREE, self.get_price_key()),
+            None => encode_price(
+                self.price_level,
+                self.general_price.update_price(view.now, levels.map(get_delay_s).collect(), server_count),
+            ),
+        };
         self.share_level = match view.forest.get_parent(SIGNAL_TREE) {
             Some(_) => self.get_parent_level(view, SIGNAL_TREE, self.get_share_key()),
             None => ((share / SHARE_PER_LEVEL) as u8).min(LEVEL_COUNT - 1),
         };
         self.freshness = ((self.get_delayed_share() + SHARE_PER_LEVEL) / share).min(1.0);
 
-        let (signal_links, share_key) = (view.forest.list_tree_links(SIGNAL_TREE), self.get_share_key());
+        let (signal_links, price_key) = (view.forest.list_tree_links(SIGNAL_TREE), self.get_price_key());
         for &link in view.links.get_active() {
             let exchange = self.exchanges.entry(link).or_default();
             let is_due = view.now >= exchange.next_record_at && view.links.is_processed(link, exchange.position);
             // Every second that the news of a spreading overload takes adds more than a second to the queues.
-            let is_pressing = self.share_level > exchange.sent.get_level(share_key) + 1
+            let is_pressing = self.price_level > exchange.sent.get_level(price_key) + 1
                 && view.forest.get_child_rooms(SIGNAL_TREE, link).is_some();
             if !is_due && !is_pressing {
                 continue;
@@ -181,7 +201,7 @@ impl Signal {
             for &(index, level, _) in
                 reports.iter().filter(|(.., source)| *source != Some(link) && signal_links.contains(&link))
             {
-                target.set_level(self.get_share_key() + 1 + index, level);
+                target.set_level(self.get_price_key() + 1 + index, level);
             }
             records.extend(self.build_record(view, link, target).map(|record| (link, record)));
         }
@@ -193,7 +213,7 @@ impl Signal {
     /// A level counts only if it comes from the server's direction in the tree, so it cannot circle, and it disappears
     /// when the server does.
     fn collect_reports(&self, view: &View) -> Vec<(usize, u8, Option<LinkId>)> {
-        let outage_s = view.forest.get_outage_backlog_s(view.now);
+        let outage_s = self.get_transient_backlog_s(view);
         let delays = (0..self.tree_count).map(|tree| get_delay_s(self.get_parent_level(view, tree, tree)));
         let square_sum: f64 = delays
             .map(|delay_s| if delay_s < BEHIND_DELAY_S { (delay_s - outage_s).max(0.0).powi(2) } else { f64::INFINITY })
@@ -207,10 +227,26 @@ impl Signal {
             let is_supplier =
                 |index: usize| view.forest.find_suppliers(SIGNAL_TREE, ServerId(index as u16)).0.last() == Some(&link);
             let levels =
-                exchange.received.list_levels(self.get_share_key() + 1).filter(|&(index, _)| is_supplier(index));
+                exchange.received.list_levels(self.get_price_key() + 1).filter(|&(index, _)| is_supplier(index));
             reports.extend(levels.map(|(index, level)| (index, level, Some(link))));
         }
         reports
+    }
+
+    /// An attached server has this one's delay, and that of its net.
+    fn add_attached_reports(
+        &self,
+        view: &View,
+        attached_delays_s: &[(ServerId, f64)],
+        reports: &mut Vec<(usize, u8, Option<LinkId>)>,
+    ) {
+        let own_report = reports.first().filter(|report| report.0 == usize::from(view.config.server.0));
+        let own_delay_s = own_report.map_or(0.0, |&(_, level, _)| get_delay_s(level));
+        for &(server, delay_s) in attached_delays_s {
+            let index = usize::from(server.0);
+            let level = update_level(self.server_levels.get_level(index), own_delay_s + delay_s);
+            reports.extend((level > 0).then_some((index, level, None)));
+        }
     }
 
     fn build_path_levels(&self, view: &View, replicator: &Replicator, link: LinkId) -> LevelTable {
@@ -225,13 +261,14 @@ impl Signal {
             }
             if tree == SIGNAL_TREE {
                 levels.set_level(self.get_share_key(), self.share_level);
+                levels.set_level(self.get_price_key(), self.price_level);
             }
         }
         levels
     }
 
     fn build_record(&mut self, view: &View, link: LinkId, target: LevelTable) -> Option<Record> {
-        let (now, share_key) = (view.now, self.get_share_key() as u32);
+        let (now, price_key) = (view.now, self.get_price_key() as u32);
         let exchange = self.exchanges.get_mut(&link).filter(|exchange| exchange.sent != target)?;
         let link_bps = view.links[link].path.get_sustained_bps() / view.links.list_competing_links(link).count() as f64;
         let get_next_time = |change_count: usize| {
@@ -239,7 +276,7 @@ impl Signal {
             now.add_seconds((bit_count / (AIRTIME_SHARE * link_bps)).min(MAX_RECORD_INTERVAL_S))
         };
         let mut changes = exchange.sent.list_changes(&target);
-        let path_count = changes.partition_point(|&(key, _)| key <= share_key);
+        let path_count = changes.partition_point(|&(key, _)| key <= price_key);
         if now < exchange.next_servers_at {
             changes.truncate(path_count);
         } else if changes.len() > path_count {
@@ -260,11 +297,11 @@ mod tests {
 
     #[test]
     fn keeps_level_until_delay_reaches_neighbouring_level() {
-        let level = update_level(0, 85.0);
-        assert_eq!(get_delay_s(level), 80.0);
-        assert_eq!([60.0, 110.0].map(|delay_s| update_level(level, delay_s)), [level; 2]);
+        let level = update_level(0, 60.0);
+        assert_eq!(get_delay_s(level), 56.0);
+        assert_eq!([42.0, 77.0].map(|delay_s| update_level(level, delay_s)), [level; 2]);
         assert_eq!(
-            [0.0, 55.0, 115.0, 1e6].map(|delay_s| update_level(level, delay_s)),
+            [0.0, 38.0, 81.0, 1e6].map(|delay_s| update_level(level, delay_s)),
             [0, level - 1, level + 1, BEHIND_LEVEL]
         );
     }

@@ -92,6 +92,8 @@ fn is_sole_holder(view: &View, log: LogIndex) -> bool {
 pub struct Downstream {
     pub outgoing: Outgoing,
     pub children: Children,
+    /// The last price that was announced, or `None` if a child has joined while it was not 0.
+    pub price_level: Option<u8>,
     /// The configured rooms of all stations of the net.
     net_rooms: RoomSet,
     /// How far the stream that this station had been listening to had come.
@@ -109,6 +111,7 @@ impl Downstream {
         Self {
             outgoing: Outgoing::default(),
             children: Children::default(),
+            price_level: Some(0),
             net_rooms: interest.build_room_set(&view.config.federation),
             overheard_ends,
             sent_queries: BTreeMap::new(),
@@ -117,6 +120,7 @@ impl Downstream {
 
     pub fn add_child(&mut self, station: usize) {
         self.children.by_station.insert(station, Child::default());
+        self.price_level.take_if(|level| *level > 0);
         self.children.update_rooms();
         self.sent_queries.clear();
     }

@@ -7,6 +7,7 @@
 
 mod answers;
 mod coding;
+mod congestion;
 mod downstream;
 mod incoming;
 mod outgoing;

@@ -196,6 +196,10 @@ impl Outgoing {
         oldest.map(|queued| now.get_seconds_since(queued.queued_at)).fold(0.0, f64::max)
     }
 
+    pub fn count_queued_bits(&self) -> usize {
+        self.queued_bits
+    }
+
     pub fn get_backlog(&self, view: &View) -> Backlog {
         let count_requested = |&log: &LogIndex| {
             self.requests

@@ -1,6 +1,7 @@
 //! Handles the events of the nets: sessions that start and end, and the items of incoming streams.
 
 use super::coding::Statement;
+use super::congestion::{PRICE_KIND, decode_price_level};
 use super::downstream::Downstream;
 use super::incoming::Incoming;
 use super::tuning::MAX_INHERITED_AGE_S;
@@ -145,6 +146,10 @@ impl Broadcaster {
             Statement::Item(NetItem::Subscribed { station: target, count }) if !is_from_child && target == own => {
                 self.nets[stream.net.0].upstream.iter_mut().for_each(|upstream| upstream.confirm_subscriptions(count));
                 self.actions.push(Action::ReviewAll);
+            }
+            Statement::Item(NetItem::Optional { kind: PRICE_KIND, bits }) if !is_from_child => {
+                let upstream = self.nets[stream.net.0].upstream.iter_mut();
+                upstream.for_each(|upstream| upstream.price_level = decode_price_level(&bits));
             }
             Statement::Item(_) => {}
         }

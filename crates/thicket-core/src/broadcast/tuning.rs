@@ -25,3 +25,5 @@ pub const TYPICAL_REQUESTED_BITS: usize = 64;
 pub const QUERY_INTERVAL_S: f64 = 30.0;
 /// An urgent message takes at most this many earlier messages of its log along.
 pub const MAX_PROMOTED_COUNT: u32 = 4;
+/// The share of a net's rate at which the queue of one stream is assumed to drain.
+pub const LIVE_RATE_SHARE: f64 = 0.6;

@@ -30,6 +30,8 @@ pub struct Upstream {
     /// The number of subscriptions before the first of `versions`.
     dropped_count: u32,
     pub is_confirmed: bool,
+    /// The last price that the parent has announced.
+    pub price_level: u8,
     /// The parent's queries, each with the time from which this station answers it.
     pub queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
 }
@@ -38,6 +40,7 @@ impl Upstream {
     pub fn new(parent: ServerId) -> Self {
         Self {
             parent,
+            price_level: 0,
             outgoing: Outgoing::default(),
             incoming: Incoming::default(),
             interest: Interest::default(),

@@ -191,7 +191,12 @@ impl Engine {
             self.timers.schedule(Timer::Search, now.add_seconds(SEARCH_DELAY_S));
         }
 
-        let records = self.admission.apply_changes(&build_view!(self, now, store), &self.replicator);
+        let records = self.admission.apply_changes(
+            &build_view!(self, now, store),
+            &self.replicator,
+            &mut self.broadcaster,
+            |net| self.nets.get_cycle_s(net),
+        );
         self.receipts.apply_changes(&build_view!(self, now, store));
         for (link, record) in records.into_iter().chain(self.receipts.outbox.drain(..)) {
             self.links.enqueue_record(link, record);

@@ -79,6 +79,9 @@ impl Engine {
     /// Stores a message from another server. Returns `false` if one with its ID was stored already.
     pub(super) fn store_message(&mut self, store: &mut Store, log: LogIndex, message: &Arc<Message>) -> bool {
         let insertion = self.logs.store_message(store, log, message);
+        if insertion == Insertion::New {
+            self.admission.record_message(self.minute.saturating_sub(message.sent_minute));
+        }
         self.duplicate_count += u64::from(insertion != Insertion::New);
         self.events.extend((insertion == Insertion::Conflict).then_some(Event::Conflict(message.id)));
         insertion == Insertion::New

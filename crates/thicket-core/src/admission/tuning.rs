@@ -1,0 +1,141 @@
+//! The tuning constants of admission. `docs/overload.md` explains how they work together.
+
+use std::ops::Range;
+
+// Updates
+
+/// The minimum interval between updates of the congestion state. They need no timer, since a congested node is busy.
+pub const UPDATE_INTERVAL_S: f64 = 3.0;
+/// The same after a neighbour has sent changes.
+pub const FORWARDING_INTERVAL_S: f64 = 0.7;
+/// Prices may fall and links may heal at any moment, so no client is told to wait longer.
+pub const MAX_RETRY_AFTER_S: f64 = 120.0;
+
+// The backlog of own messages
+
+/// A normal message is accepted while the backlog plus its user's part of it is below this, so one user can fill half.
+/// It holds about 28,000 typical messages.
+pub const MAX_BACKLOG_BITS: usize = 8 * (512 << 10);
+pub const READ_BATCH: usize = 256;
+
+// The signal
+
+/// The tree along which the levels of servers spread.
+pub const SIGNAL_TREE: usize = 0;
+/// The delay of level 1. Each further level multiplies it by the square root of 2.
+pub const FIRST_LEVEL_S: f64 = 14.0;
+/// After a restart this much delay is no sign of an overload. The amount falls to 0 within this time.
+pub const RESTART_BACKLOG_S: f64 = 450.0;
+pub const RESTART_RECOVERY_S: f64 = 1200.0;
+/// The share of all servers that one level of the federation's key stands for.
+pub const SHARE_PER_LEVEL: f64 = 0.05;
+/// A smaller federation counts as this large, since one congested link can delay most of its servers.
+pub const MIN_SERVER_COUNT: usize = 100;
+/// The share of a link that the levels of servers may take, and likewise the other keys.
+pub const AIRTIME_SHARE: f64 = 0.03;
+/// The typical size of a record apart from its changes, and of one change.
+pub const RECORD_BITS: f64 = 32.0;
+pub const CHANGE_BITS: f64 = 9.0;
+/// However slow the link, changes wait no longer than this.
+pub const MAX_RECORD_INTERVAL_S: f64 = 240.0;
+
+// Prices
+
+/// A lower price is not enforced.
+pub const MIN_PRICE_S: f64 = 0.05;
+/// The highest price of a room, and the highest outbound price.
+pub const MAX_PRICE_S: f64 = 300.0;
+/// A room becomes congested when this share of its members is delayed by [`ONSET_DELAY_S`], and the delays add up to
+/// [`ONSET_MARGIN_S`] more than that minimum. The margin decides in small rooms.
+pub const ONSET_SHARE: f64 = 0.25;
+pub const ONSET_DELAY_S: f64 = 40.0;
+pub const ONSET_MARGIN_S: f64 = 400.0;
+/// The room stays congested for this long afterwards. That costs nothing while no member is delayed.
+pub const CONGESTION_TIMEOUT_S: f64 = 3600.0;
+/// The price is the sum of the members' squared delays, divided by this and by the square root of their number.
+pub const PRICE_SCALE_S: f64 = 300.0;
+/// A price below this is reduced by its ratio to this, which gives fine steps where only the noisiest origins are refused.
+pub const LOW_PRICE_S: f64 = 30.0;
+/// For this long after a refusal, the price determines this server's rate, and `limit_change` applies.
+pub const BINDING_S: f64 = 60.0;
+/// In messages a second, per second.
+pub const MAX_RATE_INCREASE: f64 = 0.002;
+pub const MIN_RISE_TIME_S: f64 = 100.0;
+/// The smoothed price is multiplied by this power of the target's ratio to it. That ratio is limited in both directions.
+pub const PROPORTIONAL_GAIN: f64 = 0.3;
+pub const MAX_TARGET_RATIO: f64 = 20.0;
+/// Members that have fallen behind are ignored while they are less than this share of the room.
+pub const MAX_BEHIND_SHARE: f64 = 0.35;
+/// In a room of this size, the slowest member is ignored, and one more for each hundred.
+pub const LARGE_ROOM_SIZE: usize = 8;
+/// The price of all rooms rises to its maximum as the delay toward the root passes through this range.
+pub const OUTBOUND_DELAY_RANGE_S: Range<f64> = 180.0..900.0;
+
+// The general price
+
+/// The price of level 1, and the ratio of successive levels.
+pub const FIRST_PRICE_S: f64 = 4.0;
+pub const PRICE_LEVEL_RATIO: f64 = 1.6;
+/// An overload is general once this share of all servers is delayed, and until no price has been needed for this long.
+pub const GENERAL_ONSET_SHARE: f64 = 0.4;
+pub const GENERAL_TIMEOUT_S: f64 = 600.0;
+/// In a surge this share suffices, and the price is at least this.
+pub const SURGE_ONSET_SHARE: f64 = 0.01;
+pub const SURGE_PRICE_S: f64 = 200.0;
+/// A smaller federation ignores surges, since the price of a surge would leave its links idle.
+pub const MIN_SURGE_SERVER_COUNT: usize = 150;
+/// In a surge the recent rate of messages is at least this multiple of the mean, and at least this many a second.
+pub const SURGE_FACTOR: f64 = 2.0;
+pub const MIN_SURGE_RATE: f64 = 3.0;
+pub const RECENT_RATE_MEMORY_S: f64 = 15.0;
+pub const MEAN_RATE_MEMORY_S: f64 = 600.0;
+/// An older message is catch-up, and does not count toward a surge.
+pub const MAX_LIVE_AGE_MINUTES: u32 = 3;
+/// The price follows the mean delay of the servers between these shares of all, counted from the slowest.
+pub const TAIL_START_SHARE: f64 = 0.02;
+pub const TAIL_END_SHARE: f64 = 0.2;
+/// At this delay the price is this, and it grows with this power of the delay.
+pub const REFERENCE_DELAY_S: f64 = 40.0;
+pub const REFERENCE_PRICE_S: f64 = 80.0;
+pub const PRICE_EXPONENT: f64 = 0.8;
+/// The delay is extrapolated for this long, from its change over this time.
+pub const PREDICTION_S: f64 = 30.0;
+pub const TREND_MEMORY_S: f64 = 20.0;
+/// The price falls with at least this time constant.
+pub const RELEASE_S: f64 = 120.0;
+/// While there is a general price, that of a large room is at most this multiple of it.
+pub const MAX_ROOM_PRICE_FACTOR: f64 = 2.0;
+/// Small rooms pay this share of what the general price exceeds this by.
+pub const SMALL_ROOM_PRICE_SHARE: f64 = 0.3;
+pub const SMALL_ROOM_EXEMPTION_S: f64 = 150.0;
+/// A net's queue is a delay beyond this many cycles.
+pub const NET_WAIT_CYCLES: f64 = 1.5;
+
+// Debts and quotas
+
+/// Prices are for a message of this size, and scale with the size.
+pub const PRICED_MESSAGE_BITS: f64 = 150.0;
+/// A send is accepted while the debt is at most this, halved for each sixth of the recent sends that its user made.
+pub const MAX_DEBT_S: f64 = 30.0;
+pub const MAX_HALVING_COUNT: usize = 6;
+pub const RECENT_SEND_COUNT: usize = 64;
+pub const RECENT_SEND_TIMEOUT_S: f64 = 600.0;
+/// When a price rises, the sends of this period are charged as if it had applied to them.
+pub const RETROACTIVE_S: f64 = 90.0;
+/// The interval of a server's urgent quota is at least this share of the price.
+pub const URGENT_PRICE_SHARE: f64 = 0.05;
+
+// Slow start
+
+/// Sends to a room of this many servers are limited before any price is known.
+pub const WIDE_ROOM_SIZE: usize = 20;
+/// A user starts with this rate, or with this share of the server's slowest link if that is more.
+pub const INITIAL_USER_BPS: f64 = 125.0;
+pub const INITIAL_LINK_SHARE: f64 = 1.0 / 16.0;
+/// A server starts with this multiple of it.
+pub const INITIAL_SERVER_FACTOR: f64 = 4.0;
+/// The initial rate of this period can be sent at once.
+pub const INITIAL_BURST_S: f64 = 45.0;
+/// The rate is at least this multiple of the mean over about this time, so it grows while it is used.
+pub const SLOW_START_FACTOR: f64 = 2.0;
+pub const SLOW_START_MEMORY_S: f64 = 120.0;

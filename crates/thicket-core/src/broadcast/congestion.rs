@@ -1,0 +1,64 @@
+//! Tells admission of the queues on the nets, and carries its price to the children.
+
+use super::Broadcaster;
+use super::outgoing::{Control, Outgoing};
+use super::tuning::LIVE_RATE_SHARE;
+use crate::message::{NetId, Payload, ServerId};
+use crate::replication::View;
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::congestion::LEVEL_COUNT;
+use crate::wire::net_item::NetItem;
+
+/// The kind of the [`NetItem::Optional`] that holds the level of the price of large rooms, as `bounded(13)`.
+pub(super) const PRICE_KIND: u32 = 0;
+
+#[derive(Default)]
+pub struct NetCongestion {
+    /// Each server behind a child, with the delay of the stream to that child.
+    pub attached_delays_s: Vec<(ServerId, f64)>,
+    /// The longest delay of a stream to a parent.
+    pub upward_delay_s: f64,
+    /// The highest price that a parent has announced.
+    pub price_level: u8,
+}
+
+pub(super) fn decode_price_level(bits: &Payload) -> u8 {
+    BitReader::new(bits).read_bounded(LEVEL_COUNT.into()).map_or(0, |level| level as u8)
+}
+
+impl Broadcaster {
+    /// `get_ordinary_wait_s` returns the wait for a turn on a net, which is no congestion.
+    pub fn measure_congestion(&self, view: &View, get_ordinary_wait_s: impl Fn(NetId) -> f64) -> NetCongestion {
+        let mut congestion = NetCongestion::default();
+        for (index, net) in self.nets.iter().enumerate() {
+            // The length of a queue shows an overload sooner than its age does.
+            let get_delay_s = |outgoing: &Outgoing| {
+                let drain_s = outgoing.count_queued_bits() as f64 / (LIVE_RATE_SHARE * view.config.nets[index].bps);
+                (drain_s.max(outgoing.get_queue_delay_s(view.now)) - get_ordinary_wait_s(NetId(index))).max(0.0)
+            };
+            if let Some(upstream) = net.upstream.as_ref().filter(|upstream| upstream.is_subscribed()) {
+                congestion.upward_delay_s = congestion.upward_delay_s.max(get_delay_s(&upstream.outgoing));
+                congestion.price_level = congestion.price_level.max(upstream.price_level);
+            }
+            if let Some(downstream) = &net.downstream {
+                let servers = downstream.children.by_station.values().flat_map(|child| child.interest.list_servers());
+                let delay_s = get_delay_s(&downstream.outgoing);
+                congestion.attached_delays_s.extend(servers.map(|server| (server, delay_s)));
+            }
+        }
+        congestion
+    }
+
+    /// Tells the children that do not know it yet of price `level`.
+    pub fn announce_price(&mut self, level: u8) {
+        for downstream in self.nets.iter_mut().filter_map(|net| net.downstream.as_mut()) {
+            if downstream.price_level.replace(level) != Some(level) {
+                let mut writer = BitWriter::default();
+                writer.write_bounded(level.into(), LEVEL_COUNT.into());
+                let control = &mut downstream.outgoing.control;
+                control.retain(|item| !matches!(item, Control::Item(NetItem::Optional { kind: PRICE_KIND, .. })));
+                control.push_back(Control::Item(NetItem::Optional { kind: PRICE_KIND, bits: writer.into_payload() }));
+            }
+        }
+    }
+}
