@@ -20,6 +20,7 @@ mod restore;
 pub mod retention;
 mod rows;
 mod schema;
+pub mod search;
 mod storage;
 mod table_copy;
 pub mod timeline;

@@ -1,4 +1,4 @@
-//! `thicket user`, `send` and `tail` against a server that uses TLS.
+//! `thicket user`, `send`, `tail`, `search` and `export` against a server that uses TLS.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -63,9 +63,28 @@ fn user_sends_and_tails_over_tls_until_the_token_is_revoked() {
         .spawn()
         .unwrap();
     let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
-    assert_eq!(lines.next().unwrap(), r"[field ops] amina@hq URGENT: clear\u{1b}[2J\nscreen");
+    let mut read_line = || {
+        let line = lines.next().unwrap();
+        let (time, rest) = line.split_at("2027-01-09 14:30".len());
+        (time.to_owned(), rest.trim_start().to_owned())
+    };
+    assert_eq!(read_line().1, r"[field ops] amina@hq URGENT: clear\u{1b}[2J\nscreen");
     send_text("live").unwrap();
-    assert_eq!(lines.next().unwrap(), "[field ops] amina@hq URGENT: live");
+    let (time, line) = read_line();
+    assert_eq!(line, "[field ops] amina@hq URGENT: live");
+
+    let run_client = |arguments: &[&str]| run_command(build_command(arguments).envs(variables));
+    assert_eq!(
+        run_client(&["search", "LIV", "--since", &time, "--until", &time[..10]]).unwrap(),
+        format!("{time} {line}")
+    );
+    assert_eq!(run_client(&["search", "live", "--until", &time]).unwrap(), "");
+    assert!(run_client(&["search", "live", "--since", "09/01/2027"]).unwrap_err().contains("YYYY-MM-DD"));
+    assert!(
+        run_client(&["export", "--room", "field ops", "--semicolons"])
+            .unwrap()
+            .contains(r#""amina";"";"urgent";"live""#)
+    );
     edit_user(&["revoke", "amina"]).unwrap();
     assert!(send_text("refused").unwrap_err().contains("HTTP 401"));
     assert!(!tail.wait().unwrap().success());

@@ -5,6 +5,7 @@ mod events;
 mod history;
 mod messages;
 mod rooms;
+mod search;
 mod users;
 
 use std::sync::Arc;
@@ -45,6 +46,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         rooms::list_routes(),
         messages::list_routes(),
         history::list_routes(),
+        search::list_routes(),
         events::list_routes(),
     ];
     let (router, mut document) =

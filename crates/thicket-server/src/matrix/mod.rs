@@ -8,6 +8,7 @@ mod messages;
 mod power_levels;
 mod responses;
 mod rooms;
+mod search;
 mod sync;
 mod timeline;
 
@@ -35,6 +36,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         devices::list_routes(),
         rooms::list_routes(),
         messages::list_routes(),
+        search::list_routes(),
         sync::list_routes(),
     ];
     let routes = routes.into_iter().fold(Routes::new(), Routes::merge);

@@ -8,16 +8,20 @@ mod database;
 mod delivery;
 mod devices;
 mod error;
+mod export;
 mod feed;
 mod follower;
 mod hints;
 mod history;
+mod indexer;
 mod membership;
 mod previews;
 mod profiles;
 mod recent_messages;
 mod room_history;
 mod rooms;
+mod search;
+mod selection;
 mod sending;
 mod session;
 mod status;
@@ -34,6 +38,7 @@ use delivery::Deliveries;
 use devices::Devices;
 pub(crate) use devices::{DeviceView, parse_device_name};
 pub(crate) use error::{Error, Result};
+pub(crate) use export::export_messages;
 use feed::Feed;
 pub(crate) use feed::{FeedPosition, Notice, Updates};
 use hints::Hints;
@@ -46,6 +51,9 @@ use recent_messages::RecentMessages;
 use room_history::RoomHistory;
 pub(crate) use room_history::{HistoryPage, HistoryRequest};
 use rooms::Rooms;
+use search::Search;
+pub(crate) use search::{SearchRequest, parse_terms};
+pub(crate) use selection::Selection;
 pub(crate) use sending::SendRequest;
 use sending::Sender;
 pub(crate) use session::Session;
@@ -68,6 +76,7 @@ pub(crate) struct Service {
     pub profiles: Profiles,
     pub history: Arc<History>,
     pub room_history: Arc<RoomHistory>,
+    pub search: Search,
     pub previews: Previews,
     pub feed: Arc<Feed>,
     pub status: ServerStatus,
@@ -114,6 +123,7 @@ impl Service {
                 rooms.clone(),
                 history.clone(),
             )),
+            search: Search::new(database.clone(), rooms.clone(), history.clone(), feed.clone()),
             previews: Previews::new(context.clone(), database.clone(), history.clone()),
             status: ServerStatus::new(context.clone(), rooms.clone(), feed.clone()),
             unread: Arc::new(Unread::new(
@@ -137,12 +147,14 @@ impl Service {
             history,
             feed,
         });
-        let (follower, saver) = (follower::follow_node(service.clone(), events), service.clone().save_periodically());
-        Ok((service, async move { _ = tokio::join!(follower, saver) }))
+        Ok((service.clone(), async move {
+            let indexer = service.context.shutdown.run_until_cancelled(indexer::maintain_index(&service));
+            tokio::join!(follower::follow_node(service.clone(), events), service.save_periodically(), indexer);
+        }))
     }
 
     /// Stores what changes too often to write each change, at an interval and at shutdown.
-    async fn save_periodically(self: Arc<Self>) {
+    async fn save_periodically(&self) {
         let interval = self.context.node.get_clock().convert_to_real(SAVE_INTERVAL);
         while !self.context.shutdown.is_cancelled() {
             self.context.shutdown.run_until_cancelled(tokio::time::sleep(interval)).await;

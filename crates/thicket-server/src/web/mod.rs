@@ -53,6 +53,7 @@ const ASSETS: &[(&str, &str)] = &include_assets![
     "views/room_dialogs.js",
     "views/room_list.js",
     "views/scrolling.js",
+    "views/search.js",
     "views/timeline.js",
 ];
 

@@ -24,6 +24,7 @@ mod restored_rooms;
 mod room_authority;
 mod rooms;
 mod roster_conflicts;
+mod search;
 mod staff_import;
 mod storage;
 mod support;

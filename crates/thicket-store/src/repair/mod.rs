@@ -31,6 +31,8 @@ use crate::{DATABASE_FILE_NAME, OpenError, SCHEMA_VERSION, list_roster_payloads,
 
 /// The tables that grow with the history. The first column of each is its row ID.
 const LARGE_TABLES: [&str; 3] = ["messages", "timeline", "decoded_bodies"];
+/// The server builds this table again, so it is not copied.
+const DERIVED_TABLE: &str = "search_blocks";
 /// The copy is discarded after any failure, so it needs no journal.
 const COPY_SETTINGS: &str =
     "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; PRAGMA cache_size = -8192; BEGIN";
@@ -145,7 +147,9 @@ impl Repair {
     fn copy_small_tables(&mut self, source: &Connection) -> Result<()> {
         let sql = "SELECT name FROM pragma_table_list WHERE type = 'table' AND name NOT LIKE 'sqlite%'";
         let tables: Vec<String> = self.target.prepare(sql)?.query_map([], |row| row.get(0))?.collect::<Result<_>>()?;
-        for table in tables.into_iter().filter(|table| !LARGE_TABLES.contains(&table.as_str())) {
+        for table in
+            tables.into_iter().filter(|table| !LARGE_TABLES.contains(&table.as_str()) && table != DERIVED_TABLE)
+        {
             if !salvage_table(source, &self.target, &table)? {
                 self.report.incomplete_tables.insert(table);
             }

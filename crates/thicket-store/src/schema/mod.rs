@@ -22,6 +22,7 @@ const MIGRATIONS: [&[&str]; 2] = [
         include_str!("version_3/relations.sql"),
         include_str!("version_3/reading.sql"),
         include_str!("version_3/people.sql"),
+        include_str!("version_3/search.sql"),
         include_str!("version_3/recovery.sql"),
         include_str!("version_3/lost_messages.sql"),
         include_str!("version_3/addressing.sql"),

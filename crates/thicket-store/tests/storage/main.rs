@@ -8,6 +8,7 @@ mod identity;
 mod integrity;
 mod recovery;
 mod repair;
+mod search;
 mod timeline;
 mod upgrade;
 

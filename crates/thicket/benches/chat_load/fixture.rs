@@ -17,8 +17,8 @@ use thicket_store::SqliteStorage;
 use thicket_store::client::messages::insert_decoded_body;
 use thicket_store::timeline::get_cursor;
 
+pub const DISTINCT_BODY_COUNT: usize = 997;
 const ROOM_COUNT: usize = 40;
-const DISTINCT_BODY_COUNT: usize = 997;
 pub const PASSWORD: &str = "benchmark";
 
 /// A fifth of the messages are in room 0, which every user is in.
@@ -42,11 +42,13 @@ pub struct Fixture {
     pub tokens: Vec<String>,
     /// Cursors spread over the second half of the history.
     pub cursors: Vec<String>,
-    _directory: tempfile::TempDir,
+    #[allow(dead_code, reason = "the benchmark `search` reads it")]
+    pub directory: tempfile::TempDir,
 }
 
 impl Fixture {
-    pub fn start(user_count: usize, message_count: usize, has_body_cache: bool) -> Result<Self> {
+    /// The history repeats `bodies`.
+    pub fn start(user_count: usize, message_count: usize, bodies: &[String], has_body_cache: bool) -> Result<Self> {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
         let (root, address) = (directory.path(), TcpListener::bind("127.0.0.1:0")?.local_addr()?);
         let mut text = format!("camps = [{{ name = 'hq', listen = '{address}' }}]\n");
@@ -55,7 +57,7 @@ impl Fixture {
         provision_federation(&FederationFile::load(&root.join("federation.toml"))?, root, &root.join("coalition.key"))?;
         let config_path = root.join("camps/hq/thicket.toml");
         let config = ServerConfig::load(&config_path)?;
-        let cursors = write_history(&config.data_directory, message_count, has_body_cache)?;
+        let cursors = write_history(&config.data_directory, message_count, bodies, has_body_cache)?;
 
         let mut accounts = Accounts::open(&config)?;
         let add_user = |user| {
@@ -67,7 +69,7 @@ impl Fixture {
         let tokens = (0..user_count).map(add_user).collect::<Result<_>>()?;
         let mut command = Command::new(env!("CARGO_BIN_EXE_thicket"));
         let process = command.args(["serve", "--config"]).arg(config_path).stderr(Stdio::null()).spawn()?;
-        Ok(Self { process, url: format!("http://{address}"), tokens, cursors, _directory: directory })
+        Ok(Self { process, url: format!("http://{address}"), tokens, cursors, directory })
     }
 
     pub fn read_private_memory(&self) -> Result<String> {
@@ -85,9 +87,13 @@ impl Drop for Fixture {
     }
 }
 
-fn write_history(data_directory: &Path, message_count: usize, has_body_cache: bool) -> Result<Vec<String>> {
+fn write_history(
+    data_directory: &Path,
+    message_count: usize,
+    bodies: &[String],
+    has_body_cache: bool,
+) -> Result<Vec<String>> {
     let (mut storage, codec) = (SqliteStorage::open(data_directory)?, TextCodec::default());
-    let bodies = Vec::from_iter((0..DISTINCT_BODY_COUNT).map(build_body));
     let payloads = bodies.iter().map(|body| codec.encode_text(body)).collect::<Result<Vec<_>, _>>()?;
     for index in 0..message_count {
         let log = LogId { origin: ServerId(1 + (index % 300) as u16), incarnation: 1 };
@@ -101,14 +107,13 @@ fn write_history(data_directory: &Path, message_count: usize, has_body_cache: bo
             room_clock: 1 + index as u32 / 40,
             text_model: codec.get_sending_model(),
             addressing: Default::default(),
-            payload: payloads[index % DISTINCT_BODY_COUNT].clone(),
+            payload: payloads[index % bodies.len()].clone(),
         });
         storage.insert_message(&message)?;
         storage.show_message(&message, Delivery::InOrder)?;
         if has_body_cache {
-            storage.write(|connection| {
-                insert_decoded_body(connection, index as u64 + 1, &bodies[index % DISTINCT_BODY_COUNT])
-            })?;
+            storage
+                .write(|connection| insert_decoded_body(connection, index as u64 + 1, &bodies[index % bodies.len()]))?;
         }
     }
     storage.commit()?;

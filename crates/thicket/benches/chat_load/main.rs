@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use fixture::{Fixture, PASSWORD, build_body, choose_room, is_member};
+use fixture::{DISTINCT_BODY_COUNT, Fixture, PASSWORD, build_body, choose_room, is_member};
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -231,7 +231,8 @@ async fn main() -> Result<()> {
         return Ok(());
     }
     let (client_count, message_count) = (arguments.client_count as usize, arguments.message_count as usize);
-    let fixture = Arc::new(Fixture::start(client_count, message_count, !arguments.no_body_cache)?);
+    let bodies = Vec::from_iter((0..DISTINCT_BODY_COUNT).map(build_body));
+    let fixture = Arc::new(Fixture::start(client_count, message_count, &bodies, !arguments.no_body_cache)?);
     measure_api(Api::Native, &fixture, &arguments).await?;
     measure_api(Api::Matrix, &fixture, &arguments).await
 }

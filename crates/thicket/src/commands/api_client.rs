@@ -10,6 +10,8 @@ use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, RequestBuilder};
 
+use crate::output::escape_controls;
+
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -68,6 +70,16 @@ impl ApiArguments {
         bail!("{}{} (HTTP {})", format_field(&error, "message"), advice.unwrap_or_default(), head.status.as_u16())
     }
 
+    /// Sends a `GET` request for the path with `segments`.
+    pub fn fetch_json<'a>(
+        &self,
+        agent: &Agent,
+        segments: &[&str],
+        query: impl IntoIterator<Item = (&'a str, String)>,
+    ) -> Result<Value> {
+        self.read_json(self.authorize_request(agent.get(self.build_url(segments))).query_pairs(query).call())
+    }
+
     pub fn read_json(&self, response: Result<Response<Body>, ureq::Error>) -> Result<Value> {
         Ok(self.check_response(response)?.read_to_string()?.parse()?)
     }
@@ -75,14 +87,5 @@ impl ApiArguments {
 
 /// Returns the string `field` of `object` on one line, with the characters that could control a terminal escaped.
 pub fn format_field(object: &Value, field: &str) -> String {
-    let mut text = String::new();
-    for character in object[field].as_str().unwrap_or_default().chars() {
-        let is_direction_override = matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-        if character.is_control() || is_direction_override {
-            text.extend(character.escape_default());
-        } else {
-            text.push(character);
-        }
-    }
-    text
+    escape_controls(object[field].as_str().unwrap_or_default())
 }

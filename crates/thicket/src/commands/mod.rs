@@ -9,6 +9,7 @@ mod demo;
 mod emulate;
 mod key;
 mod link;
+mod message_lines;
 mod operator_client;
 mod plan;
 mod provision;
@@ -16,6 +17,7 @@ mod room;
 mod roster;
 mod run_arguments;
 mod scenario;
+mod search;
 mod send;
 mod serve;
 mod sim;
@@ -51,6 +53,10 @@ pub enum Command {
     Send(send::Command),
     /// Print messages as they arrive
     Tail(tail::Command),
+    /// Search the messages of a user's rooms
+    Search(search::SearchCommand),
+    /// Print the messages of a room or a period as CSV
+    Export(search::ExportCommand),
     /// Add, disable and reset users, and manage their tokens
     #[command(subcommand)]
     User(user::Command),
@@ -94,6 +100,8 @@ impl Command {
             Self::Status(command) => command.run(),
             Self::Send(command) => command.run(),
             Self::Tail(command) => command.run(),
+            Self::Search(command) => command.run(),
+            Self::Export(command) => command.run(),
             Self::User(command) => command.run(),
             Self::Room(command) => command.run(),
             Self::Plan(command) => command.run(),

@@ -10,7 +10,8 @@ use sse_core::{SseDecoder, SseEvent};
 use ureq::Agent;
 
 use super::api_client::{ApiArguments, format_field};
-use crate::output::print_line;
+use super::message_lines::MessageFormatter;
+use crate::output::{format_time, print_line};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -38,7 +39,7 @@ impl Command {
             agent: self.api.create_agent()?,
             command: self,
             room_id: None,
-            rooms: Vec::new(),
+            formatter: MessageFormatter::default(),
             cursor: None,
             previewed_ids: HashSet::new(),
         };
@@ -50,8 +51,7 @@ struct Tail {
     command: Command,
     agent: Agent,
     room_id: Option<Value>,
-    /// The last result of `GET /v1/rooms`, for the rooms' names.
-    rooms: Vec<Value>,
+    formatter: MessageFormatter,
     cursor: Option<String>,
     /// The messages of which a preview was printed, and which have not been shown since.
     previewed_ids: HashSet<String>,
@@ -59,8 +59,7 @@ struct Tail {
 
 impl Tail {
     fn fetch_json(&self, segments: &[&str], query: &[(&str, &str)]) -> Result<Value> {
-        let api = &self.command.api;
-        api.read_json(api.authorize_request(self.agent.get(api.build_url(segments))).query_pairs(query.to_vec()).call())
+        self.command.api.fetch_json(&self.agent, segments, query.iter().map(|&(name, value)| (name, value.to_owned())))
     }
 
     fn print_messages(&mut self) -> Result<()> {
@@ -131,42 +130,18 @@ impl Tail {
             return Ok(());
         }
         let was_previewed = !is_preview && self.previewed_ids.remove(&message_id);
+        let format_shown_time = || format_time(entry["shown_at_ms"].as_i64().unwrap_or(0));
         let line = match entry.get("room") {
             Some(room_id) if self.room_id.as_ref().is_some_and(|selected| selected != room_id) => return Ok(()),
             // A script that reads `body` from each line would otherwise act on the message twice.
             _ if self.command.json && is_preview => json!({"preview": entry}).to_string(),
             _ if self.command.json => entry.to_string(),
             None if entry["message_count"] == 0 => {
-                format!("-- {origin} lost its stored data; its unsent messages may be gone")
+                format!("{} -- {origin} lost its stored data; its unsent messages may be gone", format_shown_time())
             }
-            None => format!("-- messages lost by {origin}: {}", entry["message_count"]),
-            Some(room_id) => {
-                let marks = [
-                    (entry["priority"] == "urgent", " URGENT"),
-                    (is_preview, " (preview, held for earlier messages)"),
-                    (was_previewed, " (previewed above)"),
-                    (entry["recovered"] == true, " (recovered)"),
-                    (entry["history"] == true, " (history)"),
-                    (entry["undecodable"] == true, " (undecodable)"),
-                ];
-                let marks: String = marks.into_iter().filter_map(|(is_set, mark)| is_set.then_some(mark)).collect();
-                let (user, body) = (format_field(entry, "user"), format_field(entry, "body"));
-                format!("[{}] {user}@{origin}{marks}: {body}", self.find_room_name(room_id))
-            }
+            None => format!("{} -- messages lost by {origin}: {}", format_shown_time(), entry["message_count"]),
+            Some(_) => self.formatter.format_message(&self.command.api, &self.agent, entry, was_previewed),
         };
         print_line!("{line}")
-    }
-
-    /// Falls back to the identifier if the server does not answer.
-    fn find_room_name(&mut self, room_id: &Value) -> String {
-        if self.rooms.iter().all(|room| room["room"] != *room_id) {
-            self.rooms = self
-                .fetch_json(&["rooms"], &[])
-                .ok()
-                .and_then(|list| list["rooms"].as_array().cloned())
-                .unwrap_or_default();
-        }
-        let room = self.rooms.iter().find(|room| room["room"] == *room_id);
-        room.map_or_else(|| room_id.to_string(), |room| format_field(room, "name"))
     }
 }

@@ -49,6 +49,18 @@ export async function callApi(method, path, body, headers) {
   return response.status === 204 ? null : await response.json().catch(throwNoAnswer);
 }
 
+/**
+ * Saves the reply to a `GET` request as a file. A link cannot send a token.
+ * @param {string} path
+ * @param {string} fileName
+ */
+export async function downloadFile(path, fileName) {
+  const content = await (await sendRequest(path, {})).blob().catch(throwNoAnswer);
+  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(content), download: fileName });
+  link.click();
+  setTimeout(() => URL.revokeObjectURL(link.href), TIMEOUT_MS);
+}
+
 /** @param {string} roomId */
 export function getRoomPath(roomId) {
   return `rooms/${encodeURIComponent(roomId)}`;

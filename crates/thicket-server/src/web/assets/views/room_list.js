@@ -7,6 +7,7 @@ import { getText } from "../strings.js";
 import { openAccountDialog } from "./account.js";
 import { formatUnreadCount, renderLanguageMenu, renderPresence } from "./common.js";
 import { openCreateDialog, openDirectDialog } from "./room_dialogs.js";
+import { openSearchDialog } from "./search.js";
 
 /** @type {[StringKey, (room: Room) => boolean][]} */
 const SECTIONS = [
@@ -49,6 +50,7 @@ export function renderRoomList() {
     <footer>
       <button id="new-room" @click=${openCreateDialog}>${getText("create.title")}</button>
       <button id="new-direct" @click=${openDirectDialog}>${getText("direct.title")}</button>
+      <button id="show-search" @click=${openSearchDialog}>${getText("search.title")}</button>
       <button id="show-account" @click=${() => openAccountDialog()}>${getText("account.title")}</button>
       ${renderLanguageMenu()}
     </footer>

@@ -1,0 +1,110 @@
+//! Search and export.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::{Routes, ServiceState, parse_cursor};
+use crate::http::extract::Query;
+use crate::service::{self, Error, MessageView, Result, SearchRequest, Selection, Service, Session};
+use crate::spreadsheet::Delimiter;
+
+const DEFAULT_LIMIT: usize = 50;
+const MAX_LIMIT: usize = 1000;
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new().routes(routes!(search_messages)).routes(routes!(export_messages))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct SelectionParameters {
+    /// A room's identifier or name. The default is every room that the user has joined.
+    room: Option<String>,
+    /// Only messages whose `sent_at_ms` is at least this.
+    since_ms: Option<u64>,
+    /// Only messages whose `sent_at_ms` is less than this.
+    until_ms: Option<u64>,
+}
+
+impl SelectionParameters {
+    fn resolve(self, service: &Service, session: &Session) -> Result<Selection> {
+        let room = self.room.map(|room| service.rooms.resolve_room(session, &room)).transpose()?;
+        Ok(Selection { rooms: room.map(|room| vec![room]), since_ms: self.since_ms, until_ms: self.until_ms })
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct SearchParameters {
+    /// Words, and phrases in quotation marks. A message matches if it contains all of them.
+    query: String,
+    /// The `next` of the previous page.
+    before: Option<String>,
+    /// The most messages: 1 to 1,000, by default 50.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct SearchResults {
+    /// The last arrival first.
+    messages: Vec<MessageView>,
+    /// Null if no older message matches. Otherwise the search continues with `before`, even after an empty page.
+    next: Option<String>,
+    /// The messages that were skipped because the server has not decoded them yet, as after an upgrade.
+    unsearched_count: u64,
+}
+
+/// Search the user's rooms
+#[utoipa::path(get, path = "/v1/search", params(SearchParameters, SelectionParameters), responses((status = OK, body = SearchResults)))]
+async fn search_messages(
+    State(service): ServiceState,
+    session: Session,
+    Query(parameters): Query<SearchParameters>,
+    Query(selection): Query<SelectionParameters>,
+) -> Result<Json<SearchResults>> {
+    let limit = parameters.limit.unwrap_or(DEFAULT_LIMIT);
+    if !(1..=MAX_LIMIT).contains(&limit) {
+        return Err(Error::Invalid(format!("limit is {limit}, but must be 1 to {MAX_LIMIT}")));
+    }
+    let request = SearchRequest {
+        text: parameters.query,
+        selection: selection.resolve(&service, &session)?,
+        from: parameters.before.map(|text| parse_cursor("before", &text)).transpose()?,
+        limit,
+        predicate: Box::new(|_| true),
+    };
+    let page = service.search.search_messages(&session, request).await?;
+    let next = page.next.map(|cursor| cursor.to_string());
+    Ok(Json(SearchResults { messages: page.messages, next, unsearched_count: page.unsearched_count }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ExportParameters {
+    /// `semicolon` suits a spreadsheet whose decimal mark is the comma.
+    #[param(value_type = Option<String>, pattern = "^(comma|semicolon)$")]
+    delimiter: Option<Delimiter>,
+}
+
+/// Export the user's rooms as CSV
+#[utoipa::path(get, path = "/v1/export", params(SelectionParameters, ExportParameters), responses((status = OK, body = String, content_type = "text/csv")))]
+async fn export_messages(
+    State(service): ServiceState,
+    session: Session,
+    Query(selection): Query<SelectionParameters>,
+    Query(parameters): Query<ExportParameters>,
+) -> Result<impl IntoResponse> {
+    let selection = selection.resolve(&service, &session)?;
+    let chunks = service::export_messages(service, session, &selection, parameters.delimiter.unwrap_or_default())?;
+    let headers = [
+        (header::CONTENT_TYPE, "text/csv; charset=utf-8"),
+        (header::CONTENT_DISPOSITION, "attachment; filename=messages.csv"),
+    ];
+    Ok((headers, Body::from_stream(chunks)))
+}

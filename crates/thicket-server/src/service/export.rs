@@ -1,0 +1,144 @@
+//! Writes the history of rooms as CSV.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures_util::Stream;
+use jiff::Timestamp;
+use thicket_core::{Priority, RoomId};
+use thicket_store::history::{self, HistoryQuery, OrderKey};
+use thicket_store::rusqlite::{self, Connection};
+use thicket_store::timeline::{self, GAP_ROOM, TimelineItem, TimelineQuery};
+
+use super::history::MAX_PAGE_BYTES;
+use super::{GapView, History, Item, MessageView, Result, Selection, Service, Session};
+use crate::spreadsheet::{BYTE_ORDER_MARK, Delimiter, escape_text, format_row};
+
+const COLUMNS: [&str; 10] =
+    ["sent_utc", "arrived_utc", "room", "camp", "user", "name", "priority", "text", "notes", "message_id"];
+/// The rows that one snapshot reads.
+const KEY_BATCH_COUNT: usize = 1024;
+
+/// The part of a room that is still to be written.
+struct RoomExport {
+    query: HistoryQuery,
+    name: String,
+    sent_minutes: Range<u32>,
+    delimiter: Delimiter,
+}
+
+/// Returns the chunks of a file with the selected rooms, one after another, each in the order of its history. It has what
+/// had arrived at the call, and ends with an error if the user loses access meanwhile.
+pub fn export_messages(
+    service: Arc<Service>,
+    session: Session,
+    selection: &Selection,
+    delimiter: Delimiter,
+) -> Result<impl Stream<Item = Result<String>> + use<>> {
+    let (sent_minutes, positions) = (selection.get_sent_minutes()?, 0..service.feed.get_end().position + 1);
+    let mut pending_rooms = Vec::new();
+    for room in selection.list_rooms(&service.rooms, &session)?.into_iter().rev() {
+        let keys = OrderKey::default()..OrderKey::MAX;
+        let query = HistoryQuery { room, positions: positions.clone(), keys, is_newest_first: false };
+        let name = service.rooms.describe_joined_room(&session, room)?.name;
+        pending_rooms.push(RoomExport { query, name, sent_minutes: sent_minutes.clone(), delimiter });
+    }
+    let header = BYTE_ORDER_MARK.to_owned() + &format_row(COLUMNS, delimiter);
+    let state = (service, session, pending_rooms, header);
+    Ok(futures_util::stream::try_unfold(state, async |(service, mut session, mut pending_rooms, mut chunk)| {
+        while chunk.is_empty() {
+            let Some(room) = pending_rooms.pop() else { return Ok(None) };
+            service.authenticator.refresh_session(&mut session, service.feed.get_access_version()).await?;
+            service.rooms.describe_joined_room(&session, room.query.room)?;
+            let batch = service
+                .database
+                .read_with(&service.history, |history, connection| room.write_batch(history, connection));
+            let (text, rest) = batch.await?;
+            pending_rooms.extend(rest);
+            chunk = text;
+        }
+        Ok(Some((chunk, (service, session, pending_rooms, String::new()))))
+    }))
+}
+
+fn format_time(unix_time_ms: u64, format: &str) -> String {
+    Timestamp::from_millisecond(unix_time_ms as i64).unwrap_or(Timestamp::MAX).strftime(format).to_string()
+}
+
+impl RoomExport {
+    /// Returns the next lines, and the rest of the room if there is any.
+    fn write_batch(mut self, history: &History, connection: &Connection) -> rusqlite::Result<(String, Option<Self>)> {
+        let keys = history::list_keys(connection, &self.query, KEY_BATCH_COUNT)?;
+        if keys.is_empty() {
+            return Ok((self.write_gaps(history, connection, self.query.room)?, None));
+        }
+        let mut text = String::new();
+        for key in keys {
+            let row = timeline::read_row(connection, key.position)?;
+            if matches!(&row.item, TimelineItem::Message(message, _) if self.sent_minutes.contains(&message.sent_minute))
+                && let Some(Item::Message(message)) =
+                    history.build_entry(connection, row, None)?.map(|entry| entry.item)
+            {
+                text += &self.format_message(&message);
+            }
+            self.query.keys.start = key.get_successor();
+            if text.len() > MAX_PAGE_BYTES {
+                break;
+            }
+        }
+        Ok((text, Some(self)))
+    }
+
+    /// A gap is declared after its messages were sent, so one from after the period may concern it too.
+    fn write_gaps(&self, history: &History, connection: &Connection, room: RoomId) -> rusqlite::Result<String> {
+        let positions = self.query.positions.clone();
+        let query = TimelineQuery { rooms: Some(&[GAP_ROOM]), positions, is_newest_first: false, limit: usize::MAX };
+        let mut text = String::new();
+        for row in timeline::read_rows(connection, &query)? {
+            let entry =
+                history.build_entry(connection, row, None)?.filter(|entry| history.is_entry_in_room(entry, room));
+            if let Some(Item::Gap(gap)) = entry.map(|entry| entry.item)
+                && gap.shown_at_ms / 60_000 >= self.sent_minutes.start.into()
+            {
+                text += &self.format_gap(&gap);
+            }
+        }
+        Ok(text)
+    }
+
+    fn format_message(&self, message: &MessageView) -> String {
+        let notes =
+            [(message.recovered, "recovered"), (message.history, "history"), (message.undecodable, "undecodable")];
+        let cells: [&str; COLUMNS.len()] = [
+            &format_time(message.sent_at_ms, "%F %R"),
+            &format_time(message.shown_at_ms.unwrap_or_default(), "%F %T"),
+            &escape_text(&self.name),
+            &escape_text(&message.origin),
+            &escape_text(&message.user),
+            &escape_text(message.display_name.as_deref().unwrap_or_default()),
+            if message.priority == Priority::Urgent { "urgent" } else { "normal" },
+            &escape_text(&message.body),
+            &Vec::from_iter(notes.into_iter().filter_map(|(is_set, note)| is_set.then_some(note))).join(", "),
+            &message.message_id,
+        ];
+        format_row(cells, self.delimiter)
+    }
+
+    fn format_gap(&self, gap: &GapView) -> String {
+        let note = match gap.message_count {
+            0 => "gap: this camp lost its stored data, and perhaps unsent messages".to_owned(),
+            count => format!("gap: this camp lost messages that may have been in this room: {count}"),
+        };
+        let (time, room, camp) =
+            (format_time(gap.shown_at_ms, "%F %T"), escape_text(&self.name), escape_text(&gap.origin));
+        let cells = COLUMNS.map(|column| match column {
+            "arrived_utc" => &*time,
+            "room" => &room,
+            "camp" => &camp,
+            "notes" => &note,
+            "message_id" => &gap.first_message_id,
+            _ => "",
+        });
+        format_row(cells, self.delimiter)
+    }
+}
