@@ -47,7 +47,10 @@ fn assert_first_upgrade(text: &str, messages_per_s: f64, expected: &str) {
     assert!(plan.format_verdict().starts_with("FAILS"), "{}", plan.format_verdict());
     plan.rank_upgrades(2).unwrap();
     let Recommendations { upgrades, .. } = plan.recommendations.as_ref().unwrap();
-    assert!(upgrades[0].description.starts_with(expected) && upgrades[0].failing_camp_count == 0, "{upgrades:#?}");
+    assert!(
+        upgrades[0].description.starts_with(expected) && upgrades.iter().all(|upgrade| upgrade.failing_camp_count == 0),
+        "{upgrades:#?}"
+    );
 }
 
 #[test]

@@ -117,6 +117,10 @@ impl Plan<'_> {
         let mut results: Vec<_> = results.collect::<Result<_>>()?;
         results.retain(|(upgrade, _)| upgrade.is_better_than(&current));
         results.sort_by(|x, y| x.0.compare_results(&y.0));
+        // Overloaded runs vary enough for an unrelated upgrade to seem helpful. One that suffices makes those unnecessary.
+        if results.first().is_some_and(|(best, _)| best.failing_camp_count == 0) {
+            results.retain(|(upgrade, _)| upgrade.failing_camp_count == 0);
+        }
         let (upgrades, changes): (Vec<_>, Vec<_>) = results.into_iter().take(count).unzip();
         let combined = (upgrades.len() > 1 && upgrades[0].failing_camp_count > 0).then(|| {
             progress.inc_length(scenario.duration_s as u64);
