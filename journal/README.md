@@ -3,37 +3,57 @@
 One file for each design decision: the problem, what was tried with its numbers, and what failed. Current figures are in
 [docs/performance.md](../docs/performance.md).
 
+## Trees and catch-up
+
 | Entry | Subject |
 |---|---|
 | [prior-art.md](prior-art.md) | What comes from Plumtree and Thicket, and the designs that were rejected |
-| [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [tree-balance.md](tree-balance.md) | Parent choice, the number of trees, and the cost of a move |
 | [layout.md](layout.md) | Roots and trees planned from the map, capacity, and the cold start of 1,000 servers |
 | [fades.md](fades.md) | Silent links in the trees, stalls, and why there is no second supplier |
+| [spreading.md](spreading.md) | An origin that sends most of the traffic |
+| [catch-up.md](catch-up.md) | Returning after a cut |
+| [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |
+| [restarts.md](restarts.md) | The order of an origin's logs, and resuming the trees |
+| [gaps.md](gaps.md) | When a message counts as lost |
+| [admission.md](admission.md) | How distant congestion becomes `busy` |
+| [hints.md](hints.md) | Presence and typing in spare airtime |
+
+## Links, nets and text
+
+| Entry | Subject |
+|---|---|
 | [loss-recovery.md](loss-recovery.md) | Parity, failure detection and rate estimation |
 | [link-conditions.md](link-conditions.md) | Fades, bit errors, wrong rates, collisions, overlapping rate controls and allowances |
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |
 | [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
-| [text-model.md](text-model.md) | Context mixing, a neural model and their mix; distillation for 25 languages |
-| [admission.md](admission.md) | How distant congestion becomes `busy` |
-| [hints.md](hints.md) | Presence and typing in spare airtime |
-| [catch-up.md](catch-up.md) | Returning after a cut |
-| [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |
-| [restarts.md](restarts.md) | The order of an origin's logs, and resuming the trees |
-| [spreading.md](spreading.md) | An origin that sends most of the traffic |
-| [gaps.md](gaps.md) | When a message counts as lost |
-| [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
 | [net-baselines.md](net-baselines.md) | The model of a net, flooding and links on it, and the floors with loss |
-| [planner.md](planner.md) | The verdict, the upgrades and the byte estimates of `thicket plan`; following only urgent messages |
+| [text-model.md](text-model.md) | Context mixing, a neural model and their mix; distillation for 25 languages |
+
+## Rooms and clients
+
+| Entry | Subject |
+|---|---|
 | [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
 | [directory.md](directory.md) | Administrators, encryption and small rooms |
 | [causal-order.md](causal-order.md) | A room's order in about three bits a message |
 | [clients.md](clients.md) | Previews, unread messages, tabs, and what people are told about reachability and delay |
+
+## Storage and operation
+
+| Entry | Subject |
+|---|---|
 | [storage.md](storage.md) | SQLite, retention and roster changes |
 | [disk-writes.md](disk-writes.md) | The compact write-ahead log |
 | [operations.md](operations.md) | Damage, restores, roster conflicts and peers behind NAT |
-| [disk-writes.md](disk-writes.md) | The compact write-ahead log |
-| [operations.md](operations.md) | Damage, restores, roster conflicts and peers behind NAT |
+| [planner.md](planner.md) | The verdict, the upgrades and the byte estimates of `thicket plan`; following only urgent messages |
+
+## Measuring and testing
+
+| Entry | Subject |
+|---|---|
+| [baseline.md](baseline.md) | The commit that later versions are measured against |
+| [alternatives.md](alternatives.md) | Full mesh, flooding and Plumtree on the same links |
 | [real-processes.md](real-processes.md) | The emulator, the cluster and several hosts |
 | [scale.md](scale.md) | Growth to 3,000 servers, and a simulated week |
 | [simulator-speed.md](simulator-speed.md) | The CPU time of a simulated hour, and of a server |
