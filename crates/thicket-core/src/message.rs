@@ -37,6 +37,13 @@ impl RoomId {
     /// Stands for a private room in a message that names its recipients instead. No server is in it.
     pub const UNDISCLOSED: Self = Self(1 << 61);
     const DIRECT_FLAG: u64 = 1 << 62;
+    /// The position of [`Self::get_flags`].
+    const FLAGS_SHIFT: u32 = 49;
+    pub const FLAG_BITS: u32 = 2;
+    /// Every message and record of the room is encrypted. The private rooms of release 0.1.0 lack this flag.
+    pub const ENCRYPTED_FLAG: u8 = 1;
+    /// Every message and record of the room is signed.
+    pub const SIGNED_FLAG: u8 = 2;
     /// No server has this index.
     const SEED_CREATOR: ServerId = ServerId(u16::MAX);
     const URGENT_CREATOR: ServerId = ServerId(u16::MAX - 1);
@@ -50,6 +57,21 @@ impl RoomId {
     /// Returns the ID of a room created at run time. `nonce` is random, because `creator` may have lost its disk.
     pub const fn from_creator(creator: ServerId, nonce: u32) -> Self {
         Self((creator.0 as u64 + 1) << 32 | nonce as u64)
+    }
+
+    /// Adds `flags` to an ID from [`Self::from_creator`]. They are part of the ID so that no record can turn them off, and
+    /// so that they bind a server which does not know the room yet.
+    pub const fn with_flags(self, flags: u8) -> Self {
+        Self(self.0 | (flags as u64 % (1 << Self::FLAG_BITS)) << Self::FLAGS_SHIFT)
+    }
+
+    /// Returns 0 unless this ID is from [`Self::with_flags`].
+    pub fn get_flags(self) -> u8 {
+        Some(self.0 >> Self::FLAGS_SHIFT).filter(|&flags| flags < 1 << Self::FLAG_BITS).unwrap_or(0) as u8
+    }
+
+    pub fn has_flag(self, flag: u8) -> bool {
+        self.get_flags() & flag != 0
     }
 
     /// Returns the ID of the room at `index` in the roster, if that room was added after the founding. For a founding room,
@@ -110,9 +132,9 @@ impl RoomId {
         (self.is_created() && !self.is_seeded()).then(|| ServerId(((self.0 >> 32) - 1) as u16))
     }
 
-    /// Returns whether [`Self::from_creator`] can produce this ID.
+    /// Returns whether [`Self::from_creator`] can produce this ID, apart from its flags.
     pub fn is_created(self) -> bool {
-        (1..=1 << 16).contains(&(self.0 >> 32))
+        (1..=1 << 16).contains(&((self.0 ^ u64::from(self.get_flags()) << Self::FLAGS_SHIFT) >> 32))
     }
 
     /// Returns `None` for [`Self::FEDERATION`] and for rooms created at run time.
@@ -229,7 +251,16 @@ impl MessageKind {
 
     /// Returns whether the payload may end within a byte.
     pub(crate) fn has_bit_payload(self) -> bool {
-        self == Self::Text || self.has_target()
+        matches!(self, Self::Text | Self::USER_LIST) || self.has_target()
+    }
+
+    /// Asks a server for a list of its users.
+    pub const USER_LIST_REQUEST: Self = Self::Extension(16);
+    pub const USER_LIST: Self = Self::Extension(17);
+
+    /// Returns whether messages of this kind go from one server to one other, and belong to no room.
+    pub fn is_server_message(self) -> bool {
+        matches!(self, Self::USER_LIST_REQUEST | Self::USER_LIST)
     }
 
     /// Returns whether retention deletes messages of this kind. The other kinds are records, which are kept for ever.
@@ -321,6 +352,11 @@ pub struct Message {
 }
 
 impl Message {
+    /// Returns the size on a link, assuming a typical header.
+    pub(crate) fn estimate_item_bits(&self) -> usize {
+        self.payload.estimate_item_bits() + self.addressing.signature.as_ref().map_or(0, |_| 8 * SIGNATURE_BYTES)
+    }
+
     /// Sorts a room's history: by `room_clock`, then by origin, then by sequence number. It is at least the rank of each
     /// message that the origin had shown in the room, and equal only to that of an earlier message of the same origin.
     pub fn get_rank(&self) -> u64 {
@@ -337,7 +373,7 @@ impl Message {
     }
 }
 
-/// Whom a message is for, besides the servers that subscribe to its room.
+/// Whom a message is for, besides the servers that subscribe to its room, and how it is protected on the way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Addressing {
     /// In ascending order. The trees know where each server is, so relays need no state for these.
@@ -345,7 +381,15 @@ pub struct Addressing {
     /// Set if the origin encrypted the author and the payload. It helps a recipient to find the key. A decrypted copy of the
     /// message keeps it.
     pub key_selector: Option<u8>,
+    /// The origin's, in a signed room.
+    pub signature: Option<Box<Signature>>,
 }
+
+pub const SIGNATURE_BYTES: usize = size_of::<Signature>();
+
+/// The two halves of an Ed25519 signature.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Signature(pub [[u8; 32]; 2]);
 
 impl Addressing {
     pub fn is_encrypted(&self) -> bool {

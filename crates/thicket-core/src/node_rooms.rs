@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::directory::{AccountChange, Change, Description, RoomError, RoomTable, Roster, UserId};
 use crate::event::SendError;
-use crate::message::RoomId;
+use crate::message::{Draft, MAX_DRAFT_BYTES, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
 use crate::node::Node;
 use crate::storage::Storage;
 use crate::time::Instant;
@@ -20,9 +20,21 @@ impl<S: Storage + 'static> Node<S> {
         description: Description,
         invitees: Vec<UserId>,
     ) -> Result<RoomId, SendError> {
+        self.create_room_with_signing(now, author, description, invitees, false)
+    }
+
+    /// Like [`Self::create_room`]. If `is_signed`, every message and change of the room carries its origin's signature.
+    pub fn create_room_with_signing(
+        &mut self,
+        now: Instant,
+        author: &Arc<str>,
+        description: Description,
+        invitees: Vec<UserId>,
+        is_signed: bool,
+    ) -> Result<RoomId, SendError> {
         self.apply_timed_input(now, |engine, store| {
             engine.change_room(now, store, |directory, store| {
-                directory.plan_creation(store, author, description, invitees)
+                directory.plan_creation(store, author, description, invitees, is_signed)
             })
         })?
     }
@@ -39,6 +51,26 @@ impl<S: Storage + 'static> Node<S> {
                 .change_room(now, store, |directory, store| directory.plan_change(store, room, author, change))
                 .map(drop)
         })?
+    }
+
+    /// Sends `recipient` a [server message](MessageKind::is_server_message) that no other server can read. It arrives as an
+    /// [`Event::ServerMessage`](crate::Event::ServerMessage), unless `recipient` is recovering a lost disk or stops just then.
+    pub fn send_server_message(
+        &mut self,
+        now: Instant,
+        recipient: ServerId,
+        kind: MessageKind,
+        payload: Payload,
+    ) -> Result<MessageId, SendError> {
+        let byte_count = payload.bytes.len();
+        if !kind.is_server_message() || byte_count > MAX_DRAFT_BYTES {
+            return Err(SendError::InvalidDraft(format!(
+                "kind {kind:?} with {byte_count} bytes is not a valid server message"
+            )));
+        }
+        let draft =
+            Draft { room: RoomId::UNDISCLOSED, kind, priority: Priority::Normal, user: Arc::default(), payload };
+        self.apply_timed_input(now, |engine, store| engine.send_server_message(now, store, recipient, draft))?
     }
 
     /// Reports a change to what [`Storage::find_account`] returns for `name`. It is never refused as busy.

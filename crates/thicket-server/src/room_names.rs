@@ -17,19 +17,22 @@ pub enum LookupError {
     Ambiguous(String, Vec<String>),
 }
 
-/// Returns the identifier of `room`: a seeded room's name, `CREATOR-NONCE`, or `direct-NUMBER`.
+/// Returns the identifier of `room`: a seeded room's name, `CREATOR-NONCE` with any flags before the nonce, or `direct-NUMBER`.
 pub fn format_room(roster: &Roster, room: RoomId) -> String {
     match (room.get_seed_index(), room.get_creator()) {
         (Some(index), _) => roster.rooms.get(index).map(|room| room.name.clone()).unwrap_or_default(),
-        (None, Some(creator)) => format!("{}-{:08x}", creator.0, room.0 as u32),
+        (None, Some(creator)) => {
+            format!("{}-{:08x}", creator.0, u64::from(room.get_flags()) << 32 | u64::from(room.0 as u32))
+        }
         (None, None) => format!("{DIRECT_PREFIX}{:x}", room.0),
     }
 }
 
 fn parse_identifier(roster: &Roster, text: &str) -> Option<RoomId> {
     let parse_created = || {
-        let (creator, nonce) = text.split_once('-')?;
-        Some(RoomId::from_creator(ServerId(creator.parse().ok()?), u32::from_str_radix(nonce, 16).ok()?))
+        let (creator, digits) = text.split_once('-')?;
+        let number = u64::from_str_radix(digits, 16).ok()?;
+        Some(RoomId::from_creator(ServerId(creator.parse().ok()?), number as u32).with_flags((number >> 32) as u8))
     };
     let parse_direct = || u64::from_str_radix(text.strip_prefix(DIRECT_PREFIX)?, 16).ok().map(RoomId);
     let room = roster.find_room(text).or_else(parse_created).or_else(parse_direct)?;

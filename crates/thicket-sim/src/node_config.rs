@@ -45,7 +45,7 @@ pub fn build_node_configs(
         build_net_config(scenario, &media, net).to_core_config(stations).expect("every required field is set")
     };
     let build_entry = |&public_key: &Key| RosterServer { public_key, version: 0, is_retired: false };
-    let roster = Arc::new(Roster { servers: public_keys.iter().map(build_entry).collect(), rooms: Vec::new() });
+    let roster = Arc::new(Roster { servers: public_keys.iter().map(build_entry).collect(), ..Roster::default() });
 
     let build_config = |(node, link_indexes): (usize, Vec<usize>)| {
         let modems = &scenario.nodes[node].modems;

@@ -64,7 +64,7 @@ impl Backlog {
         if self.is_standalone {
             self.unread.entry(log).or_default().end = id.sequence + 1;
         } else if kind != MessageKind::Lineage {
-            let bit_count = message.payload.estimate_item_bits();
+            let bit_count = message.estimate_item_bits();
             self.bit_count += bit_count;
             *self.bits_by_user.entry(user.clone()).or_default() += bit_count;
             let unsent = UnsentMessage { bit_count: bit_count as u32, room, user: user.clone() };

@@ -105,7 +105,7 @@ impl Outgoing {
             self.urgent.retain(|queued| queued.log != log);
             self.normal.retain(|queued| queued.log != log);
             self.queued_bits =
-                self.urgent.iter().chain(&self.normal).map(|queued| queued.message.payload.estimate_item_bits()).sum();
+                self.urgent.iter().chain(&self.normal).map(|queued| queued.message.estimate_item_bits()).sum();
             self.transfers.retain(|transfer| transfer.log != log || !transfer.is_live);
         }
         self.schedule_request(log);
@@ -127,7 +127,7 @@ impl Outgoing {
                 self.unannounced_logs.extend(expects_messages.then_some(log));
                 continue;
             }
-            self.queued_bits += message.payload.estimate_item_bits();
+            self.queued_bits += message.estimate_item_bits();
             let is_urgent = message.priority == Priority::Urgent || message.kind == MessageKind::Lineage;
             let queue = if is_urgent { &mut self.urgent } else { &mut self.normal };
             queue.push_back(Queued { log, message, queued_at: view.now });
@@ -301,7 +301,7 @@ impl Outgoing {
 
     fn write_queued(&mut self, view: &View, priority: Priority) -> bool {
         let Some(Queued { log, message, .. }) = self.take_queued(priority) else { return false };
-        self.queued_bits -= message.payload.estimate_item_bits();
+        self.queued_bits -= message.estimate_item_bits();
         if message.payload.bit_count > PART_BITS {
             let index = if priority == Priority::Urgent { self.transfers.len().min(1) } else { self.transfers.len() };
             self.transfers.insert(index, Transfer { log, message, is_live: true, rest: None });

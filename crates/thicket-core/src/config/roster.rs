@@ -15,6 +15,8 @@ pub struct Roster {
     pub servers: Vec<RosterServer>,
     /// A configured room without an entry has no administrator and no restrictions.
     pub rooms: Vec<Arc<RoomSeed>>,
+    /// The public keys that servers had before, which verify their earlier signatures.
+    pub replaced_keys: Vec<(ServerId, Key)>,
 }
 
 impl Roster {
@@ -41,6 +43,10 @@ pub struct RoomSeed {
     pub administrators: BTreeSet<UserId>,
     /// Whether only administrators may post, until one of them changes that or names others.
     pub is_restricted: bool,
+    /// Whether every message and change carries its origin's signature. It never changes.
+    pub is_signed: bool,
+    /// The servers of the present and of all former administrators.
+    pub administering_servers: BTreeSet<ServerId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

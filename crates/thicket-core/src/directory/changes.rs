@@ -81,6 +81,8 @@ pub enum RoomError {
     OpenRoom,
     #[error("a direct room has exactly two users, and no administrator")]
     DirectRoom,
+    #[error("a direct room cannot be signed, since only its two servers have the key that authenticates its messages")]
+    SignedDirectRoom,
     #[error("the room would list more than {MAX_MEMBER_COUNT} users")]
     TooManyMembers,
     #[error("private rooms are closed until this server has recovered its own records or its operator opens them")]
@@ -148,6 +150,7 @@ impl Directory {
         author: &Arc<str>,
         mut description: Description,
         invitees: Vec<UserId>,
+        is_signed: bool,
     ) -> Result<Plan, RoomError> {
         let (user, access) = (self.get_local_user(author), description.access);
         let invitees: BTreeSet<_> = invitees.into_iter().filter(|invitee| *invitee != user).collect();
@@ -159,10 +162,14 @@ impl Directory {
             (Access::Direct | Access::InviteOnly, _) if self.table.are_private_rooms_closed => {
                 return Err(RoomError::Closed);
             }
+            (Access::Direct, _) if is_signed => return Err(RoomError::SignedDirectRoom),
             (Access::Direct, [peer]) => self.find_direct_room(&user, account, peer)?,
             (Access::Direct, _) => return Err(RoomError::DirectRoom),
             _ => {
-                let ids = std::iter::repeat_with(|| RoomId::from_creator(self.server, self.rng.random()));
+                let flags = u8::from(access != Access::Open) * RoomId::ENCRYPTED_FLAG
+                    + u8::from(is_signed) * RoomId::SIGNED_FLAG;
+                let ids =
+                    std::iter::repeat_with(|| RoomId::from_creator(self.server, self.rng.random()).with_flags(flags));
                 ids.into_iter().find(|&id| self.table.get_room(id).is_none()).expect("the iterator is endless")
             }
         };

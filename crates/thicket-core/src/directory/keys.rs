@@ -36,7 +36,8 @@ pub(super) type Epoch = [u8; 4];
 pub(super) struct RoomKey {
     pub secret: Secret,
     pub epoch: Epoch,
-    /// The other servers that have used this key or were sent it by this server, in ascending order. Empty in a record.
+    /// The other servers that have used this key or were sent it by this server, and this server if it drew the key for a
+    /// signed room. In ascending order, and empty in a record.
     pub holders: Vec<ServerId>,
 }
 
@@ -78,7 +79,7 @@ fn get_hint(secret: &Secret) -> u8 {
     secret[0] & !WRAPPED_KEYS_FLAG
 }
 
-fn derive_bytes<const LENGTH: usize>(secret: &[u8], context: &[&[u8]]) -> [u8; LENGTH] {
+pub(super) fn derive_bytes<const LENGTH: usize>(secret: &[u8], context: &[&[u8]]) -> [u8; LENGTH] {
     let mut output = [0; LENGTH];
     let derivation = Hkdf::<Sha256>::new(Some(b"thicket room key 1"), secret);
     derivation.expand_multi_info(context, &mut output).expect("LENGTH is below the limit of HKDF");
@@ -130,6 +131,14 @@ impl PairwiseKeys {
 
     pub fn get_own_public_key(&self) -> Key {
         self.own_keys[0].1
+    }
+
+    pub fn get_own_private_key(&self) -> &Key {
+        &self.own_keys[0].0
+    }
+
+    pub fn list_own_public_keys(&self) -> impl Iterator<Item = &Key> {
+        self.own_keys.iter().map(|(_, public_key)| public_key)
     }
 
     /// Wraps or unwraps `secret` for message `id`. Returns `None` if `peer` is not in the roster. The message's own tag

@@ -61,7 +61,7 @@ pub(super) fn apply_record(server: ServerId, message: &Message, copy_room: impl 
         (3..=5, false) => message.room,
         _ => return None,
     };
-    let mut room = Some(id).filter(|id| id.is_created() && !id.is_seeded()).map(copy_room)?;
+    let mut room = Some(id).filter(|id| id.is_created() && !id.is_seeded() && id.get_flags() == 0).map(copy_room)?;
     let is_converted = |member: &Member| member.marks.iter().any(|mark| mark.tag & LEGACY_FLAG != 0);
     let is_later_room = room.get_description().is_some() && !room.state.members.iter().any(is_converted);
     if is_later_room || message.addressing != Default::default() {

@@ -49,6 +49,14 @@ pub(super) struct Mark {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Marks(Vec<Mark>);
 
+impl FromIterator<Mark> for Marks {
+    fn from_iter<T: IntoIterator<Item = Mark>>(iterator: T) -> Self {
+        let mut marks = Self::default();
+        iterator.into_iter().for_each(|mark| marks.merge_mark(mark));
+        marks
+    }
+}
+
 impl Marks {
     pub fn iter(&self) -> impl Iterator<Item = Mark> + Clone {
         self.0.iter().copied()

@@ -1,7 +1,8 @@
 //! Rooms, their members and their keys. `docs/rooms.md` describes the design.
 //!
 //! A room's state is a set of marks (`marks`, `state`) that its servers exchange in records (`record`). An open room's
-//! records go to every server. A private room's go to its servers only, encrypted like its text (`keys`).
+//! records go to every server. A private room's go to its servers only, encrypted like its text (`keys`). In a
+//! signed room both also carry their origin's signature (`signatures`, `authority`).
 //!
 //! The layers below know nothing of this. A message of a small room names its recipients, so no relay has state for that
 //! room. For a large room, the directory has its server *subscribe*, and the trees then filter by the room's ID.
@@ -9,6 +10,7 @@
 //! [`Directory`] is the only reconciler. Its inputs are requests (`changes`, `sending`), released messages (`receiving`)
 //! and the roster. After each it derives what else has to follow (`reconciliation`), and queues [`Action`]s.
 
+mod authority;
 mod changes;
 mod comparison;
 mod keys;
@@ -16,6 +18,7 @@ mod legacy;
 mod marks;
 mod member_coding;
 mod names;
+mod pending;
 mod persistence;
 mod receiving;
 mod reconciliation;
@@ -23,6 +26,7 @@ mod record;
 mod relations;
 mod room;
 mod sending;
+mod signatures;
 mod state;
 mod table;
 #[cfg(test)]
@@ -59,6 +63,8 @@ pub(crate) enum Action {
     Send(Outgoing),
     /// Append this message, which is decrypted, to the timeline.
     Show(Arc<Message>, Delivery),
+    /// Report this decrypted [server message](crate::MessageKind::is_server_message) to the application.
+    Report(Arc<Message>),
     /// Store this message of another origin as if a neighbour had sent it.
     Store(Arc<Message>),
     /// Add a room to the server's interests, or remove it.
@@ -84,8 +90,8 @@ pub(crate) struct Directory {
     history_checks: VecDeque<(Instant, RoomId)>,
     /// When to compare each state with the next server's, in ascending order.
     comparisons: VecDeque<(Instant, RoomId, comparison::StateDigest)>,
-    /// The stored messages that this server cannot use yet, by their key's hint.
-    pending_messages: BTreeMap<(u8, MessageId), receiving::PendingMessage>,
+    /// The stored messages that this server cannot use yet, by [`pending::Obstacle::get_hint`].
+    pending_messages: BTreeMap<(u8, MessageId), pending::PendingMessage>,
     /// The hints whose pending messages may have become usable.
     stale_hints: BTreeSet<u8>,
     key_request_at: Instant,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::PairwiseKeys;
 use super::marks::MarkKind;
-use super::receiving::{KEY_REQUEST_DELAY_S, PendingMessage};
+use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
 use super::record::{decode_value, encode_value};
 use super::{Action, Directory, Room, RoomTable, Roster, legacy};
 use crate::config::{Config, Key};

@@ -1,91 +1,39 @@
-//! Decrypts the messages that the logs release, applies the records among them, and obtains missing keys.
-//!
-//! An origin sends a key before it uses it, so a message normally decrypts when it is released. After a disk loss or a
-//! change of server key it may not. It is then *pending*: it holds back nothing else, and is shown once its key arrives.
+//! Decrypts and verifies the messages that the logs release, and applies the records among them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::keys::{Envelope, RoomCipher, RoomKey, Secret, get_fingerprint};
 use super::marks::MarkKind;
-use super::persistence::{EntryKey, put_entry};
+use super::pending::Obstacle;
 use super::record::{KeyGrant, Record, decode_value};
+use super::signatures::Verdict;
 use super::state::{RoomState, derive_direct_room};
-use super::{Access, Action, Directory, Outgoing, Room, UserId, legacy};
-use crate::message::{Delivery, Hint, HintKind, Message, MessageId, MessageKind, Priority, RoomId};
+use super::{Access, Action, Directory, Room, UserId, legacy};
+use crate::message::{Delivery, Hint, HintKind, Message, MessageKind, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::relation::AcknowledgementBody;
 
-/// A key is requested this long after a message needed it, since the log that has it is probably on its way.
-pub(super) const KEY_REQUEST_DELAY_S: f64 = 600.0;
-/// The same for a message whose own copy of the key does not unwrap, which no other log will cure.
-const GRANT_REQUEST_DELAY_S: f64 = 10.0;
-/// An answer may be as useless as the grant that it replaces, so the requests for one origin and hint are limited.
-const MAX_UNANSWERED_REQUESTS: usize = 4;
-/// Stands for the hint of a pending [`Record::KeyRequest`]. No key has it.
-const REQUEST_HINT: u8 = u8::MAX;
-
-#[derive(Clone, Copy, Default)]
-pub(super) struct PendingMessage {
-    /// When to ask another server for the key. [`Instant::NEVER`] once that is done.
-    pub request_at: Instant,
-    pub is_requested: bool,
-}
-
-/// Why a message cannot be used yet, as its hint and the delay before its key is requested.
-type Obstacle = (u8, f64);
-
 impl Directory {
     /// Returns whether `message` needs [`Self::receive_message`]. Any other is shown as it is.
-    pub fn is_relevant(message: &Message) -> bool {
+    pub fn is_relevant(&self, message: &Message) -> bool {
         message.addressing.is_encrypted()
             || message.kind == MessageKind::Directory
-            || !(message.room.is_seeded() || message.room == RoomId::FEDERATION)
+            || !(message.room.get_configured_index().is_some() || message.room == RoomId::FEDERATION)
+            || self.is_signed(message.room)
     }
 
     pub fn receive_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>, delivery: Delivery) {
         self.actions.extend((message.kind == MessageKind::Directory).then(|| Action::Show(message.clone(), delivery)));
-        if let Err((hint, delay_s)) = self.process_message(now, store, message, delivery) {
-            let request_at = if hint == REQUEST_HINT { Instant::NEVER } else { now.add_seconds(delay_s) };
-            self.pending_messages
-                .entry((hint, message.id))
-                .or_insert(PendingMessage { request_at, is_requested: false });
-            self.key_request_at = self.key_request_at.min(request_at);
-            put_entry(store, &EntryKey::PendingMessage(hint, message.id), Some(&()));
+        if let Err(obstacle) = self.process_message(now, store, message, delivery) {
+            self.add_pending_message(now, store, message.id, obstacle);
         }
         // What follows a recovered key in its log was lost with it.
         self.retry_pending_messages(now, store, |id| delivery == Delivery::Recovered && id.log == message.id.log);
     }
 
-    pub(super) fn retry_pending_messages(
-        &mut self,
-        now: Instant,
-        store: &mut Store,
-        is_recovered: impl Fn(MessageId) -> bool,
-    ) {
-        while let Some(hint) = self.stale_hints.pop_first() {
-            let pending = self.pending_messages.range((hint, MessageId::MIN)..);
-            for id in pending.take_while(|(key, _)| key.0 == hint).map(|(key, _)| key.1).collect::<Vec<_>>() {
-                let delivery = if is_recovered(id) { Delivery::Recovered } else { Delivery::History };
-                let message = store.read_message(id);
-                if message.is_none_or(|message| self.process_message(now, store, &message, delivery).is_ok()) {
-                    self.pending_messages.remove(&(hint, id));
-                    put_entry::<()>(store, &EntryKey::PendingMessage(hint, id), None);
-                }
-            }
-        }
-    }
-
-    /// Schedules another attempt at the messages that `room`'s keys may decrypt.
-    pub(super) fn mark_hints_stale(&mut self, room: &Room) {
-        if !self.pending_messages.is_empty() {
-            self.stale_hints.extend(room.keys.iter().map(RoomKey::get_hint).chain([REQUEST_HINT]));
-        }
-    }
-
     /// A malformed or forged message is dropped.
-    fn process_message(
+    pub(super) fn process_message(
         &mut self,
         now: Instant,
         store: &mut Store,
@@ -96,24 +44,38 @@ impl Directory {
             if message.kind == MessageKind::Directory {
                 return self.apply_unencrypted_record(now, store, message);
             }
-            self.actions.extend(self.preview_message(message).map(|message| Action::Show(message, delivery)));
+            let Some((plaintext, verdict)) = self.open_message(message) else { return Ok(()) };
+            self.actions
+                .extend(verdict.select_delivery(message, delivery)?.map(|delivery| Action::Show(plaintext, delivery)));
             return Ok(());
         }
         let Some(envelope) = Envelope::parse(message) else { return Ok(()) };
+        if message.kind.is_server_message() {
+            // A recovering server gets its old messages again.
+            if message.id.log.origin != self.server && delivery == Delivery::InOrder && !self.is_recovering() {
+                let plaintext = self.decrypt_grant(message, &envelope);
+                self.actions.extend(plaintext.map(|(plaintext, _)| Action::Report(Arc::new(plaintext))));
+            }
+            return Ok(());
+        }
         let (plaintext, secret) = match self.decrypt_message(message, &envelope) {
             Some(result) => result,
-            None if envelope.wrapped_keys.is_empty() => return Err((envelope.hint, KEY_REQUEST_DELAY_S)),
-            None => self.decrypt_grant(message, &envelope).ok_or((envelope.hint, GRANT_REQUEST_DELAY_S))?,
+            None if envelope.wrapped_keys.is_empty() => return Err(Obstacle::Key(envelope.hint)),
+            None => self.decrypt_grant(message, &envelope).ok_or(Obstacle::WrappedKey(envelope.hint))?,
         };
         let (origin, is_record) = (message.id.log.origin, message.kind == MessageKind::Directory);
         let (mut room, state) = match is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten() {
             Some(Record::Grant(grant, state)) => {
                 let Some(room) = self.find_granted_room(message, &grant, &state) else { return Ok(()) };
-                (accept_grant(room, message, grant, secret).ok_or((envelope.hint, KEY_REQUEST_DELAY_S))?, state)
+                (accept_grant(room, message, grant, secret).ok_or(Obstacle::Key(envelope.hint))?, state)
             }
             _ if plaintext.room == RoomId::UNDISCLOSED => return Ok(()),
             Some(Record::Private(state)) => (self.copy_room(plaintext.room), state),
             _ => (self.copy_room(plaintext.room), RoomState::default()),
+        };
+        let Some(delivery) = self.verify_message(message, room.id, Some(&secret)).select_delivery(message, delivery)?
+        else {
+            return Ok(());
         };
 
         let key =
@@ -124,7 +86,10 @@ impl Directory {
         if !plaintext.user.is_empty() {
             room.state.edit_member(&UserId { server: origin, name: plaintext.user.clone() });
         }
-        self.merge_private_state(&mut room, message, &state);
+        let mut difference = state.get_difference(&room.state);
+        let obstacle =
+            room.remove_unauthorized_changes(origin, &mut difference).then_some(Obstacle::Authority(room.id));
+        self.merge_private_state(&mut room, message, state.description.is_some(), difference);
         let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty();
         if message.kind.is_chat() && origin != self.server && !self.is_recovering() {
             self.forward_to_invitees(&mut room, message, &secret);
@@ -136,18 +101,30 @@ impl Directory {
             self.actions.push_back(Action::Show(Arc::new(plaintext), delivery));
         }
         // If the invitation was destroyed, the answer to a key request replaces it.
-        if lacks_invitation { Err((envelope.hint, KEY_REQUEST_DELAY_S)) } else { Ok(()) }
+        obstacle.or(lacks_invitation.then_some(Obstacle::Key(envelope.hint))).map_or(Ok(()), Err)
     }
 
     /// Returns `message` as clients may read it, or `None` if it is forged or lacks its key. A record stays as it is.
     pub fn preview_message(&self, message: &Arc<Message>) -> Option<Arc<Message>> {
+        self.open_message(message).filter(|(_, verdict)| verdict.is_authentic()).map(|(plaintext, _)| plaintext)
+    }
+
+    /// Like [`Self::preview_message`], but `None` for a message that may be shown only as history.
+    pub fn preview_held_message(&self, message: &Arc<Message>) -> Option<Arc<Message>> {
+        self.open_message(message).filter(|(_, verdict)| *verdict == Verdict::Valid).map(|(plaintext, _)| plaintext)
+    }
+
+    fn open_message(&self, message: &Arc<Message>) -> Option<(Arc<Message>, Verdict)> {
         if message.kind == MessageKind::Directory {
-            Some(message.clone())
-        } else if message.kind == MessageKind::ROOM_HISTORY {
+            Some((message.clone(), Verdict::Valid))
+        } else if message.kind == MessageKind::ROOM_HISTORY || message.kind.is_server_message() {
             None
         } else if message.addressing.is_encrypted() {
-            Some(Arc::new(self.decrypt_message(message, &Envelope::parse(message)?)?.0))
+            let (plaintext, secret) = self.decrypt_message(message, &Envelope::parse(message)?)?;
+            let verdict = self.verify_message(message, plaintext.room, Some(&secret));
+            Some((Arc::new(plaintext), verdict))
         } else {
+            let wire_message = message;
             let message = &match message.kind.is_acknowledgement() {
                 true => {
                     Arc::new(Message { room: AcknowledgementBody::decode(message).ok()?.1, ..Message::clone(message) })
@@ -158,7 +135,10 @@ impl Directory {
             let must_be_encrypted = |room: &Arc<Room>| room.is_private() && !may_be_legacy(room);
             let is_public_id =
                 message.room.is_created() || message.room.is_seeded() || message.room == RoomId::FEDERATION;
-            (is_public_id && !self.table.get_room(message.room).is_some_and(must_be_encrypted)).then(|| message.clone())
+            let is_readable = is_public_id
+                && !message.room.has_flag(RoomId::ENCRYPTED_FLAG)
+                && !self.table.get_room(message.room).is_some_and(must_be_encrypted);
+            is_readable.then(|| (message.clone(), self.verify_message(wire_message, message.room, None)))
         }
     }
 
@@ -186,16 +166,23 @@ impl Directory {
         let id = match (u8::try_from(grant.room.0), Vec::from_iter(state.list_users()).as_slice()) {
             (Ok(generation), [first, second]) => Some(derive_direct_room([&first.user, &second.user], generation))
                 .filter(|_| [first.user.server, second.user.server].contains(&message.id.log.origin))?,
-            _ => Some(grant.room).filter(|room| room.is_created() && !room.is_seeded())?,
+            _ => Some(grant.room)
+                .filter(|room| room.is_created() && !room.is_seeded() && room.get_flags() != RoomId::SIGNED_FLAG)?,
         };
         Some(self.copy_room(id)).filter(|room| room.get_access() != Some(Access::Open))
     }
 
-    fn merge_private_state(&mut self, room: &mut Room, message: &Message, state: &RoomState) {
+    /// `is_whole_state` is whether the record of `message`, which has `difference`, describes the room.
+    fn merge_private_state(
+        &mut self,
+        room: &mut Room,
+        message: &Message,
+        is_whole_state: bool,
+        mut difference: RoomState,
+    ) {
         let (origin, recipients) = (message.id.log.origin, &message.addressing.recipients);
-        let mut difference = state.get_difference(&room.state);
         difference.description.take_if(|description| description.access == Access::Open);
-        if origin == self.server && state.description.is_some() && room.id.get_creator() != Some(origin) {
+        if origin == self.server && is_whole_state && room.id.get_creator() != Some(origin) {
             room.local.sponsored_servers.extend(recipients);
         }
         if difference.is_empty() {
@@ -226,20 +213,16 @@ impl Directory {
     fn apply_unencrypted_record(&mut self, now: Instant, store: &mut Store, message: &Message) -> Result<(), Obstacle> {
         let origin = message.id.log.origin;
         match Record::decode(&message.payload.bytes) {
-            Some(Record::Public(id, mut state)) if id.is_created() || id.is_seeded() => {
-                let mut room = self.copy_room(id);
-                let is_creator = id.get_creator() == Some(origin);
-                state.description.take_if(|description| description.access != Access::Open || !is_creator);
-                if !room.is_private() && message.room == RoomId::FEDERATION {
-                    room.state.merge(&state);
-                    self.save_room(now, store, room);
-                }
+            Some(Record::Public(id, state)) if id.is_created() || id.is_seeded() => {
+                return self.apply_public_record(now, store, message, self.copy_room(id), &state);
             }
             Some(Record::KeyRequest { fingerprint, message: id }) if origin != self.server => {
                 let entry = self.roster.get_server(origin);
-                entry.filter(|entry| get_fingerprint(&entry.public_key) == fingerprint).ok_or((REQUEST_HINT, 0.0))?;
+                entry
+                    .filter(|entry| get_fingerprint(&entry.public_key) == fingerprint)
+                    .ok_or(Obstacle::RequestedKey)?;
                 let decrypt = |message: Arc<Message>| self.decrypt_message(&message, &Envelope::parse(&message)?);
-                let (plaintext, _) = store.read_message(id).and_then(decrypt).ok_or((REQUEST_HINT, 0.0))?;
+                let (plaintext, _) = store.read_message(id).and_then(decrypt).ok_or(Obstacle::RequestedKey)?;
                 let mut room = self.copy_room(plaintext.room);
                 room.local.outdated_servers.extend(room.get_description().map(|_| origin));
                 self.save_room(now, store, room);
@@ -258,6 +241,32 @@ impl Directory {
         Ok(())
     }
 
+    fn apply_public_record(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        message: &Message,
+        mut room: Room,
+        state: &RoomState,
+    ) -> Result<(), Obstacle> {
+        let is_public =
+            !room.is_private() && !room.id.has_flag(RoomId::ENCRYPTED_FLAG) && message.room == RoomId::FEDERATION;
+        if !is_public
+            || self.verify_message(message, room.id, None).select_delivery(message, Delivery::InOrder)?.is_none()
+        {
+            return Ok(());
+        }
+        let (origin, mut difference) = (message.id.log.origin, state.get_difference(&room.state));
+        difference
+            .description
+            .take_if(|description| description.access != Access::Open || room.id.get_creator() != Some(origin));
+        let obstacle =
+            room.remove_unauthorized_changes(origin, &mut difference).then_some(Obstacle::Authority(room.id));
+        room.state.merge(&difference);
+        self.save_room(now, store, room);
+        obstacle.map_or(Ok(()), Err)
+    }
+
     /// Stores and shows those messages in `history` that belong to its room and are not on their way anyway.
     fn accept_history(&mut self, history: &Message) {
         let messages: Vec<Arc<Message>> = decode_value(&history.payload.bytes).unwrap_or_default();
@@ -265,7 +274,10 @@ impl Directory {
             let is_due = message.id.log.origin == self.server || message.addressing.recipients.contains(&self.server);
             let plaintext = match message.addressing.is_encrypted() {
                 true => self.preview_message(&message),
-                false => Some(message.clone()).filter(|message| message.kind.is_chat()),
+                // Only a room of release 0.1.0, whose ID has no flags, has unencrypted history.
+                false => {
+                    Some(message.clone()).filter(|message| message.kind.is_chat() && message.room.get_flags() == 0)
+                }
             };
             if let Some(plaintext) =
                 plaintext.filter(|plaintext| plaintext.room == history.room && plaintext.kind.expires() && !is_due)
@@ -273,39 +285,6 @@ impl Directory {
                 self.actions.extend([Action::Store(message), Action::Show(plaintext, Delivery::History)]);
             }
         }
-    }
-
-    /// Asks for the keys of the pending messages whose delay has passed.
-    pub(super) fn request_keys(&mut self, now: Instant, store: &mut Store) {
-        let fingerprint = get_fingerprint(&self.pairwise_keys.get_own_public_key());
-        let mut unanswered_counts = BTreeMap::<_, usize>::new();
-        for (&(hint, id), _) in self.pending_messages.iter().filter(|(_, pending)| pending.is_requested) {
-            *unanswered_counts.entry((hint, id.log.origin)).or_default() += 1;
-        }
-        for (&(hint, id), pending) in self.pending_messages.iter_mut().filter(|(_, pending)| pending.request_at <= now)
-        {
-            let unanswered_count = unanswered_counts.entry((hint, id.log.origin)).or_default();
-            pending.request_at = Instant::NEVER;
-            let Some(message) = store.read_message(id).filter(|_| hint != REQUEST_HINT) else { continue };
-            // Messages of one origin and hint nearly always share a key, but each grant may be for another room.
-            let is_grant = Envelope::parse(&message).is_some_and(|envelope| !envelope.wrapped_keys.is_empty());
-            let holders =
-                if id.log.origin == self.server { message.addressing.recipients.clone() } else { vec![id.log.origin] };
-            if *unanswered_count >= if is_grant { MAX_UNANSWERED_REQUESTS } else { 1 } {
-                pending.request_at = now.add_seconds(KEY_REQUEST_DELAY_S * MAX_UNANSWERED_REQUESTS as f64);
-            } else if !holders.is_empty() {
-                (pending.is_requested, *unanswered_count) = (true, *unanswered_count + 1);
-                let record = Record::KeyRequest { fingerprint, message: id };
-                self.actions.push_back(Action::Send(Outgoing::from_record(
-                    RoomId::UNDISCLOSED,
-                    &record,
-                    Priority::Normal,
-                    holders,
-                )));
-            }
-        }
-        self.key_request_at =
-            self.pending_messages.values().map(|pending| pending.request_at).fold(Instant::NEVER, Instant::min);
     }
 
     /// Undoes [`Self::address_hint`] for a hint without a user. Returns `None` if this server cannot identify its room.
@@ -323,7 +302,9 @@ impl Directory {
 /// `room` is that of the key, if it is known. The result names it, and otherwise no room.
 fn decrypt_with_key(message: &Message, envelope: &Envelope, secret: &Secret, room: Option<&Room>) -> Option<Message> {
     let (cipher, no_author) = (RoomCipher::new(secret, message.kind), Arc::default());
-    let (user, payload) = if [MessageKind::Directory, MessageKind::ROOM_HISTORY].contains(&message.kind) {
+    let (user, payload) = if [MessageKind::Directory, MessageKind::ROOM_HISTORY].contains(&message.kind)
+        || message.kind.is_server_message()
+    {
         cipher.decrypt(message, envelope, Some(&no_author))?
     } else {
         let members = room?.state.list_server_members(message.id.log.origin);

@@ -62,7 +62,11 @@ impl Directory {
 
     fn store_room(&mut self, store: &mut Store, room: Room, previous: Option<Arc<Room>>) {
         let get_size = |room: &Room| (room.keys.len(), room.state.members.len(), room.get_description().is_some());
-        if previous.as_deref().is_none_or(|previous| get_size(previous) != get_size(&room)) {
+        let has_new_authority = |previous: &Room| room.is_signed() && previous.state != room.state;
+        if previous
+            .as_deref()
+            .is_none_or(|previous| get_size(previous) != get_size(&room) || has_new_authority(previous))
+        {
             self.mark_hints_stale(&room);
         }
         if previous.as_deref() != Some(&room) {

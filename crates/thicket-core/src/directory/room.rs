@@ -99,6 +99,11 @@ impl Room {
         self.id.is_seeded()
     }
 
+    /// Returns whether every message and change carries its origin's signature.
+    pub fn is_signed(&self) -> bool {
+        self.id.has_flag(RoomId::SIGNED_FLAG) || self.seed.as_ref().is_some_and(|seed| seed.is_signed)
+    }
+
     /// A room of which only a key is known is private too.
     pub fn is_private(&self) -> bool {
         self.get_access().map_or(!self.keys.is_empty(), |access| access != Access::Open)

@@ -11,7 +11,7 @@ use super::keys::{Encryption, RoomKey, Secret, derive_epoch};
 use super::marks::MarkKind;
 use super::record::{KeyGrant, Record, encode_value};
 use super::state::RoomState;
-use super::{Access, Action, Directory, Plan, Room};
+use super::{Access, Action, Directory, Plan, Room, RoomError};
 use crate::message::{Draft, Hint, HintKind, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
@@ -28,6 +28,8 @@ const HISTORY_BYTES: usize = 8000;
 /// A message that lacks only its ID.
 pub(crate) struct Outgoing {
     pub draft: Draft,
+    /// The room that the message belongs to or is about, which the draft may not name.
+    pub(crate) real_room: RoomId,
     /// The message that this one refers to. Its code depends on this one's ID.
     pub target: Option<MessageId>,
     pub(crate) recipients: Vec<ServerId>,
@@ -35,13 +37,18 @@ pub(crate) struct Outgoing {
 }
 
 impl Outgoing {
-    fn new(draft: Draft, recipients: Vec<ServerId>, encryption: Option<Encryption>) -> Self {
-        Self { draft, target: None, recipients, encryption }
+    pub(super) fn new(
+        real_room: RoomId,
+        draft: Draft,
+        recipients: Vec<ServerId>,
+        encryption: Option<Encryption>,
+    ) -> Self {
+        Self { draft, real_room, target: None, recipients, encryption }
     }
 
     pub(super) fn from_record(room: RoomId, record: &Record, priority: Priority, recipients: Vec<ServerId>) -> Self {
         let (kind, payload) = (MessageKind::Directory, record.encode().into());
-        Self::new(Draft { room, kind, priority, user: Arc::default(), payload }, recipients, None)
+        Self::new(room, Draft { room, kind, priority, user: Arc::default(), payload }, recipients, None)
     }
 }
 
@@ -80,6 +87,10 @@ impl Directory {
         if let Some(encryption) = &outgoing.encryption {
             encryption.encrypt_message(&mut self.pairwise_keys, message);
         }
+        if self.is_signed(outgoing.real_room) {
+            let secret = outgoing.encryption.as_ref().map(|encryption| &encryption.secret);
+            self.sign_message(message, outgoing.real_room, secret);
+        }
     }
 
     /// Returns the room and the recipients that a message to all servers of `room` names.
@@ -113,9 +124,17 @@ impl Directory {
             }
             room => {
                 let recipients = room.map(|room| self.get_destination(&room).1).unwrap_or_default();
-                Outgoing::new(draft, recipients, None)
+                Outgoing::new(draft.room, draft, recipients, None)
             }
         }
+    }
+
+    /// Returns `draft` encrypted for `recipient` alone, under a key that the message itself carries.
+    pub fn prepare_server_message(&mut self, draft: Draft, recipient: ServerId) -> Result<Outgoing, RoomError> {
+        let entry = self.roster.get_server(recipient).filter(|entry| !entry.is_retired && recipient != self.server);
+        entry.ok_or(RoomError::UnknownServer(recipient))?;
+        let encryption = Encryption { secret: self.rng.random(), wraps_key: true, is_author_known: true };
+        Ok(Outgoing::new(RoomId::UNDISCLOSED, draft, vec![recipient], Some(encryption)))
     }
 
     /// Records that the servers of `room` are told the name `author`. Returns `false` if they had been already.
@@ -184,7 +203,9 @@ impl Directory {
                 let record = Outgoing::from_record(room.id, &Record::Private(part), priority, Vec::new());
                 self.encrypt_for_room(room, record.draft, true)
             } else {
-                Outgoing::from_record(RoomId::FEDERATION, &Record::Public(room.id, part), priority, Vec::new())
+                let record =
+                    Outgoing::from_record(RoomId::FEDERATION, &Record::Public(room.id, part), priority, Vec::new());
+                Outgoing { real_room: room.id, ..record }
             };
             self.actions.push_back(Action::Send(outgoing));
         }
@@ -202,19 +223,26 @@ impl Directory {
         }
         let (wire_room, recipients) = self.get_destination(room);
         let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known };
-        Outgoing::new(Draft { room: wire_room, ..draft }, recipients, Some(encryption))
+        Outgoing::new(room.id, Draft { room: wire_room, ..draft }, recipients, Some(encryption))
     }
 
     /// Returns the index of the key to send with, and whether it is new.
     fn choose_key(&mut self, room: &mut Room) -> (usize, bool) {
         // A key of the present epoch must be unknown to every server that is not in the room, this one included.
         let epoch = room.has_server(self.server).then(|| derive_epoch(&room.state, &self.roster));
-        let candidates = room.keys.iter().enumerate().filter(|(_, key)| epoch.is_none_or(|epoch| key.epoch == epoch));
+        // An excluded server that runs modified software may have supplied such a key, so a signed room uses only own ones.
+        let needs_own_key =
+            room.is_signed() && epoch.is_some_and(|epoch| epoch != derive_epoch(&RoomState::default(), &self.roster));
+        let is_usable = |key: &RoomKey| {
+            epoch.is_none_or(|epoch| key.epoch == epoch) && (!needs_own_key || key.has_holder(self.server))
+        };
+        let candidates = room.keys.iter().enumerate().filter(|(_, key)| is_usable(key));
         if let Some((index, _)) = candidates.max_by_key(|(_, key)| epoch.map(|_| key.holders.len())) {
             return (index, false);
         }
         room.keys.reserve_exact(1);
-        room.keys.push(RoomKey { secret: self.rng.random(), epoch: epoch.unwrap_or_default(), holders: Vec::new() });
+        let holders = Vec::from_iter(needs_own_key.then_some(self.server));
+        room.keys.push(RoomKey { secret: self.rng.random(), epoch: epoch.unwrap_or_default(), holders });
         (room.keys.len() - 1, true)
     }
 
@@ -247,6 +275,7 @@ impl Directory {
             for (index, part) in parts.iter().cloned().enumerate() {
                 let record = if index == 0 { Record::Grant(grant.clone(), part) } else { Record::Private(part) };
                 self.actions.push_back(Action::Send(Outgoing {
+                    real_room: room.id,
                     encryption: Some(Encryption { secret, wraps_key: index == 0, is_author_known: true }),
                     ..Outgoing::from_record(RoomId::UNDISCLOSED, &record, priority, recipients.to_vec())
                 }));
@@ -303,7 +332,7 @@ impl Directory {
             payload: encode_value(&messages).into(),
         };
         let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known: true };
-        self.actions.push_back(Action::Send(Outgoing::new(draft, servers.to_vec(), Some(encryption))));
+        self.actions.push_back(Action::Send(Outgoing::new(room.id, draft, servers.to_vec(), Some(encryption))));
     }
 
     /// Returns `hint` as it crosses the links, or `None` if no other server is to get it.

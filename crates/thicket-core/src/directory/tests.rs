@@ -1,5 +1,7 @@
 //! Directories that exchange messages without links or logs, in an order that each test chooses.
 
+mod signed;
+
 use std::sync::Arc;
 
 use proptest::prelude::*;
@@ -45,7 +47,7 @@ impl Cluster {
             version: 0,
             is_retired: false,
         };
-        let roster = Arc::new(Roster { servers: (0..SERVER_COUNT).map(build_entry).collect(), rooms: Vec::new() });
+        let roster = Arc::new(Roster { servers: (0..SERVER_COUNT).map(build_entry).collect(), ..Roster::default() });
         let mut cluster = Self { now: Instant::default(), roster, servers: Vec::new(), messages: Vec::new() };
         for index in 0..SERVER_COUNT {
             let server = cluster.start_server(index.into(), [index as u8 + 1; 32], MemoryStorage::default());
@@ -107,7 +109,7 @@ impl Cluster {
                 Action::Store(message) => drop(server.store.storage.insert_message(&message)),
                 Action::SetSubscription { room, is_subscribed: true } => drop(server.subscriptions.insert(room)),
                 Action::SetSubscription { room, .. } => drop(server.subscriptions.remove(&room)),
-                Action::Show(..) | Action::Backfill { .. } => {}
+                Action::Show(..) | Action::Report(_) | Action::Backfill { .. } => {}
             }
         }
         output
@@ -187,8 +189,10 @@ impl Cluster {
     fn create_room(&mut self, author: &str, access: Access, invitees: &[&str]) -> RoomId {
         let description = Description { name: "medical".to_owned(), access, is_urgent: false };
         let invitees = invitees.iter().copied().map(get_user).collect();
-        self.commit_plan(author, |directory, store, name| directory.plan_creation(store, name, description, invitees))
-            .unwrap()
+        self.commit_plan(author, |directory, store, name| {
+            directory.plan_creation(store, name, description, invitees, false)
+        })
+        .unwrap()
     }
 
     /// Returns an invite-only room of `amina@0` that `members` have joined.
@@ -277,6 +281,30 @@ fn relay_can_neither_read_nor_alter_nor_inject() {
     cluster.call_directory(2, |directory, now, store| directory.save_room(now, store, forged_room));
     cluster.synchronize_all();
     assert_eq!(cluster.get_room(1, room).list_servers(), [ServerId(0), ServerId(1)].into());
+}
+
+#[test]
+fn server_message_is_readable_only_at_its_recipient() {
+    let mut cluster = Cluster::new();
+    let (kind, payload) = (MessageKind::USER_LIST_REQUEST, Payload::from(b"amina".to_vec()));
+    let draft = Draft {
+        room: RoomId::UNDISCLOSED,
+        kind,
+        priority: Priority::Normal,
+        user: Arc::default(),
+        payload: payload.clone(),
+    };
+    let outgoing = cluster.servers[0].directory.prepare_server_message(draft, ServerId(1)).unwrap();
+    let message = cluster.append_message(0, outgoing);
+    assert!(!message.payload.bytes.windows(5).any(|bytes| bytes == b"amina"));
+    let reports = [0, 1, 2].map(|index| {
+        let Server { directory, store, .. } = &mut cluster.servers[index];
+        directory.receive_message(cluster.now, &mut **store, &message, Delivery::InOrder);
+        directory
+            .poll_action()
+            .map(|action| matches!(action, Action::Report(plaintext) if plaintext.payload == payload))
+    });
+    assert_eq!(reports, [None, Some(true), None]);
 }
 
 #[test]

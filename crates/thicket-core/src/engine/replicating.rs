@@ -104,7 +104,7 @@ impl Engine {
         });
         if is_live {
             self.forest.record_message(now, tree, message);
-            self.spreading.record_message(message.payload.estimate_item_bits(), self.logs.is_current(log));
+            self.spreading.record_message(message.estimate_item_bits(), self.logs.is_current(log));
         }
     }
 

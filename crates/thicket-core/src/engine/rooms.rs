@@ -1,12 +1,13 @@
 //! Connects the directory to the logs, to admission and to the trees.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Engine;
 use crate::directory::{Action, Directory, Outgoing, Plan, RoomError};
 use crate::event::{Event, SendError};
 use crate::log::Insertion;
-use crate::message::{Draft, Hint, Message, MessageId, RoomId};
+use crate::message::{Draft, Hint, Message, MessageId, RoomId, SIGNATURE_BYTES, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -26,6 +27,21 @@ impl Engine {
         let outgoing = Outgoing { target, ..self.directory.prepare_draft(now, store, draft) };
         self.run_directory_actions(now, store);
         let id = self.append_outgoing(store, outgoing, last_rank);
+        self.publish_written(now, store);
+        Ok(id)
+    }
+
+    pub fn send_server_message(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        recipient: ServerId,
+        draft: Draft,
+    ) -> Result<MessageId, SendError> {
+        self.publish_written(now, store);
+        let outgoing = self.directory.prepare_server_message(draft, recipient)?;
+        self.admit_draft(now, &outgoing.draft, BTreeSet::from([self.config.server, recipient]).into_iter().collect())?;
+        let id = self.append_outgoing(store, outgoing, None);
         self.publish_written(now, store);
         Ok(id)
     }
@@ -50,13 +66,14 @@ impl Engine {
     }
 
     /// `servers` is empty for a configured room, and for the federation room.
-    pub(super) fn admit_draft(
-        &mut self,
-        now: Instant,
-        draft: &Draft,
-        servers: Vec<crate::ServerId>,
-    ) -> Result<(), SendError> {
+    pub(super) fn admit_draft(&mut self, now: Instant, draft: &Draft, servers: Vec<ServerId>) -> Result<(), SendError> {
         self.update_shedding(now);
+        // A signature is priced like payload.
+        let signed_draft = self
+            .directory
+            .is_signed(draft.room)
+            .then(|| Draft { payload: vec![0; draft.payload.bytes.len() + SIGNATURE_BYTES].into(), ..draft.clone() });
+        let draft = signed_draft.as_ref().unwrap_or(draft);
         if servers.is_empty() {
             return self.admission.admit_draft(now, &self.config.federation, draft);
         }
@@ -83,6 +100,7 @@ impl Engine {
             match action {
                 Action::Send(outgoing) => drop(self.append_outgoing(store, outgoing, None)),
                 Action::Show(message, delivery) => self.show_message(now, store, message, delivery),
+                Action::Report(message) => self.events.push(Event::ServerMessage(message)),
                 Action::Store(message) => self.store_forwarded_message(now, store, &message),
                 Action::SetSubscription { room, is_subscribed } => {
                     let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);
@@ -124,7 +142,7 @@ impl Engine {
     pub(super) fn decrypt_events(&mut self) {
         self.events.retain_mut(|event| {
             let decrypted = match event {
-                Event::Held(message) => self.directory.preview_message(message).map(Event::Held),
+                Event::Held(message) => self.directory.preview_held_message(message).map(Event::Held),
                 Event::Hint(hint) if hint.user.is_empty() => self.directory.resolve_hint(hint).map(Event::Hint),
                 _ => return true,
             };
@@ -134,7 +152,7 @@ impl Engine {
 
     pub fn list_held_messages(&mut self, store: &mut Store, limit: usize) -> Vec<Arc<Message>> {
         let held = self.logs.list_held_messages(store, limit);
-        held.iter().filter_map(|message| self.directory.preview_message(message)).collect()
+        held.iter().filter_map(|message| self.directory.preview_held_message(message)).collect()
     }
 
     pub fn send_hint(&mut self, now: Instant, store: &mut Store, hint: Hint) {

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Engine;
-use crate::directory::Directory;
 use crate::event::Event;
 use crate::log::{LogIndex, Release};
 use crate::message::{Delivery, Gap, Message};
@@ -21,7 +20,7 @@ impl Engine {
         self.run_directory_actions(now, store);
         while let Some(release) = self.logs.poll_release(store) {
             match release {
-                Release::Message(message, delivery) if Directory::is_relevant(&message) => {
+                Release::Message(message, delivery) if self.directory.is_relevant(&message) => {
                     self.directory.receive_message(now, store, &message, delivery);
                     self.run_directory_actions(now, store);
                 }

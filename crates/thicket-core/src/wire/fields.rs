@@ -41,11 +41,13 @@ pub fn read_servers(reader: &mut BitReader) -> DecodeResult<Vec<ServerId>> {
 /// `room` was made by [`RoomId::from_creator`].
 pub fn write_created_room(room: RoomId, writer: &mut BitWriter) {
     write_server(ServerId(((room.0 >> 32) - 1) as u16), writer);
+    writer.write_bits(room.get_flags(), RoomId::FLAG_BITS);
     writer.write_bits(room.0, 32);
 }
 
 pub fn read_created_room(reader: &mut BitReader) -> DecodeResult<RoomId> {
-    Ok(RoomId::from_creator(read_server(reader)?, reader.read_bits(32)?))
+    let (creator, flags) = (read_server(reader)?, reader.read_bits(RoomId::FLAG_BITS)?);
+    Ok(RoomId::from_creator(creator, reader.read_bits(32)?).with_flags(flags as u8))
 }
 
 /// `room` is configured, or was made by [`RoomId::from_creator`].

@@ -10,7 +10,7 @@ use super::room_clock::ClockCode;
 use crate::federation::Federation;
 use crate::message::{
     Addressing, Draft, MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId,
-    MessageKind, Payload, Priority, RoomId,
+    MessageKind, Payload, Priority, RoomId, Signature,
 };
 
 pub const NEAR_START_BITS: u32 = 4;
@@ -24,6 +24,8 @@ const ENCRYPTED_LENGTH_ORDER: u32 = 5;
 const EXTENSION_ORDER: u32 = 1;
 /// The next unary code is that of [`MessageKind::Extension`].
 const KINDS: [MessageKind; 4] = [MessageKind::Lineage, MessageKind::Text, MessageKind::Directory, MessageKind::Roster];
+/// By unary code: whether a message is encrypted, and whether it is signed.
+const PROTECTIONS: [(bool, bool); 4] = [(true, false), (false, false), (false, true), (true, true)];
 /// The characters of a Matrix user name, which have short codes.
 const USER_ALPHABET: &[u8] = b"aeinorstlmdhukcbfgjy0123456789pqvwxz._-=/+";
 
@@ -323,7 +325,7 @@ impl Body {
     pub fn encode(&self, base_minute: u32, writer: &mut BitWriter) -> usize {
         let addressing = self.envelope.as_ref().map(|envelope| &envelope.addressing);
         let is_encrypted = addressing.is_some_and(Addressing::is_encrypted);
-        let addressing = addressing.filter(|addressing| is_encrypted || !addressing.recipients.is_empty());
+        let addressing = addressing.filter(|&addressing| *addressing != Addressing::default());
         match (self.kind, self.envelope.as_ref().map(|envelope| envelope.room)) {
             (MessageKind::Text, Some(RoomCode::Index(index))) if addressing.is_none() => {
                 writer.write_golomb(index + 1, 2)
@@ -389,10 +391,12 @@ impl Body {
 /// `addressing` is `None` if it has the default value.
 fn write_addressing(addressing: Option<&Addressing>, writer: &mut BitWriter) {
     writer.write_flag(addressing.is_some());
-    if let Some(Addressing { recipients, key_selector }) = addressing {
+    if let Some(Addressing { recipients, key_selector, signature }) = addressing {
         write_servers(recipients, writer);
-        writer.write_flag(key_selector.is_some());
-        key_selector.iter().for_each(|&selector| writer.write_bits(selector, 8));
+        let protection = (key_selector.is_some(), signature.is_some());
+        writer.write_unary(PROTECTIONS.iter().take_while(|&&other| other != protection).count() as u32);
+        let signature_bytes = signature.iter().flat_map(|signature| signature.0.as_flattened());
+        key_selector.iter().chain(signature_bytes).for_each(|&byte| writer.write_bits(byte, 8));
     }
 }
 
@@ -401,10 +405,18 @@ fn read_addressing(reader: &mut BitReader) -> DecodeResult<Addressing> {
         return Ok(Addressing::default());
     }
     let recipients = read_servers(reader)?;
-    Ok(Addressing {
-        recipients,
-        key_selector: reader.read_flag()?.then(|| reader.read_bits(8)).transpose()?.map(|bits| bits as u8),
-    })
+    let code = check_below("protection", reader.read_unary(PROTECTIONS.len())?, PROTECTIONS.len())?;
+    let (is_encrypted, is_signed) = PROTECTIONS[code as usize];
+    let key_selector = is_encrypted.then(|| reader.read_bits(8)).transpose()?.map(|bits| bits as u8);
+    Ok(Addressing { recipients, key_selector, signature: is_signed.then(|| read_signature(reader)).transpose()? })
+}
+
+fn read_signature(reader: &mut BitReader) -> DecodeResult<Box<Signature>> {
+    let mut signature = Signature(Default::default());
+    for byte in signature.0.as_flattened_mut() {
+        *byte = reader.read_bits(8)? as u8;
+    }
+    Ok(Box::new(signature))
 }
 
 fn read_kind(reader: &mut BitReader) -> DecodeResult<MessageKind> {

@@ -6,6 +6,7 @@ mod history;
 mod messages;
 mod rooms;
 mod search;
+mod user_lists;
 mod users;
 
 use std::sync::Arc;
@@ -42,6 +43,7 @@ struct Document;
 pub(crate) fn build_router(service: Arc<Service>) -> Router {
     let routes = [
         users::list_routes(),
+        user_lists::list_routes(),
         account::list_routes(),
         rooms::list_routes(),
         messages::list_routes(),

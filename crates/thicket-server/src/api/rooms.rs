@@ -75,6 +75,9 @@ struct CreateRequest {
     /// Makes every message in the room urgent.
     #[serde(default)]
     urgent: bool,
+    /// Adds its origin's 64-byte signature to every message and change. Not for a direct room.
+    #[serde(default)]
+    signed: bool,
     /// Users as `USER@SERVER`: exactly one for a direct room, and none for an open room.
     #[serde(default)]
     invite: Vec<String>,
@@ -90,7 +93,7 @@ async fn create_room(
     let invitees = request.invite.iter().map(|address| parse_user(&service, address)).collect::<Result<_>>()?;
     let access = request.access.unwrap_or(Access::InviteOnly);
     let description = Description { name: request.name, access, is_urgent: request.urgent };
-    let room = service.room_changes.create_room(&mut session, description, invitees).await?;
+    let room = service.room_changes.create_room(&mut session, description, invitees, request.signed).await?;
     Ok((StatusCode::CREATED, Json(service.rooms.describe_room(&session, room)?)))
 }
 

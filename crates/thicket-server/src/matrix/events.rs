@@ -16,6 +16,7 @@ use crate::service::{Entry, Item, MemberView, MessageView, RoomView, Session, Us
 pub const SYSTEM_USER_ID: &str = "@thicket:thicket";
 pub const ROOM_VERSION: &str = "9";
 pub const PRIORITY_KEY: &str = "thicket.priority";
+pub const SIGNED_KEY: &str = "thicket.signed";
 /// In a preview, the ID that the message's own event will have.
 const PREVIEW_KEY: &str = "thicket.preview_of";
 const PREVIEW_ID_PREFIX: &str = "$preview-";
@@ -201,14 +202,23 @@ pub fn format_inferred_members(room: &RoomView, users: BTreeMap<UserAddress, Opt
 }
 
 pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Event> {
+    let mut creation = json!({"creator": SYSTEM_USER_ID, "room_version": ROOM_VERSION});
+    if room.signed {
+        creation[SIGNED_KEY] = json!(true);
+    }
     let settings = [
-        ("m.room.create", json!({"creator": SYSTEM_USER_ID, "room_version": ROOM_VERSION})),
+        ("m.room.create", creation),
         ("m.room.power_levels", super::power_levels::format_power_levels(room, members)),
         ("m.room.join_rules", json!({"join_rule": if room.access == Access::Open { "public" } else { "invite" }})),
         ("m.room.history_visibility", json!({"history_visibility": "shared"})),
         ("m.room.name", json!({"name": room.name})),
     ];
-    let topic = room.urgent.then(|| ("m.room.topic", json!({"topic": "Every message in this room is urgent."})));
+    let notes = [
+        (room.urgent, "Every message in this room is urgent."),
+        (room.signed, "Every message in this room is signed by its sender's camp."),
+    ];
+    let notes = Vec::from_iter(notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)));
+    let topic = (!notes.is_empty()).then(|| ("m.room.topic", json!({"topic": notes.join(" ")})));
     let settings = settings.into_iter().chain(topic);
     let settings = settings.map(|(event_type, content)| {
         format_state_event(room.id, event_type, "", SYSTEM_USER_ID, Content::Setting(content))

@@ -11,6 +11,7 @@ mod rooms;
 mod search;
 mod sync;
 mod timeline;
+mod user_directory;
 
 use std::sync::Arc;
 
@@ -38,6 +39,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         messages::list_routes(),
         search::list_routes(),
         sync::list_routes(),
+        user_directory::list_routes(),
     ];
     let routes = routes.into_iter().fold(Routes::new(), Routes::merge);
     let versions = json!({"versions": ["r0.6.1", "v1.1", "v1.2", "v1.3"], "unstable_features": {}});

@@ -10,7 +10,9 @@ use serde_json::{Map, Value, json};
 use thicket_core::Priority;
 use thicket_core::directory::{Access, Change, Description, Membership};
 
-use super::events::{PRIORITY_KEY, format_display_name, format_listed_member, format_room_state, list_senders};
+use super::events::{
+    PRIORITY_KEY, SIGNED_KEY, format_display_name, format_listed_member, format_room_state, list_senders,
+};
 use super::ids::{format_address, format_room_id, parse_room_id, resolve_user_id};
 use super::power_levels::PowerLevels;
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature};
@@ -79,9 +81,14 @@ async fn create_room(
     let description =
         Description { name, access, is_urgent: request.creation_content[PRIORITY_KEY] == json!(Priority::Urgent) };
     let invitees = request.invite.iter().map(|user_id| resolve_user_id(&service, user_id)).collect::<Result<_>>()?;
-    Ok(Json(
-        json!({"room_id": format_room_id(service.room_changes.create_room(&mut session, description, invitees).await?)}),
-    ))
+    let is_signed = match &request.creation_content[SIGNED_KEY] {
+        Value::Null => false,
+        value => value.as_bool().ok_or_else(|| {
+            Error::Invalid(format!("creation_content.{SIGNED_KEY} must be true or false, not {value}"))
+        })?,
+    };
+    let room = service.room_changes.create_room(&mut session, description, invitees, is_signed).await?;
+    Ok(Json(json!({"room_id": format_room_id(room)})))
 }
 
 async fn list_joined_rooms(Client(session): Client) -> Json<Value> {

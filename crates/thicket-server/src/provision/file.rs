@@ -95,6 +95,9 @@ pub struct Room {
     /// Whether only the administrators may post, until one of them changes that or names others.
     #[serde(default)]
     pub restricted: bool,
+    /// Whether every message and change carries its origin's signature. It cannot be changed later.
+    #[serde(default)]
+    pub signed: bool,
     #[serde(default)]
     pub urgent: bool,
     /// The room's fraction of all messages. Only planning uses it.

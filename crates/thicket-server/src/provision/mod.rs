@@ -178,7 +178,8 @@ fn update_entry(roster: &mut Roster, mut entry: RosterServer) -> Option<RosterSe
         Some(current) if (current.public_key, current.retired) == (entry.public_key, entry.retired) => return None,
         Some(current) => {
             entry.version = current.version.saturating_add(1);
-            *current = entry.clone();
+            let previous = std::mem::replace(current, entry.clone());
+            roster.record_replaced_key(&previous);
         }
         None => {
             entry.version = 1;

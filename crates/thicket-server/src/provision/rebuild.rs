@@ -108,11 +108,12 @@ fn build_federation_file(roster: &Roster, exports: &[ServerExport]) -> Result<Ta
     }
     let rooms = roster.rooms.iter().map(|room| {
         let (name, camps, urgent) = (room.name.clone(), room.servers.clone(), room.urgent);
-        let (administrators, restricted) = (room.administrators.clone(), room.restricted);
+        let (administrators, restricted, signed) = (room.administrators.clone(), room.restricted, room.signed);
         let mut table = toml::toml! { name = name
         urgent = urgent
         administrators = administrators
-        restricted = restricted };
+        restricted = restricted
+        signed = signed };
         // A room of every camp also gets the camps that are added later.
         if !roster.servers.iter().all(|server| server.retired || camps.contains(&server.name)) {
             table.insert("camps".to_owned(), camps.into());

@@ -30,6 +30,12 @@ pub(super) fn update_rooms(
                 room.name
             ));
         }
+        if roster.rooms.get(index).is_some_and(|current| current.signed != room.signed) {
+            problems.add_problem(format!(
+                "room {:?}: signed must stay {}, as when the room was added; add a room with another name instead",
+                room.name, !room.signed
+            ));
+        }
         match roster.rooms.get(index) {
             Some(current) if is_unchanged(roster, current, &entry) => continue,
             Some(current) => entry.version = current.version.saturating_add(1),
@@ -50,6 +56,7 @@ fn build_entry(file: &FederationFile, room: &Room) -> RosterRoom {
         urgent: room.urgent,
         administrators: room.administrators.clone(),
         restricted: room.restricted,
+        signed: room.signed,
         ..RosterRoom::default()
     }
 }

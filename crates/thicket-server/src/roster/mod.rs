@@ -7,7 +7,7 @@ mod room_update;
 mod rooms;
 mod update;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fmt;
 use std::path::Path;
 
@@ -38,6 +38,9 @@ pub struct Roster {
     pub servers: Vec<RosterServer>,
     /// A room's index determines its [`RoomId`].
     pub rooms: Vec<RosterRoom>,
+    /// By server name: the public keys that it had before, which verify its earlier messages in signed rooms.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub replaced_keys: BTreeMap<String, BTreeSet<PublicKey>>,
     /// Computed from the links at the founding.
     pub layout: Option<Layout>,
     #[serde(skip)]
@@ -70,7 +73,7 @@ impl fmt::Display for RosterServer {
 
 impl Default for Roster {
     fn default() -> Self {
-        let (servers, rooms, disputes) = Default::default();
+        let (servers, rooms, replaced_keys, disputes) = Default::default();
         Self {
             layout: None,
             coalition_key: None,
@@ -79,6 +82,7 @@ impl Default for Roster {
             redundancy: 1,
             servers,
             rooms,
+            replaced_keys,
             disputes,
         }
     }
@@ -137,6 +141,13 @@ impl Roster {
             (self.founding_key, self.coalition_key) = (self.get_founding_key(), Some(key));
         }
         Ok(())
+    }
+
+    /// Records the key of `entry`, unless it is the present one of that server.
+    pub(crate) fn record_replaced_key(&mut self, entry: &RosterServer) {
+        if self.find_entry(&entry.name).is_some_and(|current| current.public_key != entry.public_key) {
+            self.replaced_keys.entry(entry.name.clone()).or_default().insert(entry.public_key);
+        }
     }
 
     pub fn find_entry(&self, name: &str) -> Option<&RosterServer> {

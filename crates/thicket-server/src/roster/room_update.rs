@@ -11,6 +11,7 @@ use super::{Roster, RosterRoom};
 
 const URGENT_FLAG: u8 = 1;
 const RESTRICTED_FLAG: u8 = 2;
+const SIGNED_FLAG: u8 = 4;
 
 /// Encoded as: room index (2 bytes), version (2), flags (1), bitmap length (2), bitmap of server IDs, and then the name
 /// and each administrator on a line. The derived order decides between updates of one index.
@@ -68,7 +69,9 @@ impl Roster {
             index,
             version: room.version,
             name: room.name.clone(),
-            flags: u8::from(room.urgent) * URGENT_FLAG + u8::from(room.restricted) * RESTRICTED_FLAG,
+            flags: u8::from(room.urgent) * URGENT_FLAG
+                + u8::from(room.restricted) * RESTRICTED_FLAG
+                + u8::from(room.signed) * SIGNED_FLAG,
             servers: room.servers.iter().filter_map(|name| self.find_server(name)).collect(),
             administrators: room.administrators.clone(),
         })
@@ -89,18 +92,25 @@ impl Roster {
             if usize::from(index) > self.rooms.len() {
                 break;
             }
-            let Some(update) = self.merge_room_updates(index, updates) else { continue };
-            let servers = update.servers.iter().filter_map(|&server| self.get_server(server));
-            let room = RosterRoom {
-                name: update.name,
-                servers: servers.map(|entry| entry.name.clone()).collect(),
-                urgent: update.flags & URGENT_FLAG != 0,
-                administrators: update.administrators,
-                restricted: update.flags & RESTRICTED_FLAG != 0,
-                version: update.version,
-                ..RosterRoom::default()
-            };
-            self.put_room(index.into(), room);
+            let administrators = Vec::from_iter(updates.iter().flat_map(|update| update.administrators.clone()));
+            if let Some(update) = self.merge_room_updates(index, updates) {
+                self.put_room(index.into(), self.build_room_entry(update));
+            }
+            self.rooms[usize::from(index)].record_former_administrators(administrators);
+        }
+    }
+
+    fn build_room_entry(&self, update: RoomUpdate) -> RosterRoom {
+        let servers = update.servers.iter().filter_map(|&server| self.get_server(server));
+        RosterRoom {
+            name: update.name,
+            servers: servers.map(|entry| entry.name.clone()).collect(),
+            urgent: update.flags & URGENT_FLAG != 0,
+            administrators: update.administrators,
+            restricted: update.flags & RESTRICTED_FLAG != 0,
+            signed: update.flags & SIGNED_FLAG != 0,
+            version: update.version,
+            ..RosterRoom::default()
         }
     }
 
@@ -161,7 +171,7 @@ mod tests {
 
     fn generate_update() -> impl Strategy<Value = RoomUpdate> {
         let servers = prop::collection::btree_set((0..12u16).prop_map(ServerId), 0..5);
-        (0..3u16, 0..4u16, "[abc]", 0..4u8, servers, prop::collection::vec("[a-c]@camp-1", 0..3)).prop_map(
+        (0..3u16, 0..4u16, "[abc]", 0..8u8, servers, prop::collection::vec("[a-c]@camp-1", 0..3)).prop_map(
             |(index, version, name, flags, servers, administrators)| RoomUpdate {
                 index,
                 version,

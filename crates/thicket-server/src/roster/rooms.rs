@@ -1,6 +1,6 @@
 //! The rooms that the federation file seeds.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,12 @@ pub struct RosterRoom {
     /// Whether only the administrators may post, until one of them changes that or names others.
     #[serde(default, skip_serializing_if = "is_default")]
     pub restricted: bool,
+    /// Whether every message and change carries its origin's signature. It never changes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub signed: bool,
+    /// In a signed room: those whom `administrators` listed before. Their earlier changes stay valid.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub former_administrators: BTreeSet<String>,
     /// 0 at the founding. Each signed update of this entry increases it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub version: u16,
@@ -43,6 +49,11 @@ impl RosterRoom {
         if self.version == 0 { Some(&self.servers) } else { self.founding_servers.as_ref() }
     }
 
+    pub(super) fn record_former_administrators(&mut self, addresses: impl IntoIterator<Item = String>) {
+        let is_former = |address: &String| self.signed && !self.administrators.contains(address);
+        self.former_administrators.extend(addresses.into_iter().filter(is_former));
+    }
+
     pub(super) fn is_founding(&self) -> bool {
         self.get_founding_servers().is_some()
     }
@@ -54,8 +65,13 @@ impl Roster {
         match self.rooms.get_mut(index) {
             Some(current) => {
                 let founding_servers = current.get_founding_servers().cloned();
-                *current =
-                    RosterRoom { founding_servers, urgent_only_servers: current.urgent_only_servers.clone(), ..room }
+                let (urgent_only_servers, former_administrators) =
+                    (current.urgent_only_servers.clone(), current.former_administrators.clone());
+                let previous = std::mem::replace(
+                    current,
+                    RosterRoom { founding_servers, urgent_only_servers, former_administrators, ..room },
+                );
+                current.record_former_administrators(previous.administrators);
             }
             None => self.rooms.push(room),
         }
@@ -96,7 +112,15 @@ impl Roster {
         let is_active = |user: &UserId| servers.get(usize::from(user.server.0)).is_some_and(|entry| !entry.retired);
         let build_seed = |(index, room): (usize, &RosterRoom)| {
             let administrators = room.administrators.iter().filter_map(|address| self.parse_user(address).ok());
+            let former_administrators =
+                room.former_administrators.iter().filter_map(|address| self.parse_user(address).ok());
             Arc::new(RoomSeed {
+                is_signed: room.signed,
+                administering_servers: administrators
+                    .clone()
+                    .chain(former_administrators)
+                    .map(|user| user.server)
+                    .collect(),
                 id: self.get_room_id(index),
                 description: Description { name: room.name.clone(), access: Access::Open, is_urgent: room.urgent },
                 servers: room.servers.iter().filter_map(|name| active_ids.get(name).copied()).collect(),
@@ -109,7 +133,9 @@ impl Roster {
             version: entry.version,
             is_retired: entry.retired,
         };
+        let named_keys = self.replaced_keys.iter().flat_map(|(name, keys)| keys.iter().map(move |key| (name, key.0)));
         directory::Roster {
+            replaced_keys: named_keys.filter_map(|(name, key)| Some((self.find_server(name)?, key))).collect(),
             servers: servers.iter().map(convert_server).collect(),
             rooms: self.rooms.iter().enumerate().map(build_seed).collect(),
         }

@@ -149,6 +149,7 @@ impl Roster {
                 }
                 None => self.servers.push(entry),
             }
+            entries.iter().for_each(|entry| self.record_replaced_key(entry));
             self.disputes.extend(dispute);
         }
         self.apply_room_updates(room_updates);

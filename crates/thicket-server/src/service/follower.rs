@@ -103,6 +103,7 @@ impl Follower {
             }
             Event::Forwarded(id) => drop(self.forwarded_ids.insert(id)),
             Event::RolledBack => self.has_unreported_disk_loss = true,
+            Event::ServerMessage(message) => self.service.user_lists.receive_message(message),
             Event::Hint(hint) => self.service.hints.receive_hint(&hint),
             _ => {}
         }

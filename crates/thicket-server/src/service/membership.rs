@@ -38,6 +38,7 @@ impl RoomChanges {
         session: &mut Session,
         description: Description,
         invitees: Vec<UserId>,
+        is_signed: bool,
     ) -> Result<RoomId> {
         let (user, mut viewer) = (session.get_user()?.clone(), session.clone());
         let operation = move |node: &mut SqliteNode, now| {
@@ -53,7 +54,7 @@ impl RoomChanges {
                 ));
             }
             let is_open = description.access == Access::Open;
-            let room = node.create_room(now, &user, description, invitees)?;
+            let room = node.create_room_with_signing(now, &user, description, invitees, is_signed)?;
             if is_open {
                 node.get_storage_mut().write(|connection| rooms::set_member(connection, &user, room, true))?;
             }

@@ -26,6 +26,8 @@ mod sending;
 mod session;
 mod status;
 mod unread;
+mod user_list_format;
+mod user_lists;
 mod views;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -60,6 +62,8 @@ pub(crate) use session::Session;
 use status::ServerStatus;
 use unread::Unread;
 pub(crate) use unread::{ReadMark, UnreadCount};
+use user_lists::UserLists;
+pub(crate) use user_lists::{ListedUserView, UserListState, UserListView};
 pub(crate) use views::*;
 
 use crate::ServerContext;
@@ -86,6 +90,7 @@ pub(crate) struct Service {
     pub sender: Sender,
     pub deliveries: Deliveries,
     pub account_data: AccountData,
+    pub user_lists: UserLists,
 }
 
 impl Service {
@@ -139,6 +144,7 @@ impl Service {
             deliveries: Deliveries::new(context.clone(), database.clone(), rooms.clone(), history.clone()),
             account_data: AccountData::new(database.clone(), feed.clone()),
             profiles: Profiles::new(context.server_id, database.clone()),
+            user_lists: UserLists::new(context.clone(), database.clone()),
             devices,
             context,
             database,
@@ -149,7 +155,12 @@ impl Service {
         });
         Ok((service.clone(), async move {
             let indexer = service.context.shutdown.run_until_cancelled(indexer::maintain_index(&service));
-            tokio::join!(follower::follow_node(service.clone(), events), service.save_periodically(), indexer);
+            tokio::join!(
+                follower::follow_node(service.clone(), events),
+                service.save_periodically(),
+                indexer,
+                service.user_lists.run_until_shutdown()
+            );
         }))
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use thicket_core::ServerId;
 use thicket_core::directory::UserId;
-use thicket_store::client::accounts;
+use thicket_store::client::{accounts, remote_users};
 use thicket_store::rusqlite::{self, Connection};
 
 use super::{Database, Error, Result, Session};
@@ -17,7 +17,11 @@ pub(super) fn find_display_name(
     server: ServerId,
     user: &str,
 ) -> rusqlite::Result<Option<String>> {
-    if server == own_server { accounts::find_display_name(connection, user) } else { Ok(None) }
+    if server == own_server {
+        accounts::find_display_name(connection, user)
+    } else {
+        remote_users::find_display_name(connection, server, user)
+    }
 }
 
 pub struct Profiles {

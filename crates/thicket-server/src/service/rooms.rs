@@ -54,13 +54,17 @@ impl Rooms {
         )
     }
 
-    /// Finds `user` of the server named `server`. Whether the user exists is known only to that server.
-    pub fn resolve_user(&self, user: &str, server: &str) -> Result<UserId> {
+    pub fn resolve_server(&self, server: &str) -> Result<ServerId> {
         let roster = self.context.node.get_roster();
         let id = roster.find_server(server).or_else(|| roster.find_server(&server.trim().to_lowercase()));
-        let server = id.ok_or_else(|| {
+        id.ok_or_else(|| {
             Error::NotFound(format!("server {server:?} is not in the roster")).with_reason("unknown_server")
-        })?;
+        })
+    }
+
+    /// Finds `user` of the server named `server`. Whether the user exists is known only to that server.
+    pub fn resolve_user(&self, user: &str, server: &str) -> Result<UserId> {
+        let server = self.resolve_server(server)?;
         let name = normalize_user_name(user)
             .map_err(|error| Error::Invalid(format!("user: {error}")).with_reason("invalid_name"))?;
         Ok(UserId { server, name: name.into() })
@@ -118,6 +122,7 @@ impl Rooms {
             membership: session.get_membership(room),
             server_count: room.count_servers(),
             restricted: room.is_restricted(),
+            signed: room.is_signed(),
             administrator: user.as_ref().is_some_and(|user| room.is_administrator(user)),
             may_post: user.is_some_and(|user| room.may_post(&user)),
             seeded: room.is_seeded(),

@@ -148,6 +148,8 @@ pub struct RoomView {
     pub server_count: usize,
     /// Whether only administrators and the users whom they name may post.
     pub restricted: bool,
+    /// Whether every message and change carries its origin's signature.
+    pub signed: bool,
     /// Whether the user is an administrator.
     pub administrator: bool,
     /// Whether the user may post, once joined.

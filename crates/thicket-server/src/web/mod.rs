@@ -55,6 +55,7 @@ const ASSETS: &[(&str, &str)] = &include_assets![
     "views/scrolling.js",
     "views/search.js",
     "views/timeline.js",
+    "views/user_picker.js",
 ];
 
 fn get_media_type(path: &str) -> &'static str {

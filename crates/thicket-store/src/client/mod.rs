@@ -3,6 +3,7 @@
 pub mod accounts;
 pub mod deliveries;
 pub mod messages;
+pub mod remote_users;
 pub mod room_requests;
 pub mod rooms;
 pub mod unread;

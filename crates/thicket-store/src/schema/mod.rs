@@ -27,6 +27,7 @@ const MIGRATIONS: [&[&str]; 2] = [
         include_str!("version_3/lost_messages.sql"),
         include_str!("version_3/addressing.sql"),
         include_str!("version_3/rooms.sql"),
+        include_str!("version_3/remote_users.sql"),
     ],
 ];
 

@@ -159,7 +159,7 @@ prop_compose! {
     ) -> Arc<Message> {
         let payload = Payload { bit_count: (bytes.len() * 8).saturating_sub(padding_bits), bytes };
         let (room, user) = (RoomId(room), if key_selector.is_some() { "" } else { &user }.into());
-        let addressing = thicket_core::Addressing { recipients: recipient.map(ServerId).into_iter().collect(), key_selector };
+        let addressing = thicket_core::Addressing { recipients: recipient.map(ServerId).into_iter().collect(), key_selector, signature: None };
         Arc::new(Message { id, room, kind, priority, user, sent_minute, room_clock, text_model, payload, addressing })
     }
 }

@@ -18,7 +18,7 @@ use crate::token_bucket::TokenBucket;
 
 /// Returns the time that `message` takes at its origin's share of the link.
 fn compute_share_s(message: &Message, link_bps: f64) -> f64 {
-    let bit_count = message.payload.estimate_item_bits();
+    let bit_count = message.estimate_item_bits();
     let is_room_change = message.kind == MessageKind::Directory;
     (if is_room_change { bit_count.min(MAX_ROOM_CHANGE_SHARE_BITS) } else { bit_count }) as f64
         / (ORIGIN_SHARE * link_bps)
@@ -87,7 +87,7 @@ impl FairQueue {
     }
 
     pub fn insert_at(&mut self, index: usize, queued: QueuedMessage) {
-        self.bit_count += queued.message.payload.estimate_item_bits();
+        self.bit_count += queued.message.estimate_item_bits();
         self.messages.insert(index, queued);
     }
 
@@ -96,13 +96,13 @@ impl FairQueue {
     }
 
     pub fn remove_at(&mut self, index: usize) -> Option<QueuedMessage> {
-        self.messages.remove(index).inspect(|queued| self.bit_count -= queued.message.payload.estimate_item_bits())
+        self.messages.remove(index).inspect(|queued| self.bit_count -= queued.message.estimate_item_bits())
     }
 
     /// Removes the longest message near the head that fits into `free_bits` and is the first of its subscription. Also returns
     /// its index.
     pub fn remove_best_fit(&mut self, free_bits: usize) -> Option<(usize, QueuedMessage)> {
-        let get_bits = |index: usize| self.messages[index].message.payload.estimate_item_bits();
+        let get_bits = |index: usize| self.messages[index].message.estimate_item_bits();
         let is_first = |index| self.messages.range(..index).all(|earlier| earlier.key != self.messages[index].key);
         let index = (0..self.messages.len().min(PACKING_WINDOW))
             .filter(|&index| get_bits(index) <= free_bits && is_first(index))

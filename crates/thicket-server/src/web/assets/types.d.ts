@@ -16,6 +16,11 @@ interface Device {
   current: boolean;
 }
 
+interface UserList {
+  users: UserAddress[];
+  state: "complete" | "truncated" | "fetching" | "outdated";
+}
+
 interface Room {
   room: string;
   name: string;
@@ -24,6 +29,7 @@ interface Room {
   membership: "invited" | "joined" | "left" | "removed";
   peer_membership?: Exclude<Member["membership"], "invited">;
   restricted: boolean;
+  signed: boolean;
   administrator: boolean;
   may_post: boolean;
   server_count: number;

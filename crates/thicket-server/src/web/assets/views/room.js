@@ -67,6 +67,7 @@ export function renderRoom(room) {
     getText(`access.${room.access}`),
     getText("room.camp_count", { count: room.server_count }),
     room.urgent && getText("room.all_urgent"),
+    room.signed && getText("room.signed"),
   ];
   const detailsButton = html`<button id="show-details" @click=${() => openDetailsDialog(room)}>
     ${getText("room.details")}

@@ -7,6 +7,7 @@ import { formatAddress, store } from "../model/store.js";
 import { getText } from "../strings.js";
 import { renderUser } from "./common.js";
 import { Dialog, renderNameSection } from "./dialog.js";
+import { promptForUser } from "./user_picker.js";
 
 export function openCreateDialog() {
   const dialog = new Dialog("create-dialog");
@@ -17,43 +18,14 @@ export function openCreateDialog() {
     </label>
     <label class="choice"><input type="radio" name="access" value="open" /> ${getText("create.open")}</label>
     <label class="choice"><input type="checkbox" name="urgent" /> ${getText("create.urgent")}</label>
+    <label class="choice"><input type="checkbox" name="signed" /> ${getText("create.signed")}</label>
   `;
   const form = { title: getText("create.title"), submitLabel: getText("create.submit"), fields };
   dialog.open(() =>
-    dialog.renderForm(form, ({ name, access, urgent }) =>
-      createRoom({ name: name.trim(), access, urgent: Boolean(urgent) }),
+    dialog.renderForm(form, ({ name, access, urgent, signed }) =>
+      createRoom({ name: name.trim(), access, urgent: Boolean(urgent), signed: Boolean(signed) }),
     ),
   );
-}
-
-/**
- * @param {StringKey} title
- * @param {(address: string) => Promise<unknown>} action
- */
-function promptForUser(title, action) {
-  const dialog = new Dialog("user-dialog");
-  /** @type {string[]} */
-  let servers = [];
-  const renderFields = () => html`
-    <label>
-      ${getText("user_name")}
-      <input name="user" dir="auto" autocapitalize="none" autocomplete="off" spellcheck="false" required />
-    </label>
-    <label>
-      ${getText("user.camp")}
-      <select name="server" required>
-        ${servers.map((name) => html`<option value=${name} ?selected=${name === store.identity.server}>${name}</option>`)}
-      </select>
-    </label>
-    <p class="muted">${getText("user.hint")}</p>
-  `;
-  dialog.open(() =>
-    dialog.renderForm(
-      { title: getText(title), submitLabel: getText("user.submit"), fields: renderFields() },
-      (fields) => action(formatAddress({ user: fields.user.trim(), server: fields.server })),
-    ),
-  );
-  dialog.runAction(async () => (servers = (await callApi("GET", "servers")).servers.sort()));
 }
 
 export function openDirectDialog() {

@@ -1,0 +1,135 @@
+//! Keeps the stored messages that this server cannot use yet, retries them, and requests missing keys.
+//!
+//! An origin sends a key before it uses it, so a message normally decrypts when it is released. After a disk loss or a
+//! change of server key it may not. It is then *pending*: it holds back nothing else, and is shown once its key arrives.
+
+use std::collections::BTreeMap;
+
+use super::keys::{Envelope, RoomKey, get_fingerprint};
+use super::persistence::{EntryKey, put_entry};
+use super::record::Record;
+use super::{Action, Directory, Outgoing, Room};
+use crate::message::{Delivery, MessageId, Priority, RoomId};
+use crate::storage::Store;
+use crate::time::Instant;
+
+/// A key is requested this long after a message needed it, since the log that has it is probably on its way.
+pub(super) const KEY_REQUEST_DELAY_S: f64 = 600.0;
+/// The same for a message whose own copy of the key does not unwrap, which no other log will cure.
+const GRANT_REQUEST_DELAY_S: f64 = 10.0;
+/// An answer may be as useless as the grant that it replaces, so the requests for one origin and hint are limited.
+const MAX_UNANSWERED_REQUESTS: usize = 4;
+/// The hints of keys are below this.
+const FIRST_ROOM_HINT: u8 = 0x80;
+const ROSTER_HINT: u8 = 0xfe;
+const REQUEST_HINT: u8 = 0xff;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct PendingMessage {
+    /// When to ask another server for the key. [`Instant::NEVER`] once that is done.
+    pub request_at: Instant,
+    pub is_requested: bool,
+}
+
+/// What a message waits for.
+#[derive(Clone, Copy)]
+pub(super) enum Obstacle {
+    /// The key with this hint.
+    Key(u8),
+    /// The same, for a message that wraps that key.
+    WrappedKey(u8),
+    /// A change to this signed room that authorizes the message's origin.
+    Authority(RoomId),
+    /// A roster update, with the key that signed the message or with its seeded room.
+    Roster,
+    /// What it takes to answer a [`Record::KeyRequest`].
+    RequestedKey,
+}
+
+impl Obstacle {
+    /// Returns the group of pending messages that is retried when this obstacle may be gone.
+    pub fn get_hint(self) -> u8 {
+        match self {
+            Self::Key(hint) | Self::WrappedKey(hint) => hint,
+            Self::Authority(room) => FIRST_ROOM_HINT + (room.0 % u64::from(ROSTER_HINT - FIRST_ROOM_HINT)) as u8,
+            Self::Roster => ROSTER_HINT,
+            Self::RequestedKey => REQUEST_HINT,
+        }
+    }
+}
+
+impl Directory {
+    pub(super) fn add_pending_message(&mut self, now: Instant, store: &mut Store, id: MessageId, obstacle: Obstacle) {
+        let request_at = match obstacle {
+            Obstacle::Key(_) => now.add_seconds(KEY_REQUEST_DELAY_S),
+            Obstacle::WrappedKey(_) => now.add_seconds(GRANT_REQUEST_DELAY_S),
+            _ => Instant::NEVER,
+        };
+        let hint = obstacle.get_hint();
+        self.pending_messages.entry((hint, id)).or_insert(PendingMessage { request_at, is_requested: false });
+        self.key_request_at = self.key_request_at.min(request_at);
+        put_entry(store, &EntryKey::PendingMessage(hint, id), Some(&()));
+    }
+
+    pub(super) fn retry_pending_messages(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        is_recovered: impl Fn(MessageId) -> bool,
+    ) {
+        while let Some(hint) = self.stale_hints.pop_first() {
+            let pending = self.pending_messages.range((hint, MessageId::MIN)..);
+            for id in pending.take_while(|(key, _)| key.0 == hint).map(|(key, _)| key.1).collect::<Vec<_>>() {
+                let delivery = if is_recovered(id) { Delivery::Recovered } else { Delivery::History };
+                let message = store.read_message(id);
+                let obstacle = message.and_then(|message| self.process_message(now, store, &message, delivery).err());
+                if obstacle.is_none_or(|obstacle| obstacle.get_hint() != hint) {
+                    self.pending_messages.remove(&(hint, id));
+                    put_entry::<()>(store, &EntryKey::PendingMessage(hint, id), None);
+                    obstacle.into_iter().for_each(|obstacle| self.add_pending_message(now, store, id, obstacle));
+                }
+            }
+        }
+    }
+
+    /// Schedules another attempt at the messages that `room`'s keys may decrypt, or that its state may authorize.
+    pub(super) fn mark_hints_stale(&mut self, room: &Room) {
+        if !self.pending_messages.is_empty() {
+            let other_hints = [Obstacle::RequestedKey, Obstacle::Authority(room.id)].map(Obstacle::get_hint);
+            self.stale_hints.extend(room.keys.iter().map(RoomKey::get_hint).chain(other_hints));
+        }
+    }
+
+    /// Asks for the keys of the pending messages whose delay has passed.
+    pub(super) fn request_keys(&mut self, now: Instant, store: &mut Store) {
+        let fingerprint = get_fingerprint(&self.pairwise_keys.get_own_public_key());
+        let mut unanswered_counts = BTreeMap::<_, usize>::new();
+        for (&(hint, id), _) in self.pending_messages.iter().filter(|(_, pending)| pending.is_requested) {
+            *unanswered_counts.entry((hint, id.log.origin)).or_default() += 1;
+        }
+        for (&(hint, id), pending) in self.pending_messages.iter_mut().filter(|(_, pending)| pending.request_at <= now)
+        {
+            let unanswered_count = unanswered_counts.entry((hint, id.log.origin)).or_default();
+            pending.request_at = Instant::NEVER;
+            let Some(message) = store.read_message(id).filter(|_| hint < FIRST_ROOM_HINT) else { continue };
+            // Messages of one origin and hint nearly always share a key, but each grant may be for another room.
+            let is_grant = Envelope::parse(&message).is_some_and(|envelope| !envelope.wrapped_keys.is_empty());
+            let holders =
+                if id.log.origin == self.server { message.addressing.recipients.clone() } else { vec![id.log.origin] };
+            if *unanswered_count >= if is_grant { MAX_UNANSWERED_REQUESTS } else { 1 } {
+                pending.request_at = now.add_seconds(KEY_REQUEST_DELAY_S * MAX_UNANSWERED_REQUESTS as f64);
+            } else if !holders.is_empty() {
+                (pending.is_requested, *unanswered_count) = (true, *unanswered_count + 1);
+                let record = Record::KeyRequest { fingerprint, message: id };
+                self.actions.push_back(Action::Send(Outgoing::from_record(
+                    RoomId::UNDISCLOSED,
+                    &record,
+                    Priority::Normal,
+                    holders,
+                )));
+            }
+        }
+        self.key_request_at =
+            self.pending_messages.values().map(|pending| pending.request_at).fold(Instant::NEVER, Instant::min);
+    }
+}

@@ -1,0 +1,175 @@
+//! Signed rooms, against servers that run modified software.
+
+use super::*;
+use crate::directory::marks::MarkKind;
+
+impl Cluster {
+    /// Returns a signed room of `amina@0` that `members` have joined.
+    fn create_signed_room(&mut self, access: Access, members: &[&str]) -> RoomId {
+        let description = Description { name: "orders".to_owned(), access, is_urgent: false };
+        let invitees = members.iter().copied().map(get_user).filter(|_| access != Access::Open).collect();
+        let room = self.commit_plan("amina@0", |directory, store, name| {
+            directory.plan_creation(store, name, description, invitees, true)
+        });
+        self.synchronize_all();
+        members.iter().for_each(|member| self.change_room(member, room.clone().unwrap(), Change::Join).unwrap());
+        self.synchronize_all();
+        room.unwrap()
+    }
+
+    /// Makes server `index` send the result of `edit`, without the checks of a plan.
+    fn force_change(&mut self, index: usize, id: RoomId, edit: impl FnOnce(&mut state::RoomState)) {
+        self.call_directory(index, |directory, now, store| {
+            let mut room = directory.copy_room(id);
+            let mut state = room.state.clone();
+            edit(&mut state);
+            room.apply_own_state(state);
+            directory.send_deferred_records(&mut room, Priority::Normal);
+            directory.save_room(now, store, room);
+        });
+    }
+
+    /// Runs `action` at server `index`, which writes the ID of server `victim` into what it sends.
+    fn impersonate_server(&mut self, index: usize, victim: usize, action: impl FnOnce(&mut Self)) {
+        let mut impostor =
+            self.start_server(victim, self.servers[index].private_key, self.servers[index].store.storage.clone());
+        std::mem::swap(&mut self.servers[victim], &mut impostor);
+        action(self);
+        self.servers[victim] = impostor;
+    }
+}
+
+#[test]
+fn member_cannot_forge_text_or_change_of_another_server() {
+    for access in [Access::Open, Access::InviteOnly] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_signed_room(access, &["jean@1", "jean@2"]);
+        cluster.impersonate_server(2, 0, |cluster| {
+            cluster.send_text("amina@0", room, "forged").unwrap();
+            cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+        });
+        cluster.send_text("amina@0", room, "genuine").unwrap();
+        cluster.synchronize_all();
+        for index in 0..2 {
+            assert_eq!(cluster.list_texts(index), ["genuine"]);
+            assert!(!cluster.get_room(index, room).is_removed(&get_user("jean@1")));
+        }
+    }
+}
+
+#[test]
+fn signature_covers_every_field() {
+    let mut cluster = Cluster::new();
+    let [room, other_room] = [(); 2].map(|()| cluster.create_signed_room(Access::Open, &["jean@1"]));
+    let message = cluster.send_text("amina@0", room, "stay").unwrap();
+    assert!(cluster.can_decrypt(1, &message));
+    let alterations: [&dyn Fn(&mut Message); 10] = [
+        &|message| message.id.sequence += 1,
+        &|message| message.id.log.incarnation += 1,
+        &|message| message.room = other_room,
+        &|message| message.priority = Priority::Urgent,
+        &|message| message.user = "jean".into(),
+        &|message| message.sent_minute += 1,
+        &|message| message.room_clock += 1,
+        &|message| message.text_model += 1,
+        &|message| message.payload.bytes[0] ^= 1,
+        &|message| message.addressing.signature = None,
+    ];
+    for (index, alter_message) in alterations.iter().enumerate() {
+        let mut forgery = Message::clone(&message);
+        alter_message(&mut forgery);
+        assert!(!cluster.can_decrypt(1, &Arc::new(forgery)), "alteration {index}");
+    }
+}
+
+#[test]
+fn server_without_administrator_cannot_change_open_room() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::Open, &["jean@1", "jean@2"]);
+    cluster.change_room("amina@0", room, Change::SetRestricted(true)).unwrap();
+    cluster.synchronize_all();
+    let expected = cluster.get_room(1, room).clone();
+    cluster.force_change(2, room, |state| {
+        state.marks.cancel(&[MarkKind::RESTRICTED]);
+        state.edit_member(&get_user("jean@2")).marks.add(MarkKind::ADMINISTRATOR, 0);
+        state.edit_member(&UserId::from_server(ServerId(1))).marks.add(MarkKind::LEFT, 1);
+    });
+    cluster.synchronize_all();
+    assert!(cluster.get_room(1, room).has_same_state(&expected));
+}
+
+#[test]
+fn change_that_overtakes_its_authors_promotion_takes_effect_with_it() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::Open, &["jean@1", "jean@2"]);
+    let promotion = Change::SetRole { user: get_user("jean@1"), role: Role::Administrator, is_granted: true };
+    cluster.change_room("amina@0", room, promotion).unwrap();
+    cluster.synchronize_servers(&[0, 1]);
+    cluster.change_room("jean@1", room, Change::SetRestricted(true)).unwrap();
+    cluster.synchronize_servers(&[1, 2]);
+    assert!(!cluster.get_room(2, room).is_restricted());
+    cluster.synchronize_all();
+    assert!(cluster.get_room(2, room).is_restricted());
+}
+
+#[test]
+fn removed_server_can_neither_return_nor_supply_the_next_key() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::InviteOnly, &["jean@1", "jean@2"]);
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@2"))).unwrap();
+    cluster.synchronize_all();
+    cluster.call_directory(2, |directory, now, store| {
+        let mut forged_room = directory.copy_room(room);
+        let epoch = keys::derive_epoch(&forged_room.state, &directory.roster);
+        forged_room.keys.push(keys::RoomKey { secret: [7; 16], epoch, holders: Vec::new() });
+        forged_room.local.outdated_servers = [ServerId(0), ServerId(1)].into();
+        directory.save_room(now, store, forged_room);
+    });
+    cluster.synchronize_all();
+    cluster.force_change(2, room, |state| {
+        state.edit_member(&get_user("jean@2")).marks.cancel(&MarkKind::EXITS);
+        state.edit_member(&get_user("amina@2")).accept_membership();
+    });
+    cluster.synchronize_all();
+    let message = cluster.send_text("jean@1", room, "later").unwrap();
+    cluster.synchronize_all();
+    assert!(!cluster.get_room(1, room).has_server(ServerId(2)));
+    assert!(cluster.can_decrypt(0, &message) && !cluster.can_decrypt(2, &message));
+}
+
+#[test]
+fn replaced_key_verifies_only_history_and_new_key_waits_for_the_roster() {
+    for access in [Access::Open, Access::InviteOnly] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_signed_room(access, &["jean@1"]);
+        cluster.send_text("amina@0", room, "old key").unwrap();
+        cluster.synchronize_all();
+        let old_roster = cluster.roster.clone();
+        cluster.edit_roster(|roster| {
+            roster.replaced_keys.push((ServerId(0), roster.servers[0].public_key));
+            roster.servers[0] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
+        });
+        cluster.servers[0] = cluster.start_server(0, [99; 32], cluster.servers[0].store.storage.clone());
+        cluster.call_directory(1, |directory, now, store| directory.set_roster(now, store, old_roster));
+        cluster.send_text("amina@0", room, "new key").unwrap();
+        cluster.synchronize_all();
+        assert_eq!(cluster.list_texts(1), ["old key"]);
+        cluster.edit_roster(|_| {});
+        assert_eq!(cluster.list_texts(1), ["old key", "new key"]);
+
+        cluster.wipe_server(1);
+        cluster.synchronize_all();
+        let is_old = |(message, _): &&(Arc<Message>, _)| message.payload.bytes == b"old key";
+        assert_eq!(cluster.servers[1].shown.iter().find(is_old).unwrap().1, Delivery::History);
+        assert_eq!(cluster.list_texts(1).len(), 2);
+    }
+}
+
+#[test]
+fn private_room_takes_no_unencrypted_text_before_its_invitation() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    let message = Message::clone(&cluster.send_text("amina@0", room, "secret").unwrap());
+    let forgery = Message { room, user: "amina".into(), addressing: Default::default(), ..message };
+    assert!(!cluster.can_decrypt(2, &Arc::new(forgery)));
+}

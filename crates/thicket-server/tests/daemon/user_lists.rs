@@ -1,0 +1,74 @@
+//! Finding the people of another camp.
+
+use serde_json::{Value, json};
+
+use crate::client::*;
+use crate::federation::build_chain;
+use crate::matrix::add_matrix_user;
+use crate::rooms::start_camps;
+use crate::support::*;
+
+async fn fetch_list(client: &Client, path: &str) -> Value {
+    client.call_api(&format!("POST {path}"), json!({})).await;
+    client.wait_for_reply(path, |list| list["state"] != "fetching").await
+}
+
+#[tokio::test]
+async fn list_is_fetched_on_request_and_kept_across_restart() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([hq, _relay, field], [amina, kofi, jean]) = start_camps(&deployment).await;
+    jean.call_api("PUT /v1/me", json!({"display_name": "Jean Émile"})).await;
+    for name in ["олена", "former"] {
+        open_accounts(&field).add_user(name, None, &[]).unwrap();
+    }
+    open_accounts(&field).set_disabled("former", true).unwrap();
+    let path = "/v1/servers/field/users";
+    assert_eq!(amina.fetch_json(path).await, json!({"users": [], "state": "outdated"}));
+
+    let users = json!([{"user": "jean", "server": "field", "display_name": "Jean Émile"}, {"user": "олена", "server": "field"}]);
+    assert_eq!(fetch_list(&amina, path).await, json!({"users": users, "state": "complete"}));
+    let found = amina.call_api(&format!("POST {path}?search=eMILE"), json!({})).await;
+    assert_eq!(found, json!({"users": [users[0]], "state": "complete"}));
+    assert_eq!(kofi.fetch_json(path).await["users"], json!([]));
+    jean.send_text("operations", "hello").await;
+    assert_eq!(amina.wait_for_bodies("operations", &["hello"]).await["messages"][0]["display_name"], "Jean Émile");
+
+    // A restart keeps the users, and the next answer replaces them.
+    open_accounts(&field).set_disabled("олена", true).unwrap();
+    hq.stop().await.unwrap();
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::new(&hq, &amina.token);
+    assert_eq!(amina.fetch_json(path).await, json!({"users": users, "state": "outdated"}));
+    assert_eq!(fetch_list(&amina, path).await["users"], json!([users[0]]));
+
+    assert_eq!(amina.fetch_status_code("POST /v1/servers/nowhere/users").await, 404);
+    assert_eq!(amina.fetch_status_code(&format!("POST {path}?search={}", "x".repeat(65))).await, 400);
+}
+
+#[tokio::test]
+async fn large_camp_answers_searches() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([_hq, _relay, field], [amina, ..]) = start_camps(&deployment).await;
+    let mut accounts = open_accounts(&field);
+    (0..150).for_each(|index| accounts.add_user(&format!("driver-{index:03}"), None, &[]).map(drop).unwrap());
+    assert_eq!(fetch_list(&amina, "/v1/servers/field/users").await["state"], "truncated");
+    let list = fetch_list(&amina, "/v1/servers/field/users?search=149").await;
+    assert_eq!((list_strings(&list["users"], "/user"), &list["state"]), (vec!["driver-149"], &json!("complete")));
+}
+
+#[tokio::test]
+async fn matrix_search_fetches_list_of_the_camp_that_it_names() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([hq, ..], _) = &start_camps(&deployment).await;
+    let client = add_matrix_user(hq, "jeanne");
+    let search_users =
+        async |term: &str| client.call_api("POST /user_directory/search", json!({"search_term": term})).await;
+    assert_eq!(list_strings(&search_users("Jea").await["results"], "/user_id"), ["@jeanne:hq"]);
+    wait_until("the list", async || search_users("@jea:field").await["limited"] == false).await;
+    for term in ["jea@field", "JEAN field", "field"] {
+        let expected =
+            json!({"results": [{"user_id": "@jean:field", "display_name": "jean (field)"}], "limited": false});
+        assert_eq!(search_users(term).await, expected, "{term}");
+    }
+    assert_eq!(list_strings(&search_users("@jea:fi").await["results"], "/user_id"), ["@jeanne:hq", "@jean:field"]);
+}
