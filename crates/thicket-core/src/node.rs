@@ -16,7 +16,7 @@ use crate::message::{
     Draft, Hint, HintKind, LinkId, LogId, MAX_DRAFT_BYTES, MAX_USER_NAME_BYTES, Message, MessageId, MessageKind,
     RoomId, ServerId,
 };
-use crate::status::{PreviousCounters, Status, TreeStatus};
+use crate::status::{PreviousCounters, Status, SurveyStatus, TreeStatus};
 use crate::storage::{Storage, StorageError, Store};
 use crate::time::Instant;
 use crate::wire::descriptor::Placement;
@@ -291,6 +291,16 @@ impl<S: Storage + 'static> Node<S> {
     /// Returns the answers so far to [`Self::request_receipts`]. They are kept in memory for an hour.
     pub fn get_receipts(&self, id: MessageId) -> Option<&Receipts> {
         self.engine.as_ref().ok()?.receipts.get_receipts(id)
+    }
+
+    /// Asks every server how far behind it is, unless this server has asked within the last ten minutes.
+    pub fn start_survey(&mut self, now: Instant) {
+        self.apply_input(|engine, _| engine.start_survey(now)).ok();
+    }
+
+    /// Returns what is known of each server, from [`Self::start_survey`] and from other traffic. It is empty while storage fails.
+    pub fn get_survey(&self, now: Instant) -> SurveyStatus {
+        self.engine.as_ref().map(|engine| engine.get_survey(now)).unwrap_or_default()
     }
 
     /// Returns whether a neighbour is known to have stored this server's message `id`. After a restart, that knowledge

@@ -56,6 +56,34 @@ impl NetStatus {
     }
 }
 
+/// What a server said about itself in a survey.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ServerAnswer {
+    /// An upper bound of the time since.
+    pub age_s: f64,
+    /// How late new messages arrived there, rounded to minutes; 0 below 90 s.
+    pub delay_s: u32,
+    /// An upper bound of the messages that it was known to lack, while it was late or catching up.
+    pub missing_count: u64,
+    pub is_catching_up: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ServerObservation {
+    /// The time since its last answer, message or frame. `None` if there was none since the protocol started.
+    pub last_heard_s: Option<f64>,
+    /// `None` if it has not answered for half an hour.
+    pub answer: Option<ServerAnswer>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SurveyStatus {
+    /// Whether more answers are expected.
+    pub is_in_progress: bool,
+    /// By server ID.
+    pub servers: Vec<ServerObservation>,
+}
+
 /// What a transmitted bit was spent on. Every wire bit is in exactly one class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BitClass {

@@ -2,6 +2,7 @@
 
 pub mod accounts;
 mod api;
+pub mod camps;
 pub mod config;
 pub mod driver;
 pub mod files;

@@ -1,10 +1,12 @@
 //! Tells admission of the queues on the nets, and carries its price to the children.
 
 use super::Broadcaster;
+use super::downstream::Downstream;
 use super::outgoing::{Control, Outgoing};
 use super::tuning::LIVE_RATE_SHARE;
 use crate::message::{NetId, Payload, ServerId};
 use crate::replication::View;
+use crate::time::Instant;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::congestion::LEVEL_COUNT;
 use crate::wire::net_item::NetItem;
@@ -26,15 +28,26 @@ pub(super) fn decode_price_level(bits: &Payload) -> u8 {
     BitReader::new(bits).read_bounded(LEVEL_COUNT.into()).map_or(0, |level| level as u8)
 }
 
+/// The length of a queue shows an overload sooner than its age does.
+fn estimate_wait_s(outgoing: &Outgoing, now: Instant, net_bps: f64) -> f64 {
+    (outgoing.count_queued_bits() as f64 / (LIVE_RATE_SHARE * net_bps)).max(outgoing.get_queue_delay_s(now))
+}
+
 impl Broadcaster {
+    /// Returns how long the waiting live messages take in the stream to the children on `net`, whose rate is `net_bps`.
+    pub fn estimate_downstream_wait_s(&self, now: Instant, net: NetId, net_bps: f64) -> f64 {
+        let Some(Downstream { outgoing, .. }) = &self.nets[net.0].downstream else { return 0.0 };
+        estimate_wait_s(outgoing, now, net_bps)
+            + outgoing.count_live_transfer_bits() as f64 / (LIVE_RATE_SHARE * net_bps)
+    }
+
     /// `get_ordinary_wait_s` returns the wait for a turn on a net, which is no congestion.
     pub fn measure_congestion(&self, view: &View, get_ordinary_wait_s: impl Fn(NetId) -> f64) -> NetCongestion {
         let mut congestion = NetCongestion::default();
         for (index, net) in self.nets.iter().enumerate() {
-            // The length of a queue shows an overload sooner than its age does.
             let get_delay_s = |outgoing: &Outgoing| {
-                let drain_s = outgoing.count_queued_bits() as f64 / (LIVE_RATE_SHARE * view.config.nets[index].bps);
-                (drain_s.max(outgoing.get_queue_delay_s(view.now)) - get_ordinary_wait_s(NetId(index))).max(0.0)
+                (estimate_wait_s(outgoing, view.now, view.config.nets[index].bps) - get_ordinary_wait_s(NetId(index)))
+                    .max(0.0)
             };
             if let Some(upstream) = net.upstream.as_ref().filter(|upstream| upstream.is_subscribed()) {
                 congestion.upward_delay_s = congestion.upward_delay_s.max(get_delay_s(&upstream.outgoing));

@@ -10,6 +10,7 @@ mod coding;
 mod congestion;
 mod downstream;
 mod incoming;
+mod optional;
 mod outgoing;
 mod receiving;
 mod source;
@@ -28,7 +29,7 @@ pub use source::BroadcastSource;
 use upstream::Upstream;
 
 use crate::log::{LogIndex, RelayedNeeds};
-use crate::message::{LogId, Message, MessageId, NetId};
+use crate::message::{LogId, Message, MessageId, NetId, NetPeer, Payload};
 use crate::net::StreamId;
 use crate::range_set::RangeSet;
 use crate::replication::View;
@@ -59,6 +60,12 @@ pub enum Action {
     MarkForwarded(LogIndex, u32),
     /// These messages are stored.
     CoverStored(LogIndex, RangeSet),
+    /// A record that `peer` has sent to this server.
+    Optional {
+        peer: NetPeer,
+        kind: u32,
+        body: Payload,
+    },
     Review(LogIndex),
     ReviewAll,
 }

@@ -52,6 +52,12 @@ struct Transfer {
     rest: Option<Payload>,
 }
 
+impl Transfer {
+    fn count_remaining_bits(&self) -> usize {
+        self.rest.as_ref().unwrap_or(&self.message.payload).bit_count
+    }
+}
+
 #[derive(Default)]
 pub struct Outgoing {
     writer: ItemWriter,
@@ -200,18 +206,22 @@ impl Outgoing {
         self.queued_bits
     }
 
+    /// Returns what is left of the long live messages, which leave the queues at once and are sent in parts.
+    pub fn count_live_transfer_bits(&self) -> usize {
+        self.transfers.iter().filter(|transfer| transfer.is_live).map(Transfer::count_remaining_bits).sum()
+    }
+
     pub fn get_backlog(&self, view: &View) -> Backlog {
         let count_requested = |&log: &LogIndex| {
             self.requests
                 .get(&log)
                 .map_or(0, |request| request.sequences.count_below(view.logs[log].state.known_end) as usize)
         };
-        let count_rest = |transfer: &Transfer| transfer.rest.as_ref().unwrap_or(&transfer.message.payload).bit_count;
         let item_count = self.control.len() + self.due_logs.len() + usize::from(!self.writer.is_aligned());
         Backlog {
             live_bits: self.queued_bits
                 + item_count * TYPICAL_ITEM_BITS
-                + self.transfers.iter().map(count_rest).sum::<usize>(),
+                + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
             catch_up_bits: (self.unannounced_logs.len() + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
                 + self.requested_logs.iter().map(count_requested).sum::<usize>() * TYPICAL_REQUESTED_BITS,
         }

@@ -151,6 +151,9 @@ impl Broadcaster {
                 let upstream = self.nets[stream.net.0].upstream.iter_mut();
                 upstream.for_each(|upstream| upstream.price_level = decode_price_level(&bits));
             }
+            Statement::Item(NetItem::Optional { kind, bits }) => {
+                self.handle_optional(stream, station, own, kind, &bits)
+            }
             Statement::Item(_) => {}
         }
     }

@@ -1,24 +1,30 @@
 //! Gives `health` its view of the trees and queues, and sends its reports.
 
 use super::Engine;
-use crate::health::Route;
+use crate::health::{Neighbor, Route};
 use crate::message::{LinkId, Payload, ServerId};
 use crate::status::{Lag, NetStatus};
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;
 use crate::wire::health::HealthRecord;
 
-/// The tree over which reachability is reported.
-const TREE: usize = 0;
+/// The tree over which reachability is reported and surveys spread.
+pub(super) const TREE: usize = 0;
 /// A link with overdue answers is shown as unresponsive after this much silence, long before the trees give it up.
 const SILENCE_TIMEOUT_S: f64 = 40.0;
 
 impl Engine {
-    pub(super) fn handle_health_record(&mut self, link: LinkId, kind: u32, body: &Payload) -> DecodeResult<()> {
+    pub(super) fn handle_health_record(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        kind: u32,
+        body: &Payload,
+    ) -> DecodeResult<()> {
         match HealthRecord::decode(kind, body)? {
             Some(HealthRecord::Unreachable(servers)) => self.reachability.handle_report(link, servers),
             Some(HealthRecord::Lag(lag)) => self.lag_reports.handle_report(link, lag),
-            None => {}
+            None => self.handle_survey_record(now, Neighbor::Link(link), kind, body)?,
         }
         Ok(())
     }
@@ -44,6 +50,7 @@ impl Engine {
         let mut heard_links = self.links.get_active().to_vec();
         heard_links.retain(|&link| self.is_link_up(now, link) && self.links[link].get_silence_s(now) == 0.0);
         self.report_reachability(now, &heard_links);
+        self.advance_survey(now);
         // A node that is late in every tree is late for its neighbours too. A root is late in none, which ends any cycle.
         let own_delays_s = (0..self.config.federation.tree_count).map(|tree| {
             self.forest.get_parent(tree).and_then(|link| self.lag_reports.get_lag(link)).map_or(0, |lag| lag.delay_s)

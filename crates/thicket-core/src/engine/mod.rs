@@ -28,6 +28,7 @@ mod rooms;
 mod spreading;
 mod start;
 mod status;
+mod survey;
 mod timeline;
 mod timers;
 mod trees;
@@ -47,7 +48,7 @@ use crate::broadcast::Broadcaster;
 use crate::config::Config;
 use crate::directory::Directory;
 use crate::event::Event;
-use crate::health::{LagReports, Reachability};
+use crate::health::{LagReports, Neighbor, Reachability, Survey};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
@@ -93,6 +94,7 @@ pub(crate) struct Engine {
     pub admission: Admission,
     reachability: Reachability,
     lag_reports: LagReports,
+    survey: Survey,
     pub directory: Directory,
     timers: TimerTable,
     /// The wall clock in minutes since the Unix epoch, at the last commit or transmission.
@@ -136,6 +138,7 @@ impl Engine {
             forest,
             reachability: Reachability::new(now),
             lag_reports: LagReports::default(),
+            survey: Survey::default(),
             saved_trees,
             timers: TimerTable::new(now),
             minute: 0,
@@ -149,6 +152,7 @@ impl Engine {
         self.forest.remove_neighbor(now, link);
         self.reachability.end_session(link);
         self.lag_reports.end_session(link);
+        self.survey.end_session(Neighbor::Link(link));
         self.admission.signal.end_session(link);
         self.replicator.end_session(link).into_iter().for_each(|log| self.logs.mark_changed(log));
     }

@@ -3,6 +3,7 @@
 use super::Engine;
 use super::start::NetProgress;
 use crate::broadcast::{Action, BroadcastSource};
+use crate::health::Neighbor;
 use crate::log::LogIndex;
 use crate::message::{MessageId, MessageKind, NetId};
 use crate::net::NetEvent;
@@ -95,6 +96,10 @@ impl Engine {
                     stored
                         .iter()
                         .for_each(|sequences| self.logs.add_coverage(log, sequences, RoomSet::get_universal()));
+                }
+                // A malformed record is ignored, since its length is known and no decision depends on it.
+                Action::Optional { peer, kind, body } => {
+                    self.handle_survey_record(now, Neighbor::Net(peer), kind, &body).ok();
                 }
                 Action::Review(log) => self.logs.mark_changed(log),
                 Action::ReviewAll => (0..self.logs.count_logs()).for_each(|log| self.logs.mark_changed(log)),

@@ -113,7 +113,7 @@ impl Engine {
                 self.forest.resume_link(now, link, is_resuming);
             }
             (Record::Hello { .. }, true) | (_, false) => {}
-            (Record::Optional { kind, body }, _) => self.handle_health_record(link, kind, &body)?,
+            (Record::Optional { kind, body }, _) => self.handle_health_record(now, link, kind, &body)?,
             (Record::LateFrame, _) => self.links[link].path.record_late_frame(),
             (Record::Congestion(changes), _) => self.admission.handle_changes(link, &changes),
             (Record::Modem(modem), _) => self.links[link].path.peer_modem = Some(modem),

@@ -7,7 +7,7 @@ use crate::status::Lag;
 use crate::time::Instant;
 
 /// A delay is reported from the first value until it falls below the second.
-const START_DELAY_S: f64 = 90.0;
+pub const START_DELAY_S: f64 = 90.0;
 const END_DELAY_S: f64 = 45.0;
 /// The link is overloaded already, so a report is repeated only after a change by this factor, or after the longer interval.
 const CHANGE_FACTOR: f64 = 1.5;

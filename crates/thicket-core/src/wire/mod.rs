@@ -18,6 +18,7 @@ pub mod receipt;
 pub mod relation;
 pub mod room_clock;
 pub mod spending;
+pub mod survey;
 mod type_code;
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{Routes, ServiceState};
+use crate::camps::{self, CampList};
 use crate::http::extract::{JsonBody, choose_device_name};
 use crate::service::{PresenceView, Result, Session, StatusView};
 
@@ -20,6 +21,7 @@ pub(super) fn list_routes() -> Routes {
         .routes(routes!(log_out))
         .routes(routes!(get_status))
         .routes(routes!(list_servers))
+        .routes(routes!(list_camps))
         .routes(routes!(list_presence, set_presence))
 }
 
@@ -75,6 +77,12 @@ async fn list_servers(State(service): ServiceState, _: Session) -> Json<ServerLi
     let roster = service.context.node.get_roster();
     let servers = roster.servers.iter().filter(|server| !server.retired).map(|server| server.name.clone());
     Json(ServerList { servers: servers.collect() })
+}
+
+/// List when each camp was last heard of and how far behind it is, and ask them again if that is due
+#[utoipa::path(get, path = "/v1/camps", responses((status = OK, body = CampList)))]
+async fn list_camps(State(service): ServiceState, _: Session) -> Result<Json<CampList>> {
+    camps::list_camps(&service.context).await.map(Json)
 }
 
 #[derive(Serialize, ToSchema)]

@@ -26,6 +26,7 @@ pub use report::{AdapterStatus, StatusReport};
 use tokio::net::TcpListener;
 
 use crate::ServerContext;
+use crate::camps::{CampList, list_camps};
 use crate::config::ServerConfig;
 use crate::driver::NodeHandle;
 use crate::files::read_text;
@@ -62,6 +63,7 @@ pub(crate) async fn start_operator_listener(context: ServerContext) -> Result<im
     let router = Router::new()
         .route("/", get(get_page))
         .route("/status", get(async |State(node)| fetch_report(&node).await.map(Json)))
+        .route("/camps", get(get_camps).with_state(context.clone()))
         .route("/metrics", get(get_metrics))
         .route("/health", get(get_health))
         .route("/roster", post(post_roster_updates))
@@ -94,6 +96,10 @@ async fn fetch_report(node: &NodeHandle) -> HttpResult<StatusReport> {
 async fn get_page(State(node): State<NodeHandle>) -> HttpResult<impl IntoResponse> {
     let policy = [(header::CONTENT_SECURITY_POLICY, "default-src 'none'; style-src 'unsafe-inline'")];
     Ok((policy, Html(fetch_report(&node).await?.render_page())))
+}
+
+async fn get_camps(State(context): State<ServerContext>) -> HttpResult<Json<CampList>> {
+    list_camps(&context).await.map(Json).map_err(|error| (error.get_status_code(), format!("{error}\n")))
 }
 
 async fn get_metrics(State(node): State<NodeHandle>) -> HttpResult<impl IntoResponse> {

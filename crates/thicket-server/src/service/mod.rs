@@ -171,6 +171,7 @@ impl Service {
             self.context.shutdown.run_until_cancelled(tokio::time::sleep(interval)).await;
             // The values stay in memory after a failure, which the status reports.
             self.devices.save_uses().await.ok();
+            crate::camps::save_heard_times(&self.context).await.ok();
         }
     }
 }

@@ -43,6 +43,7 @@ const ASSETS: &[(&str, &str)] = &include_assets![
     "views/account.js",
     "views/application.js",
     "views/banners.js",
+    "views/camps.js",
     "views/common.js",
     "views/composer.js",
     "views/delivery.js",

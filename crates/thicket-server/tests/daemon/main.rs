@@ -1,6 +1,7 @@
 //! Tests of whole servers in this process, with real sockets and databases.
 
 mod accounts;
+mod camps;
 mod client;
 mod configuration;
 mod counters;

@@ -23,5 +23,6 @@ mod scale;
 mod shared_modems;
 mod spreading;
 mod support;
+mod surveys;
 mod tree_reports;
 mod urgent_only;

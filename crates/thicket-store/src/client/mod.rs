@@ -2,6 +2,7 @@
 
 pub mod accounts;
 pub mod deliveries;
+pub mod heard_servers;
 pub mod messages;
 pub mod remote_users;
 pub mod room_requests;

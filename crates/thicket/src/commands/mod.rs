@@ -2,6 +2,7 @@
 
 mod api_client;
 mod backup;
+mod camps;
 mod cluster;
 mod codec;
 mod config;
@@ -49,6 +50,8 @@ pub enum Command {
     Serve(serve::Command),
     /// Show a running server's links, trees, backlog and catch-up progress
     Status(status::Command),
+    /// Show when each camp was last heard of and how far behind it is
+    Camps(camps::Command),
     /// Post a message
     Send(send::Command),
     /// Print messages as they arrive
@@ -98,6 +101,7 @@ impl Command {
             Self::Link(command) => command.run(),
             Self::Serve(command) => command.run(),
             Self::Status(command) => command.run(),
+            Self::Camps(command) => command.run(),
             Self::Send(command) => command.run(),
             Self::Tail(command) => command.run(),
             Self::Search(command) => command.run(),

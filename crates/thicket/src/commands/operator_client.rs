@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use thicket_server::camps::CampList;
 use thicket_server::config::ServerConfig;
 use thicket_server::operator::{StatusReport, find_operator_address};
 use ureq::http::Response;
@@ -42,6 +43,10 @@ impl OperatorClient {
         let report: StatusReport = serde_json::from_str(&body).with_context(describe_failure)?;
         ensure!(report.name == config.name, "{address} belongs to server {:?}, not {:?}", report.name, config.name);
         Ok((client, report))
+    }
+
+    pub fn fetch_camps(&self) -> Result<CampList> {
+        Ok(serde_json::from_str(&read_body(self.agent.get(format!("{}camps", self.url)).call())?)?)
     }
 
     pub fn reload_roster_file(&self) -> Result<()> {

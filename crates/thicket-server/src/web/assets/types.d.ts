@@ -8,6 +8,16 @@ interface UserAddress {
   display_name?: string;
 }
 
+interface Camp {
+  server: string;
+  state: "unreachable" | "no_answer" | "behind" | "waiting" | "up_to_date";
+  last_heard_at_ms: number | null;
+  answered_at_ms: number | null;
+  behind_s: number | null;
+  missing_count: number | null;
+  catching_up: boolean | null;
+}
+
 interface Device {
   device: string;
   name: string | null;

@@ -4,3 +4,6 @@ ALTER TABLE users ADD COLUMN display_name TEXT;
 ALTER TABLE tokens ADD COLUMN device_name TEXT;
 ALTER TABLE tokens ADD COLUMN created_at_ms INTEGER;
 ALTER TABLE tokens ADD COLUMN last_used_at_ms INTEGER;
+
+-- When this server last had news of each other one, by its own clock.
+CREATE TABLE heard_servers (server INTEGER PRIMARY KEY, heard_at_ms INTEGER NOT NULL) STRICT;

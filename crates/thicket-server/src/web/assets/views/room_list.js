@@ -5,6 +5,7 @@ import { getRoomLink, getSelectedRoom, store } from "../model/store.js";
 import { signOut } from "../session.js";
 import { getText } from "../strings.js";
 import { openAccountDialog } from "./account.js";
+import { openCampsDialog } from "./camps.js";
 import { formatUnreadCount, renderLanguageMenu, renderPresence } from "./common.js";
 import { openCreateDialog, openDirectDialog } from "./room_dialogs.js";
 import { openSearchDialog } from "./search.js";
@@ -51,6 +52,7 @@ export function renderRoomList() {
       <button id="new-room" @click=${openCreateDialog}>${getText("create.title")}</button>
       <button id="new-direct" @click=${openDirectDialog}>${getText("direct.title")}</button>
       <button id="show-search" @click=${openSearchDialog}>${getText("search.title")}</button>
+      <button id="show-camps" @click=${openCampsDialog}>${getText("camps.title")}</button>
       <button id="show-account" @click=${() => openAccountDialog()}>${getText("account.title")}</button>
       ${renderLanguageMenu()}
     </footer>

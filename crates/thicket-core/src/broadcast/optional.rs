@@ -1,0 +1,63 @@
+//! Carries optional records between a parent and one of its children. They are not stored, and arrive in order for as long
+//! as the session lasts.
+
+use super::{Action, Broadcaster};
+use crate::config::{Config, MAX_NET_STATIONS};
+use crate::message::{NetId, NetPeer, Payload};
+use crate::net::StreamId;
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::net_frame::Direction;
+use crate::wire::net_item::NetItem;
+
+/// All children receive a parent's stream, so a record in it starts with the station that it is for.
+const STATION_BITS: u32 = MAX_NET_STATIONS.ilog2();
+
+impl Broadcaster {
+    /// Lists the parents and children that exchange messages with this server, each with the direction toward it.
+    pub fn list_peers(&self, config: &Config) -> Vec<(NetPeer, Direction)> {
+        let mut peers = Vec::new();
+        for (index, state) in self.nets.iter().enumerate() {
+            let (net, stations) = (NetId(index), &config.nets[index].stations);
+            let upstream = state.upstream.as_ref().filter(|upstream| upstream.is_subscribed());
+            let parent =
+                upstream.and_then(|upstream| stations.iter().position(|station| station.server == upstream.parent));
+            peers.extend(parent.map(|station| (NetPeer { net, station }, Direction::Up)));
+            let children = state.downstream.iter().flat_map(|downstream| &downstream.children.by_station);
+            let subscribers = children.filter(|(_, child)| child.interest.count_servers() > 0);
+            peers.extend(subscribers.map(|(&station, _)| (NetPeer { net, station }, Direction::Down)));
+        }
+        peers
+    }
+
+    /// Queues a record with the priority of catch-up, or drops it if [`Self::list_peers`] lacks `peer`.
+    pub fn enqueue_optional(&mut self, config: &Config, peer: NetPeer, kind: u32, body: &Payload) {
+        let Some((_, direction)) = self.list_peers(config).into_iter().find(|(other, _)| *other == peer) else {
+            return;
+        };
+        let mut writer = BitWriter::default();
+        if direction == Direction::Down {
+            writer.write_bits(peer.station as u32, STATION_BITS);
+        }
+        writer.write_payload(body);
+        if let Some(outgoing) = self.get_outgoing_mut(StreamId { net: peer.net, direction }) {
+            outgoing.requests_to_send.push_back(NetItem::Optional { kind, bits: writer.into_payload() });
+        }
+    }
+
+    /// Handles an item from `station` on the incoming `stream`.
+    pub(super) fn handle_optional(
+        &mut self,
+        stream: StreamId,
+        station: usize,
+        own_station: usize,
+        kind: u32,
+        bits: &Payload,
+    ) {
+        let mut reader = BitReader::new(bits);
+        let is_addressee =
+            stream.direction == Direction::Up || reader.read_bits(STATION_BITS) == Ok(own_station as u32);
+        if is_addressee && let Ok(body) = reader.read_payload(reader.get_remaining_bits()) {
+            self.actions.push(Action::Optional { peer: NetPeer { net: stream.net, station }, kind, body });
+        }
+    }
+}
