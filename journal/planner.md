@@ -8,7 +8,8 @@ several seeds.
 
 On 300 camps (the topology of `peak`, seed 51, three seeds, release build, an 8-core machine that other runs shared at a load
 of 5 to 13), the verdict took 2 min 56 s. A whole plan with six upgrades and the full mesh took 9 min 41 s. To spend less time on coding text, the
-planner now draws its messages from 2,000 bodies. It was not timed again at 300 camps.
+planner now draws its messages from 2,000 bodies. After that, the verdict took 2 min 20 s (417 s of CPU time) for the topology and rooms of
+`peak` on seeds 101 to 103, pinned to 8 cores of a machine at a load of 32. Each seed is one thread, so more than three cores gain little.
 
 ## Upgrades
 
@@ -18,6 +19,22 @@ which is the noise of a run. It must now remove a failing camp, or a fifth of th
 
 `crates/thicket-sim/tests/plan.rs` plants a slow link, a spent budget, a shared modem, a fading path, a camp without a link and an overloaded net.
 In each case the first recommendation makes every camp pass.
+
+Four larger federations followed: 40 camps in three meshed regions, at 1.5 messages/s, with one region behind the planted
+bottleneck. These are simulator figures, for the worst of three seeds.
+
+| Bottleneck | First seed | Failing camps, p99 | First recommendation | Failing camps, p99 with it |
+|---|---|---|---|---|
+| A link of 100 bps | 101 | 10, 335 s | 600 bps on that link | 0, 19.4 s |
+| A budget of 15 kB an hour | 104 | 40, 846 s | Lift it | 0, 19.8 s |
+| A modem of 150 bps for two links | 107 | 11, 307 s | 600 bps on that modem | 0, 16.5 s |
+| Fades of 2 minutes in every 7 | 110 | 40, 454 s | A path without fades | 0, 15.5 s |
+
+The first and third also listed two links of another region each, which "cut" the p99 by up to 42% and repaired at most one camp. An
+overloaded run varies by far more than the threshold of a fifth. When one upgrade suffices, only others that suffice are now listed.
+
+Sizing by a rule alone failed on a net: four times the rate left 2 of 4 camps failing, with a p99 of 132 s, since the rule does not know
+the cost of turns. Instead of a second rule for nets, the rate is doubled while the simulation still finds the same bottleneck.
 
 The advice to follow only urgent messages is computed from the cuts, and kept out of that ranking. It removes deliveries
 instead of speeding them up, so it would outrank real upgrades on every figure.
@@ -34,6 +51,16 @@ of the four metered senders.
 
 The rows are from different commits. An idle hour is about 1 kB, which is a few dozen keep-alives, and the real idle run lasted two
 simulated hours, so much of that error may be sampling. On one unmetered link it reached +45%.
+
+A longer run confirmed that. It used the example with 1,200 bps to Jérémie, at 17a246f, with seed 101: real processes for the busy hour
+at time scale 8, and for hours 2 to 5 of an idle federation at time scale 25.
+
+| Senders | Busy hour | Mean of four idle hours | Each idle hour |
+|---|---|---|---|
+| The 4 metered ones | +3%, +4%, -1%, -1% | +7%, +5%, +5%, +6% | 12 of 16 within 15%; -10% to +34% |
+| The 22 others | -4% to +11% | -17% to +13%; 21 within 15% | |
+
+One real sender's idle hours were 1,134, 1,053, 1,263 and 849 bytes, so no estimate is within 15% of each of them. A month has 720.
 
 ## Urgent messages only
 
