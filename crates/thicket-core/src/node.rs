@@ -306,10 +306,7 @@ impl<S: Storage + 'static> Node<S> {
     /// Returns whether a neighbour is known to have stored this server's message `id`. After a restart, that knowledge
     /// ends at the log's first unsent message until a neighbour confirms the later ones again.
     pub fn is_forwarded(&self, id: MessageId) -> bool {
-        let Ok(Engine { logs, admission, .. }) = self.engine.as_deref() else { return false };
-        logs.find_log(id.log).filter(|&log| logs[log].is_own).is_some_and(|log| {
-            id.sequence < logs[log].state.known_end && !admission.backlog.contains_message(log, id.sequence)
-        })
+        self.engine.as_ref().is_ok_and(|engine| engine.is_forwarded(id))
     }
 
     pub fn get_status(&self, now: Instant) -> Status {

@@ -25,6 +25,8 @@ const DAMAGED_EXECUTABLE: &str = "a text model in the executable is damaged; rei
 pub enum TextError {
     #[error("the message is coded with text model {0:08x}, which is not in this server's text.additional_models")]
     UnknownModel(u32),
+    #[error("the message has no text")]
+    NoText,
     #[error("the message cannot be decoded: {0}")]
     InvalidPayload(#[from] DecodeError),
 }
@@ -76,7 +78,8 @@ impl TextCodec {
     /// Decodes `message` with the model that it names, and never with another.
     pub fn decode_text(&self, message: &Message) -> Result<String, TextError> {
         let model = self.find_model(message.text_model).ok_or(TextError::UnknownModel(message.text_model))?;
-        Ok(model.decode(&message.payload.bytes, message.payload.bit_count)?)
+        let payload = message.get_text().ok_or(TextError::NoText)?;
+        Ok(model.decode(&payload.bytes, payload.bit_count)?)
     }
 
     pub(crate) fn find_model(&self, text_model: u32) -> Option<&Model> {

@@ -1,8 +1,8 @@
-//! Measures what acknowledgements add to a scenario: `acknowledgement_cost SCENARIO.json INTERVAL_S MEAN_DELAY_S`.
+//! Measures what acknowledgements add to a scenario: `acknowledgement_cost SCENARIO.json INTERVAL_S MEAN_DELAY_S QUERY_SHARE`.
 //!
 //! At each interval, the next urgent message of one of the largest rooms is an order. One user of every other server of that
-//! room acknowledges it, an exponentially distributed delay after it is shown there. Five minutes after the order, one of
-//! those servers asks who has acknowledged it. An interval of 0 has no orders.
+//! room acknowledges it, an exponentially distributed delay after it is shown there. Five minutes after a share of the
+//! orders, one of those servers asks who has acknowledged it. An interval of 0 has no orders.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,12 +11,12 @@ use std::sync::Arc;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use thicket_core::{Draft, Event, Message, MessageId, MessageKind, Priority, RoomId, Storage};
+use thicket_core::{Draft, Event, Message, MessageId, MessageKind, Order, Priority, RoomId, Storage};
 use thicket_sim::latency::LatencyHistogram;
 use thicket_sim::scenario::{MICROSECONDS_PER_SECOND, Scenario};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
-const USAGE: &str = "usage: acknowledgement_cost SCENARIO.json INTERVAL_S MEAN_DELAY_S";
+const USAGE: &str = "usage: acknowledgement_cost SCENARIO.json INTERVAL_S MEAN_DELAY_S QUERY_SHARE";
 const QUERY_DELAY_S: u64 = 300;
 const DRAIN_S: u64 = 900;
 /// The users of one server who acknowledge orders.
@@ -28,6 +28,7 @@ type Request = (u64, usize, MessageId, bool);
 struct Workload {
     interval_s: u64,
     mean_delay_s: f64,
+    query_share: f64,
     rng: Xoshiro256PlusPlus,
     next_order_s: u64,
     orders: BTreeMap<MessageId, RoomId>,
@@ -54,12 +55,8 @@ impl Workload {
             self.next_order_s = (time_s / self.interval_s + 1) * self.interval_s;
             self.orders.insert(message.id, message.room);
             let others = Vec::from_iter(room.nodes.iter().filter(|&&other| other != node));
-            self.requests.insert((
-                time_s + QUERY_DELAY_S,
-                *others[self.rng.random_range(0..others.len())],
-                message.id,
-                true,
-            ));
+            let query = (time_s + QUERY_DELAY_S, *others[self.rng.random_range(0..others.len())], message.id, true);
+            self.requests.extend((self.rng.random::<f64>() < self.query_share).then_some(query));
         }
     }
 
@@ -84,8 +81,9 @@ impl Workload {
         order: MessageId,
     ) -> Result<(), Box<dyn Error>> {
         let room = self.orders[&order];
-        let list_stored =
-            |core: &mut thicket_core::Node<_>, _| Storage::list_acknowledgements(core.get_storage_mut(), room, order);
+        let list_stored = |core: &mut thicket_core::Node<_>, _| {
+            Storage::list_acknowledgements(core.get_storage_mut(), Order { id: order, room })
+        };
         for stored in simulator.call_node(order.log.origin.0.into(), list_stored)?.transpose()?.unwrap_or_default() {
             if let Some(sent_s) = self.sent_times_s.remove(&(order, stored.entry.server.0.into())) {
                 self.latencies.add_sample((time_s - sent_s) as f64);
@@ -102,11 +100,13 @@ fn build_user_name(node: usize, index: u32) -> Arc<str> {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let [path, interval_s, mean_delay_s] = Vec::from_iter(std::env::args().skip(1)).try_into().map_err(|_| USAGE)?;
+    let [path, interval_s, mean_delay_s, query_share] =
+        Vec::from_iter(std::env::args().skip(1)).try_into().map_err(|_| USAGE)?;
     let (scenario, shown) = (Scenario::load(path.as_ref())?, RefCell::new(Vec::new()));
     let mut workload = Workload {
         interval_s: interval_s.parse()?,
         mean_delay_s: mean_delay_s.parse()?,
+        query_share: query_share.parse()?,
         rng: Xoshiro256PlusPlus::seed_from_u64(0),
         next_order_s: 0,
         orders: BTreeMap::new(),
@@ -149,7 +149,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     ]
     .map(|value| value.unwrap_or(f64::NAN));
     println!(
-        "interval_s={interval_s} mean_delay_s={mean_delay_s} p99_s={p99} urgent_p99_s={urgent_p99} worst_server_p99_s={worst_p99} \
+        "interval_s={interval_s} mean_delay_s={mean_delay_s} query_share={query_share} p99_s={p99} urgent_p99_s={urgent_p99} worst_server_p99_s={worst_p99} \
          busy={} violations={} wire_bytes={wire_bytes} orders={} acknowledgements={} undelivered={} refused={} \
          acknowledgement_p50_s={median} acknowledgement_p99_s={slowest}",
         result.replies.busy,

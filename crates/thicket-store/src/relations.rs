@@ -1,13 +1,15 @@
 //! The index of the messages that refer to another one, and the acknowledgements that they carry.
 
-use rusqlite::{Connection, Result, Row, params};
-use thicket_core::{Acknowledgement, MessageId, Relation, RoomId, ServerId, StoredAcknowledgement};
+use rusqlite::{Connection, OptionalExtension, Params, Result, Row, params};
+use thicket_core::{
+    Acknowledgement, AcknowledgementState, MessageId, Order, Relation, RoomId, ServerId, StoredAcknowledgement,
+};
 
 use crate::rows::{decode_kind, decode_log, encode_kind, encode_log};
 
-/// Reads a row that starts with the columns `log` and `sequence`.
-fn decode_id(row: &Row<'_>) -> Result<MessageId> {
-    Ok(MessageId { log: decode_log(row.get(0)?), sequence: row.get(1)? })
+/// Reads a log from `column`, and a sequence number from the next one.
+fn decode_id(row: &Row<'_>, column: usize) -> Result<MessageId> {
+    Ok(MessageId { log: decode_log(row.get(column)?), sequence: row.get(column + 1)? })
 }
 
 pub(crate) fn put_relation(connection: &Connection, target: MessageId, relation: Relation) -> Result<()> {
@@ -29,7 +31,7 @@ pub fn list_relations(connection: &Connection, target: MessageId) -> Result<Vec<
     )?;
     let decode_relation = |row: &Row<'_>| {
         Ok(Relation {
-            message: decode_id(row)?,
+            message: decode_id(row, 0)?,
             kind: decode_kind(row, 2)?,
             room: RoomId(row.get::<_, i64>(3)? as u64),
         })
@@ -37,48 +39,96 @@ pub fn list_relations(connection: &Connection, target: MessageId) -> Result<Vec<
     statement.query_map(params![encode_log(target.log), target.sequence], decode_relation)?.collect()
 }
 
-pub(crate) fn put_acknowledgement(
-    connection: &Connection,
-    room: RoomId,
-    target: MessageId,
-    StoredAcknowledgement { entry, carrier, is_confirmed }: &StoredAcknowledgement,
-) -> Result<()> {
+/// Returns the target by which the message `id` is indexed. A tombstone no longer names it.
+pub fn find_target(connection: &Connection, id: MessageId) -> Result<Option<MessageId>> {
+    let mut statement = connection.prepare_cached(
+        "SELECT target_log, target_sequence FROM relations JOIN messages ON id = message WHERE log = ? AND sequence = ?",
+    )?;
+    statement.query_row(params![encode_log(id.log), id.sequence], |row| decode_id(row, 0)).optional()
+}
+
+pub(crate) fn put_acknowledgement(connection: &Connection, order: Order, stored: &StoredAcknowledgement) -> Result<()> {
     let mut statement = connection.prepare_cached(
         "INSERT INTO acknowledgements SELECT NULL, ?1, ?2, ?3, ?4, ?5, ?6, id, ?7 FROM messages WHERE log = ?8 AND sequence = ?9
-         ON CONFLICT DO UPDATE SET is_confirmed = 1 WHERE ?7",
+         ON CONFLICT DO UPDATE SET state = ?7 WHERE state < ?7",
     )?;
+    let StoredAcknowledgement { entry, carrier, state } = stored;
     let parameters = params![
-        encode_log(target.log),
-        target.sequence,
-        room.0 as i64,
+        encode_log(order.id.log),
+        order.id.sequence,
+        order.room.0 as i64,
         entry.server.0,
         entry.user,
         entry.sent_minute,
-        is_confirmed,
+        *state as u8,
         encode_log(carrier.log),
         carrier.sequence,
     ];
     statement.execute(parameters).map(drop)
 }
 
-/// Reads a row that has the columns `server`, `user` and `sent_minute` from index 2 on.
-fn decode_entry(row: &Row<'_>) -> Result<Acknowledgement> {
-    Ok(Acknowledgement { server: ServerId(row.get(2)?), user: row.get(3)?, sent_minute: row.get(4)? })
+/// Returns the acknowledgements that the SQL in `condition` selects, by order and then in order of arrival.
+fn query_acknowledgements(
+    connection: &Connection,
+    condition: &str,
+    parameters: impl Params,
+) -> Result<Vec<(Order, StoredAcknowledgement)>> {
+    let mut statement = connection.prepare_cached(&format!(
+        "SELECT log, sequence, target_log, target_sequence, entry.room, server, entry.user, entry.sent_minute, state
+         FROM acknowledgements AS entry JOIN messages ON messages.id = carrier WHERE {condition} ORDER BY +entry.id"
+    ))?;
+    let decode_row = |row: &Row<'_>| {
+        let order = Order { id: decode_id(row, 2)?, room: RoomId(row.get::<_, i64>(4)? as u64) };
+        let entry = Acknowledgement { server: ServerId(row.get(5)?), user: row.get(6)?, sent_minute: row.get(7)? };
+        let state = match row.get(8)? {
+            0 => AcknowledgementState::Pending,
+            1 => AcknowledgementState::Forwarded,
+            _ => AcknowledgementState::Confirmed,
+        };
+        Ok((order, StoredAcknowledgement { entry, carrier: decode_id(row, 0)?, state }))
+    };
+    let mut rows = statement.query_map(parameters, decode_row)?.collect::<Result<Vec<_>>>()?;
+    rows.sort_by_key(|(order, _)| *order);
+    Ok(rows)
 }
 
-/// Returns the acknowledgements of the message `target` of `room`, in order of arrival.
-pub fn list_acknowledgements(
+/// Returns the acknowledgements of `order`, in order of arrival.
+pub fn list_acknowledgements(connection: &Connection, order: Order) -> Result<Vec<StoredAcknowledgement>> {
+    let parameters = params![encode_log(order.id.log), order.id.sequence, order.room.0 as i64];
+    let rows =
+        query_acknowledgements(connection, "target_log = ? AND target_sequence = ? AND entry.room = ?", parameters)?;
+    Ok(rows.into_iter().map(|(_, stored)| stored).collect())
+}
+
+pub(crate) fn list_pending_acknowledgements(connection: &Connection) -> Result<Vec<(Order, StoredAcknowledgement)>> {
+    query_acknowledgements(connection, "state = 0", [])
+}
+
+/// Returns the acknowledgements that arrived first in the message `carrier`.
+pub fn list_carried_acknowledgements(
     connection: &Connection,
-    room: RoomId,
-    target: MessageId,
-) -> Result<Vec<StoredAcknowledgement>> {
+    carrier: MessageId,
+) -> Result<Vec<(Order, StoredAcknowledgement)>> {
+    query_acknowledgements(connection, "log = ? AND sequence = ?", params![encode_log(carrier.log), carrier.sequence])
+}
+
+/// Returns how many servers are known to have acknowledged `order`, and which users of `server`.
+pub fn summarize_acknowledgements(
+    connection: &Connection,
+    order: Order,
+    server: ServerId,
+) -> Result<(u32, Vec<String>)> {
+    let parameters = params![encode_log(order.id.log), order.id.sequence, order.room.0 as i64, server.0];
+    let server_count = connection
+        .prepare_cached(
+            "SELECT count(DISTINCT server) FROM acknowledgements WHERE target_log = ? AND target_sequence = ? AND room = ?",
+        )?
+        .query_row(&parameters[..3], |row| row.get(0))?;
+    if server_count == 0 {
+        return Ok((0, Vec::new()));
+    }
     let mut statement = connection.prepare_cached(
-        "SELECT log, sequence, server, entry.user, entry.sent_minute, is_confirmed
-         FROM acknowledgements AS entry JOIN messages ON messages.id = carrier
-         WHERE target_log = ? AND target_sequence = ? AND entry.room = ? ORDER BY entry.id",
+        "SELECT user FROM acknowledgements WHERE target_log = ? AND target_sequence = ? AND room = ? AND server = ?",
     )?;
-    let decode_stored = |row: &Row<'_>| {
-        Ok(StoredAcknowledgement { entry: decode_entry(row)?, carrier: decode_id(row)?, is_confirmed: row.get(5)? })
-    };
-    statement.query_map(params![encode_log(target.log), target.sequence, room.0 as i64], decode_stored)?.collect()
+    Ok((server_count, statement.query_map(parameters, |row| row.get(0))?.collect::<Result<_>>()?))
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use rusqlite::{Connection, params};
 use thicket_core::directory::Account;
 use thicket_core::{
-    Delivery, Gap, LogId, Message, MessageId, MessageKind, Priority, Relation, RoomId, ServerId, StateEntry, Storage,
-    StorageError, StoredAcknowledgement,
+    Delivery, Gap, LogId, Message, MessageId, MessageKind, Order, Priority, Relation, RoomId, ServerId, StateEntry,
+    Storage, StorageError, StoredAcknowledgement,
 };
 
 use crate::client::{accounts, rooms};
@@ -376,21 +376,16 @@ impl Storage for SqliteStorage {
         self.read(|connection| relations::list_relations(connection, target))
     }
 
-    fn put_acknowledgement(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-        stored: &StoredAcknowledgement,
-    ) -> Result<(), StorageError> {
-        self.write(|connection| relations::put_acknowledgement(connection, room, target, stored))
+    fn put_acknowledgement(&mut self, order: Order, stored: &StoredAcknowledgement) -> Result<(), StorageError> {
+        self.write(|connection| relations::put_acknowledgement(connection, order, stored))
     }
 
-    fn list_acknowledgements(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-    ) -> Result<Vec<StoredAcknowledgement>, StorageError> {
-        self.read(|connection| relations::list_acknowledgements(connection, room, target))
+    fn list_acknowledgements(&mut self, order: Order) -> Result<Vec<StoredAcknowledgement>, StorageError> {
+        self.read(|connection| relations::list_acknowledgements(connection, order))
+    }
+
+    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
+        self.read(relations::list_pending_acknowledgements)
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {

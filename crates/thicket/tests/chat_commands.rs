@@ -69,7 +69,7 @@ fn user_sends_and_tails_over_tls_until_the_token_is_revoked() {
         (time.to_owned(), rest.trim_start().to_owned())
     };
     assert_eq!(read_line().1, r"[field ops] amina@hq URGENT: clear\u{1b}[2J\nscreen");
-    send_text("live").unwrap();
+    let live_id = send_text("live").unwrap();
     let (time, line) = read_line();
     assert_eq!(line, "[field ops] amina@hq URGENT: live");
 
@@ -85,6 +85,26 @@ fn user_sends_and_tails_over_tls_until_the_token_is_revoked() {
             .unwrap()
             .contains(r#""amina";"";"urgent";"live""#)
     );
+    for (option, body, expected) in [
+        ("--reply-to", "copy", r#"[field ops] amina@hq (reply to amina@hq "live"): copy"#),
+        ("--correct", "alive", r#"[field ops] amina@hq URGENT (corrects amina@hq "live"): alive"#),
+    ] {
+        run_client(&["send", "field ops", option, &live_id, body]).unwrap();
+        assert_eq!(read_line().1, expected);
+    }
+    let certificate = std::fs::read(directory.path().join("certificate.pem")).unwrap();
+    let roots = ureq::tls::RootCerts::new_with_certs(&[ureq::tls::Certificate::from_pem(&certificate).unwrap()]);
+    let provider = thicket_server::config::create_crypto_provider();
+    let tls = ureq::tls::TlsConfig::builder().unversioned_rustls_crypto_provider(provider).root_certs(roots).build();
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).tls_config(tls).build());
+    for (operation, expected) in [
+        ("acknowledgements", r#"amina@hq acknowledged amina@hq "live""#.to_owned()),
+        ("withdrawal", format!("amina@hq withdrew the message of amina@hq of {time}")),
+    ] {
+        let request = agent.post(format!("{url}/v1/rooms/field%20ops/messages/{live_id}/{operation}"));
+        request.header("Authorization", format!("Bearer {token}")).send_empty().unwrap();
+        assert_eq!(read_line().1, format!("[field ops] -- {expected}"));
+    }
     edit_user(&["revoke", "amina"]).unwrap();
     assert!(send_text("refused").unwrap_err().contains("HTTP 401"));
     assert!(!tail.wait().unwrap().success());

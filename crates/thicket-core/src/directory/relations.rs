@@ -67,6 +67,11 @@ impl Directory {
         self.table.get_room(room).is_some_and(|room| room.is_private())
     }
 
+    pub fn count_room_servers(&self, room: RoomId) -> usize {
+        let count_configured = || self.federation.get_rooms().get(room.get_configured_index()?).map(Vec::len);
+        self.table.get_room(room).map(|room| room.count_servers()).or_else(count_configured).unwrap_or(0)
+    }
+
     /// Returns whether `server` may be told who has acknowledged a message of `room`.
     pub fn may_read_acknowledgements(&self, room: RoomId, server: ServerId) -> bool {
         match self.table.get_room(room) {

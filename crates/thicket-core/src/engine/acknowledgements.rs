@@ -1,8 +1,10 @@
 //! Sends, records and reports the acknowledgements of a message, the *order*.
 //!
 //! An acknowledgement is an entry of its server's log that names one recipient, so it survives what a message survives and
-//! reaches no other member. The order's origin has them all, and answers the query of any other server of the room.
+//! reaches no other member. That recipient is the order's origin, or a [collector](super::collection). The order's origin
+//! thus gets them all, and [answers](super::answers) the query of any other server of the room.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
@@ -10,66 +12,64 @@ use sha2::{Digest, Sha256};
 use super::Engine;
 use crate::directory::Outgoing;
 use crate::event::SendError;
-use crate::message::{Acknowledgement, Draft, MAX_USER_NAME_BYTES, Message, MessageId, Priority, RoomId, ServerId};
-use crate::storage::{Relation, Store, StoredAcknowledgement};
+use crate::message::{Acknowledgement, Draft, Message, MessageId, Priority, ServerId};
+use crate::storage::{AcknowledgementState, Order, Relation, Store, StoredAcknowledgement};
 use crate::time::Instant;
 use crate::wire::relation::AcknowledgementBody;
 
-/// This many entries fit in a payload. Besides its name, an entry has at most 16 bytes.
-const MAX_LIST_LENGTH: usize = 8000 / (MAX_USER_NAME_BYTES + 16);
+/// A longer list would delay the messages behind it.
+pub(super) const MAX_LIST_LENGTH: usize = 16;
 
-/// An order, and the room that it is in.
-#[derive(Clone, Copy)]
-struct Order {
-    id: MessageId,
-    room: RoomId,
+pub(super) fn list_acknowledgements(store: &mut Store, order: Order) -> Vec<StoredAcknowledgement> {
+    store.run_operation(|storage| storage.list_acknowledgements(order))
 }
 
-impl Order {
-    fn list_acknowledgements(self, store: &mut Store) -> Vec<StoredAcknowledgement> {
-        store.run_operation(|storage| storage.list_acknowledgements(self.room, self.id))
-    }
-
-    /// Records the `entries` that message `carrier` has.
-    fn put_acknowledgements(self, store: &mut Store, carrier: MessageId, entries: Vec<Acknowledgement>) {
-        for entry in entries {
-            let stored =
-                StoredAcknowledgement { entry, carrier, is_confirmed: carrier.log.origin == self.id.log.origin };
-            store.run_operation(|storage| storage.put_acknowledgement(self.room, self.id, &stored));
-        }
+/// Records the `entries` that message `carrier` has.
+pub(super) fn put_acknowledgements(
+    store: &mut Store,
+    order: Order,
+    carrier: MessageId,
+    entries: &[Acknowledgement],
+    state: AcknowledgementState,
+) {
+    for entry in entries.iter().cloned() {
+        store.run_operation(|storage| {
+            storage.put_acknowledgement(order, &StoredAcknowledgement { entry, carrier, state })
+        });
     }
 }
 
 /// Does not depend on the order of `entries`.
-fn compute_digest<'a>(entries: impl Iterator<Item = &'a StoredAcknowledgement>) -> u32 {
+fn compute_digest(entries: &[StoredAcknowledgement]) -> u32 {
     let hash_entry = |StoredAcknowledgement { entry, .. }: &StoredAcknowledgement| {
         let digest = Sha256::new_with_prefix(entry.server.0.to_be_bytes()).chain_update(&*entry.user).finalize();
         u32::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
     };
-    entries.map(hash_entry).fold(0, u32::wrapping_add)
+    entries.iter().map(hash_entry).fold(0, u32::wrapping_add)
 }
 
 impl Engine {
-    /// Returns the earlier message instead if the user of `draft` has acknowledged `target` already.
+    /// Returns the earlier message instead if `user` has acknowledged `order` already.
     pub(super) fn send_acknowledgement(
         &mut self,
         now: Instant,
         store: &mut Store,
-        draft: Draft,
-        target: MessageId,
+        order: Order,
+        user: Arc<str>,
     ) -> Result<MessageId, SendError> {
-        self.directory.check_draft(store, &draft)?;
-        let order = Order { id: target, room: draft.room };
-        let entry = Acknowledgement { server: self.config.server, user: draft.user, sent_minute: self.minute };
-        let is_same_user = |stored: &StoredAcknowledgement| stored.entry.has_same_user(&entry);
-        if let Some(stored) = order.list_acknowledgements(store).into_iter().find(is_same_user) {
+        let entry = Acknowledgement { server: self.config.server, user, sent_minute: self.minute };
+        if let Some(stored) =
+            list_acknowledgements(store, order).iter().find(|stored| stored.entry.has_same_user(&entry))
+        {
             return Ok(stored.carrier);
         }
-        let draft = self.admit_body(now, order, &entry.user, &AcknowledgementBody::Single, target.log.origin)?;
-        let id = self.append_addressed_draft(now, store, draft, order, target.log.origin);
+        let draft = self.build_draft(order, entry.user.clone(), &AcknowledgementBody::Single);
+        self.admit_addressed_draft(now, &draft, order.get_origin())?;
+        let recipient = self.choose_collector(order).unwrap_or(order.get_origin());
+        let id = self.append_addressed_draft(now, store, draft, order, recipient);
         // The message may be held, and a repeated request must find it meanwhile.
-        order.put_acknowledgements(store, id, vec![entry]);
-        self.publish_written(now, store);
+        let state = self.find_initial_state(now, order, recipient);
+        put_acknowledgements(store, order, id, &[entry], state);
         Ok(id)
     }
 
@@ -77,83 +77,84 @@ impl Engine {
         &mut self,
         now: Instant,
         store: &mut Store,
-        draft: Draft,
-        target: MessageId,
+        order: Order,
     ) -> Result<MessageId, SendError> {
-        self.directory.check_draft(store, &draft)?;
-        if target.log.origin == self.config.server {
-            return Err(SendError::InvalidDraft(format!("message {target} is from this server, which needs no query")));
+        if order.get_origin() == self.config.server {
+            return Err(SendError::InvalidDraft(format!(
+                "message {} is from this server, which needs no query",
+                order.id
+            )));
         }
-        let order = Order { id: target, room: draft.room };
-        let mut known = order.list_acknowledgements(store);
-        known.retain(|stored| stored.is_confirmed);
-        let body = AcknowledgementBody::Query { known_count: known.len() as u32, digest: compute_digest(known.iter()) };
-        let draft = self.admit_body(now, order, &Arc::default(), &body, target.log.origin)?;
-        let relation = Relation { kind: draft.kind, room: order.room, message: MessageId::MIN };
-        let message = self.append_addressed_draft(now, store, draft, order, target.log.origin);
-        store.run_operation(|storage| storage.put_relation(target, Relation { message, ..relation }));
-        self.publish_written(now, store);
+        let mut known = list_acknowledgements(store, order);
+        known.retain(|stored| stored.state == AcknowledgementState::Confirmed);
+        let body = AcknowledgementBody::Query { known_count: known.len() as u32, digest: compute_digest(&known) };
+        let draft = self.build_draft(order, Arc::default(), &body);
+        self.admit_addressed_draft(now, &draft, order.get_origin())?;
+        let message = self.append_addressed_draft(now, store, draft, order, order.get_origin());
+        let relation = Relation { message, kind: body.get_kind(), room: order.room };
+        store.run_operation(|storage| storage.put_relation(order.id, relation));
         Ok(message)
     }
 
     /// Records or answers the plaintext `message`, which has just been shown.
     pub(super) fn receive_acknowledgement(&mut self, now: Instant, store: &mut Store, message: &Message) {
         let Ok((id, room, body)) = AcknowledgementBody::decode(message) else { return };
-        let (order, server) = (Order { id, room }, message.id.log.origin);
+        let (order, server, own_server) = (Order { id, room }, message.id.log.origin, self.config.server);
         match body {
             AcknowledgementBody::Single => {
                 let entry = Acknowledgement { server, user: message.user.clone(), sent_minute: message.sent_minute };
-                order.put_acknowledgements(store, message.id, vec![entry]);
+                let has_entry = |stored: &StoredAcknowledgement| stored.entry.has_same_user(&entry);
+                if server != own_server {
+                    let state = self.find_initial_state(now, order, own_server);
+                    put_acknowledgements(store, order, message.id, &[entry], state);
+                } else if !list_acknowledgements(store, order).iter().any(has_entry) {
+                    // It has returned after a disk loss.
+                    put_acknowledgements(store, order, message.id, &[entry], AcknowledgementState::Forwarded);
+                }
             }
-            AcknowledgementBody::List(entries) => {
-                order.put_acknowledgements(store, message.id, entries);
-                if server == id.log.origin && server != self.config.server {
+            AcknowledgementBody::List { entries, ends_answer }
+                if server == order.get_origin() && server != own_server =>
+            {
+                put_acknowledgements(store, order, message.id, &entries, AcknowledgementState::Confirmed);
+                if ends_answer {
                     let relation = Relation { message: message.id, kind: message.kind, room };
                     store.run_operation(|storage| storage.put_relation(id, relation));
                 }
             }
-            // A server that is recovering a lost disk gets the old queries again, and may lack acknowledgements.
-            AcknowledgementBody::Query { .. } if self.logs.is_rolled_back() && self.is_catching_up() => {}
-            AcknowledgementBody::Query { known_count, digest } => {
-                if id.log.origin == self.config.server && self.directory.may_read_acknowledgements(room, server) {
-                    self.answer_query(now, store, order, server, (known_count as usize, digest));
-                }
+            AcknowledgementBody::List { entries, .. } if own_server == server || own_server == order.get_origin() => {
+                put_acknowledgements(store, order, message.id, &entries, AcknowledgementState::Forwarded);
             }
+            // A server that is recovering a lost disk gets the old queries again, and may lack acknowledgements.
+            AcknowledgementBody::Query { known_count, digest }
+                if own_server == order.get_origin() && !self.is_recovering_disk() =>
+            {
+                let stored = list_acknowledgements(store, order);
+                let known = stored.get(..known_count as usize).filter(|known| compute_digest(known) == digest);
+                self.answers.add_query(order, server, known.map_or(0, <[_]>::len));
+            }
+            _ => {}
         }
     }
 
-    /// Sends `server` the acknowledgements that it lacks, unless this server is busy. The user can then ask again.
-    fn answer_query(&mut self, now: Instant, store: &mut Store, order: Order, server: ServerId, known: (usize, u32)) {
-        let (stored, (known_count, digest)) = (order.list_acknowledgements(store), known);
-        let is_known = stored.get(..known_count).is_some_and(|known| compute_digest(known.iter()) == digest);
-        let entries = stored.into_iter().skip(if is_known { known_count } else { 0 }).map(|stored| stored.entry);
-        let entries = Vec::from_iter(entries);
-        let lists = entries.chunks(MAX_LIST_LENGTH).chain(entries.is_empty().then_some(&[][..]));
-        let admit_list = |list: &[_]| {
-            self.admit_body(now, order, &Arc::default(), &AcknowledgementBody::List(list.to_vec()), server)
-        };
-        for draft in lists.map(admit_list).collect::<Result<Vec<_>, _>>().unwrap_or_default() {
-            self.append_addressed_draft(now, store, draft, order, server);
-        }
+    pub(super) fn is_recovering_disk(&self) -> bool {
+        self.logs.is_rolled_back() && (self.is_catching_up() || !self.logs.are_earlier_logs_complete())
     }
 
-    /// Returns the draft that carries `body` to `recipient`, unless this server is busy.
-    fn admit_body(
-        &mut self,
-        now: Instant,
-        order: Order,
-        user: &Arc<str>,
-        body: &AcknowledgementBody,
-        recipient: ServerId,
-    ) -> Result<Draft, SendError> {
+    fn build_draft(&self, order: Order, user: Arc<str>, body: &AcknowledgementBody) -> Draft {
         let payload = body.encode(Some(order.room).filter(|&room| !self.directory.is_private(room)), self.minute);
-        let draft =
-            Draft { room: order.room, kind: body.get_kind(), priority: Priority::Normal, user: user.clone(), payload };
-        let servers = std::collections::BTreeSet::from([self.config.server, recipient]);
-        self.admit_draft(now, &draft, servers.into_iter().collect()).map(|()| draft)
+        Draft { room: order.room, kind: body.get_kind(), priority: Priority::Normal, user, payload }
     }
 
-    fn append_addressed_draft(
+    pub(super) fn build_list_draft(&self, order: Order, entries: &[Acknowledgement], ends_answer: bool) -> Draft {
+        self.build_draft(order, Arc::default(), &AcknowledgementBody::List { entries: entries.to_vec(), ends_answer })
+    }
+
+    fn admit_addressed_draft(&mut self, now: Instant, draft: &Draft, recipient: ServerId) -> Result<(), SendError> {
+        self.admit_draft(now, draft, BTreeSet::from([self.config.server, recipient]).into_iter().collect())
+    }
+
+    /// The message waits for [`Self::publish_written`].
+    pub(super) fn append_addressed_draft(
         &mut self,
         now: Instant,
         store: &mut Store,

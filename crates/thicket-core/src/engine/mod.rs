@@ -17,7 +17,9 @@ macro_rules! build_view {
 }
 
 mod acknowledgements;
+mod answers;
 mod catch_up;
+mod collection;
 mod health;
 mod maintenance;
 mod nets;
@@ -35,7 +37,9 @@ mod trees;
 
 use std::sync::Arc;
 
+use answers::Answers;
 use catch_up::CatchUp;
+use collection::Collection;
 pub use nets::NetTransmit;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -88,6 +92,8 @@ pub(crate) struct Engine {
     broadcaster: Broadcaster,
     hints: Hints,
     catch_up: CatchUp,
+    collection: Collection,
+    answers: Answers,
     spreading: Spreading,
     start_recovery: StartRecovery,
     pub receipts: ReceiptQueries,
@@ -128,6 +134,8 @@ impl Engine {
             admission: Admission::load(now, &config, &logs, store),
             start_recovery: StartRecovery::new(now),
             catch_up: CatchUp::default(),
+            collection: Collection::new(now),
+            answers: Answers::default(),
             spreading: Spreading::default(),
             hints: Hints::new(&config),
             receipts: ReceiptQueries::default(),
@@ -181,6 +189,8 @@ impl Engine {
             self.logs.write_header(store, self.logs.get_current());
         }
         self.update_directory(now, store);
+        self.review_collection(now, store);
+        self.send_next_answer(now, store);
         if std::mem::take(&mut self.logs.have_rooms_changed) {
             self.forest.set_joined_rooms(self.logs.list_room_changes());
         }
@@ -271,6 +281,7 @@ impl Engine {
             .min(self.forest.get_timeout())
             .min(self.nets.get_timeout())
             .min(self.directory.get_timeout())
+            .min(self.collection.review_at)
             .max(now)
     }
 }

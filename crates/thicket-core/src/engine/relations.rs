@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::Engine;
 use crate::event::SendError;
 use crate::message::{Draft, Message, MessageId, MessageKind, RoomId};
-use crate::storage::{Relation, Store};
+use crate::storage::{Order, Relation, Store};
 use crate::time::Instant;
 
 impl Engine {
@@ -22,11 +22,17 @@ impl Engine {
     ) -> Result<MessageId, SendError> {
         let (target, priority) = self.directory.check_relation(store, &draft, target)?;
         let draft = Draft { priority, ..draft };
-        match draft.kind {
-            MessageKind::ACKNOWLEDGEMENT => self.send_acknowledgement(now, store, draft, target),
-            MessageKind::ACKNOWLEDGEMENT_QUERY => self.send_acknowledgement_query(now, store, draft, target),
-            _ => self.send_message(now, store, draft, Some(target)),
+        if !draft.kind.is_acknowledgement() {
+            return self.send_message(now, store, draft, Some(target));
         }
+        self.directory.check_draft(store, &draft)?;
+        let order = Order { id: target, room: draft.room };
+        let id = match draft.kind {
+            MessageKind::ACKNOWLEDGEMENT => self.send_acknowledgement(now, store, order, draft.user)?,
+            _ => self.send_acknowledgement_query(now, store, order)?,
+        };
+        self.publish_written(now, store);
+        Ok(id)
     }
 
     /// Applies the newly `stored` message without waiting for its turn, since it may be held for hours or only relayed.

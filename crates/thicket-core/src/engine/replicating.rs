@@ -54,6 +54,12 @@ impl Engine {
         }
     }
 
+    pub fn is_forwarded(&self, id: MessageId) -> bool {
+        self.logs.find_log(id.log).filter(|&log| self.logs[log].is_own).is_some_and(|log| {
+            id.sequence < self.logs[log].state.known_end && !self.admission.backlog.contains_message(log, id.sequence)
+        })
+    }
+
     /// Records where the backlog of this server's `log` starts, for the next start and for retention.
     pub(super) fn save_forwarded_end(&mut self, log: LogIndex) {
         let end = self.admission.backlog.find_first_unsent(log).unwrap_or(self.logs[log].state.known_end);

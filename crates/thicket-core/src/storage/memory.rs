@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::relations::TargetIndex;
-use super::{Account, Relation, StateEntry, Storage, StorageError, StoredAcknowledgement};
+use super::{Account, AcknowledgementState, Order, Relation, StateEntry, Storage, StorageError, StoredAcknowledgement};
 use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId};
 
 /// State writes enter the hash table in batches of this length, so that their cache misses overlap.
@@ -57,7 +57,7 @@ pub struct MemoryStorage {
     /// The messages that the open transaction has replaced by tombstones.
     replaced_messages: Vec<Arc<Message>>,
     relations: TargetIndex<Relation>,
-    acknowledgements: TargetIndex<(RoomId, StoredAcknowledgement)>,
+    acknowledgements: TargetIndex<(Order, StoredAcknowledgement)>,
 }
 
 impl MemoryStorage {
@@ -195,30 +195,26 @@ impl Storage for MemoryStorage {
         Ok(self.relations.get_list(target).to_vec())
     }
 
-    fn put_acknowledgement(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-        acknowledgement: &StoredAcknowledgement,
-    ) -> Result<(), StorageError> {
-        let list = self.acknowledgements.edit_list(target);
-        match list
-            .iter_mut()
-            .find(|(other, stored)| *other == room && stored.entry.has_same_user(&acknowledgement.entry))
-        {
-            Some((_, stored)) => stored.is_confirmed |= acknowledgement.is_confirmed,
-            None => list.push((room, acknowledgement.clone())),
+    fn put_acknowledgement(&mut self, order: Order, stored: &StoredAcknowledgement) -> Result<(), StorageError> {
+        let list = self.acknowledgements.edit_list(order.id);
+        match list.iter_mut().find(|(other, known)| *other == order && known.entry.has_same_user(&stored.entry)) {
+            Some((_, known)) => known.state = known.state.max(stored.state),
+            None => list.push((order, stored.clone())),
         }
         Ok(())
     }
 
-    fn list_acknowledgements(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-    ) -> Result<Vec<StoredAcknowledgement>, StorageError> {
-        let list = self.acknowledgements.get_list(target).iter().filter(|(other, _)| *other == room);
+    fn list_acknowledgements(&mut self, order: Order) -> Result<Vec<StoredAcknowledgement>, StorageError> {
+        let list = self.acknowledgements.get_list(order.id).iter().filter(|(other, _)| *other == order);
         Ok(list.map(|(_, stored)| stored.clone()).collect())
+    }
+
+    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
+        let pending =
+            self.acknowledgements.iter_values().filter(|(_, stored)| stored.state == AcknowledgementState::Pending);
+        let mut pending = Vec::from_iter(pending.cloned());
+        pending.sort_by_key(|(order, _)| *order);
+        Ok(pending)
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub use account::{ACCOUNT_ID_BITS, Account, AccountId};
 pub(crate) use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
-pub use relations::{Relation, StoredAcknowledgement};
+pub use relations::{AcknowledgementState, Order, Relation, StoredAcknowledgement};
 pub use state::is_log_state_key;
 pub(crate) use state::{StateKey, StoredState, describe_damage};
 
@@ -77,20 +77,14 @@ pub trait Storage {
     /// Returns the entries of [`Self::put_relation`], in any order.
     fn list_relations(&mut self, target: MessageId) -> Result<Vec<Relation>, StorageError>;
 
-    /// Records an acknowledgement of the message `target` of `room`. If its user has one, it can only set `is_confirmed`.
-    fn put_acknowledgement(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-        acknowledgement: &StoredAcknowledgement,
-    ) -> Result<(), StorageError>;
+    /// Records an acknowledgement of `order`. If its user has one, only the state of that can rise.
+    fn put_acknowledgement(&mut self, order: Order, stored: &StoredAcknowledgement) -> Result<(), StorageError>;
 
-    /// Returns the entries of [`Self::put_acknowledgement`], oldest first.
-    fn list_acknowledgements(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-    ) -> Result<Vec<StoredAcknowledgement>, StorageError>;
+    /// Returns the acknowledgements of `order`, oldest first.
+    fn list_acknowledgements(&mut self, order: Order) -> Result<Vec<StoredAcknowledgement>, StorageError>;
+
+    /// Returns the acknowledgements whose state is [`AcknowledgementState::Pending`], by order and then oldest first.
+    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError>;
 
     /// Returns the entries of the directory, in any order.
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError>;

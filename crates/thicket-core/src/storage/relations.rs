@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::message::{Acknowledgement, MessageId, MessageKind, RoomId};
+use crate::message::{Acknowledgement, MessageId, MessageKind, RoomId, ServerId};
 
 /// A stored message that refers to a target. The target need not be stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,8 +18,31 @@ pub struct StoredAcknowledgement {
     pub entry: Acknowledgement,
     /// The first stored message that had the entry. Deleting that message deletes the entry.
     pub carrier: MessageId,
-    /// Whether a message from the origin of the acknowledged message has had the entry.
-    pub is_confirmed: bool,
+    pub state: AcknowledgementState,
+}
+
+/// A message that users acknowledge, and the room that it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Order {
+    pub id: MessageId,
+    pub room: RoomId,
+}
+
+impl Order {
+    pub fn get_origin(self) -> ServerId {
+        self.id.log.origin
+    }
+}
+
+/// How far an acknowledgement is known to have come. It only rises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum AcknowledgementState {
+    /// This server may yet have to send it to the order's origin.
+    Pending,
+    /// It is at the order's origin, or on its way there.
+    Forwarded,
+    /// The order's origin has listed it in an answer.
+    Confirmed,
 }
 
 /// Lists of values by target, with a rollback, for [`MemoryStorage`](super::MemoryStorage).
@@ -39,6 +62,10 @@ impl<T> Default for TargetIndex<T> {
 impl<T: Clone> TargetIndex<T> {
     pub fn get_list(&self, target: MessageId) -> &[T] {
         self.lists.get(&target).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn iter_values(&self) -> impl Iterator<Item = &T> {
+        self.lists.values().flatten()
     }
 
     pub fn edit_list(&mut self, target: MessageId) -> &mut Vec<T> {

@@ -322,6 +322,10 @@ impl Forest {
         self.trees[index].interest.contains_server(server)
     }
 
+    pub fn get_root(&self, index: usize) -> Option<Root> {
+        self.trees[index].root
+    }
+
     pub fn get_parent(&self, index: usize) -> Option<LinkId> {
         self.trees[index].parent
     }

@@ -65,19 +65,20 @@ impl Message {
 pub enum AcknowledgementBody {
     /// The message's own user acknowledges the target.
     Single,
-    List(Vec<Acknowledgement>),
-    /// Asks for a list. The sender has the first `known_count` entries of the receiver's, if those have `digest`.
-    Query {
-        known_count: u32,
-        digest: u32,
+    List {
+        entries: Vec<Acknowledgement>,
+        /// Whether this list ends the answer to a query.
+        ends_answer: bool,
     },
+    /// Asks for a list. The sender has the first `known_count` entries of the receiver's, if those have `digest`.
+    Query { known_count: u32, digest: u32 },
 }
 
 impl AcknowledgementBody {
     pub fn get_kind(&self) -> MessageKind {
         match self {
             Self::Single => MessageKind::ACKNOWLEDGEMENT,
-            Self::List(_) => MessageKind::ACKNOWLEDGEMENT_LIST,
+            Self::List { .. } => MessageKind::ACKNOWLEDGEMENT_LIST,
             Self::Query { .. } => MessageKind::ACKNOWLEDGEMENT_QUERY,
         }
     }
@@ -88,7 +89,10 @@ impl AcknowledgementBody {
         room.into_iter().for_each(|room| write_room(room, &mut writer));
         match self {
             Self::Single => {}
-            Self::List(entries) => write_entries(entries, minute, &mut writer),
+            Self::List { entries, ends_answer } => {
+                writer.write_flag(*ends_answer);
+                write_entries(entries, minute, &mut writer);
+            }
             &Self::Query { known_count, digest } => {
                 writer.write_golomb(known_count, COUNT_ORDER);
                 writer.write_bits(digest, if known_count > 0 { 32 } else { 0 });
@@ -102,7 +106,10 @@ impl AcknowledgementBody {
         let (target, mut reader) = read_target(message)?;
         let room = if message.addressing.is_encrypted() { message.room } else { read_room(&mut reader)? };
         let body = match message.kind {
-            MessageKind::ACKNOWLEDGEMENT_LIST => Self::List(read_entries(&mut reader, message.sent_minute)?),
+            MessageKind::ACKNOWLEDGEMENT_LIST => Self::List {
+                ends_answer: reader.read_flag()?,
+                entries: read_entries(&mut reader, message.sent_minute)?,
+            },
             MessageKind::ACKNOWLEDGEMENT_QUERY => {
                 let known_count = reader.read_golomb(COUNT_ORDER)?;
                 Self::Query { known_count, digest: reader.read_bits(if known_count > 0 { 32 } else { 0 })? }
@@ -213,7 +220,7 @@ mod tests {
             };
             for body in [
                 AcknowledgementBody::Single,
-                AcknowledgementBody::List(entries.into_iter().map(build_entry).collect()),
+                AcknowledgementBody::List { entries: entries.into_iter().map(build_entry).collect(), ends_answer: digest % 2 == 0 },
                 AcknowledgementBody::Query { known_count, digest },
                 AcknowledgementBody::Query { known_count: 0, digest: 0 },
             ] {

@@ -30,7 +30,7 @@ struct StreamParameters {
     notices: bool,
 }
 
-/// Stream the `message`, `preview`, `gap` and `disk_loss` events of all joined rooms
+/// Stream the `message`, `preview`, `withdrawal`, `acknowledgements`, `gap` and `disk_loss` events of all joined rooms
 #[utoipa::path(get, path = "/v1/events",
     params(StreamParameters, ("Last-Event-ID" = Option<String>, Header, description = "Overrides `after`")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]
@@ -67,6 +67,8 @@ fn format_entry(entry: &Entry) -> EventResult {
     match &entry.item {
         Item::Message(message) => event.event("message").json_data(message),
         Item::Preview(message) => event.event("preview").json_data(message),
+        Item::Withdrawal(withdrawal) => event.event("withdrawal").json_data(withdrawal),
+        Item::Acknowledgements(batch) => event.event("acknowledgements").json_data(batch),
         Item::Gap(gap) => event.event(if gap.is_disk_loss() { "disk_loss" } else { "gap" }).json_data(gap),
     }
 }

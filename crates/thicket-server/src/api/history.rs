@@ -13,7 +13,8 @@ use utoipa_axum::routes;
 use super::{ErrorBody, RoomPath, Routes, ServiceState, parse_cursor, parse_history_cursor};
 use crate::http::extract::{JsonBody, Path, Query};
 use crate::service::{
-    Entry, Error, GapView, HistoryRequest, Item, MessageView, PageQuery, ReadMark, Result, Service, Session, UnreadView,
+    AcknowledgementBatch, Entry, Error, GapView, HistoryRequest, Item, MessageView, PageQuery, ReadMark, Result,
+    Service, Session, UnreadView, WithdrawalView,
 };
 
 const DEFAULT_PAGE_LIMIT: usize = 100;
@@ -50,6 +51,10 @@ struct MessagePage {
     messages: Vec<MessageView>,
     /// Held messages that are urgent or the user's own. Each appears among `messages` later.
     previews: Vec<MessageView>,
+    /// Withdrawals that arrived among `messages`. Their targets may be on earlier pages.
+    withdrawals: Vec<WithdrawalView>,
+    /// Likewise for acknowledgements.
+    acknowledgements: Vec<AcknowledgementBatch>,
     gaps: Vec<GapView>,
     /// The room's servers that lost their stored data, and with it any message that had not left them.
     disk_losses: Vec<GapView>,
@@ -90,6 +95,8 @@ async fn list_messages(
         match &entry.item {
             Item::Message(message) => page.messages.push(build_view(message)),
             Item::Preview(message) => page.previews.push(build_view(message)),
+            Item::Withdrawal(withdrawal) => page.withdrawals.push(WithdrawalView::clone(withdrawal)),
+            Item::Acknowledgements(batch) => page.acknowledgements.push(AcknowledgementBatch::clone(batch)),
             Item::Gap(gap) if gap.is_disk_loss() => page.disk_losses.push(gap.clone()),
             Item::Gap(gap) => page.gaps.push(gap.clone()),
         }

@@ -4,13 +4,13 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
-use thicket_core::Priority;
+use thicket_core::{MessageKind, Priority};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::{ErrorBody, RoomPath, Routes, ServiceState};
 use crate::http::extract::{JsonBody, Path};
-use crate::service::{DeliveryView, Error, MessageView, Result, SendRequest, Session};
+use crate::service::{Content, DeliveryView, Error, MessageView, Result, SendRequest, Service, Session};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
@@ -27,16 +27,27 @@ struct NewMessage {
     #[serde(default)]
     #[schema(value_type = String, pattern = "^(normal|urgent)$", default = "normal")]
     priority: Priority,
+    /// The ID of a message of the room, which this one answers.
+    reply_to: Option<String>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "it only documents the header")]
+pub(super) struct IdempotencyKey {
+    /// A retry returns the same message.
+    #[param(rename = "Idempotency-Key")]
+    key: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
-struct MessageReference {
+pub(super) struct MessageReference {
     message_id: String,
 }
 
 /// Save a message and send it to the room's servers
 #[utoipa::path(post, path = "/v1/rooms/{room}/messages", request_body = NewMessage,
-    params(RoomPath, ("Idempotency-Key" = Option<String>, Header, description = "A retry returns the same message")),
+    params(RoomPath, IdempotencyKey),
     responses(
         (status = CREATED, description = "The message is durable", body = MessageReference),
         (status = TOO_MANY_REQUESTS, description = "Nothing was saved", body = ErrorBody,
@@ -47,31 +58,45 @@ async fn send_message(
     session: Session,
     Path(path): Path<RoomPath>,
     headers: HeaderMap,
-    JsonBody(NewMessage { body, priority }): JsonBody<NewMessage>,
+    JsonBody(NewMessage { body, priority, reply_to }): JsonBody<NewMessage>,
+) -> Result<(StatusCode, Json<MessageReference>)> {
+    let content = match reply_to {
+        Some(target) => Content::from_relation(MessageKind::REPLY, &target, body, priority)?,
+        None => Content { body, priority, relation: None },
+    };
+    save_message(&service, &session, &path.room, &headers, content).await
+}
+
+pub(super) async fn save_message(
+    service: &Service,
+    session: &Session,
+    room: &str,
+    headers: &HeaderMap,
+    content: Content,
 ) -> Result<(StatusCode, Json<MessageReference>)> {
     let idempotency_key = headers.get("idempotency-key").map(|value| {
         let key = str::from_utf8(value.as_bytes()).map(str::to_owned);
         key.map_err(|_| Error::Invalid(format!("Idempotency-Key is {value:?}, but must be UTF-8")))
     });
     let idempotency_key = idempotency_key.transpose()?;
-    let room = match service.rooms.resolve_room(&session, &path.room) {
+    let room = match service.rooms.resolve_room(session, room) {
         Ok(room) => room,
         // A private room is unknown to a user who has left it since the first attempt.
         Err(error) => {
-            let sent = service.sender.find_sent_message(&session, "", idempotency_key.as_deref()).await?;
+            let sent = service.sender.find_sent_message(session, "", idempotency_key.as_deref()).await?;
             sent.and_then(|(_, room)| room).ok_or(error)?
         }
     };
-    let request = SendRequest { room, body, priority, key_scope: String::new(), idempotency_key, must_match_key: true };
-    let id = service.sender.send_message(&session, request).await?;
+    let request = SendRequest { room, content, key_scope: String::new(), idempotency_key, must_match_key: true };
+    let id = service.sender.send_message(session, request).await?;
     Ok((StatusCode::CREATED, Json(MessageReference { message_id: id.to_string() })))
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
-struct MessagePath {
-    room: String,
-    message_id: String,
+pub(super) struct MessagePath {
+    pub room: String,
+    pub message_id: String,
 }
 
 /// Get one message

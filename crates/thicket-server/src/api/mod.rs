@@ -4,6 +4,7 @@ mod account;
 mod events;
 mod history;
 mod messages;
+mod relations;
 mod rooms;
 mod search;
 mod user_lists;
@@ -47,6 +48,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         account::list_routes(),
         rooms::list_routes(),
         messages::list_routes(),
+        relations::list_routes(),
         history::list_routes(),
         search::list_routes(),
         events::list_routes(),

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use serde_json::{Map, Value, json};
 use thicket_core::directory::{Access, Membership};
 use thicket_core::{Presence, Priority, RoomId};
+use thicket_store::client::messages::SentMessage;
 
 use super::ids::{format_address, format_room_id, format_user_id};
+use super::relations::{add_relations, format_reactions, format_redactions};
 use super::responses::{Content, Event};
 use crate::service::{Entry, Item, MemberView, MessageView, RoomView, Session, UserAddress};
 
@@ -19,7 +21,7 @@ pub const PRIORITY_KEY: &str = "thicket.priority";
 pub const SIGNED_KEY: &str = "thicket.signed";
 /// In a preview, the ID that the message's own event will have.
 const PREVIEW_KEY: &str = "thicket.preview_of";
-const PREVIEW_ID_PREFIX: &str = "$preview-";
+pub const PREVIEW_ID_PREFIX: &str = "$preview-";
 
 pub fn compute_hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
@@ -31,8 +33,10 @@ pub fn get_key_scope(session: &Session, room: RoomId) -> String {
 }
 
 /// The client has received the timeline up to `known_position`, and so the previews in that part.
-pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_position: u64) -> Event {
-    match &entry.item {
+pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_position: u64) -> Vec<Event> {
+    let event = match &entry.item {
+        Item::Withdrawal(withdrawal) => return format_redactions(session, withdrawal),
+        Item::Acknowledgements(batch) => return format_reactions(session, batch),
         Item::Message(message) => format_message(
             session,
             message,
@@ -52,11 +56,13 @@ pub fn format_entry(session: &Session, room: RoomId, entry: &Entry, known_positi
                 sender: SYSTEM_USER_ID.to_owned(),
                 timestamp_ms: gap.shown_at_ms,
                 content: Content::Message { msgtype: "m.notice", body, optional_fields: Map::new() },
+                redacts: None,
                 state_key: None,
                 unsigned: None,
             }
         }
-    }
+    };
+    vec![event]
 }
 
 /// Returns an event of its own, since a client would leave the message where the preview is if they shared an ID.
@@ -66,6 +72,7 @@ fn format_preview(message: &MessageView) -> Event {
     fields.extend(is_urgent.then(|| (PRIORITY_KEY.to_owned(), json!(message.priority))));
     fields.extend(is_urgent.then(|| ("m.mentions".to_owned(), json!({"room": true}))));
     let mark = if is_urgent { "[URGENT] " } else { "" };
+    let mark = if message.corrects.is_some() { format!("{mark}[Correction] ") } else { mark.to_owned() };
     let body = format!("{mark}[Preview: held until earlier messages from {} arrive] {}", message.origin, message.body);
     Event {
         event_type: "m.room.message",
@@ -74,36 +81,53 @@ fn format_preview(message: &MessageView) -> Event {
         sender: format_user_id(&message.user, &message.origin),
         timestamp_ms: message.sent_at_ms,
         content: Content::Message { msgtype: "m.notice", body, optional_fields: fields },
+        redacts: None,
         state_key: None,
         unsigned: None,
     }
 }
 
-/// Returns the ID of the message that the event `event_id` shows or previews.
+/// Returns the ID of the message that the event `event_id` shows or previews. The further events of a message have a suffix.
 pub fn get_message_id(event_id: &str) -> &str {
+    let event_id = event_id.split_once('.').map_or(event_id, |(first_id, _)| first_id);
     event_id.strip_prefix(PREVIEW_ID_PREFIX).unwrap_or(event_id.trim_start_matches('$'))
 }
 
 /// A message `is_previewed` if the client has had its preview, and then does not notify the user again.
 pub fn format_message(session: &Session, message: &MessageView, is_previewed: bool) -> Event {
-    let own_send = message.sent_message.as_ref().filter(|sent| {
-        session.get_user().is_ok_and(|user| **user == sent.user)
-            && sent.key_scope == get_key_scope(session, message.room_id)
-    });
+    let unsigned = format_transaction(session, message.room_id, message.sent_message.as_ref());
+    add_relations(session, message, Event { unsigned, ..format_text(message, is_previewed) })
+}
+
+/// Returns the field `unsigned` that tells a device of its own event.
+pub fn format_transaction(session: &Session, room: RoomId, sent: Option<&SentMessage>) -> Option<Value> {
+    let is_own = |sent: &&SentMessage| {
+        session.get_user().is_ok_and(|user| **user == sent.user) && sent.key_scope == get_key_scope(session, room)
+    };
+    sent.filter(is_own).map(|sent| json!({"transaction_id": sent.idempotency_key}))
+}
+
+/// The send time has a resolution of one minute, which the arrival time refines.
+pub fn refine_timestamp_ms(sent_at_ms: u64, shown_at_ms: Option<u64>) -> u64 {
+    shown_at_ms.unwrap_or(0).clamp(sent_at_ms, sent_at_ms + 59_999)
+}
+
+/// Returns the event of `message` without its relations.
+pub fn format_text(message: &MessageView, is_previewed: bool) -> Event {
     Event {
         event_type: "m.room.message",
         event_id: format!("${}", message.message_id),
         room_id: format_room_id(message.room_id),
         sender: format_user_id(&message.user, &message.origin),
-        // The send time has a resolution of one minute, which the arrival time refines.
-        timestamp_ms: message.shown_at_ms.unwrap_or(0).clamp(message.sent_at_ms, message.sent_at_ms + 59_999),
+        timestamp_ms: refine_timestamp_ms(message.sent_at_ms, message.shown_at_ms),
         content: Content::Message {
             msgtype: if message.undecodable { "m.notice" } else { "m.text" },
             body: message.body.clone(),
             optional_fields: format_marks(message, is_previewed),
         },
+        redacts: None,
         state_key: None,
-        unsigned: own_send.map(|sent| json!({"transaction_id": sent.idempotency_key})),
+        unsigned: None,
     }
 }
 
@@ -146,6 +170,7 @@ fn format_state_event(
         sender: sender.to_owned(),
         timestamp_ms: 0,
         content,
+        redacts: None,
         state_key: Some(state_key.to_owned()),
         unsigned: None,
     }
@@ -183,14 +208,17 @@ pub fn format_listed_member(room: RoomId, member: &MemberView) -> Event {
 
 /// Returns the senders of `entries` with their display names. An open room's remote members are known only through what they send.
 pub fn list_senders(entries: &[Arc<Entry>]) -> BTreeMap<UserAddress, Option<String>> {
-    let get_sender = |entry: &Arc<Entry>| match &entry.item {
-        Item::Message(message) | Item::Preview(message) => Some((
+    let list_entry_senders = |entry: &Arc<Entry>| match &entry.item {
+        Item::Message(message) | Item::Preview(message) => vec![(
             UserAddress { user: message.user.clone(), server: message.origin.clone() },
             message.display_name.clone(),
-        )),
-        Item::Gap(_) => None,
+        )],
+        Item::Acknowledgements(batch) => {
+            batch.users.iter().map(|view| (view.address.clone(), view.display_name.clone())).collect()
+        }
+        Item::Withdrawal(_) | Item::Gap(_) => Vec::new(),
     };
-    entries.iter().filter_map(get_sender).collect()
+    entries.iter().flat_map(list_entry_senders).collect()
 }
 
 /// Returns member events for `users` if `room` is open, and otherwise none, since its member list is exact.
@@ -221,7 +249,7 @@ pub fn format_room_state(room: &RoomView, members: &[MemberView]) -> Vec<Event> 
     let topic = (!notes.is_empty()).then(|| ("m.room.topic", json!({"topic": notes.join(" ")})));
     let settings = settings.into_iter().chain(topic);
     let settings = settings.map(|(event_type, content)| {
-        format_state_event(room.id, event_type, "", SYSTEM_USER_ID, Content::Setting(content))
+        format_state_event(room.id, event_type, "", SYSTEM_USER_ID, Content::Other(content))
     });
     settings.chain(members.iter().map(|member| format_listed_member(room.id, member))).collect()
 }

@@ -13,9 +13,9 @@ use super::events::{
 use super::ids::{check_own_user_id, parse_room_id};
 use super::sync::parse_token_cursor;
 use super::timeline::read_messages;
-use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature};
+use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature, relations};
 use crate::http::extract::{JsonBody, Path, Query, WRONG_JSON_REASON};
-use crate::service::{Error, HistoryRequest, ReadMark, Result, SendRequest};
+use crate::service::{Content, Error, HistoryRequest, ReadMark, Result, SendRequest, Service, Session};
 
 pub(super) const DEFAULT_PAGE_LIMIT: usize = 10;
 pub(super) const MAX_PAGE_LIMIT: usize = 200;
@@ -23,6 +23,7 @@ pub(super) const MAX_PAGE_LIMIT: usize = 200;
 pub(super) fn list_routes() -> Routes {
     Routes::new()
         .route("/rooms/{room}/send/{event_type}/{transaction}", put(send_message))
+        .route("/rooms/{room}/redact/{event}/{transaction}", put(redact_event))
         .route("/rooms/{room}/messages", get(list_messages))
         .route("/rooms/{room}/event/{event}", get(get_event))
         .route("/rooms/{room}/typing/{user}", put(set_typing))
@@ -30,20 +31,25 @@ pub(super) fn list_routes() -> Routes {
         .route("/rooms/{room}/read_markers", post(post_read_markers))
 }
 
-/// Returns the text and the priority of an `m.room.message`.
-fn parse_content(content: &Value) -> Result<(String, Priority)> {
+/// These are below `v1`.
+pub(super) fn list_relation_routes() -> Routes {
+    Routes::new()
+        .route("/rooms/{room}/relations/{event}", get(list_edits))
+        .route("/rooms/{room}/relations/{event}/m.replace", get(list_edits))
+        .route("/rooms/{room}/relations/{event}/m.replace/m.room.message", get(list_edits))
+}
+
+/// Returns the text and the priority of an `m.room.message`. `select_text` returns the part of its body to send.
+fn parse_text(content: &Value, select_text: fn(&str) -> &str) -> Result<(String, Priority)> {
     let get_string = |field: &str| {
         content[field].as_str().ok_or_else(|| {
             Error::Invalid(format!("{field} is {}, but must be a string", content[field]))
                 .with_reason(WRONG_JSON_REASON)
         })
     };
-    if content["m.relates_to"].as_object().is_some_and(|relation| !relation.is_empty()) {
-        return Err(refuse_feature("m.relates_to (an edit, a reply or a thread)"));
-    }
     let body = match get_string("msgtype")? {
-        "m.text" | "m.notice" => get_string("body")?.to_owned(),
-        "m.emote" => format!("/me {}", get_string("body")?),
+        "m.text" | "m.notice" => select_text(get_string("body")?).to_owned(),
+        "m.emote" => format!("/me {}", select_text(get_string("body")?)),
         message_type => return Err(refuse_feature(format_args!("msgtype {message_type:?}"))),
     };
     let mentions_room = content["m.mentions"]["room"] == true || body.split_whitespace().next() == Some("@room");
@@ -58,19 +64,34 @@ async fn send_message(
     Path((room_id, event_type, transaction_id)): Path<(String, String, String)>,
     JsonBody(content): JsonBody<Value>,
 ) -> Reply {
-    if event_type != "m.room.message" {
-        return Err(refuse_feature(format_args!("event type {event_type:?}")));
-    }
-    let (room, (body, priority)) = (parse_room_id(&service, &session, &room_id)?, parse_content(&content)?);
-    let request = SendRequest {
-        room,
-        body,
-        priority,
-        key_scope: get_key_scope(&session, room),
-        idempotency_key: Some(transaction_id),
-        must_match_key: false,
+    let content = match event_type.as_str() {
+        "m.room.message" => relations::parse_message(&content, parse_text)?,
+        "m.reaction" => relations::parse_reaction(&content)?,
+        "m.room.redaction" => relations::parse_redaction(content["redacts"].as_str().unwrap_or_default())?,
+        _ => return Err(refuse_feature(format_args!("event type {event_type:?}"))),
     };
-    Ok(Json(json!({"event_id": format!("${}", service.sender.send_message(&session, request).await?)})))
+    save_event(&service, &session, &room_id, transaction_id, content).await
+}
+
+async fn redact_event(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path((room_id, event_id, transaction_id)): Path<(String, String, String)>,
+) -> Reply {
+    save_event(&service, &session, &room_id, transaction_id, relations::parse_redaction(&event_id)?).await
+}
+
+async fn save_event(
+    service: &Service,
+    session: &Session,
+    room_id: &str,
+    transaction_id: String,
+    content: Content,
+) -> Reply {
+    let room = parse_room_id(service, session, room_id)?;
+    let (key_scope, idempotency_key) = (get_key_scope(session, room), Some(transaction_id));
+    let request = SendRequest { room, content, key_scope, idempotency_key, must_match_key: false };
+    Ok(Json(json!({"event_id": format!("${}", service.sender.send_message(session, request).await?)})))
 }
 
 #[derive(Deserialize)]
@@ -104,7 +125,8 @@ async fn list_messages(
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT).clamp(1, MAX_PAGE_LIMIT);
     let page = read_messages(&service, &session, room.id, HistoryRequest { from, to, is_backward, limit }).await?;
     let mut reply = json!({"start": page.start.to_string()});
-    reply["chunk"] = page.entries.iter().map(|entry| json!(format_entry(&session, room.id, entry, 0))).collect();
+    reply["chunk"] =
+        json!(Vec::from_iter(page.entries.iter().flat_map(|entry| format_entry(&session, room.id, entry, 0))));
     reply["state"] = json!(format_inferred_members(&room, list_senders(&page.entries)));
     if !page.entries.is_empty() {
         reply["end"] = page.end.to_string().into();
@@ -120,6 +142,17 @@ async fn get_event(
     let room = parse_room_id(&service, &session, &room_id)?;
     let message = service.history.find_message(&session, room, event_id.trim_start_matches('$')).await?;
     Ok(Json(json!(format_message(&session, &message, false))))
+}
+
+/// Returns the edit history of a message, newest first.
+async fn list_edits(
+    State(service): ServiceState,
+    Client(session): Client,
+    Path((room_id, event_id)): Path<(String, String)>,
+) -> Reply {
+    let room = parse_room_id(&service, &session, &room_id)?;
+    let message = service.history.find_message(&session, room, get_message_id(&event_id)).await?;
+    Ok(Json(json!({"chunk": Vec::from_iter(relations::format_corrections(&message).into_iter().rev())})))
 }
 
 #[derive(Deserialize)]

@@ -6,6 +6,7 @@ mod events;
 mod ids;
 mod messages;
 mod power_levels;
+mod relations;
 mod responses;
 mod rooms;
 mod search;
@@ -50,6 +51,7 @@ pub(crate) fn build_router(service: Arc<Service>) -> Router {
         .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, HeaderName::from_static("x-requested-with")]);
     let router = Router::new()
         .route("/client/versions", get(Json(versions)))
+        .nest("/client/v1", messages::list_relation_routes())
         .nest("/client/r0", routes.clone())
         .nest("/client/v3", routes)
         .fallback(async |method, uri| (StatusCode::NOT_FOUND, describe_unsupported(method, uri)))

@@ -28,11 +28,12 @@ pub fn format_power_levels(room: &RoomView, members: &[MemberView]) -> Value {
     // A client lets a user edit only those with a lower level, so nobody seems able to remove this one.
     users.insert(SYSTEM_USER_ID.to_owned(), ADMINISTRATOR_LEVEL);
     let invite_level = if room.access == Access::InviteOnly { ADMINISTRATOR_LEVEL } else { ADMINISTRATOR_LEVEL + 1 };
-    let events = json!({MESSAGE_TYPE: if room.restricted { POSTER_LEVEL } else { 0 }, "m.room.power_levels": ADMINISTRATOR_LEVEL});
+    let events = json!({MESSAGE_TYPE: if room.restricted { POSTER_LEVEL } else { 0 }, "m.room.power_levels": ADMINISTRATOR_LEVEL,
+        "m.reaction": 0, "m.room.redaction": 0});
     json!({
         "users": users, "users_default": 0, "events": events, "events_default": ADMINISTRATOR_LEVEL + 1,
         "state_default": ADMINISTRATOR_LEVEL + 1, "ban": ADMINISTRATOR_LEVEL, "kick": ADMINISTRATOR_LEVEL,
-        "redact": ADMINISTRATOR_LEVEL + 1, "invite": invite_level, "notifications": {"room": 0},
+        "redact": ADMINISTRATOR_LEVEL, "invite": invite_level, "notifications": {"room": 0},
     })
 }
 

@@ -16,6 +16,8 @@ pub struct Event {
     pub timestamp_ms: u64,
     pub content: Content,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub redacts: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub state_key: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unsigned: Option<Value>,
@@ -34,7 +36,7 @@ pub enum Content {
         membership: &'static str,
         displayname: String,
     },
-    Setting(Value),
+    Other(Value),
 }
 
 #[derive(Serialize)]

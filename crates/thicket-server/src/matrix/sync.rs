@@ -363,7 +363,7 @@ impl ResponseBuilder {
 
         let known_position = since.map_or(0, |since| since.position);
         let timeline_events =
-            entries.iter().map(|entry| events::format_entry(session, room.id, entry, known_position)).collect();
+            entries.iter().flat_map(|entry| events::format_entry(session, room.id, entry, known_position)).collect();
         Ok(JoinedRoom {
             state: EventList { events: state_events },
             timeline: Timeline { events: timeline_events, limited: is_limited, prev_batch: previous.to_string() },

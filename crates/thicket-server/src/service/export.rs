@@ -65,6 +65,23 @@ fn format_time(unix_time_ms: u64, format: &str) -> String {
     Timestamp::from_millisecond(unix_time_ms as i64).unwrap_or(Timestamp::MAX).strftime(format).to_string()
 }
 
+/// Each note starts with a word of its own, so a spreadsheet takes none for a formula.
+fn list_notes(message: &MessageView) -> Vec<String> {
+    let flags = [(message.recovered, "recovered"), (message.history, "history"), (message.undecodable, "undecodable")];
+    let relations = [
+        message.reply_to.as_ref().map(|target| format!("reply to {target}")),
+        message.corrects.as_ref().map(|target| format!("corrects {target}")),
+        message.corrections.last().map(|correction| format!("corrected by {}", correction.message_id)),
+        message.withdrawal.as_ref().map(|withdrawal| format!("withdrawn by {}@{}", withdrawal.user, withdrawal.origin)),
+    ];
+    flags
+        .into_iter()
+        .filter(|(is_set, _)| *is_set)
+        .map(|(_, note)| note.to_owned())
+        .chain(relations.into_iter().flatten())
+        .collect()
+}
+
 impl RoomExport {
     /// Returns the next lines, and the rest of the room if there is any.
     fn write_batch(mut self, history: &History, connection: &Connection) -> rusqlite::Result<(String, Option<Self>)> {
@@ -107,8 +124,6 @@ impl RoomExport {
     }
 
     fn format_message(&self, message: &MessageView) -> String {
-        let notes =
-            [(message.recovered, "recovered"), (message.history, "history"), (message.undecodable, "undecodable")];
         let cells: [&str; COLUMNS.len()] = [
             &format_time(message.sent_at_ms, "%F %R"),
             &format_time(message.shown_at_ms.unwrap_or_default(), "%F %T"),
@@ -118,7 +133,7 @@ impl RoomExport {
             &escape_text(message.display_name.as_deref().unwrap_or_default()),
             if message.priority == Priority::Urgent { "urgent" } else { "normal" },
             &escape_text(&message.body),
-            &Vec::from_iter(notes.into_iter().filter_map(|(is_set, note)| is_set.then_some(note))).join(", "),
+            &list_notes(message).join(", "),
             &message.message_id,
         ];
         format_row(cells, self.delimiter)

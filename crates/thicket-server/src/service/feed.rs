@@ -119,6 +119,13 @@ fn find_sent_message<'a>(entry: &'a Entry, ids: &BTreeSet<MessageId>) -> Option<
     ids.contains(&message.sent_message.as_ref()?.id).then_some(message)
 }
 
+fn changes_earlier_message(entry: &Entry) -> bool {
+    match &entry.item {
+        Item::Message(message) | Item::Preview(message) => message.corrects.is_some(),
+        item => matches!(item, Item::Withdrawal(_)),
+    }
+}
+
 /// Removes each preview whose message is among `entries` too.
 fn remove_superseded_previews(entries: &mut Vec<Arc<Entry>>) {
     let get_preview_position =
@@ -261,23 +268,26 @@ impl Feed {
             // Both are from one snapshot, so no client gets an entry that was saved after it lost access.
             let snapshot = self.database.read_with(self, move |feed, connection| {
                 let page = feed.history.query_page(connection, &PageQuery::new(Some(end), false, limit))?;
-                for entry in page.iter().flat_map(|page| &page.entries) {
-                    if let Item::Message(message) | Item::Preview(message) = &entry.item {
-                        feed.recent_messages.refresh_room(connection, message.room_id)?;
-                    }
+                for room in page.iter().flat_map(|page| &page.entries).filter_map(|entry| entry.item.get_room()) {
+                    feed.recent_messages.refresh_room(connection, room)?;
                 }
                 let accounts = get_access_version(connection)?;
                 Ok((page, AccessVersion { accounts, directory: feed.context.node.wait_for_room_table() }))
             });
             let (page, access_version) = snapshot.await?;
             let page = page?;
-            if page.has_more && page.end.position < last_position {
+            let outdates_entries = page.entries.iter().any(|entry| changes_earlier_message(entry));
+            let mut entries = if outdates_entries { self.list_recent_entries(0) } else { Vec::new() };
+            entries.extend(page.entries.iter().filter(|_| page.has_more && page.end.position < last_position).cloned());
+            if !entries.is_empty() {
                 // These entries leave the feed before the follower caches them. After a failure they are decoded again.
-                let entries = page.entries.clone();
                 self.database.write(move |connection| cache_bodies(connection, &entries)).await.ok();
             }
             self.state.send_if_modified(|feed| {
                 let previous = (feed.end, feed.access_version);
+                if outdates_entries {
+                    (feed.start, feed.entries) = (feed.end, VecDeque::new());
+                }
                 (feed.end, feed.access_version) = (page.end, access_version);
                 feed.entries.extend(page.entries);
                 let excess_count = feed.entries.len().saturating_sub(ENTRY_CAPACITY);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use thicket_core::{Event, LogId, Message, MessageId, MessageKind, ServerId};
+use thicket_core::{Event, LogId, Message, MessageId, ServerId};
 use thicket_store::client::messages;
 use thicket_store::recovery::{finish_recovery, is_recovering};
 use tokio::sync::broadcast::Receiver;
@@ -92,8 +92,8 @@ impl Follower {
     fn handle_event(&mut self, event: Event) {
         self.is_feed_stale |= matches!(event, Event::Shown(..) | Event::Gap(_) | Event::Forwarded(_));
         match event {
-            Event::Shown(message, _) => self.service.hints.clear_typing(&message),
-            Event::Held(message) if message.kind == MessageKind::Text => {
+            Event::Shown(message, _) if message.kind.has_text() => self.service.hints.clear_typing(&message),
+            Event::Held(message) if message.kind.is_chat() => {
                 self.service.feed.publish_notice(Notice::Held { room: message.room, id: message.id });
                 if let Some(held) =
                     self.held_messages.as_mut().filter(|_| self.service.previews.needs_preview(&message))

@@ -61,9 +61,9 @@ pub(super) fn get_end_cursor(connection: &Connection) -> rusqlite::Result<Cursor
 
 /// Builds the views of stored messages.
 pub struct History {
-    context: ServerContext,
+    pub(super) context: ServerContext,
     database: Arc<Database>,
-    rooms: Arc<Rooms>,
+    pub(super) rooms: Arc<Rooms>,
 }
 
 impl History {
@@ -113,9 +113,8 @@ impl History {
                 *(if query.is_backward { &mut positions.end } else { &mut positions.start }) = next_position + 1;
                 let only_room = query.rooms.as_deref().and_then(|rooms| <[RoomId; 1]>::try_from(rooms).ok());
                 let Some(entry) = self.build_entry(connection, row, only_room.map(|[room]| room))? else { continue };
-                if let Item::Message(message) = &entry.item {
-                    (message_count, byte_count) = (message_count + 1, byte_count + message.body.len());
-                }
+                message_count += usize::from(matches!(entry.item, Item::Message(_)));
+                byte_count += entry.item.count_page_bytes();
                 if query
                     .rooms
                     .as_ref()
@@ -137,8 +136,8 @@ impl History {
 
     pub fn is_entry_in_room(&self, entry: &Entry, room: RoomId) -> bool {
         match &entry.item {
-            Item::Message(message) | Item::Preview(message) => message.room_id == room,
             Item::Gap(gap) => self.rooms.is_server_in_room(gap.origin_id, room),
+            item => item.get_room() == Some(room),
         }
     }
 
@@ -177,7 +176,21 @@ impl History {
             TimelineItem::Message(message, _) if message.kind == MessageKind::DISK_LOSS => {
                 build_gap(message.id, 0, u64::from(message.sent_minute) * 60_000)?
             }
-            TimelineItem::Message(message, _) if message.kind != MessageKind::Text => return Ok(None),
+            TimelineItem::Message(message, _) | TimelineItem::Preview(message)
+                if message.kind == MessageKind::WITHDRAWAL =>
+            {
+                let Some(view) = self.build_withdrawal_view(connection, &message, row.shown_at_ms)? else {
+                    return Ok(None);
+                };
+                Item::Withdrawal(Box::new(view))
+            }
+            TimelineItem::Message(message, _) if message.kind.is_acknowledgement() => {
+                let Some(batch) = self.build_acknowledgement_batch(connection, message.id, row.shown_at_ms)? else {
+                    return Ok(None);
+                };
+                Item::Acknowledgements(Box::new(batch))
+            }
+            TimelineItem::Message(message, _) if !message.kind.is_chat() => return Ok(None),
             TimelineItem::Message(message, delivery) => Item::Message(Box::new(MessageView {
                 shown_at_ms: Some(row.shown_at_ms),
                 recovered: delivery == Delivery::Recovered,
@@ -204,17 +217,16 @@ impl History {
         message: &Message,
         cached_body: Option<String>,
     ) -> rusqlite::Result<MessageView> {
-        let body = cached_body.map_or_else(|| self.context.codec.decode_text(message), Ok);
-        let is_own = message.id.log.origin == self.context.server_id;
-        let sent_message = if is_own { messages::find_by_id(connection, message.id)? } else { None };
-        Ok(MessageView {
+        let (body, sent_message) =
+            (self.read_body(message, cached_body), self.find_sent_message(connection, message.id)?);
+        let mut view = MessageView {
             message_id: message.id.to_string(),
             room: self.rooms.format_room(message.room),
             origin: self.context.node.get_roster().get_server_name(message.id.log.origin),
             user: message.user.to_string(),
             display_name: find_display_name(connection, self.context.server_id, message.id.log.origin, &message.user)?,
             undecodable: body.is_err(),
-            body: body.unwrap_or_else(|error| error.to_string()),
+            body: body.unwrap_or_else(|reason| reason),
             priority: message.priority,
             sent_at_ms: u64::from(message.sent_minute) * 60_000,
             shown_at_ms: None,
@@ -222,13 +234,20 @@ impl History {
             history: false,
             order: None,
             previewed: false,
+            reply_to: None,
+            corrects: None,
+            corrections: Vec::new(),
+            withdrawn: message.kind == MessageKind::TOMBSTONE,
+            withdrawal: None,
+            acknowledgements: None,
             unread: None,
             position: None,
             preview_position: None,
             forwarded: sent_message.as_ref().map(|sent| sent.is_forwarded),
             room_id: message.room,
             sent_message,
-        })
+        };
+        self.add_relations(connection, message, &mut view).map(|()| view)
     }
 
     /// Returns the shown message `message_id` of `room`.

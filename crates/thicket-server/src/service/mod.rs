@@ -3,6 +3,7 @@
 //! Each part owns its state, and holds only parts that [`Service::start`] creates before it.
 
 mod account_data;
+mod acknowledgements;
 mod authentication;
 mod database;
 mod delivery;
@@ -18,6 +19,7 @@ mod membership;
 mod previews;
 mod profiles;
 mod recent_messages;
+mod relations;
 mod room_history;
 mod rooms;
 mod search;
@@ -34,6 +36,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use account_data::AccountData;
+use acknowledgements::Acknowledgements;
 use authentication::Authenticator;
 use database::Database;
 use delivery::Deliveries;
@@ -56,8 +59,8 @@ use rooms::Rooms;
 use search::Search;
 pub(crate) use search::{SearchRequest, parse_terms};
 pub(crate) use selection::Selection;
-pub(crate) use sending::SendRequest;
 use sending::Sender;
+pub(crate) use sending::{Content, SendRequest};
 pub(crate) use session::Session;
 use status::ServerStatus;
 use unread::Unread;
@@ -89,6 +92,7 @@ pub(crate) struct Service {
     pub hints: Hints,
     pub sender: Sender,
     pub deliveries: Deliveries,
+    pub acknowledgements: Arc<Acknowledgements>,
     pub account_data: AccountData,
     pub user_lists: UserLists,
 }
@@ -142,6 +146,12 @@ impl Service {
             hints: Hints::new(context.clone(), rooms.clone(), feed.clone()),
             sender: Sender::new(context.clone(), database.clone(), rooms.clone(), feed.clone()),
             deliveries: Deliveries::new(context.clone(), database.clone(), rooms.clone(), history.clone()),
+            acknowledgements: Arc::new(Acknowledgements::new(
+                context.clone(),
+                database.clone(),
+                rooms.clone(),
+                history.clone(),
+            )),
             account_data: AccountData::new(database.clone(), feed.clone()),
             profiles: Profiles::new(context.server_id, database.clone()),
             user_lists: UserLists::new(context.clone(), database.clone()),

@@ -29,7 +29,7 @@ impl Previews {
     }
 
     pub(super) fn needs_preview(&self, message: &Message) -> bool {
-        message.kind == MessageKind::Text
+        (message.kind.has_text() || message.kind == MessageKind::WITHDRAWAL)
             && (message.priority == Priority::Urgent || message.id.log.origin == self.context.server_id)
     }
 
@@ -60,7 +60,7 @@ impl Previews {
     /// Returns the held messages of the rooms of `session`, urgent ones first.
     pub async fn list_held_messages(&self, session: &Session) -> Result<Vec<MessageView>> {
         let mut held = self.context.node.call(|node, _| node.list_held_messages(MAX_SCAN_COUNT)).await?;
-        held.retain(|message| message.kind == MessageKind::Text && session.has_joined(message.room));
+        held.retain(|message| message.kind.has_text() && session.has_joined(message.room));
         let session = session.clone();
         let views = self.database.read_with(&self.history, move |history, connection| {
             let mut views = Vec::new();

@@ -134,10 +134,11 @@ impl RoomHistory {
             for &key in keys {
                 let entry =
                     self.history.build_entry(connection, timeline::read_row(connection, key.position)?, None)?;
-                if let Some(Entry { item: Item::Message(message), .. }) = &entry {
+                if let Some(Entry { item: Item::Message(_), .. }) = &entry {
                     has_more = message_count == limit || byte_count > MAX_PAGE_BYTES;
-                    (message_count, byte_count) = (message_count + 1, byte_count + message.body.len());
+                    message_count += 1;
                 }
+                byte_count += entry.as_ref().map_or(0, |entry| entry.item.count_page_bytes());
                 if has_more {
                     break;
                 }

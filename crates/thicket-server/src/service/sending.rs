@@ -4,20 +4,39 @@ use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
 use thicket_codec::MAX_TEXT_BYTES;
-use thicket_core::{Draft, MessageId, MessageKind, Priority, RoomId, SendError};
+use thicket_core::{Draft, MessageId, MessageKind, Payload, Priority, RoomId, SendError};
 use thicket_store::client::messages::{self, SentMessage};
 use thicket_store::timeline;
 
+use super::history::parse_message_id;
 use super::{Database, Error, Feed, Result, Rooms, Session};
 use crate::ServerContext;
 use crate::driver::SqliteNode;
 
 const MAX_KEY_BYTES: usize = 255;
 
-pub struct SendRequest {
-    pub room: RoomId,
+/// What a user says or does.
+pub struct Content {
+    /// Empty for a kind that has no text.
     pub body: String,
     pub priority: Priority,
+    /// The kind and the target of anything but plain text.
+    pub relation: Option<(MessageKind, MessageId)>,
+}
+
+impl Content {
+    pub fn from_relation(kind: MessageKind, target: &str, body: String, priority: Priority) -> Result<Self> {
+        Ok(Self { body, priority, relation: Some((kind, parse_message_id(target)?)) })
+    }
+
+    fn get_kind(&self) -> MessageKind {
+        self.relation.map_or(MessageKind::Text, |(kind, _)| kind)
+    }
+}
+
+pub struct SendRequest {
+    pub room: RoomId,
+    pub content: Content,
     /// Idempotency keys are unique for one user and scope.
     pub key_scope: String,
     pub idempotency_key: Option<String>,
@@ -27,8 +46,10 @@ pub struct SendRequest {
 
 impl SendRequest {
     fn validate(&self) -> Result<()> {
-        match (self.body.len(), self.idempotency_key.as_ref().map_or(1, String::len)) {
-            (0, _) => Err(Error::Invalid("body is \"\", but must not be empty".to_owned())),
+        match (self.content.body.len(), self.idempotency_key.as_ref().map_or(1, String::len)) {
+            (0, _) if self.content.get_kind().has_text() => {
+                Err(Error::Invalid("body is \"\", but must not be empty".to_owned()))
+            }
             (..=MAX_TEXT_BYTES, 1..=MAX_KEY_BYTES) => Ok(()),
             (..=MAX_TEXT_BYTES, byte_count) => Err(Error::Invalid(format!(
                 "the idempotency key has {byte_count} bytes, but must have 1 to {MAX_KEY_BYTES}"
@@ -41,9 +62,13 @@ impl SendRequest {
     }
 
     fn compute_hash(&self) -> i64 {
-        let hasher = Sha256::new_with_prefix(self.room.0.to_be_bytes());
-        let digest =
-            hasher.chain_update([u8::from(self.priority == Priority::Urgent)]).chain_update(&self.body).finalize();
+        let Content { body, priority, relation } = &self.content;
+        let mut hasher = Sha256::new_with_prefix(self.room.0.to_be_bytes());
+        // Plain text keeps the hash that earlier releases have stored, in which a 0 or a 1 follows the room.
+        if let Some((MessageKind::Extension(number), target)) = relation {
+            hasher.update(format!("{number} {target} "));
+        }
+        let digest = hasher.chain_update([u8::from(*priority == Priority::Urgent)]).chain_update(body).finalize();
         i64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
     }
 }
@@ -87,7 +112,7 @@ impl Sender {
             Ok(sent) => sent,
             Err(error) => self.find_sent_message(session, &key_scope, key.as_deref()).await?.ok_or(error)?.0,
         };
-        if must_match_key && sent.request_hash != request_hash {
+        if must_match_key && ![request_hash, messages::WITHDRAWN_REQUEST_HASH].contains(&sent.request_hash) {
             let key = sent.idempotency_key.unwrap_or_default();
             return Err(Error::Conflict(format!(
                 "idempotency key {key:?} was used for a different message, {}",
@@ -109,12 +134,17 @@ impl Sender {
 
     /// Returns the earlier message instead if the request's key has been used.
     async fn save_message(&self, session: &Session, request: SendRequest, request_hash: i64) -> Result<SentMessage> {
-        let SendRequest { room, body, priority, key_scope, idempotency_key, .. } = request;
+        let kind = request.content.get_kind();
+        let SendRequest { room, content: Content { body, priority, relation }, key_scope, idempotency_key, .. } =
+            request;
         let priority = if self.rooms.describe_joined_room(session, room)?.urgent { Priority::Urgent } else { priority };
         let (user, codec) = (session.get_user()?.clone(), self.context.codec.clone());
-        let (payload, body) = tokio::task::spawn_blocking(move || (codec.encode_text(&body), body)).await?;
+        let encode_body =
+            move || (if kind.has_text() { codec.encode_text(&body) } else { Ok(Payload::default()) }, body);
+        let (payload, body) = tokio::task::spawn_blocking(encode_body).await?;
         let payload = payload.map_err(|error| Error::Invalid(format!("body: {error}")))?;
 
+        let server_id = self.context.server_id;
         let operation = move |node: &mut SqliteNode, now| -> Result<SentMessage, SendError> {
             if let Some(key) = &idempotency_key
                 && let Some(sent) = node
@@ -123,8 +153,11 @@ impl Sender {
             {
                 return Ok(sent);
             }
-            let id =
-                node.send_message(now, Draft { room, kind: MessageKind::Text, priority, user: user.clone(), payload })?;
+            let draft = Draft { room, kind, priority, user: user.clone(), payload };
+            let id = match relation {
+                Some((_, target)) => node.send_relation(now, draft, target)?,
+                None => node.send_message(now, draft)?,
+            };
             let sent = SentMessage {
                 id,
                 user: user.to_string(),
@@ -134,7 +167,10 @@ impl Sender {
                 is_forwarded: false,
             };
             node.get_storage_mut().write(|connection| {
-                messages::insert_sent_message(connection, &sent)?;
+                // A repeated acknowledgement returns the earlier message, which after a disk loss may be another server's.
+                if id.log.origin == server_id && messages::find_by_id(connection, id)?.is_none() {
+                    messages::insert_sent_message(connection, &sent)?;
+                }
                 // Decoding the body for the feed would take as long as encoding it did.
                 let position = timeline::find_position(connection, id)?;
                 position.map_or(Ok(()), |position| messages::insert_decoded_body(connection, position, &body))

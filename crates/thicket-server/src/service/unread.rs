@@ -107,7 +107,8 @@ impl Unread {
             let (user, no_ranges) = (session.user.as_ref()?, ReadRanges::default());
             let reader =
                 Reader { user, ranges: session.read_ranges.as_ref()?.get(&message.room_id).unwrap_or(&no_ranges) };
-            let is_counted = message.shown_at_ms.is_some() || message.priority == thicket_core::Priority::Urgent;
+            let is_counted = !message.withdrawn
+                && (message.shown_at_ms.is_some() || message.priority == thicket_core::Priority::Urgent);
             let is_read = reader.has_read(message.position?, message.preview_position);
             Some(is_counted && !is_read && !self.history.is_own_message(&message, session))
         };

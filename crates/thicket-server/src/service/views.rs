@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use thicket_core::directory::{Access, Membership};
-use thicket_core::{Presence, Priority, RoomId, ServerId};
+use thicket_core::{MessageId, Presence, Priority, RoomId, ServerId};
 use thicket_store::client::messages::SentMessage;
 use thicket_store::timeline::Cursor;
 use utoipa::ToSchema;
@@ -20,6 +20,33 @@ pub enum Item {
     /// A held message that is urgent or that a user of this server sent.
     Preview(Box<MessageView>),
     Gap(GapView),
+    /// A held withdrawal takes effect at once, so it has an entry then and another when it is shown.
+    Withdrawal(Box<WithdrawalView>),
+    Acknowledgements(Box<AcknowledgementBatch>),
+}
+
+impl Item {
+    /// Returns `None` for a gap, whose rooms are unknown.
+    pub fn get_room(&self) -> Option<RoomId> {
+        match self {
+            Self::Message(message) | Self::Preview(message) => Some(message.room_id),
+            Self::Withdrawal(withdrawal) => Some(withdrawal.room_id),
+            Self::Acknowledgements(batch) => Some(batch.room_id),
+            Self::Gap(_) => None,
+        }
+    }
+
+    /// Estimates what the item adds to a page, without the fields that every message has.
+    pub(super) fn count_page_bytes(&self) -> usize {
+        match self {
+            Self::Message(message) => {
+                message.body.len() + message.corrections.iter().map(|correction| correction.body.len()).sum::<usize>()
+            }
+            Self::Withdrawal(_) => 128,
+            Self::Acknowledgements(batch) => 64 * batch.users.len(),
+            Self::Preview(_) | Self::Gap(_) => 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -51,6 +78,23 @@ pub struct MessageView {
     pub order: Option<String>,
     /// The message was held, and a preview of it came before.
     pub previewed: bool,
+    /// The ID of the message that this one answers. That message may arrive later, or never.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reply_to: Option<String>,
+    /// The ID of the message of the same user whose text `body` replaces. That message may arrive later, or never.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub corrects: Option<String>,
+    /// The last 20 corrections of this message, oldest first. `body` remains the first text.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub corrections: Vec<CorrectionView>,
+    /// The text is erased, and `body` is `[withdrawn]`.
+    pub withdrawn: bool,
+    /// The withdrawal of this message, once it has arrived.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub withdrawal: Option<WithdrawalView>,
+    /// Absent if this server knows of no acknowledgement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub acknowledgements: Option<AcknowledgementSummary>,
     /// In pages and previews: whether the message counts as unread for the user.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unread: Option<bool>,
@@ -66,6 +110,88 @@ pub struct MessageView {
     pub preview_position: Option<u64>,
     #[serde(skip)]
     pub sent_message: Option<SentMessage>,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Correction)]
+pub struct CorrectionView {
+    pub message_id: String,
+    pub body: String,
+    pub sent_at_ms: u64,
+    #[serde(skip)]
+    pub shown_at_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Withdrawal)]
+pub struct WithdrawalView {
+    /// The ID of the withdrawal itself.
+    pub message_id: String,
+    pub room: String,
+    /// The server and the name of the author or the administrator who withdrew the message.
+    pub origin: String,
+    pub user: String,
+    /// The ID of the withdrawn message. That message may arrive later, without its text, or never.
+    pub withdraws: String,
+    /// The corrections of that message, whose text is erased too.
+    pub correction_ids: Vec<String>,
+    pub sent_at_ms: u64,
+    pub shown_at_ms: u64,
+    /// The erased messages of which clients may have had a preview.
+    #[serde(skip)]
+    pub previewed_ids: Vec<String>,
+    #[serde(skip)]
+    pub room_id: RoomId,
+    #[serde(skip)]
+    pub sent_message: Option<SentMessage>,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct AcknowledgementSummary {
+    /// The servers that are known here to have acknowledged the message. Only its origin learns of all unasked.
+    pub server_count: u32,
+    /// The users of this server who have acknowledged it.
+    pub local_users: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[schema(as = Acknowledgement)]
+pub struct AcknowledgementView {
+    #[serde(flatten)]
+    pub address: UserAddress,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub display_name: Option<String>,
+    /// The clock of the user's server, rounded down to a minute.
+    pub sent_at_ms: u64,
+}
+
+/// Acknowledgements of one message that have arrived together. Each is in one batch only.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct AcknowledgementBatch {
+    pub room: String,
+    /// The ID of the acknowledged message.
+    pub acknowledges: String,
+    pub users: Vec<AcknowledgementView>,
+    pub shown_at_ms: u64,
+    /// The message in which they arrived.
+    #[serde(skip)]
+    pub carrier: MessageId,
+    #[serde(skip)]
+    pub room_id: RoomId,
+    #[serde(skip)]
+    pub sent_message: Option<SentMessage>,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct AcknowledgementReport {
+    /// In order of arrival.
+    pub acknowledged: Vec<AcknowledgementView>,
+    /// The room's other servers, of which the message's origin had no acknowledgement. Null until it has answered a query.
+    pub missing: Option<Vec<String>>,
+    /// The origin's clock when it answered, or the present time on the origin itself. Null until it has answered a query.
+    pub updated_at_ms: Option<u64>,
+    /// Whether a query waits for its answer.
+    pub in_progress: bool,
 }
 
 /// Messages that were lost with their origin's disk. Their rooms are unknown.

@@ -21,6 +21,7 @@ mod own_account;
 mod previews;
 mod provisioning;
 mod reading;
+mod relations;
 mod restored_rooms;
 mod room_authority;
 mod rooms;

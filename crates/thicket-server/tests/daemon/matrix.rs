@@ -97,11 +97,13 @@ async fn unsupported_feature_gets_a_matrix_error() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
     let client = add_matrix_user(&server, "amina");
-    let edit = json!({"msgtype": "m.text", "body": "a", "m.relates_to": {"rel_type": "m.replace"}});
+    let thread = json!({"msgtype": "m.text", "body": "a", "m.relates_to": {"rel_type": "m.thread"}});
+    let reaction = json!({"m.relates_to": {"rel_type": "m.annotation", "event_id": "$0-0-1", "key": "🎉"}});
     for (request_line, body, expected_code) in [
         ("PUT /rooms/!1:thicket/send/m.room.encrypted/1", json!({}), "M_FORBIDDEN"),
         ("PUT /rooms/!1:thicket/send/m.room.message/1", json!({"msgtype": "m.image", "body": "a"}), "M_FORBIDDEN"),
-        ("PUT /rooms/!1:thicket/send/m.room.message/1", edit, "M_FORBIDDEN"),
+        ("PUT /rooms/!1:thicket/send/m.room.message/1", thread, "M_FORBIDDEN"),
+        ("PUT /rooms/!1:thicket/send/m.reaction/1", reaction, "M_FORBIDDEN"),
         ("PUT /rooms/!1:thicket/state/m.room.encryption/", json!({}), "M_FORBIDDEN"),
         ("POST /createRoom", json!({"initial_state": [{"type": "m.room.encryption"}]}), "M_FORBIDDEN"),
         ("POST /../../media/v3/upload", json!({}), "M_UNRECOGNIZED"),

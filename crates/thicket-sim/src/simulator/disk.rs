@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use thicket_core::{
-    Delivery, Gap, LogId, MemoryStorage, Message, MessageId, Relation, RoomId, StateEntry, Storage, StorageError,
+    Delivery, Gap, LogId, MemoryStorage, Message, MessageId, Order, Relation, StateEntry, Storage, StorageError,
     StoredAcknowledgement,
 };
 
@@ -87,21 +87,16 @@ impl Storage for Disk {
         self.contents.list_relations(target)
     }
 
-    fn put_acknowledgement(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-        stored: &StoredAcknowledgement,
-    ) -> Result<(), StorageError> {
-        self.contents.put_acknowledgement(room, target, stored)
+    fn put_acknowledgement(&mut self, order: Order, stored: &StoredAcknowledgement) -> Result<(), StorageError> {
+        self.contents.put_acknowledgement(order, stored)
     }
 
-    fn list_acknowledgements(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-    ) -> Result<Vec<StoredAcknowledgement>, StorageError> {
-        self.contents.list_acknowledgements(room, target)
+    fn list_acknowledgements(&mut self, order: Order) -> Result<Vec<StoredAcknowledgement>, StorageError> {
+        self.contents.list_acknowledgements(order)
+    }
+
+    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
+        self.contents.list_pending_acknowledgements()
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {

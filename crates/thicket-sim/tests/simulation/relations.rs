@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use thicket_core::directory::{Access, Change, Description, RoomError, UserId};
 use thicket_core::{
-    Delivery, Draft, Event, Message, MessageId, MessageKind, Priority, RoomId, SendError, ServerId, Storage,
+    Delivery, Draft, Event, Message, MessageId, MessageKind, Order, Priority, RoomId, SendError, ServerId, Storage,
     TimelineEntry,
 };
 use thicket_sim::scenario::{self, NodeFault, Scenario};
@@ -73,9 +73,18 @@ impl<'a> Clients<'a> {
         self.send_draft(node, self.build_draft(kind, text), target).unwrap()
     }
 
+    fn find_stored_message(&self, node: usize, id: MessageId) -> Option<Arc<Message>> {
+        self.simulator
+            .get_disk(node)
+            .contents
+            .clone()
+            .read_messages(id.log, id.sequence..id.sequence + 1, 1)
+            .unwrap()
+            .pop()
+    }
+
     fn find_stored_kind(&self, node: usize, id: MessageId) -> Option<MessageKind> {
-        let mut disk = self.simulator.get_disk(node).contents.clone();
-        disk.read_messages(id.log, id.sequence..id.sequence + 1, 1).unwrap().pop().map(|message| message.kind)
+        self.find_stored_message(node, id).map(|message| message.kind)
     }
 
     fn is_shown(&self, node: usize, id: MessageId) -> bool {
@@ -88,7 +97,13 @@ impl<'a> Clients<'a> {
 
     /// Returns the servers whose acknowledgements of `order` are known at `node`, in ascending order.
     fn list_acknowledging_nodes(&self, node: usize, order: MessageId) -> Vec<usize> {
-        let stored = self.simulator.get_disk(node).contents.clone().list_acknowledgements(self.room, order).unwrap();
+        let stored = self
+            .simulator
+            .get_disk(node)
+            .contents
+            .clone()
+            .list_acknowledgements(Order { id: order, room: self.room })
+            .unwrap();
         assert!(stored.iter().all(|stored| &*stored.entry.user == USER), "{stored:?}");
         let mut nodes = Vec::from_iter(stored.iter().map(|stored| usize::from(stored.entry.server.0)));
         nodes.sort_unstable();
@@ -280,4 +295,56 @@ fn stations_of_net_acknowledge_ask_and_erase() {
     clients.send_relation(0, MessageKind::WITHDRAWAL, "", order);
     clients.advance_time(300.0);
     assert_eq!([3, 4, 5].map(|node| clients.find_stored_kind(node, order)), [Some(MessageKind::TOMBSTONE); 3]);
+}
+
+/// Returns a ring of 40 nodes with chords, whose configured room is large enough for collectors.
+fn build_large_mesh() -> Scenario {
+    build_network(1200, [1, 7].into_iter().flat_map(|step| (0..40).map(move |node| (node, (node + step) % 40))))
+}
+
+/// Node 0 sends an order at [`START_S`], and all others acknowledge it 100 s later. Returns it, and the collector of each node.
+fn acknowledge_everywhere(clients: &mut Clients) -> (MessageId, Vec<usize>) {
+    let order = clients.send_text(0, "evacuate");
+    clients.advance_time(100.0);
+    let find_collector = |node| {
+        let id = clients.send_relation(node, MessageKind::ACKNOWLEDGEMENT, "", order);
+        usize::from(clients.find_stored_message(node, id).unwrap().addressing.recipients[0].0)
+    };
+    (order, [0].into_iter().chain((1..40).map(find_collector)).collect())
+}
+
+#[test]
+fn collectors_merge_acknowledgements_and_long_answer_arrives_in_parts() {
+    let scenario = build_large_mesh();
+    let mut clients = Clients::start_in_configured_room(&scenario, START_S);
+    let (order, collectors) = acknowledge_everywhere(&mut clients);
+    clients.advance_time(2000.0);
+    assert_eq!(clients.list_acknowledging_nodes(0, order), Vec::from_iter(1..40));
+    let direct_count = collectors[1..].iter().filter(|&&collector| collector == 0).count();
+    let carrier_count = clients.simulator.get_disk(0).contents.get_timeline().len() - 1 - direct_count;
+    assert!(carrier_count <= thicket_core::DEFAULT_TREE_COUNT, "carrier_count is {carrier_count}");
+
+    clients.send_relation(20, MessageKind::ACKNOWLEDGEMENT_QUERY, "", order);
+    clients.advance_time(200.0);
+    assert_eq!(clients.list_acknowledging_nodes(20, order), Vec::from_iter(1..40));
+    for node in 0..40 {
+        assert_eq!(clients.simulator.get_disk(node).contents.clone().list_pending_acknowledgements(), Ok(Vec::new()));
+    }
+}
+
+#[test]
+fn acknowledgements_survive_restart_disk_loss_and_death_of_their_collector() {
+    let healthy_scenario = build_large_mesh();
+    let (_, collectors) = acknowledge_everywhere(&mut Clients::start_in_configured_room(&healthy_scenario, START_S));
+    let count_clients = |node| collectors.iter().filter(|&&collector| collector == node).count();
+    let collector = (1..40).max_by_key(|&node| count_clients(node)).unwrap();
+    for (fault, duration_s) in [(NodeFault::Kill, Some(5.0)), (NodeFault::Wipe, Some(5.0)), (NodeFault::Kill, None)] {
+        let mut scenario = build_large_mesh();
+        scenario.add_node_fault(START_S + 120.0, duration_s, collector, fault);
+        let mut clients = Clients::start_in_configured_room(&scenario, START_S);
+        let (order, actual_collectors) = acknowledge_everywhere(&mut clients);
+        assert_eq!(actual_collectors, collectors);
+        clients.advance_time(3000.0);
+        assert_eq!(clients.list_acknowledging_nodes(0, order), Vec::from_iter(1..40), "{fault:?} {duration_s:?}");
+    }
 }

@@ -5,6 +5,9 @@ use thicket_core::{MessageId, RoomId, ServerId};
 
 use crate::rows::{decode_log, encode_log};
 
+/// Replaces [`SentMessage::request_hash`] once the message is withdrawn, since that would confirm a guess of its text.
+pub const WITHDRAWN_REQUEST_HASH: i64 = 0;
+
 /// What is recorded about a message that a client of this server sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SentMessage {
@@ -13,7 +16,7 @@ pub struct SentMessage {
     /// Idempotency keys are unique for one user and scope.
     pub key_scope: String,
     pub idempotency_key: Option<String>,
-    /// Detects the reuse of a key for a different request. It is 0 once the message is withdrawn.
+    /// Detects the reuse of a key for a different request.
     pub request_hash: i64,
     /// Whether a neighbour has stored the message.
     pub is_forwarded: bool,

@@ -2,7 +2,10 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use thicket_core::{Acknowledgement, Gap, MemoryStorage, Relation, StoredAcknowledgement, TimelineEntry};
+use thicket_core::AcknowledgementState::{Confirmed, Forwarded, Pending};
+use thicket_core::{
+    Acknowledgement, AcknowledgementState, Gap, MemoryStorage, Order, Relation, StoredAcknowledgement, TimelineEntry,
+};
 use thicket_store::timeline::TimelineItem;
 
 use super::*;
@@ -77,7 +80,7 @@ enum Operation {
     /// Replaces the first stored message at or after this ID by a tombstone.
     Erase(MessageId),
     /// Stores a correction with the first ID, which refers to the second and carries an acknowledgement of it by this user.
-    Refer(MessageId, MessageId, &'static str, bool),
+    Refer(MessageId, MessageId, &'static str, AcknowledgementState),
     Commit,
     RollBack,
     /// A rollback, after which the SQLite store is opened again.
@@ -116,17 +119,16 @@ fn apply_operation(storage: &mut dyn Storage, operation: &Operation) -> String {
             }
             format!("{:?}", storage.read_messages(id.log, 0..u32::MAX, 9))
         }
-        &Operation::Refer(id, target, user, is_confirmed) => {
+        &Operation::Refer(id, target, user, state) => {
             let message = Message { id, kind: MessageKind::CORRECTION, ..(*create_message(0)).clone() };
-            let (kind, room) = (message.kind, message.room);
+            let (kind, order) = (message.kind, Order { id: target, room: message.room });
             if storage.insert_message(&Arc::new(message)).unwrap() {
                 let entry = Acknowledgement { server: id.log.origin, user: user.into(), sent_minute: id.sequence };
-                storage.put_relation(target, Relation { message: id, kind, room }).unwrap();
-                storage
-                    .put_acknowledgement(room, target, &StoredAcknowledgement { entry, carrier: id, is_confirmed })
-                    .unwrap();
+                storage.put_relation(target, Relation { message: id, kind, room: order.room }).unwrap();
+                storage.put_acknowledgement(order, &StoredAcknowledgement { entry, carrier: id, state }).unwrap();
             }
-            format!("{:?} {:?}", storage.list_relations(target), storage.list_acknowledgements(room, target))
+            let pending = storage.list_pending_acknowledgements();
+            format!("{:?} {:?} {pending:?}", storage.list_relations(target), storage.list_acknowledgements(order))
         }
         Operation::Commit => format!("{:?}", storage.commit()),
         Operation::RollBack | Operation::Restart => {
@@ -174,8 +176,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         1 => generate_id().prop_map(|id| Operation::ShowGap(Gap { log: id.log, start: id.sequence, end: u32::MAX })),
         3 => generate_id().prop_map(Operation::DeleteText),
         2 => generate_id().prop_map(Operation::Erase),
-        4 => (generate_id(), 0..2u32, select(&["amina", "jean"][..]), any::<bool>()).prop_map(
-            |(id, sequence, user, is_confirmed)| Operation::Refer(id, MessageId { log: LOG, sequence }, user, is_confirmed)
+        4 => (generate_id(), 0..2u32, select(&["amina", "jean"][..]), select(&[Pending, Forwarded, Confirmed][..])).prop_map(
+            |(id, sequence, user, state)| Operation::Refer(id, MessageId { log: LOG, sequence }, user, state)
         ),
         3 => Just(Operation::Commit),
         1 => Just(Operation::RollBack),

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use thicket_core::{
-    Config, Delivery, Draft, Gap, Instant, LogId, Message, MessageId, MessageKind, Node, Priority, Relation, RoomId,
-    ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
+    Config, Delivery, Draft, Gap, Instant, LogId, Message, MessageId, MessageKind, Node, Order, Priority, Relation,
+    RoomId, ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
 use thicket_server::keys::generate_secret;
 use thicket_server::roster::Roster;
@@ -92,21 +92,16 @@ impl Storage for OriginStorage {
         self.database.borrow_mut().list_relations(target)
     }
 
-    fn put_acknowledgement(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-        stored: &StoredAcknowledgement,
-    ) -> Result<(), StorageError> {
-        self.database.borrow_mut().put_acknowledgement(room, target, stored)
+    fn put_acknowledgement(&mut self, order: Order, stored: &StoredAcknowledgement) -> Result<(), StorageError> {
+        self.database.borrow_mut().put_acknowledgement(order, stored)
     }
 
-    fn list_acknowledgements(
-        &mut self,
-        room: RoomId,
-        target: MessageId,
-    ) -> Result<Vec<StoredAcknowledgement>, StorageError> {
-        self.database.borrow_mut().list_acknowledgements(room, target)
+    fn list_acknowledgements(&mut self, order: Order) -> Result<Vec<StoredAcknowledgement>, StorageError> {
+        self.database.borrow_mut().list_acknowledgements(order)
+    }
+
+    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
+        self.database.borrow_mut().list_pending_acknowledgements()
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {

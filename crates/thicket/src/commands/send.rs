@@ -20,6 +20,12 @@ pub struct Command {
     /// Send ahead of normal messages
     #[arg(long)]
     urgent: bool,
+    /// Answer the message with this ID
+    #[arg(long, value_name = "ID")]
+    reply_to: Option<String>,
+    /// Replace the text of your message with this ID. The correction has that message's priority
+    #[arg(long, value_name = "ID", conflicts_with_all = ["urgent", "reply_to"])]
+    correct: Option<String>,
     /// Makes it safe to repeat the command: the same key gives the same message
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
@@ -27,13 +33,19 @@ pub struct Command {
 
 impl Command {
     pub fn run(self) -> Result<()> {
-        let Self { api, room, body, urgent, idempotency_key } = self;
-        let mut request = api.authorize_request(api.create_agent()?.post(api.build_url(&["rooms", &room, "messages"])));
+        let Self { api, room, body, urgent, reply_to, correct, idempotency_key } = self;
+        let path =
+            [&["rooms", &room, "messages"][..], &correct.as_deref().map_or(Vec::new(), |id| vec![id, "corrections"])]
+                .concat();
+        let mut request = api.authorize_request(api.create_agent()?.post(api.build_url(&path)));
         if let Some(key) = idempotency_key {
             request = request.header("Idempotency-Key", key);
         }
         let body = body.map_or_else(read_standard_input, Ok)?;
-        let message = json!({"body": body, "priority": if urgent { "urgent" } else { "normal" }});
+        let message = match correct {
+            Some(_) => json!({"body": body}),
+            None => json!({"body": body, "priority": if urgent { "urgent" } else { "normal" }, "reply_to": reply_to}),
+        };
         let reply = api.read_json(request.content_type("application/json").send(message.to_string()))?;
         print_line!("{}", format_field(&reply, "message_id"))?;
         Ok(())

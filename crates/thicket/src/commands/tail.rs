@@ -28,7 +28,7 @@ pub struct Command {
     /// Exit after the earlier messages
     #[arg(long, requires = "room")]
     no_follow: bool,
-    /// Print each message or gap as a line of JSON, and each preview as {"preview": MESSAGE}
+    /// Print each message or gap as a line of JSON, and any other event as {"TYPE": DATA}
     #[arg(long)]
     json: bool,
 }
@@ -42,6 +42,7 @@ impl Command {
             formatter: MessageFormatter::default(),
             cursor: None,
             previewed_ids: HashSet::new(),
+            withdrawal_ids: HashSet::new(),
         };
         tail.print_messages()
     }
@@ -55,6 +56,7 @@ struct Tail {
     cursor: Option<String>,
     /// The messages of which a preview was printed, and which have not been shown since.
     previewed_ids: HashSet<String>,
+    withdrawal_ids: HashSet<String>,
 }
 
 impl Tail {
@@ -113,6 +115,9 @@ impl Tail {
                     match &*event.event {
                         "ready" if std::mem::take(&mut is_first_connection) => self.print_previews()?,
                         "message" | "preview" | "gap" | "disk_loss" => self.print_entry(&event.data.parse()?)?,
+                        name @ ("withdrawal" | "acknowledgements") => {
+                            self.print_relation(name, &event.data.parse()?)?
+                        }
                         _ => {}
                     }
                     self.cursor = event.last_event_id.map(|id| id.to_string());
@@ -120,6 +125,21 @@ impl Tail {
                 reader.consume(byte_count);
             }
         }
+    }
+
+    /// `name` is the type of the event whose data is `entry`.
+    fn print_relation(&mut self, name: &str, entry: &Value) -> Result<()> {
+        // A withdrawal that was held comes twice.
+        let is_repeated = name == "withdrawal" && !self.withdrawal_ids.insert(format_field(entry, "message_id"));
+        let line = match name {
+            _ if is_repeated || self.room_id.as_ref().is_some_and(|selected| *selected != entry["room"]) => {
+                return Ok(());
+            }
+            _ if self.command.json => json!({name: entry}).to_string(),
+            "withdrawal" => self.formatter.format_withdrawal(&self.command.api, &self.agent, entry),
+            _ => self.formatter.format_acknowledgements(&self.command.api, &self.agent, entry),
+        };
+        print_line!("{line}")
     }
 
     /// `entry` is a message, a preview or a gap.

@@ -41,6 +41,12 @@ const EVENT_HANDLERS = {
   close: rooms.refreshStatus,
   message: handleMessage,
   preview: handleMessage,
+  withdrawal({ room }) {
+    rooms.refreshRooms();
+    if (store.heldMessages.size > 0) rooms.refreshHeldMessages();
+    if (room === store.timeline?.roomId) timeline.loadNewMessages();
+  },
+  acknowledgements: ({ room }) => room === store.timeline?.roomId && timeline.loadNewMessages(),
   held: rooms.refreshHeldMessages,
   typing({ room, users }) {
     store.typingUsers.set(room, users);

@@ -76,6 +76,26 @@ interface Message {
   previewed: boolean;
   forwarded?: boolean;
   unread?: boolean;
+  reply_to?: string;
+  corrects?: string;
+  corrections?: { message_id: string; body: string }[];
+  withdrawn: boolean;
+  withdrawal?: Withdrawal;
+  acknowledgements?: { server_count: number; local_users: string[] };
+}
+
+interface Withdrawal {
+  origin: string;
+  user: string;
+  withdraws: string;
+  correction_ids: string[];
+}
+
+interface AcknowledgementReport {
+  acknowledged: (UserAddress & { sent_at_ms: number })[];
+  missing: string[] | null;
+  updated_at_ms: number | null;
+  in_progress: boolean;
 }
 
 interface Gap {
@@ -88,6 +108,9 @@ interface Gap {
 
 interface MessagePage {
   messages: Message[];
+  previews: Message[];
+  withdrawals: Withdrawal[];
+  acknowledgements: { acknowledges: string }[];
   gaps: Gap[];
   disk_losses: Gap[];
   next: string;
@@ -125,6 +148,10 @@ interface Timeline {
   roomId: string;
   /** By ID. It also has new arrivals that sort outside `firstOrder..lastOrder`. */
   entries: Map<string, Message | Gap>;
+  /** The other messages that entries refer to, by ID. One is `undefined` while it loads, and `null` if the server lacks it. */
+  targets: Map<string, Message | null | undefined>;
+  /** The withdrawals that have arrived since the first page, by the ID of each message that they erase. */
+  withdrawals: Map<string, Withdrawal>;
   /** The order of the first loaded entry, and the cursor before it. Unset at the start of the history. */
   start?: { order: string; cursor: string };
   /** Likewise for the last loaded entry. Unset at the end of the history. */
@@ -142,6 +169,8 @@ interface Timeline {
 interface Draft {
   body: string;
   isUrgent: boolean;
+  /** The ID of the message that the draft answers. */
+  replyTo?: string;
   /** The last send of this draft, whose outcome is unknown. */
-  attempt?: { body: string; priority: Message["priority"]; idempotencyKey: string };
+  attempt?: { body: string; priority: Message["priority"]; replyTo?: string; idempotencyKey: string };
 }

@@ -2,6 +2,7 @@
 
 import { callApi, getRoomPath } from "../api.js";
 import { DRAFT_KEY_PREFIX, isSessionCurrent } from "../session.js";
+import { createIdempotencyKey } from "./relations.js";
 import { formatAddress, store } from "./store.js";
 
 /** @param {Room} room */
@@ -35,15 +36,22 @@ function collapseWhitespace(text) {
  * @param {Room} room
  */
 export async function sendDraft(room) {
-  const { body, isUrgent, attempt: previous } = loadDraft(room);
+  const { body, isUrgent, replyTo, attempt: previous } = loadDraft(room);
   /** @type {Message["priority"]} */
   const priority = isUrgent || room.urgent ? "urgent" : "normal";
-  const isRetry = previous?.priority === priority && collapseWhitespace(previous.body) === collapseWhitespace(body);
-  const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const attempt = isRetry ? previous : { body: body.trim(), priority, idempotencyKey };
+  const isRetry =
+    previous?.priority === priority &&
+    previous.replyTo === replyTo &&
+    collapseWhitespace(previous.body) === collapseWhitespace(body);
+  const attempt = isRetry ? previous : { body: body.trim(), priority, replyTo, idempotencyKey: createIdempotencyKey() };
   updateDraft(room, { attempt });
   const headers = { "Idempotency-Key": attempt.idempotencyKey };
-  await callApi("POST", `${getRoomPath(room.room)}/messages`, { body: attempt.body, priority }, headers);
+  await callApi(
+    "POST",
+    `${getRoomPath(room.room)}/messages`,
+    { body: attempt.body, priority, reply_to: replyTo },
+    headers,
+  );
   // Another tab may have started a new draft meanwhile.
   if (loadDraft(room).body === body) localStorage.removeItem(getDraftKey(room));
   else updateDraft(room, { attempt: undefined });

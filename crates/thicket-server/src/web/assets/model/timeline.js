@@ -5,6 +5,7 @@
 
 import { ApiError, callApi, getRoomPath } from "../api.js";
 import { coalesceCalls } from "../scheduling.js";
+import { applyRelations, applyWithdrawal } from "./relations.js";
 import { requestRender, store } from "./store.js";
 
 const PAGE_LIMIT = 50;
@@ -36,6 +37,7 @@ export function getEntryId(entry) {
  */
 export function listEntries({ entries, start, end }) {
   return [...entries.values()]
+    .filter((entry) => !(isMessage(entry) && entry.withdrawn && entry.corrects))
     .filter(({ order }) => (!start || order >= start.order) && (!end || order <= end.order))
     .sort((first, second) => (first.order < second.order ? -1 : 1));
 }
@@ -47,7 +49,16 @@ export function listEntries({ entries, start, end }) {
 export function openTimeline(roomId, anchor) {
   const firstUnreadId = roomId === store.timeline?.roomId ? store.timeline?.firstUnreadId : undefined;
   store.timeline = roomId
-    ? { roomId, entries: new Map(), anchorId: anchor, firstUnreadId, hasEarlier: false, isFetchingEarlier: false }
+    ? {
+        roomId,
+        entries: new Map(),
+        targets: new Map(),
+        withdrawals: new Map(),
+        anchorId: anchor,
+        firstUnreadId,
+        hasEarlier: false,
+        isFetchingEarlier: false,
+      }
     : undefined;
   requestRender();
   loadNewMessages();
@@ -66,7 +77,11 @@ async function loadPage(timeline, range) {
     if (isStale && timeline === store.timeline && range.before !== "end") openTimeline(timeline.roomId, "end");
     throw error;
   });
-  const entries = [...page.messages, ...page.gaps, ...page.disk_losses];
+  const entries = [
+    ...page.messages.map((message) => applyWithdrawal(timeline, message)),
+    ...page.gaps,
+    ...page.disk_losses,
+  ];
   entries.forEach((entry) => timeline.entries.set(getEntryId(entry), entry));
   page.messages.forEach((message) => store.heldMessages.delete(message.message_id));
   timeline.hasEarlier = page.has_earlier;
@@ -119,6 +134,7 @@ export const loadNewMessages = coalesceCalls(50, async () => {
   if (!timeline) return;
   if (timeline.next) {
     const page = await loadPage(timeline, { after: timeline.next });
+    await applyRelations(timeline, page);
     timeline.next = page.next;
     if (page.has_more) loadNewMessages();
   } else {

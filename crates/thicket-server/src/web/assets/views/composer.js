@@ -1,11 +1,12 @@
 // Writing and sending messages.
 
 import { callApi, getRoomPath } from "../api.js";
-import { html, live } from "../libraries.js";
+import { html, live, nothing } from "../libraries.js";
 import { loadDraft, sendDraft, updateDraft } from "../model/drafts.js";
 import { isActionRunning, isOwnAddress, requestRender, runAction, store } from "../model/store.js";
 import { getText } from "../strings.js";
 import { renderError } from "./common.js";
+import { renderQuotation } from "./relations.js";
 import { scrollToMessage } from "./scrolling.js";
 
 const TYPING_INTERVAL_MS = 10_000;
@@ -65,9 +66,17 @@ export function renderComposer(room) {
       if (store.timeline?.roomId === room.room) scrollToMessage("end");
     });
   };
+  const replyTarget =
+    draft.replyTo &&
+    html`<div id="reply-target" class="row">
+      ${renderQuotation(draft.replyTo, "relation.reply_to")}
+      <button type="button" class="link" @click=${() => changeDraft({ replyTo: undefined })}>
+        ${getText("cancel")}
+      </button>
+    </div>`;
   return html`<form id="composer" autocomplete="off" @submit=${handleSubmit}>
     <p id="typing" class="muted">${describeTypingUsers(room)}</p>
-    ${renderError(actionName)}
+    ${renderError(actionName)} ${replyTarget || nothing}
     <div class="row">
       <label id="urgent-label">
         <input

@@ -6,6 +6,7 @@ import { isForwarded } from "../model/timeline.js";
 import { formatTime, getText } from "../strings.js";
 import { renderUser } from "./common.js";
 import { openDeliveryDialog } from "./delivery.js";
+import { renderActions, renderBody } from "./relations.js";
 
 /**
  * Two ticks would read as "delivered", so they are withheld while some of the room's camps cannot be reached.
@@ -20,7 +21,7 @@ function renderDeliveryState(message) {
     : getText(isForwarded(message) ? "message.forwarded" : "message.saved");
   const button = html` ·
     <button class="link" @click=${() => openDeliveryDialog(message)}>${getText("delivery.ask")}</button>`;
-  const canQuery = message.priority === "urgent" && message.shown_at_ms !== null;
+  const canQuery = message.priority === "urgent" && message.shown_at_ms !== null && !message.withdrawn;
   return html` · <span class="state ${isPartial ? "partial" : ""}">${text}</span>${canQuery ? button : nothing}`;
 }
 
@@ -34,16 +35,19 @@ export function renderMessage(message) {
       : !isOwn && getText("message.arrived", { time: formatTime(message.shown_at_ms) }),
     message.recovered && getText("message.recovered"),
     message.history && getText("message.history"),
+    message.corrections?.length && getText("relation.corrected"),
     message.undecodable && getText("message.undecodable"),
   ];
+  const isUrgent = message.priority === "urgent" && !message.withdrawn;
   const badge = html`<span class="badge urgent">${getText("message.urgent")}</span>`;
-  const classes = ["message", message.priority, isOwn && "own", message.unread && "unread"];
+  const classes = ["message", isUrgent && "urgent", isOwn && "own", message.unread && "unread"];
   return html`<li class=${classes.filter(Boolean).join(" ")} data-id=${message.message_id}>
-    <div class="sender">${renderUser(getSender(message))}${message.priority === "urgent" ? badge : nothing}</div>
-    <p class="body" dir="auto">${message.body}</p>
+    <div class="sender">${renderUser(getSender(message))}${isUrgent ? badge : nothing}</div>
+    ${renderBody(message)}
     <small>
       ${notes.filter(Boolean).join(" · ")}${isOwn && message.forwarded !== undefined ? renderDeliveryState(message) : nothing}
     </small>
+    ${renderActions(message)}
   </li>`;
 }
 

@@ -1,0 +1,173 @@
+//! Maps Matrix's replies, edits, redactions and reactions to replies, corrections, withdrawals and acknowledgements.
+
+use serde_json::{Map, Value, json};
+use thicket_core::{MessageKind, Priority};
+
+use super::events::{PREVIEW_ID_PREFIX, SYSTEM_USER_ID, format_transaction, get_message_id, refine_timestamp_ms};
+use super::ids::{format_address, format_room_id, format_user_id};
+use super::refuse_feature;
+use super::responses::{Content, Event};
+use crate::service::{self, AcknowledgementBatch, Error, MessageView, Result, Session, WithdrawalView};
+
+/// The reactions that acknowledge a message. Every acknowledgement is shown as the first.
+const ACKNOWLEDGEMENT_KEYS: [&str; 4] = ["✅", "👍", "✔", "☑"];
+
+fn get_target(relation: &Value) -> Result<&str> {
+    let event_id = &relation["event_id"];
+    let describe_error = || Error::Invalid(format!("m.relates_to has the event_id {event_id}, but must have a string"));
+    event_id.as_str().map(get_message_id).ok_or_else(describe_error)
+}
+
+/// Removes the quotation with which older clients start a reply. It would cost airtime, and outlast a withdrawal.
+fn remove_reply_fallback(body: &str) -> &str {
+    let parts = body.split_once("\n\n").filter(|_| body.starts_with("> <@") || body.starts_with("> * <@"));
+    parts.filter(|(quotation, _)| quotation.lines().all(|line| line.starts_with('>'))).map_or(body, |(_, reply)| reply)
+}
+
+/// Parses the `content` of an `m.room.message`. `parse_text` takes a content, and a function that it applies to its body.
+pub fn parse_message(
+    content: &Value,
+    parse_text: impl Fn(&Value, fn(&str) -> &str) -> Result<(String, Priority)>,
+) -> Result<service::Content> {
+    let relation = &content["m.relates_to"];
+    let (kind, target, (body, priority)) = match (relation["rel_type"].as_str(), &relation["m.in_reply_to"]) {
+        (Some("m.replace"), _) => {
+            (MessageKind::CORRECTION, get_target(relation)?, parse_text(&content["m.new_content"], |body| body)?)
+        }
+        (Some(relation_type), _) => return Err(refuse_feature(format_args!("rel_type {relation_type:?}"))),
+        (None, Value::Null) => {
+            let (body, priority) = parse_text(content, |body| body)?;
+            return Ok(service::Content { body, priority, relation: None });
+        }
+        (None, reply) => (MessageKind::REPLY, get_target(reply)?, parse_text(content, remove_reply_fallback)?),
+    };
+    service::Content::from_relation(kind, target, body, priority)
+}
+
+/// Parses the `content` of an `m.reaction`.
+pub fn parse_reaction(content: &Value) -> Result<service::Content> {
+    let relation = &content["m.relates_to"];
+    // A variation selector or a skin tone may follow the symbol.
+    let is_acknowledgement = |key: &str| ACKNOWLEDGEMENT_KEYS.iter().any(|symbol| key.starts_with(symbol));
+    if relation["rel_type"] != "m.annotation" || !relation["key"].as_str().is_some_and(is_acknowledgement) {
+        return Err(Error::Forbidden(format!(
+            "the reaction {} is not supported: this server carries only {}, which acknowledge a message",
+            relation["key"],
+            ACKNOWLEDGEMENT_KEYS.join(" ")
+        )));
+    }
+    service::Content::from_relation(
+        MessageKind::ACKNOWLEDGEMENT,
+        get_target(relation)?,
+        String::new(),
+        Priority::Normal,
+    )
+}
+
+pub fn parse_redaction(event_id: &str) -> Result<service::Content> {
+    service::Content::from_relation(MessageKind::WITHDRAWAL, get_message_id(event_id), String::new(), Priority::Normal)
+}
+
+/// Turns the plain `event` of `message` into a reply, an edit or a redacted event, and bundles its latest edit.
+pub fn add_relations(session: &Session, message: &MessageView, mut event: Event) -> Event {
+    let mut unsigned = event.unsigned.take().unwrap_or_default();
+    if message.withdrawn {
+        let redaction =
+            message.withdrawal.as_ref().and_then(|view| format_redactions(session, view).into_iter().next());
+        let format_unknown = || json!({"type": "m.room.redaction", "sender": SYSTEM_USER_ID, "content": {}});
+        unsigned["redacted_because"] = redaction.map_or_else(format_unknown, |redaction| json!(redaction));
+        event.content = Content::Other(json!({}));
+    } else if let Some(target) = &message.corrects {
+        event.content = format_edit(&event.content, target);
+    } else if let (Some(target), Content::Message { optional_fields, .. }) = (&message.reply_to, &mut event.content) {
+        optional_fields.insert("m.relates_to".to_owned(), json!({"m.in_reply_to": {"event_id": format!("${target}")}}));
+    }
+    if let Some(edit) = format_corrections(message).pop() {
+        unsigned["m.relations"] = json!({"m.replace": edit});
+    }
+    Event { unsigned: Some(unsigned).filter(|unsigned| !unsigned.is_null()), ..event }
+}
+
+fn format_edit(new_content: &Content, target: &str) -> Content {
+    let new_content = json!(new_content);
+    let mut content = json!({
+        "msgtype": new_content["msgtype"],
+        "body": format!("* {}", new_content["body"].as_str().unwrap_or_default()),
+        "m.relates_to": {"rel_type": "m.replace", "event_id": format!("${target}")},
+        "m.mentions": new_content.get("m.mentions").unwrap_or(&Value::Object(Map::new())),
+    });
+    content["m.new_content"] = new_content;
+    Content::Other(content)
+}
+
+/// Returns the edits of `message`, oldest first.
+pub fn format_corrections(message: &MessageView) -> Vec<Event> {
+    let format_correction = |correction: &service::CorrectionView| {
+        let view = MessageView {
+            message_id: correction.message_id.clone(),
+            body: correction.body.clone(),
+            sent_at_ms: correction.sent_at_ms,
+            shown_at_ms: Some(correction.shown_at_ms),
+            corrections: Vec::new(),
+            ..message.clone()
+        };
+        let event = super::events::format_text(&view, false);
+        Event { content: format_edit(&event.content, &message.message_id), ..event }
+    };
+    message.corrections.iter().map(format_correction).collect()
+}
+
+/// Returns the redaction of the target, and then one for each other event that has shown its text.
+pub fn format_redactions(session: &Session, view: &WithdrawalView) -> Vec<Event> {
+    let message_ids = [&view.withdraws].into_iter().chain(&view.correction_ids).map(|id| format!("${id}"));
+    let event_ids = message_ids.chain(view.previewed_ids.iter().map(|id| format!("{PREVIEW_ID_PREFIX}{id}")));
+    let format_redaction = |(index, redacts): (usize, String)| Event {
+        event_type: "m.room.redaction",
+        // A later withdrawal event may list more corrections, so an index would not identify the redaction.
+        event_id: if index == 0 {
+            format!("${}", view.message_id)
+        } else {
+            format!("${}.{}", view.message_id, &redacts[1..])
+        },
+        room_id: format_room_id(view.room_id),
+        sender: format_user_id(&view.user, &view.origin),
+        timestamp_ms: refine_timestamp_ms(view.sent_at_ms, Some(view.shown_at_ms)),
+        content: Content::Other(json!({"redacts": redacts})),
+        redacts: Some(redacts),
+        state_key: None,
+        unsigned: format_transaction(session, view.room_id, view.sent_message.as_ref().filter(|_| index == 0)),
+    };
+    event_ids.enumerate().map(format_redaction).collect()
+}
+
+pub fn format_reactions(session: &Session, batch: &AcknowledgementBatch) -> Vec<Event> {
+    let relation = json!({"rel_type": "m.annotation", "event_id": format!("${}", batch.acknowledges), "key": ACKNOWLEDGEMENT_KEYS[0]});
+    let format_reaction = |(index, view): (usize, &service::AcknowledgementView)| Event {
+        event_type: "m.reaction",
+        event_id: if index == 0 { format!("${}", batch.carrier) } else { format!("${}.{index}", batch.carrier) },
+        room_id: format_room_id(batch.room_id),
+        sender: format_address(&view.address),
+        timestamp_ms: refine_timestamp_ms(view.sent_at_ms, Some(batch.shown_at_ms)),
+        content: Content::Other(json!({"m.relates_to": relation})),
+        redacts: None,
+        state_key: None,
+        unsigned: format_transaction(session, batch.room_id, batch.sent_message.as_ref()),
+    };
+    batch.users.iter().enumerate().map(format_reaction).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removes_only_a_clients_own_quotation_from_a_reply() {
+        for (body, expected) in [
+            ("> <@amina:hq> 12 injured\n> at the bridge\n\nsending help\n\nnow", "sending help\n\nnow"),
+            ("> quoted by hand\n\nsending help", "> quoted by hand\n\nsending help"),
+            ("> <@amina:hq> 12\nnot quoted\n\nhelp", "> <@amina:hq> 12\nnot quoted\n\nhelp"),
+        ] {
+            assert_eq!(remove_reply_fallback(body), expected);
+        }
+    }
+}
