@@ -16,6 +16,7 @@ mod planner;
 mod routing;
 mod schedule;
 mod sessions;
+mod slot_order;
 mod station;
 mod stream;
 mod tuning;

@@ -128,7 +128,14 @@ impl Neighbors {
         self.demands.iter().map(|demand| demand.filter(is_current).map_or(0, |demand| demand.class)).collect()
     }
 
-    pub fn hears_predecessor(&self, station: usize) -> bool {
-        self.get(station).and_then(|neighbor| neighbor.report.as_ref()).is_some_and(|report| report.hears_predecessor)
+    /// Returns the bit set of the stations that this one hears.
+    pub fn get_heard_stations(&self, now: Instant, medium: &Medium) -> u32 {
+        self.list_present(now, medium).fold(0, |stations, (station, _)| stations | 1 << station)
+    }
+
+    /// Returns the bit set of the stations that each station has reported to hear.
+    pub fn list_reported_stations(&self) -> Vec<u32> {
+        let get_heard = |neighbor: &Option<Neighbor>| Some(neighbor.as_ref()?.report.as_ref()?.heard_stations);
+        self.neighbors.iter().map(|neighbor| get_heard(neighbor).unwrap_or(0)).collect()
     }
 }

@@ -11,6 +11,8 @@ use crate::wire::net_frame::{Direction, SYMBOL_BITS};
 #[derive(Clone, Copy)]
 pub struct Capacity {
     pub frame: usize,
+    /// The part of the frame that ends before the next station's turn may start.
+    pub exclusive: usize,
     pub turn: usize,
 }
 
@@ -126,7 +128,9 @@ impl Outbound {
             self.sender.count_unacknowledged().min(
                 self.turn_source_count.max(self.optional_parity as usize * usize::from(self.turn_source_count == 0)),
             ) + DECODING_MARGIN;
-        let parity_count = (self.optional_parity.max(self.required_parity) as usize)
+        let parity_count = (self.optional_parity as usize)
+            .min(capacity.exclusive.saturating_sub(owed_count + source_count))
+            .max(self.required_parity as usize)
             .min(capacity.frame - owed_count - source_count)
             .min(useful_count);
         self.record_frame(medium, source_count, parity_count);

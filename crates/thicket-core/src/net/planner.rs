@@ -2,7 +2,8 @@
 
 use super::medium::Medium;
 use super::neighbors::Neighbors;
-use super::schedule::{Layout, Schedule, find_predecessor, round_up_to_unit};
+use super::schedule::{Layout, Schedule, round_up_to_unit};
+use super::slot_order::{choose_order, list_slot_owners};
 use super::tuning::*;
 use crate::time::Instant;
 use crate::wire::net_frame::MAX_DEMAND_CLASS;
@@ -23,6 +24,9 @@ pub struct Planner {
     pub cycle_count: u32,
     /// The number of cycles since the turns of a relayed plan last had the chance to shrink.
     held_cycle_count: u32,
+    /// The seed of the order of the slots, and the bit sets of heard stations for which it was chosen.
+    order: u8,
+    heard_stations: Vec<u32>,
 }
 
 impl Planner {
@@ -44,9 +48,11 @@ impl Planner {
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
-        let overlaps =
-            if medium.config.has_carrier_sense && !is_relayed { choose_overlaps(neighbors, &classes) } else { 0 };
-        let mut layout = Layout { burst_s: choose_burst_s(medium, demand), classes, overlaps };
+        // All stations transmit in the first cycles of a term.
+        let may_overlap =
+            medium.config.has_carrier_sense && !is_relayed && !is_idle && self.cycle_count > OVERLAP_START_CYCLES;
+        let overlaps = if may_overlap { self.choose_overlaps(neighbors, &classes) } else { 0 };
+        let mut layout = Layout { burst_s: choose_burst_s(medium, demand), classes, order: self.order, overlaps };
         if let Some(previous) = previous.filter(|_| is_relayed) {
             layout = self.stabilize_layout(medium, &previous.layout, layout);
         }
@@ -77,8 +83,23 @@ impl Planner {
         Layout {
             burst_s: round_up_to_unit(burst_s),
             classes: choose_classes(medium, pairs().map(choose_class).collect()),
+            order: previous.order,
             overlaps: 0,
         }
+    }
+
+    /// Few slots are filled. One may start early if its station hears the previous one, since the modem then waits.
+    fn choose_overlaps(&mut self, neighbors: &Neighbors, classes: &[u8]) -> u32 {
+        let heard_stations = neighbors.list_reported_stations();
+        if heard_stations != self.heard_stations {
+            self.order = choose_order(&heard_stations, neighbors.own, self.order);
+            self.heard_stations = heard_stations;
+        }
+        let order = list_slot_owners(classes.len(), neighbors.own, self.order);
+        let may_overlap = |pair: &&[usize]| {
+            classes[pair[0]] <= MAX_OVERLAPPED_CLASS && self.heard_stations[pair[1]] >> pair[0] & 1 == 1
+        };
+        order.windows(2).filter(may_overlap).fold(0, |overlaps, pair| overlaps | 1 << pair[1])
     }
 }
 
@@ -100,13 +121,4 @@ fn choose_classes(medium: &Medium, mut classes: Vec<u8>) -> Vec<u8> {
         classes.iter_mut().max().into_iter().for_each(|class| *class -= 1);
     }
     classes
-}
-
-/// Few slots are filled. One may start early if its station hears the previous one, since the modem then waits.
-fn choose_overlaps(neighbors: &Neighbors, classes: &[u8]) -> u32 {
-    let may_overlap = |&station: &usize| {
-        let predecessor = find_predecessor(station, neighbors.own).filter(|_| station != neighbors.own);
-        predecessor.is_some_and(|predecessor| classes[predecessor] == 0) && neighbors.hears_predecessor(station)
-    };
-    (0..classes.len()).filter(may_overlap).fold(0, |overlaps, station| overlaps | 1 << station)
 }

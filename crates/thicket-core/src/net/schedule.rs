@@ -1,10 +1,9 @@
 //! Turns a plan into the times at which each station may transmit.
 //!
-//! A *cycle* is the coordinator's *burst*, then one *slot* for each other station in the order of the station list.
-
-use std::ops::Range;
+//! A *cycle* is the coordinator's *burst*, then one *slot* for each other station.
 
 use super::medium::Medium;
+use super::slot_order::list_slot_owners;
 use super::tuning::*;
 use crate::wire::net_frame::{Plan, PlanRelay};
 
@@ -20,6 +19,7 @@ pub struct Layout {
     /// A multiple of the plan's unit.
     pub burst_s: f64,
     pub classes: Vec<u8>,
+    pub order: u8,
     pub overlaps: u32,
 }
 
@@ -33,22 +33,24 @@ pub struct Schedule {
     pub heard_count: u32,
     pub cycle_s: f64,
     /// Each station's turn, from the start of the cycle.
-    turns: Vec<Range<f64>>,
+    turns: Vec<Turn>,
 }
 
 impl Schedule {
     pub fn new(medium: &Medium, coordinator: usize, start_s: f64, layout: Layout, is_repeating: bool) -> Self {
+        // The longer a cycle is, the more of its slots are used.
+        let overlap_s = OVERLAP_SHARE * medium.get_slot_s(0) * (1.0 - layout.burst_s / OVERLAP_BURST_S).max(0.0);
         let mut end_s = layout.burst_s;
-        let overlap_s = OVERLAP_SHARE * medium.get_slot_s(0);
-        let build_turn = |(station, &class): (usize, &u8)| {
-            if station == coordinator {
-                return 0.0..layout.burst_s;
-            }
+        let mut turns =
+            vec![Turn { cycle_start_s: 0.0, start_s: 0.0, end_s, exclusive_end_s: end_s }; layout.classes.len()];
+        let mut previous = coordinator;
+        for station in list_slot_owners(layout.classes.len(), coordinator, layout.order) {
             let start_s = end_s - if layout.overlaps >> station & 1 == 1 { overlap_s } else { 0.0 };
-            end_s = start_s + medium.get_slot_s(class);
-            start_s..end_s
-        };
-        let turns = layout.classes.iter().enumerate().map(build_turn).collect();
+            end_s = start_s + medium.get_slot_s(layout.classes[station]);
+            turns[previous].exclusive_end_s = start_s;
+            turns[station] = Turn { cycle_start_s: 0.0, start_s, end_s, exclusive_end_s: end_s };
+            previous = station;
+        }
         Self { start_s, layout, is_repeating, heard_count: 0, cycle_s: round_up_to_unit(end_s), turns }
     }
 
@@ -56,7 +58,7 @@ impl Schedule {
     pub fn from_plan(medium: &Medium, coordinator: usize, plan: &Plan, frame_time_s: f64) -> Self {
         let start_s = ((frame_time_s * UNITS_PER_S).floor() - f64::from(plan.phase)) / UNITS_PER_S;
         let burst_s = f64::from(plan.burst_length) / UNITS_PER_S;
-        let layout = Layout { burst_s, classes: plan.classes.clone(), overlaps: plan.overlaps };
+        let layout = Layout { burst_s, classes: plan.classes.clone(), order: plan.order, overlaps: plan.overlaps };
         Self { heard_count: plan.heard_count, ..Self::new(medium, coordinator, start_s, layout, plan.is_repeating) }
     }
 
@@ -69,16 +71,18 @@ impl Schedule {
             is_repeating: self.is_repeating,
             heard_count: self.heard_count,
             classes: self.layout.classes.clone(),
+            order: self.layout.order,
             overlaps: self.layout.overlaps,
         }
     }
 
     /// Returns the first turn of `station` that ends after `time_s`, as if the plan repeated.
     pub fn find_turn(&self, station: usize, time_s: f64) -> Turn {
-        let Range { start, end } = self.turns[station];
-        let cycle_index = (((time_s - self.start_s - end) / self.cycle_s).floor() + 1.0).max(0.0);
+        let Turn { start_s, end_s, exclusive_end_s, .. } = self.turns[station];
+        let cycle_index = (((time_s - self.start_s - end_s) / self.cycle_s).floor() + 1.0).max(0.0);
         let cycle_start_s = self.start_s + cycle_index * self.cycle_s;
-        Turn { cycle_start_s, start_s: cycle_start_s + start, end_s: cycle_start_s + end }
+        let [start_s, end_s, exclusive_end_s] = [start_s, end_s, exclusive_end_s].map(|time_s| cycle_start_s + time_s);
+        Turn { cycle_start_s, start_s, end_s, exclusive_end_s }
     }
 }
 
@@ -88,9 +92,6 @@ pub struct Turn {
     pub cycle_start_s: f64,
     pub start_s: f64,
     pub end_s: f64,
-}
-
-/// Returns the station whose slot precedes that of `station`.
-pub fn find_predecessor(station: usize, coordinator: usize) -> Option<usize> {
-    (0..station).rfind(|&other| other != coordinator)
+    /// When the next turn starts. Only data is worth delaying that.
+    pub exclusive_end_s: f64,
 }

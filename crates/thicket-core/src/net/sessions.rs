@@ -246,7 +246,7 @@ impl ChildSessions {
         for (&station, child) in &mut self.children {
             let outstanding = sender.count_outstanding(station);
             child.awaited_since = if outstanding > 0 { child.awaited_since.min(now) } else { Instant::NEVER };
-            if now.get_seconds_since(child.awaited_since) > 3.0 * (REPORT_INTERVAL_S + cycle_s)
+            if now.get_seconds_since(child.awaited_since) > CHILD_TIMEOUT_COUNT * (REPORT_INTERVAL_S + cycle_s)
                 || now.get_seconds_since(child.heard_at)
                     > HEARTBEAT_TIMEOUT_COUNT * (medium.get_heartbeat_interval_s() + cycle_s)
                 || outstanding - least_outstanding > MAX_WINDOW_SYMBOLS * 3 / 4

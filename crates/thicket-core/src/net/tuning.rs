@@ -5,7 +5,7 @@ pub const REFERENCE_BPS: f64 = 1200.0;
 /// A longer frame spends less on headers, but is lost to bit errors more often and delays urgent messages.
 pub const MAX_FRAME_BITS: f64 = 1968.0;
 /// What a slot holds besides a header when its station has reported no demand.
-pub const BASE_SLOT_BITS: f64 = 400.0;
+pub const BASE_SLOT_BITS: f64 = 550.0;
 /// The usual length of the tag and the header of a frame.
 pub const TYPICAL_HEADER_BYTES: usize = 22;
 /// The least time that stays free at each end of a slot.
@@ -52,8 +52,14 @@ pub const LINKED_ATTACH_DELAY_S: f64 = 120.0;
 pub const MAX_JOIN_ATTEMPTS: u32 = 8;
 pub const FAILED_JOIN_PENALTY_S: f64 = 900.0;
 
-/// The share of an empty slot by which the next one may start early.
-pub const OVERLAP_SHARE: f64 = 0.25;
+/// The share of an empty slot by which the next one may start early. It falls to 0 as the burst grows to the time below.
+pub const OVERLAP_SHARE: f64 = 0.55;
+pub const OVERLAP_BURST_S: f64 = 50.0;
+/// No slot starts early in this many first cycles of a term, or after a slot of a higher demand class.
+pub const OVERLAP_START_CYCLES: u32 = 5;
+pub const MAX_OVERLAPPED_CLASS: u8 = 0;
+/// A parent drops a child that has had something to acknowledge for this many report intervals.
+pub const CHILD_TIMEOUT_COUNT: f64 = 8.0;
 /// On a slow net the longest burst has this many frames.
 pub const MAX_BURST_FRAMES: f64 = 5.0;
 /// The first slot starts only after this many frames of the burst can have arrived, and this time more.

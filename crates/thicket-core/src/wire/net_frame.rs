@@ -85,6 +85,8 @@ pub struct Plan {
     pub heard_count: u32,
     /// The demand class that each station's slot is sized for.
     pub classes: Vec<u8>,
+    /// The seed of the order of the slots.
+    pub order: u8,
     /// The stations whose slot starts before the previous one has ended.
     pub overlaps: u32,
 }
@@ -105,8 +107,8 @@ pub struct Report {
     /// The station from which the sender takes time and plans, unless that is the coordinator.
     pub source: Option<usize>,
     pub demand_class: u8,
-    /// Whether the sender hears the station before it in the order of slots.
-    pub hears_predecessor: bool,
+    /// The bit set of the stations that the sender hears.
+    pub heard_stations: u32,
     /// The demand classes of stations that take their plans from the sender.
     pub relayed_demands: Vec<(usize, u8)>,
 }
@@ -234,6 +236,7 @@ impl Plan {
             writer.write_bounded(self.heard_count, self.classes.len() as u32);
         }
         self.classes.iter().for_each(|&class| writer.write_golomb(class.into(), 0));
+        write_option(Some(self.order).filter(|&order| order != 0), writer, |order, writer| writer.write_bits(order, 8));
         write_option(Some(self.overlaps).filter(|&overlaps| overlaps != 0), writer, |overlaps, writer| {
             writer.write_bits(overlaps, self.classes.len() as u32)
         });
@@ -254,6 +257,7 @@ impl Plan {
             is_repeating: heard_count.is_some(),
             heard_count: heard_count.unwrap_or(0),
             classes: (0..station_count).map(|_| read_class(reader)).collect::<DecodeResult<_>>()?,
+            order: read_option(reader, |reader| reader.read_bits(8))?.unwrap_or(0) as u8,
             overlaps: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
         })
     }
@@ -264,7 +268,7 @@ impl Report {
         writer.write_flag(self.is_orphan);
         write_option(self.source, writer, |source, writer| writer.write_bounded(source as u32, station_count));
         writer.write_golomb(self.demand_class.into(), 0);
-        writer.write_flag(self.hears_predecessor);
+        writer.write_bits(self.heard_stations, station_count);
         writer.write_golomb(self.relayed_demands.len() as u32, 0);
         for &(station, class) in &self.relayed_demands {
             writer.write_bounded(station as u32, station_count);
@@ -278,7 +282,7 @@ impl Report {
             is_orphan: reader.read_flag()?,
             source: read_option(reader, read_station)?,
             demand_class: read_class(reader)?,
-            hears_predecessor: reader.read_flag()?,
+            heard_stations: reader.read_bits(station_count)?,
             relayed_demands: read_list(reader, |reader| Ok((read_station(reader)?, read_class(reader)?)))?,
         })
     }

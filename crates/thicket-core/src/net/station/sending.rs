@@ -6,7 +6,7 @@ use super::{Announcement, NetStation};
 use crate::net::keys::{GRANT_BYTES, MIN_DATAGRAM_BYTES, TAG_BYTES, Term};
 use crate::net::outbound::{Capacity, Outbound};
 use crate::net::planner::{BurstDemand, Planner};
-use crate::net::schedule::{Turn, find_predecessor, round_up_to_unit};
+use crate::net::schedule::{Turn, round_up_to_unit};
 use crate::net::stream::SymbolCounts;
 use crate::net::tuning::*;
 use crate::net::{StreamId, StreamSource};
@@ -175,22 +175,18 @@ impl NetStation {
         datagram
     }
 
-    fn build_report(&self, now: Instant, term: Term, source: &dyn StreamSource, sent_count: usize) -> Report {
+    fn build_report(&self, now: Instant, source: &dyn StreamSource, sent_count: usize) -> Report {
         let (medium, cycle_s) = (&self.medium, self.election.get_cycle_s());
         let (live_count, catch_up_count) = self.estimate_demand(now, source, SLOT_HORIZON_CYCLES * cycle_s);
         let catch_up_count = catch_up_count.min(medium.estimate_symbol_count(MAX_CATCH_UP_S));
         let reply_count = 2 * self.children.list_children().count();
         let symbol_count =
             (live_count + catch_up_count + reply_count + self.count_grant_symbols()).saturating_sub(sent_count);
-        let predecessor = find_predecessor(self.neighbors.own, term.coordinator);
         Report {
             is_orphan: self.election.is_orphan(now, medium),
             source: self.election.get_relay(),
             demand_class: medium.find_demand_class(symbol_count),
-            hears_predecessor: self
-                .neighbors
-                .list_present(now, medium)
-                .any(|(station, _)| Some(station) == predecessor),
+            heard_stations: self.neighbors.get_heard_stations(now, medium),
             relayed_demands: self.neighbors.list_relayed_demands(now, medium),
         }
     }
@@ -253,7 +249,7 @@ impl NetStation {
             is_feeding: source.is_feeding(self.id),
             // The longest phase stands in until the frame's length gives the real one.
             plan: has_plan.then(|| schedule.build_plan(turn.cycle_start_s, turn.end_s + 1.0, relay)),
-            report: (!is_coordinator).then(|| self.build_report(now, term, source, 0)),
+            report: (!is_coordinator).then(|| self.build_report(now, source, 0)),
             session: self.parent.as_ref().map(|session| (session.parent, session.get_state())),
             replies: Vec::new(),
             segment: None,
@@ -276,8 +272,19 @@ impl NetStation {
         let segment_limit = fit_symbols(available_bytes, Segment::MAX_HEADER_BITS);
         let frame_limit = segment_limit.min(fit_symbols(turn_bytes, TYPICAL_SEGMENT_BITS)).unwrap_or(0);
         let remaining_s = turn.end_s - self.election.clock.get_time_s(start_at);
-        let capacity =
-            Capacity { frame: frame_limit, turn: self.medium.estimate_symbol_count(remaining_s).max(frame_limit) };
+        let shared_bytes = ((turn.end_s - turn.exclusive_end_s).max(0.0) * self.medium.config.bps / 8.0) as usize;
+        let exclusive_bytes = self
+            .medium
+            .fit_datagram_bytes(((remaining_s * self.medium.config.bps / 8.0) as usize).saturating_sub(shared_bytes));
+        let capacity = Capacity {
+            frame: frame_limit,
+            exclusive: if shared_bytes == 0 {
+                frame_limit
+            } else {
+                fit_symbols(exclusive_bytes, TYPICAL_SEGMENT_BITS).unwrap_or(0)
+            },
+            turn: self.medium.estimate_symbol_count(remaining_s).max(frame_limit),
+        };
         let choice = self.choose_symbols(now, source, capacity);
 
         let mut announcement = Announcement {
@@ -300,7 +307,7 @@ impl NetStation {
             if let Some(report) = &mut frame.report {
                 // A lower class never has a longer code.
                 report.demand_class = report.demand_class.min(
-                    self.build_report(now, term, source, later_count.saturating_sub(self.medium.count_slot_symbols(0)))
+                    self.build_report(now, source, later_count.saturating_sub(self.medium.count_slot_symbols(0)))
                         .demand_class,
                 );
             }

@@ -24,18 +24,21 @@ fn expand_position(low_bits: u32, reference: u64) -> u64 {
     reference.wrapping_add_signed(low_bits.wrapping_sub(reference as u32).cast_signed().into())
 }
 
+/// Returns the output of SplitMix64 at `index`, for the seed 0. It is part of the wire format.
+pub fn mix_bits(index: u64) -> u64 {
+    let mut word = index.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
+}
+
 /// Returns the symbols in `window` that repair symbol `index` of the frame with timestamp `time` combines. Bit `i` of word `k`
 /// stands for position `64 * (window.start / 64 + k) + i`.
 fn draw_coefficients(time: u16, index: usize, window: &Range<u64>) -> Vec<u64> {
     let draw_word = |block: u64| {
-        // The output function of SplitMix64.
-        let mut word = (u64::from(time) << 48 | (index as u64) << 32 | block & 0x3ff_ffff)
-            .wrapping_add(1)
-            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        let word = mix_bits(u64::from(time) << 48 | (index as u64) << 32 | block & 0x3ff_ffff);
         let (first, end) = (window.start.saturating_sub(64 * block), (window.end - 64 * block).min(64));
-        (word ^ word >> 31) & u64::MAX << first & u64::MAX >> (64 - end)
+        word & u64::MAX << first & u64::MAX >> (64 - end)
     };
     if window.is_empty() { Vec::new() } else { (window.start / 64..window.end.div_ceil(64)).map(draw_word).collect() }
 }
