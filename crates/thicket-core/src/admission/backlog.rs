@@ -24,7 +24,7 @@ pub struct Backlog {
     messages: BTreeMap<(LogIndex, u32), UnsentMessage>,
     /// What may be unsent and is not in `messages`, such as the messages of earlier runs of this node.
     unread: BTreeMap<LogIndex, Range<u32>>,
-    /// Set if the server has no links. Nothing could drain `messages`, so all stays in `unread`, which has no limit.
+    /// Set if the server has no links or nets. Nothing could drain `messages`, so all stays in `unread`, which has no limit.
     is_standalone: bool,
     bits_by_user: FxHashMap<Arc<str>, usize>,
     bit_count: usize,

@@ -133,14 +133,16 @@ impl Downstream {
             request.audience &= !(1 << station);
             request.audience != 0
         });
-        self.outgoing.control.retain(|control| !matches!(control, Control::Item(NetItem::Subscribed { station: other, .. }) if *other == station));
+        self.outgoing.control.retain(|control| match control {
+            Control::Item(
+                NetItem::Subscribed { station: other, count: 1.. } | NetItem::Want { station: Some(other), .. },
+            ) => *other != station,
+            _ => true,
+        });
         // The station may still decode the stream, whose later answers ignore its rooms.
         if was_subscribed {
             self.outgoing.control.push_back(Control::Item(NetItem::Subscribed { station, count: 0 }));
         }
-        self.outgoing
-            .requests_to_send
-            .retain(|item| !matches!(item, NetItem::Want { station: other, .. } if *other == Some(station)));
     }
 
     pub fn handle_subscription(&mut self, view: &View, station: usize, servers: &[ServerId], rooms: &[RoomId]) {

@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use downstream::Downstream;
 use incoming::Incoming;
-use outgoing::Outgoing;
+use outgoing::{Control, Outgoing};
 use rustc_hash::FxHashMap;
 pub use source::BroadcastSource;
 use upstream::Upstream;
@@ -227,7 +227,12 @@ impl Broadcaster {
             }
             if !sequences.is_empty() {
                 let log = incoming.record_request(&view.logs[log], &sequences);
-                outgoing.requests_to_send.push_back(NetItem::Want { station, log, sequences });
+                let item = NetItem::Want { station, log, sequences };
+                // What a parent lacks holds back its origin's later messages at every server.
+                match station {
+                    Some(_) => outgoing.control.push_back(Control::Item(item)),
+                    None => outgoing.requests_to_send.push_back(item),
+                }
             }
         };
         for NetState { upstream, downstream, .. } in &mut self.nets {

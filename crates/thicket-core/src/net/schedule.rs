@@ -38,8 +38,9 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn new(medium: &Medium, coordinator: usize, start_s: f64, layout: Layout, is_repeating: bool) -> Self {
-        // The longer a cycle is, the more of its slots are used.
-        let overlap_s = OVERLAP_SHARE * medium.get_slot_s(0) * (1.0 - layout.burst_s / OVERLAP_BURST_S).max(0.0);
+        // The longer a cycle is, the more of its slots are used, and the delays of successive slots add up.
+        let risk = layout.burst_s * (layout.classes.len() - 1) as f64 / OVERLAP_LIMIT_S;
+        let overlap_s = OVERLAP_SHARE * medium.get_slot_s(0) * (1.0 - risk).max(0.0);
         let mut end_s = layout.burst_s;
         let mut turns =
             vec![Turn { cycle_start_s: 0.0, start_s: 0.0, end_s, exclusive_end_s: end_s }; layout.classes.len()];

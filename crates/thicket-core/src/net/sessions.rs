@@ -3,7 +3,7 @@
 //! Each child has a stream of its own to the parent. All children of a parent share one stream from it, which a new child
 //! enters at a position that the parent names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::medium::Medium;
 use super::outbound::Outbound;
@@ -12,7 +12,9 @@ use super::tuning::*;
 use super::{NetEvent, StreamId, StreamSource};
 use crate::message::NetId;
 use crate::time::Instant;
-use crate::wire::net_frame::{Acknowledgement, Direction, MAX_WINDOW_SYMBOLS, NetFrame, Reply, SessionState};
+use crate::wire::net_frame::{Acknowledgement, Direction, MAX_WINDOW_SYMBOLS, NetFrame, Reply, Segment, SessionState};
+
+const MAX_EARLY_SEGMENTS: usize = 64;
 
 /// A child's end.
 pub struct ParentSession {
@@ -21,6 +23,8 @@ pub struct ParentSession {
     pub outbound: Outbound,
     /// `None` until the parent has accepted the session.
     inbound: Option<StreamReceiver>,
+    /// The parent's last segments before that, with their timestamps. The stream may start among them.
+    early_segments: VecDeque<(u16, Segment)>,
     /// The number of turns in which this station has asked to join.
     pub join_count: u32,
     reported: Option<(Instant, Acknowledgement)>,
@@ -30,7 +34,7 @@ impl ParentSession {
     pub fn new(now: Instant, net: NetId, parent: usize, start: u32) -> Self {
         let mut outbound = Outbound::new(now, StreamId { net, direction: Direction::Up }, start);
         outbound.sender.add_receiver(parent);
-        Self { parent, start, outbound, inbound: None, join_count: 0, reported: None }
+        Self { parent, start, outbound, inbound: None, early_segments: VecDeque::new(), join_count: 0, reported: None }
     }
 
     pub fn is_joined(&self) -> bool {
@@ -86,10 +90,17 @@ impl ParentSession {
 
     /// Returns `false` if `frame` shows that the parent has started another stream.
     pub fn handle_segment(&mut self, frame: &NetFrame, events: &mut Vec<NetEvent>) -> bool {
-        let (Some(inbound), Some((Direction::Down, segment))) = (&mut self.inbound, &frame.segment) else {
+        let Some((Direction::Down, segment)) = &frame.segment else { return true };
+        let Some(inbound) = &mut self.inbound else {
+            self.early_segments.drain(..self.early_segments.len().saturating_sub(MAX_EARLY_SEGMENTS));
+            let has_symbols = !segment.source.is_empty() || !segment.repairs.is_empty();
+            self.early_segments.extend(has_symbols.then(|| (frame.time, segment.clone())));
             return true;
         };
-        let Some(bytes) = inbound.handle_segment(frame.time, segment) else { return false };
+        let Some(mut bytes) = inbound.handle_segment(frame.time, segment) else { return false };
+        for (time, segment) in std::mem::take(&mut self.early_segments) {
+            bytes.extend(inbound.handle_segment(time, &segment).unwrap_or_default());
+        }
         let stream = StreamId { direction: Direction::Down, ..self.outbound.id };
         events.extend((!bytes.is_empty()).then_some(NetEvent::Received { stream, station: self.parent, bytes }));
         true
@@ -198,12 +209,11 @@ impl ChildSessions {
         entering.for_each(|(&station, child)| child.entry = Some(outbound.sender.add_receiver(station)));
     }
 
-    /// Starts the data of a new stream once all `expected` stations can decode it. Each that entered later would request all
+    /// Starts the data of a new stream once all `expected` stations have joined. Each that entered later would request all
     /// that it has missed.
     pub fn start_data(&mut self, now: Instant, cycle_s: f64, mut expected: impl Iterator<Item = usize>) {
         if let Some(outbound) = self.outbound.as_mut().filter(|outbound| outbound.is_paused) {
-            let is_complete =
-                expected.all(|station| self.children.get(&station).is_some_and(|child| child.has_confirmed));
+            let is_complete = expected.all(|station| self.children.contains_key(&station));
             outbound.is_paused =
                 !is_complete && now.get_seconds_since(outbound.started_at) < STREAM_START_CYCLES * cycle_s;
         }

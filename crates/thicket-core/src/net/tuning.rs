@@ -52,9 +52,10 @@ pub const LINKED_ATTACH_DELAY_S: f64 = 120.0;
 pub const MAX_JOIN_ATTEMPTS: u32 = 8;
 pub const FAILED_JOIN_PENALTY_S: f64 = 900.0;
 
-/// The share of an empty slot by which the next one may start early. It falls to 0 as the burst grows to the time below.
+/// The share of an empty slot by which the next one may start early. It falls to 0 as the burst's length times the number
+/// of slots grows to the time below.
 pub const OVERLAP_SHARE: f64 = 0.55;
-pub const OVERLAP_BURST_S: f64 = 50.0;
+pub const OVERLAP_LIMIT_S: f64 = 550.0;
 /// No slot starts early in this many first cycles of a term, or after a slot of a higher demand class.
 pub const OVERLAP_START_CYCLES: u32 = 5;
 pub const MAX_OVERLAPPED_CLASS: u8 = 0;
@@ -92,6 +93,6 @@ pub const REPAIR_SPARE_FRAMES: f64 = 0.0;
 /// An idle relay sends at this multiple of the coordinator's interval.
 pub const RELAY_INTERVAL_COUNT: f64 = 3.0;
 /// A new stream to children waits for at most this many cycles for the stations that had another parent.
-pub const STREAM_START_CYCLES: f64 = 3.2;
+pub const STREAM_START_CYCLES: f64 = 2.2;
 /// A station that hears more stations than the coordinator replaces it after this many cycles of its term.
 pub const COVERAGE_CYCLES: f64 = 8.0;

@@ -326,19 +326,30 @@ impl fmt::Debug for Segment {
 }
 
 impl Segment {
-    /// An upper bound on the length of a segment without its symbols, in a frame of any size.
-    pub const MAX_HEADER_BITS: usize = 33 + 2 * 19 + 2 * 21;
+    /// Returns an upper bound on the bits that a segment adds to a frame besides its symbols, if it has at most `symbol_count`
+    /// of those and `unacknowledged_count` precede it.
+    pub fn count_max_header_bits(symbol_count: usize, unacknowledged_count: usize) -> usize {
+        let window_length = (unacknowledged_count + symbol_count) as u32;
+        let segment = Self { source_offset: unacknowledged_count as u32, window_length, ..Self::default() };
+        let mut writer = BitWriter::default();
+        segment.encode_header([symbol_count; 2], &mut writer);
+        1 + writer.get_bit_count()
+    }
 
-    fn encode(&self, writer: &mut BitWriter) {
+    fn encode_header(&self, [source_count, repair_count]: [usize; 2], writer: &mut BitWriter) {
         writer.write_bits(self.end, 32);
-        writer.write_golomb(self.source.len() as u32, 3);
+        writer.write_golomb(source_count as u32, 3);
         write_option(Some(self.source_offset).filter(|&offset| offset > 0), writer, |offset, writer| {
             writer.write_golomb(offset, 6)
         });
-        write_option(Some(self.repairs.len()).filter(|&count| count > 0), writer, |count, writer| {
+        write_option(Some(repair_count).filter(|&count| count > 0), writer, |count, writer| {
             writer.write_golomb(count as u32, 4);
             writer.write_golomb(self.window_length, 8);
         });
+    }
+
+    fn encode(&self, writer: &mut BitWriter) {
+        self.encode_header([self.source.len(), self.repairs.len()], writer);
         self.source.iter().chain(&self.repairs).for_each(|&symbol| writer.write_bits(symbol, 32));
     }
 

@@ -269,7 +269,9 @@ impl NetStation {
         let fit_symbols = |bytes, header_bits| {
             count_spare_bits(&frame, bytes)?.checked_sub(header_bits).map(|bits| bits / SYMBOL_BITS)
         };
-        let segment_limit = fit_symbols(available_bytes, Segment::MAX_HEADER_BITS);
+        let unacknowledged_count = self.list_outbound().map(|outbound| outbound.sender.count_unacknowledged()).max();
+        let header_bits = Segment::count_max_header_bits(spare_bits / SYMBOL_BITS, unacknowledged_count.unwrap_or(0));
+        let segment_limit = fit_symbols(available_bytes, header_bits);
         let frame_limit = segment_limit.min(fit_symbols(turn_bytes, TYPICAL_SEGMENT_BITS)).unwrap_or(0);
         let remaining_s = turn.end_s - self.election.clock.get_time_s(start_at);
         let shared_bytes = ((turn.end_s - turn.exclusive_end_s).max(0.0) * self.medium.config.bps / 8.0) as usize;
