@@ -1,14 +1,14 @@
 //! A parent's side of its sessions on one net: what its children subscribe to, and where its shared stream starts in each log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::SentEnds;
 use super::incoming::Incoming;
 use super::outgoing::{Control, Outgoing};
 use super::tuning::*;
+use super::{SentEnds, find_first_unsent};
 use crate::config::NetConfig;
 use crate::federation::Federation;
 use crate::log::LogIndex;
@@ -78,7 +78,9 @@ impl Children {
 
     /// An origin that has lost its disk gets back the messages of all rooms.
     pub fn find_requested_rooms(&self, view: &View, audience: u32, log: LogIndex) -> Arc<RoomSet> {
-        if self.find_supplier(view.logs[log].id.origin).is_some_and(|station| audience >> station & 1 == 1) {
+        let is_for_origin =
+            self.find_supplier(view.logs[log].id.origin).is_some_and(|station| audience >> station & 1 == 1);
+        if is_for_origin || is_sole_holder(view, log) && has_unsent_messages(view, log) {
             return RoomSet::get_universal().clone();
         }
         self.merge_rooms(|station| audience >> station & 1 == 1).unwrap_or_default()
@@ -87,6 +89,10 @@ impl Children {
 
 fn is_sole_holder(view: &View, log: LogIndex) -> bool {
     view.logs[log].is_own && view.config.links.is_empty() && !view.forest.has_uplink()
+}
+
+fn has_unsent_messages(view: &View, log: LogIndex) -> bool {
+    view.logs[log].state.forwarded_end < view.logs[log].state.known_end
 }
 
 pub struct Downstream {
@@ -99,6 +105,8 @@ pub struct Downstream {
     /// How far the stream that this station had been listening to had come.
     overheard_ends: FxHashMap<LogId, u32>,
     sent_queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
+    /// The logs whose unsent messages the children have been offered since this server became their only holder.
+    offered_logs: BTreeSet<LogIndex>,
 }
 
 impl Downstream {
@@ -115,6 +123,7 @@ impl Downstream {
             net_rooms: interest.build_room_set(&view.config.federation),
             overheard_ends,
             sent_queries: BTreeMap::new(),
+            offered_logs: BTreeSet::new(),
         }
     }
 
@@ -165,6 +174,7 @@ impl Downstream {
     /// Call it when the rooms of live answers may have grown.
     pub fn reconsider_filtered(&mut self) {
         self.outgoing.live.values_mut().for_each(|live| live.reconsider_filtered());
+        self.offered_logs.clear();
     }
 
     /// A log that `goes_up` to a parent on the same net is only announced to the children, since a station transmits a message
@@ -185,15 +195,18 @@ impl Downstream {
             return;
         }
         if !self.outgoing.live.contains_key(&log) {
-            let has_unsent = is_sole_holder && state.forwarded_end < state.known_end;
+            let has_unsent = is_sole_holder && has_unsent_messages(view, log);
             if !view.logs[log].needs_announcement() && !has_unsent {
                 return;
             }
-            let first = if is_sole_holder { state.forwarded_end } else { self.find_start(view, log, &rooms) };
+            let first = if is_sole_holder { find_first_unsent(view, log) } else { self.find_start(view, log, &rooms) };
             let start = first.max(sent_ends.get(&view.logs[log].id).copied().unwrap_or(0));
             self.outgoing.start_live(view, log, start, false);
-            if is_sole_holder && first < start {
-                self.outgoing.add_request(log, &(first..start).into(), self.children.get_audience());
+        }
+        if is_sole_holder && self.offered_logs.insert(log) {
+            let passed = state.forwarded_end..self.outgoing.live[&log].sent_end;
+            if !passed.is_empty() {
+                self.outgoing.add_request(log, &passed.into(), self.children.get_audience());
             }
         }
         let expects_messages = shares_room(&view.config.federation, view.logs[log].id.origin, &rooms);

@@ -43,6 +43,11 @@ use crate::wire::net_item::NetItem;
 /// The end of the text of each log that a station has sent on one net without a request. No later stream repeats it.
 type SentEnds = FxHashMap<LogId, u32>;
 
+/// Returns where a neighbour starts to lack this server's log `log`. Its header is not tracked, so it goes with the first message.
+fn find_first_unsent(view: &View, log: LogIndex) -> u32 {
+    Some(view.logs[log].state.forwarded_end).filter(|&end| end > 1).unwrap_or(0)
+}
+
 /// The caller carries out the actions in order.
 pub enum Action {
     /// The log exists, with at least this length.

@@ -73,9 +73,8 @@ pub struct Outgoing {
     transfers: VecDeque<Transfer>,
     /// The logs that may have a filtered range due or a new start to announce.
     due_logs: BTreeSet<LogIndex>,
-    /// The logs that may have a requested answer, in the order of their turns, and how many the first has had.
-    requested_logs: VecDeque<LogIndex>,
-    run_length: usize,
+    /// The logs that may have a requested answer.
+    requested_logs: BTreeSet<LogIndex>,
     /// The logs to announce when nothing else waits.
     unannounced_logs: VecDeque<LogIndex>,
     /// The logs to resolve again once the queues have space.
@@ -159,9 +158,7 @@ impl Outgoing {
     }
 
     pub fn schedule_request(&mut self, log: LogIndex) {
-        if self.requests.contains_key(&log) && !self.requested_logs.contains(&log) {
-            self.requested_logs.push_back(log);
-        }
+        self.requested_logs.extend(self.requests.contains_key(&log).then_some(log));
     }
 
     /// Keeps the stream from sending a message that its receiver has.
@@ -353,16 +350,25 @@ impl Outgoing {
         self.write_requested(view, find_rooms)
     }
 
+    /// A receiver shows an origin's new messages only after all older ones, so one log is finished before the next. Those that
+    /// hold back a live message go first, and among them the shortest.
+    fn choose_requested_log(&self, view: &View) -> Option<LogIndex> {
+        let get_rank = |&log: &LogIndex| {
+            let request = self.requests.get(&log)?;
+            let sent_end = self.live.get(&log).map_or(0, |live| live.sent_end);
+            let is_idle = sent_end <= request.sequences.get_span().end;
+            Some((is_idle, request.sequences.count_below(view.logs[log].state.known_end)))
+        };
+        self.requested_logs.iter().copied().min_by_key(get_rank)
+    }
+
     fn write_requested(&mut self, view: &View, find_rooms: FindRooms) -> bool {
-        let Some(&log) = self.requested_logs.front() else { return false };
+        let Some(log) = self.choose_requested_log(view) else { return false };
         let answer = self.find_requested(log).and_then(|(requested, audience)| {
             Some((find_requested_answer(view, log, &find_rooms(audience, log), &requested)?, audience))
         });
-        self.run_length += 1;
-        if answer.is_none() || self.run_length >= CATCH_UP_RUN_LENGTH {
-            self.run_length = 0;
-            self.requested_logs.pop_front();
-            self.requested_logs.extend(answer.is_some().then_some(log));
+        if answer.is_none() {
+            self.requested_logs.remove(&log);
         }
         let Some(((mut sequences, mut message), audience)) = answer else { return true };
         if let Some(message) = message.take_if(|message| message.payload.bit_count > PART_BITS) {

@@ -110,10 +110,10 @@ impl Broadcaster {
                     }
                     None => Some(RoomSet::get_universal().clone()),
                 };
-                // What the parent has sent does not go back up, whoever asked for it.
-                if let Some(((upstream, index), message)) = upstream.zip(view.logs.find_log(log)).zip(message.as_ref())
-                {
-                    upstream.outgoing.exclude_message(index, message.id.sequence);
+                if let Some((index, message)) = view.logs.find_log(log).zip(message.as_ref()) {
+                    upstream.into_iter().for_each(|upstream| upstream.exclude_message(index, message.id.sequence));
+                    self.actions
+                        .extend(view.logs[index].is_own.then_some(Action::MarkForwarded(index, message.id.sequence)));
                 }
                 self.actions.push(Action::Answer { log, sequences, message, rooms, is_live });
             }

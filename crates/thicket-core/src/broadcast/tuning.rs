@@ -16,8 +16,6 @@ pub const SCAN_LENGTH: usize = 64;
 pub const PART_BITS: usize = 2048;
 /// While both wait, catch-up and long messages each get one bit for this many of live messages.
 pub const LIVE_BITS_PER_CATCH_UP_BIT: usize = 4;
-/// Catch-up sends this many messages of one log before it turns to the next.
-pub const CATCH_UP_RUN_LENGTH: usize = 8;
 /// The assumed lengths of an item without a message, and of the answer to one requested sequence number.
 pub const TYPICAL_ITEM_BITS: usize = 48;
 pub const TYPICAL_REQUESTED_BITS: usize = 64;

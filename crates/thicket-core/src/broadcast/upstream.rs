@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::SentEnds;
 use super::incoming::Incoming;
 use super::outgoing::{Control, Outgoing};
+use super::{SentEnds, find_first_unsent};
 use crate::log::LogIndex;
 use crate::message::ServerId;
 use crate::range_set::RangeSet;
@@ -34,6 +34,8 @@ pub struct Upstream {
     pub price_level: u8,
     /// The parent's queries, each with the time from which this station answers it.
     pub queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
+    /// The lengths that this station has reported of logs that do not go up.
+    reported_ends: BTreeMap<LogIndex, u32>,
 }
 
 impl Upstream {
@@ -48,6 +50,7 @@ impl Upstream {
             dropped_count: 0,
             is_confirmed: false,
             queries: BTreeMap::new(),
+            reported_ends: BTreeMap::new(),
         }
     }
 
@@ -104,11 +107,18 @@ impl Upstream {
         let (state, is_own) = (&view.logs[log].state, view.logs[log].is_own);
         if !self.supplies_origin(view.logs[log].id.origin) {
             self.outgoing.stop_live(log);
+            // The origin has declared the log shorter than it is, so it has lost messages of which the parent may not know.
+            if self.is_subscribed()
+                && state.declared_end.is_some_and(|end| end < state.known_end)
+                && self.reported_ends.insert(log, state.known_end) != Some(state.known_end)
+            {
+                self.outgoing.control.push_back(Control::Extent(log));
+            }
         } else if !self.outgoing.live.contains_key(&log)
             && (view.logs[log].needs_announcement() || is_own && state.forwarded_end < state.known_end)
         {
             let first = if is_own {
-                state.forwarded_end
+                find_first_unsent(view, log)
             } else {
                 state.known_end * u32::from(state.known_end > NEW_LOG_LENGTH)
             };
@@ -123,15 +133,21 @@ impl Upstream {
         self.outgoing.schedule_request(log);
     }
 
-    /// Sends what this station has stored of each query whose time has come.
+    /// Sends what this station has stored, now or later, of each query whose time has come.
     pub fn answer_queries(&mut self, view: &View) {
-        for (&log, (sequences, due_at)) in self.queries.iter_mut().filter(|(_, (_, due_at))| *due_at <= view.now) {
+        for (&log, (sequences, _)) in self.queries.iter_mut().filter(|(_, (_, due_at))| *due_at <= view.now) {
             let known = sequences.get_intersection(&(0..view.logs[log].state.known_end).into());
             let stored = known.get_difference(&view.find_unstored(log, &known));
             if !stored.is_empty() {
                 self.outgoing.add_request(log, &stored, 0);
+                sequences.subtract(&stored);
             }
-            *due_at = Instant::NEVER;
         }
+    }
+
+    /// Keeps a message that the parent has sent from going back up, whoever asked for it.
+    pub fn exclude_message(&mut self, log: LogIndex, sequence: u32) {
+        self.outgoing.exclude_message(log, sequence);
+        self.queries.get_mut(&log).into_iter().for_each(|(sequences, _)| sequences.remove(sequence..sequence + 1));
     }
 }

@@ -356,10 +356,10 @@ impl Logs {
         }
     }
 
-    /// Forgets the coverage that only requesters of log `index` could use, as a restart does. It must have none.
+    /// Forgets the coverage that only requesters of log `index` could use, as a restart does. It must have none on links.
     pub fn release_coverage(&mut self, index: LogIndex) {
         // An origin has no supplier to ask again.
-        if !self[index].is_own {
+        if !self[index].is_own && self[index].relayed_needs.is_empty() {
             self.logs[index].coverage.restrict_rooms(&self.own_rooms);
         }
     }

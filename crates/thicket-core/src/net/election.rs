@@ -13,6 +13,8 @@ use crate::wire::net_frame::{NetFrame, Plan, PlanRelay};
 const MAX_CLASS: u8 = 12;
 /// The wait for stations of higher classes grows with the beacon interval only up to this.
 const MAX_CLASS_WAIT_S: f64 = 20.0;
+/// Unreadable frames keep an orphan silent for at most this many of its timeouts.
+const MAX_DEFERRAL_COUNT: f64 = 6.0;
 
 /// The station from which plans come.
 #[derive(Clone, Copy)]
@@ -104,9 +106,29 @@ impl Election {
         now >= self.get_orphan_time(medium)
     }
 
+    /// Returns until when an orphan leaves the channel to stations that it cannot read. They probably follow a new term, whose
+    /// grants it must not jam, but the noise may also be another network's.
+    fn get_deferral_end(&self, medium: &Medium) -> Instant {
+        let (orphaned_at, timeout_s) = (self.get_orphan_time(medium), self.get_silence_timeout_s(medium));
+        match self.activity_at >= orphaned_at {
+            true => {
+                self.activity_at.add_seconds(timeout_s).min(orphaned_at.add_seconds(MAX_DEFERRAL_COUNT * timeout_s))
+            }
+            false => Instant::default(),
+        }
+    }
+
+    /// Returns whether this station has followed its term for long enough to have heard the coordinator, if it can.
+    pub fn has_listened(&self, now: Instant, medium: &Medium) -> bool {
+        now.get_seconds_since(self.followed_since) >= self.get_silence_timeout_s(medium)
+    }
+
     /// Returns the first turn that ends after `time_s`, unless only the next plan can tell it.
     pub fn find_turn(&self, now: Instant, medium: &Medium, time_s: f64) -> Option<Turn> {
         let schedule = self.schedule.as_ref()?;
+        if now < self.get_deferral_end(medium) {
+            return None;
+        }
         let turn = schedule.find_turn(self.own, time_s);
         let may_repeat = self.source.is_some()
             && (schedule.is_repeating || self.get_relay().is_some() || self.is_orphan(now, medium));
@@ -212,7 +234,8 @@ impl Election {
         let has_capacity = self.capacity_class > 0;
         let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
         let order_s = stagger_s * if has_capacity { 2.0 * position } else { self.own as f64 };
-        orphaned_at.add_seconds(order_s + timeout_s * (f64::from(!is_confirmed) * 1.5 + f64::from(is_weaker) * 2.5))
+        let wait_s = timeout_s * (f64::from(!is_confirmed) * 1.5 + f64::from(is_weaker) * 2.5);
+        orphaned_at.add_seconds(wait_s).max(self.get_deferral_end(medium)).add_seconds(order_s)
     }
 
     /// Returns how many stations this one does not hear, if it is as well connected as the coordinator and hears more of them,

@@ -48,7 +48,6 @@ impl Planner {
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
-        // All stations transmit in the first cycles of a term.
         let may_overlap =
             medium.config.has_carrier_sense && !is_relayed && !is_idle && self.cycle_count > OVERLAP_START_CYCLES;
         let overlaps = if may_overlap { self.choose_overlaps(neighbors, &classes) } else { 0 };
@@ -96,9 +95,7 @@ impl Planner {
             self.heard_stations = heard_stations;
         }
         let order = list_slot_owners(classes.len(), neighbors.own, self.order);
-        let may_overlap = |pair: &&[usize]| {
-            classes[pair[0]] <= MAX_OVERLAPPED_CLASS && self.heard_stations[pair[1]] >> pair[0] & 1 == 1
-        };
+        let may_overlap = |pair: &&[usize]| classes[pair[0]] == 0 && self.heard_stations[pair[1]] >> pair[0] & 1 == 1;
         order.windows(2).filter(may_overlap).fold(0, |overlaps, pair| overlaps | 1 << pair[1])
     }
 }

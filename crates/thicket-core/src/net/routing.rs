@@ -95,6 +95,10 @@ impl Router {
             }
             (Some(_), _) => PARENT_CHANGE_DELAY_S,
             (None, _) if self.has_links && self.route.is_none() => LINKED_ATTACH_DELAY_S,
+            // A station that has just started may hear others before the coordinator, and each of them would be a relay.
+            (None, Some((better, parent))) if !better.is_coordinator && !has_listened(now, &stations[parent.net.0]) => {
+                f64::INFINITY
+            }
             (None, _) => 0.0,
         };
         let chosen = better.filter(|_| now.get_seconds_since(self.better_since) >= delay_s).or(current);
@@ -167,6 +171,14 @@ fn is_withdrawn(now: Instant, station: &NetStation, backbone: Backbone, local_pa
     present
         .chain([(station.neighbors.own, local_path)])
         .any(|(other, path)| station.medium.config.stations[other].server == root && path.backbone != backbone)
+}
+
+fn has_listened(now: Instant, station: &NetStation) -> bool {
+    station
+        .election
+        .term
+        .is_some_and(|term| station.neighbors.get(term.coordinator).is_some() || station.election.is_coordinator())
+        || station.election.has_listened(now, &station.medium)
 }
 
 fn is_silent(now: Instant, stations: &[NetStation], parent: Parent, timeout_count: f64) -> bool {

@@ -56,9 +56,8 @@ pub const FAILED_JOIN_PENALTY_S: f64 = 900.0;
 /// of slots grows to the time below.
 pub const OVERLAP_SHARE: f64 = 0.55;
 pub const OVERLAP_LIMIT_S: f64 = 550.0;
-/// No slot starts early in this many first cycles of a term, or after a slot of a higher demand class.
+/// No slot starts early in this many first cycles of a term, in which all stations transmit.
 pub const OVERLAP_START_CYCLES: u32 = 5;
-pub const MAX_OVERLAPPED_CLASS: u8 = 0;
 /// A parent drops a child that has had something to acknowledge for this many report intervals.
 pub const CHILD_TIMEOUT_COUNT: f64 = 8.0;
 /// On a slow net the longest burst has this many frames.
