@@ -155,6 +155,9 @@ pub const FRAME_BUDGET_SHARE: f64 = 0.91;
 pub const MIN_PACED_SHARE: f64 = 0.02;
 /// The bound that the neighbours store is this share ahead of the spending, and is renewed when half of that is left.
 pub const ANNOUNCED_LEAD_SHARE: f64 = 0.02;
+/// On a shared modem the lead is at least this for each link. Announcements of about 50 bytes then take at most a fifth of the
+/// spending. Without this limit they could use up the lead themselves, and no message would ever be covered.
+pub const MIN_LEAD_BYTES_PER_LINK: f64 = 500.0;
 /// Until the neighbours have confirmed the ledger, a node spends this share at once and as much in each window.
 pub const UNCONFIRMED_BUDGET_SHARE: f64 = 0.02;
 /// Initiations stop at this part of it, so that enough is left for a session.

@@ -120,3 +120,15 @@ fn day_without_power_restores_allowance() {
     run_until_second(&mut simulator, START_S + 7800.0 + 1.1 * DAY_S);
     assert!(get_link_status(&simulator, 0, 1).remaining_budget_bytes > Some(85_000));
 }
+
+#[test]
+fn announcements_to_many_neighbors_do_not_spend_the_allowance() {
+    let mut scenario = build_metered_star(30);
+    scenario.nodes[0].modems[0].budget = Some(Budget { bytes: 100_000, window_s: 7200.0 });
+    scenario.add_message(START_S, 0, "order");
+    let mut simulator = start_simulator(&scenario);
+    let events = EventLog::attach_to(&mut simulator);
+    run_until_second(&mut simulator, START_S + 7200.0);
+    (1..=30).for_each(|node| assert!(events.find_shown_time_s(node, "order").is_some(), "node={node}"));
+    assert_no_violation(&mut simulator);
+}

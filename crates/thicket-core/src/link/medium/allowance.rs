@@ -67,6 +67,8 @@ pub struct Allowance {
     budget_bytes: f64,
     window_s: f64,
     max_frame_bytes: f64,
+    /// How far an announced bound is ahead of the spending.
+    lead_bytes: f64,
     ledger: Ledger,
     /// The time of [`Ledger::clock_s`].
     updated_at: Instant,
@@ -95,6 +97,7 @@ impl Allowance {
             budget_bytes: budget.bytes as f64,
             window_s: budget.window.as_secs_f64() / RATE_MARGIN,
             max_frame_bytes: max_frame_bytes as f64,
+            lead_bytes: ANNOUNCED_LEAD_SHARE * budget.bytes as f64,
             ledger: Ledger::default(),
             updated_at: now,
             prepaid_bytes: 0,
@@ -108,6 +111,11 @@ impl Allowance {
             paced_bps: f64::INFINITY,
             times: AllowanceTimes::default(),
         })
+    }
+
+    /// Announces less often if an announcement to each of `link_count` neighbours would spend much of the lead.
+    pub fn set_link_count(&mut self, link_count: usize) {
+        self.lead_bytes = self.lead_bytes.max(MIN_LEAD_BYTES_PER_LINK * link_count as f64);
     }
 
     /// Continues from the ledger of an earlier run. Call it before the first offer.
@@ -220,7 +228,7 @@ impl Allowance {
     /// Derives the announcement, the rate and the times from the ledger.
     pub fn update_times(&mut self, now: Instant) {
         self.advance_clock(now);
-        let (window_bytes, lead_bytes) = (self.get_window_bytes(), ANNOUNCED_LEAD_SHARE * self.budget_bytes);
+        let (window_bytes, lead_bytes) = (self.get_window_bytes(), self.lead_bytes);
         let count_units = |bytes: f64| (bytes / SPENDING_UNIT_BYTES as f64).ceil() as u32;
         let total_bytes = self.ledger.total_bytes as f64;
         // An announcement before the first answer could hide a neighbour's record from the next run.

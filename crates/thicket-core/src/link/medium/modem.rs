@@ -22,8 +22,11 @@ impl Modem {
         let (modem, links) = (&config.modems[index], config.links.iter().filter(|link| link.modem == Some(index)));
         let min_frame_bytes = links.clone().map(|link| link.get_wire_bytes(MIN_MTU_BYTES)).max().unwrap_or(0);
         let transmit_queue = TransmitQueue::new(links.clone().any(|link| link.turnaround.is_some()));
-        let max_frame_bytes = links.map(|link| link.get_wire_bytes(link.mtu_bytes)).max().unwrap_or(0);
-        let pacer = Pacer::with_allowance(now, modem.bps, modem.budget, min_frame_bytes, max_frame_bytes);
+        let max_frame_bytes = links.clone().map(|link| link.get_wire_bytes(link.mtu_bytes)).max().unwrap_or(0);
+        let mut pacer = Pacer::with_allowance(now, modem.bps, modem.budget, min_frame_bytes, max_frame_bytes);
+        if let Some(allowance) = &mut pacer.allowance {
+            allowance.set_link_count(links.count());
+        }
         Self { bps: modem.bps, pacer, max_frame_bytes, last_arrival_at: now, drained_at: now, transmit_queue }
     }
 
