@@ -143,7 +143,7 @@ impl RoomChecker {
                     self.entered_servers.iter().filter(|entry| entry.0 == text.room).count() >= MAX_ADDRESSED_SERVERS;
                 let may_be_unsubscribed =
                     is_large && (self.exited_servers.contains(&(text.room, server)) || !gap_origins.is_empty());
-                let may_lack_key = text.is_private && !gap_origins.is_empty() && !self.has_reader(simulator, **id);
+                let may_lack_key = text.is_private && Self::may_key_be_destroyed(simulator, **id, &gap_origins);
                 text.servers.contains(&server)
                     && !may_be_unsubscribed
                     && !may_lack_key
@@ -161,8 +161,12 @@ impl RoomChecker {
         Ok(())
     }
 
-    fn has_reader(&self, simulator: &Simulator, id: MessageId) -> bool {
-        list_shown_messages(simulator, id.log.origin).any(|(shown_id, _)| shown_id == id)
+    /// A key at the destroyed end of a log leaves no gap, but then its origin has lost a disk and nobody can read `id`.
+    fn may_key_be_destroyed(simulator: &Simulator, id: MessageId, gap_origins: &BTreeSet<ServerId>) -> bool {
+        let is_reader = |server| list_shown_messages(simulator, server).any(|(shown_id, _)| shown_id == id);
+        let has_lost_disk = count_disk_losses(simulator.get_scenario(), id.log.origin.0.into()) > 0;
+        !is_reader(id.log.origin)
+            && (!gap_origins.is_empty() || has_lost_disk && !list_servers(simulator).any(is_reader))
     }
 
     fn check_room(

@@ -293,9 +293,10 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
     /// budget may stop them for hours.
     fn start_transfer(&mut self, log: LogIndex, message: &Arc<Message>, is_live: bool) -> bool {
         let (active, transfers) = (self.list_active_transfers(), &mut self.scheduler.transfers);
+        // The urgent queue also has records of normal priority, and a frame for urgent messages must get past them.
+        let is_urgent = message.priority == Priority::Urgent || self.writer.frame.is_urgent_only;
         let competing = active.iter().map(|&(index, _)| &transfers.unfinished[index]).filter(|transfer| {
-            !transfer.unsent.is_empty()
-                && (message.priority != Priority::Urgent || transfer.message.priority == Priority::Urgent)
+            !transfer.unsent.is_empty() && (!is_urgent || transfer.message.priority == Priority::Urgent)
         });
         if competing.count() >= MAX_ACTIVE_TRANSFERS {
             return false;
