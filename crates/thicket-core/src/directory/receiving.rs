@@ -90,6 +90,9 @@ impl Directory {
         let obstacle =
             room.remove_unauthorized_changes(origin, &mut difference).then_some(Obstacle::Authority(room.id));
         self.merge_private_state(&mut room, message, state.description.is_some(), difference);
+        if message.addressing.recipients == [self.server] && state.has_server(origin) && !room.has_server(origin) {
+            self.report_exit(&room, origin, secret);
+        }
         let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty();
         if message.kind.is_chat() && origin != self.server && !self.is_recovering() {
             self.forward_to_invitees(&mut room, message, &secret);

@@ -322,6 +322,19 @@ impl Directory {
         self.send_enclosed_messages(room, &servers, std::slice::from_ref(message));
     }
 
+    /// Sends `server`, which has the key `secret` and takes itself for a member, the marks that have ended its membership.
+    pub(super) fn report_exit(&mut self, room: &Room, server: ServerId, secret: Secret) {
+        let state =
+            RoomState { members: room.state.list_server_members(server).cloned().collect(), ..Default::default() };
+        self.actions.extend(split_state(state).into_iter().map(|part| {
+            Action::Send(Outgoing {
+                real_room: room.id,
+                encryption: Some(Encryption { secret, wraps_key: false, is_author_known: true }),
+                ..Outgoing::from_record(RoomId::UNDISCLOSED, &Record::Private(part), Priority::Normal, vec![server])
+            })
+        }));
+    }
+
     fn send_enclosed_messages(&mut self, room: &mut Room, servers: &[ServerId], messages: &[Arc<Message>]) {
         let key_index = self.choose_key(room).0;
         let draft = Draft {

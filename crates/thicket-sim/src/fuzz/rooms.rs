@@ -74,7 +74,11 @@ impl RoomDriver<'_, '_> {
             let last_id = core.get_storage().contents.get_last_uncommitted_message();
             core.commit(now).ok().map(|()| (output, last_id))
         });
-        result.map(Option::flatten)
+        let result = result?.flatten();
+        if let Some((_, Some(id))) = result {
+            self.simulator.record_log_use(id);
+        }
+        Ok(result)
     }
 
     fn draw_user(&mut self) -> UserId {

@@ -267,11 +267,16 @@ impl Simulator<'_> {
         }
     }
 
-    pub(super) fn record_send(&mut self, line: usize, id: MessageId, member_count: usize) {
-        let node = self.scenario.workload[line].node;
-        if let Some(placement) = self.get_node(node).and_then(|core| core.find_placement(id.log)) {
+    /// Tells the healthy-path checker that the log of `id` is in use.
+    pub(crate) fn record_log_use(&mut self, id: MessageId) {
+        if let Some(placement) = self.get_node(id.log.origin.0.into()).and_then(|core| core.find_placement(id.log)) {
             self.healthy_paths.trees.record_send(self.now_us, id.log, placement);
         }
+    }
+
+    pub(super) fn record_send(&mut self, line: usize, id: MessageId, member_count: usize) {
+        let node = self.scenario.workload[line].node;
+        self.record_log_use(id);
         self.delays.record_send(id, self.scenario.workload[line].at_us, self.now_us, member_count);
         let message_id = intern_id(&mut self.id_strings, id);
         self.recorder.record_history(self.now_us, HistoryEvent::Ack { node, line, message_id });
