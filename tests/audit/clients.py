@@ -1,5 +1,6 @@
 """HTTP clients that append every request and reply to the record."""
 
+import contextlib
 import itertools
 import json
 import time
@@ -87,46 +88,54 @@ def send_messages(server, record, api, generator, stop, burst):
             return
 
 
+def iterate_events(server, headers):
+    """Yields the status and the fields of each server-sent event, or one status without fields if it is not 200."""
+    with contextlib.suppress(*TRANSPORT_ERRORS), server.open_request("GET", "/events", headers=headers) as response:
+        if response.status != 200:
+            yield response.status, {}
+        fields = {}
+        while response.status == 200 and (line := response.readline()).endswith(b"\n"):
+            if line.strip():
+                name, _, value = line.decode().partition(":")
+                fields[name] = value.strip()
+            else:
+                yield response.status, fields
+                fields = {}
+
+
 def read_events(server, record, generator, stop):
     """Follows the event stream, disconnecting at random. Status 410 starts a new feed from the first message."""
     feeds = record["feeds"][server.name] = [[]]
     cursor = "0"
     while not stop.wait(0.1):
-        try:
-            with server.open_request("GET", "/events", headers={"Last-Event-ID": cursor}) as response:
-                if response.status == 410:
-                    cursor = "0"
-                    feeds.append([])
-                fields = {}
-                while response.status == 200 and (line := response.readline()).endswith(b"\n"):
-                    if line.strip():
-                        name, _, value = line.decode().partition(":")
-                        fields[name] = value.strip()
-                        continue
-                    if fields.get("event", "message") == "message" and "data" in fields:
-                        feeds[-1].append({**json.loads(fields["data"]), "time": time.time()})
-                    cursor, fields = fields.get("id", cursor), {}
-                    if stop.is_set() or generator.random() < 0.005:
-                        break
-        except TRANSPORT_ERRORS:
-            pass
+        for status, fields in iterate_events(server, {"Last-Event-ID": cursor}):
+            if status == 410:
+                cursor = "0"
+                feeds.append([])
+            if fields.get("event", "message") == "message" and "data" in fields:
+                feeds[-1].append({**json.loads(fields["data"]), "time": time.time()})
+            cursor = fields.get("id", cursor)
+            if stop.is_set() or generator.random() < 0.005:
+                break
 
 
 def poll_last_page(server, record, stop):
-    """Records the newest message of the room that has every server, and whether the server claims to be catching up."""
+    """Records the last arrival in the room that has every server, and whether the server claims to be catching up."""
     room = next(room for room, members in record["rooms"].items() if members == SERVER_NAMES)
+    cursor, last_id = "0", None
     while not stop.wait(0.25):
         poll = {"server": server.name, "room": room, "time": time.time()}
-        status, page, _ = server.send_request("GET", f"/rooms/{room}/messages?limit=1&before=end")
-        if status == 200:
-            last_id = page["messages"][-1]["message_id"] if page["messages"] else None
-            # A page that has only a gap does not identify a position among the messages.
-            if last_id or not page["gaps"]:
+        status, page, _ = server.send_request("GET", f"/rooms/{room}/messages?limit=1000&after={cursor}")
+        if status == 410:
+            cursor, last_id = "0", None
+        elif status == 200:
+            cursor, last_id = page["next"], page["messages"][-1]["message_id"] if page["messages"] else last_id
+            if not page["has_more"]:
                 record["polls"].append(dict(poll, end=time.time(), last_id=last_id, catching_up=page["catching_up"]))
 
 
 def read_history(server, room, is_backward):
-    history = {"server": server.name, "room": room, "messages": [], "gaps": []}
+    history = {"server": server.name, "room": room, "is_backward": is_backward, "messages": [], "gaps": []}
     query = "limit=97&before=end" if is_backward else "limit=61"
     while True:
         history["status"], page, _ = server.send_request("GET", f"/rooms/{room}/messages?{query}")

@@ -1,18 +1,23 @@
 """Injects faults. Each one ends before its method returns, and two injectors run at once on disjoint servers."""
 
 import json
+import os
 import resource
 import shutil
 import signal
 import time
 
+from federation import USER
+from removals import remove_guest, revoke_token
+
 FAULT_KINDS = ["kill_server", "run_crash_loop", "pause_server", "cut_links", "wipe_disk", "restore_backup"]
-FAULT_KINDS += ["fill_disk", "step_clock", "cut_one_direction"]
+FAULT_KINDS += ["fill_disk", "step_clock", "cut_one_direction", "restore_without_database", "roll_back_disk"]
 CLOCK_OFFSETS_S = [-2e9, -86400, -90, 90, 200 * 86400, 3e9]  # From before 1970 to beyond 2106.
 
 
 class FaultInjector:
-    def __init__(self, servers, links, record, generator, stop):
+    def __init__(self, servers, administrator, links, record, generator, stop):
+        self.administrator = administrator
         self.servers, self.links, self.record, self.random, self.stop = servers, links, record, generator, stop
 
     def inject_faults(self, kinds):
@@ -23,7 +28,8 @@ class FaultInjector:
                     return
                 server = self.random.choice(self.servers)
                 self.record["faults"].append({"kind": fault.__name__, "server": server.name, "time": time.time()})
-                fault(server)
+                with server.command_lock:
+                    fault(server)
 
     def kill_server(self, server):
         server.kill_process()
@@ -86,18 +92,44 @@ class FaultInjector:
     def wipe_disk(self, server):
         server.kill_process()
         shutil.rmtree(server.directory / "data")
-        server.recreate_account()
-        self.restart_after_disk_loss(server, backup_time=0)
+        server.recreate_accounts()
+        self.restart_after_disk_loss(server, "wipe", backup_time=0)
 
-    def restore_backup(self, server):
+    def restore_backup(self, server, kind="restore"):
+        token = server.run_command("user", "token", USER)
         backup_time, path = time.time(), server.create_backup()
-        self.stop.wait(self.random.uniform(3, 12))
-        server.kill_process()
+        self.withdraw_access_and_kill(server, token)
+        if kind == "restore_without_database":
+            shutil.rmtree(server.directory / "data")
         server.run_command("restore", "--discard-unsent", path)
         path.unlink()
-        self.restart_after_disk_loss(server, backup_time)
+        self.restart_after_disk_loss(server, kind, backup_time)
 
-    def restart_after_disk_loss(self, server, backup_time):
+    def restore_without_database(self, server):
+        self.restore_backup(server, "restore_without_database")
+
+    def roll_back_disk(self, server):
+        """Puts back a copy of the data directory, as a virtual machine's snapshot does."""
+        token, backup_time = server.run_command("user", "token", USER), time.time()
+        server.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, server.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        snapshot_path = shutil.copytree(server.directory / "data", server.directory / "snapshot")
+        snapshot_end = time.time()
+        server.process.send_signal(signal.SIGCONT)
+        self.withdraw_access_and_kill(server, token)
+        shutil.rmtree(server.directory / "data")
+        snapshot_path.rename(server.directory / "data")
+        self.restart_after_disk_loss(server, "rollback", backup_time, snapshot_end=snapshot_end)
+
+    def withdraw_access_and_kill(self, server, token):
+        """Revokes `token` and removes a guest, both of which the backup still has."""
+        revoke_token(server, self.record, token)
+        remove_guest(self.administrator, self.record, self.random, server.name)
+        self.stop.wait(self.random.uniform(3, 12))
+        server.kill_process()
+
+    def restart_after_disk_loss(self, server, kind, backup_time, **fields):
         time.sleep(1)  # Clients timestamp the killed process's last replies before the loss interval ends.
-        self.record["disk_losses"].append({"server": server.name, "start": backup_time, "end": time.time()})
+        loss = dict(fields, server=server.name, kind=kind, start=backup_time, end=time.time())
+        self.record["disk_losses"].append(loss)
         server.start_process()

@@ -2,21 +2,25 @@
 
 import argparse
 import contextlib
+import copy
 import http.client
 import json
 import random
 import signal
 import socket
 import subprocess
+import threading
 import time
 
-from links import BUDGET_WINDOW_S, JITTER, LOOPBACK, Link, LinkProxy
+from links import BUDGET_WINDOW_S, JITTER, LOOPBACK, Link, LinkProxy, Net
 
 USER = "amina"
 SERVER_NAMES = "abcdef"
 LINK_ENDS = ["ab", "bc", "cd", "de", "ea", "bd", "ef"]
+# With --nets, only a, b and c have links. Station e does not hear b, and f is two nets away from any link.
+BACKBONE_LINK_ENDS = ["ab", "bc", "ca"]
+NETS = [("valley", "bcde", 4800, 700, True, ["be"]), ("ridge", "def", 2400, 700, False, [])]
 CONFIGURED_ROOMS = {"operations": "abcdef", "medical": "acf"}
-REQUEST_TIMEOUT_S = 3
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
 
 
@@ -48,7 +52,11 @@ class Server:
         self.fault_path = self.directory.absolute() / "faults.json"
         self.reservation = reserve_port()
         self.port = self.reservation.getsockname()[1]
-        self.process, self.token = None, None
+        self.net_reservations = {net[0]: reserve_port() for net in NETS if name in net[1]}
+        self.process, self.user, self.tokens = None, USER, {}
+        self.request_timeout_s = 60  # Coding 8 kB of random text takes seconds.
+        self.returning_users = [USER]  # After a wipe, the operator gives them the rooms of their lost accounts.
+        self.command_lock = threading.Lock()  # Held while a fault would make a command fail.
         self.unexpected_exit_codes, self.start_times = [], []
 
     def build_command(self, *arguments):
@@ -60,15 +68,22 @@ class Server:
             raise RuntimeError(f"{arguments} failed on server {self.name}: {result.stderr}")
         return result.stdout.strip()
 
-    def create_account(self):
-        rooms = [f"--room={room}" for room, members in CONFIGURED_ROOMS.items() if self.name in members]
-        self.run_command("user", "add", USER, *rooms)
-        self.token = self.run_command("user", "token", USER)
+    def create_account(self, user=USER):
+        rooms = [room for room, members in CONFIGURED_ROOMS.items() if self.name in members and user == USER]
+        self.run_command("user", "add", user, *(f"--room={room}" for room in rooms))
+        self.tokens[user] = self.run_command("user", "token", user)
 
-    def recreate_account(self):
-        """Adds the user again after a wipe, with the private rooms of the lost account."""
-        self.create_account()
-        self.run_command("user", "restore-rooms", USER)
+    def recreate_accounts(self):
+        for user in list(self.tokens):
+            self.create_account(user)
+        for user in self.returning_users:
+            self.run_command("user", "restore-rooms", user)
+
+    def create_client(self, user):
+        """Returns a copy that sends its requests as `user`."""
+        client = copy.copy(self)
+        client.user = user
+        return client
 
     def create_backup(self):
         self.run_command("backup", path := self.directory / "backup.db")
@@ -89,8 +104,8 @@ class Server:
             self.process = None
 
     def open_request(self, method, path, body=None, headers=None, prefix="/v1"):
-        connection = http.client.HTTPConnection(LOOPBACK, self.port, timeout=REQUEST_TIMEOUT_S)
-        headers = {"Authorization": f"Bearer {self.token}", "Connection": "close", **(headers or {})}
+        connection = http.client.HTTPConnection(LOOPBACK, self.port, timeout=self.request_timeout_s)
+        headers = {"Authorization": f"Bearer {self.tokens[self.user]}", "Connection": "close", **(headers or {})}
         connection.request(method, prefix + path, None if body is None else json.dumps(body), headers)
         return connection.getresponse()
 
@@ -103,16 +118,24 @@ class Server:
             return 0, {}, None
 
 
+def format_adapter(medium, name):
+    bind_port, remote_port = medium.server_ports[name], medium.sockets[name].getsockname()[1]
+    return f'{{ bind = "{LOOPBACK}:{bind_port}", remote = "{LOOPBACK}:{remote_port}" }}'
+
+
 def provision_federation(options, directory, record):
-    """Returns the servers by name, not yet started, and their links."""
+    """Returns the servers by name, not yet started, and their links and pairs of stations."""
     generator = random.Random(options.seed)
     servers = {name: Server(name, options.thicket, directory) for name in SERVER_NAMES}
-    links = []
-    for index, ends in enumerate(LINK_ENDS):
-        bps = 2000 if index % 3 == 0 else generator.choice([600, 1200, 2000])
-        links.append(Link(tuple(ends), bps, generator.choice([700, 2000, 4000]), 9000 if index % 3 == 0 else None))
     ports = {name: server.port for name, server in servers.items()}
-    LinkProxy(links, ports, record, options.seed, options.time_scale).start()
+    links, nets = [], []
+    for index, ends in enumerate(BACKBONE_LINK_ENDS if options.nets else LINK_ENDS):
+        bps, budget_bytes = (2000, 9000) if index % 3 == 0 else (generator.choice([600, 1200, 2000]), None)
+        links.append(Link(tuple(ends), bps, generator.choice([700, 2000, 4000]), budget_bytes, ports))
+    for name, stations, *settings in NETS if options.nets else []:
+        net_ports = {station: servers[station].net_reservations[name].getsockname()[1] for station in stations}
+        nets.append(Net(name, stations, *settings, net_ports))
+    LinkProxy(links, nets, record, options.seed, options.time_scale).start()
     lines = []
     for name, port in ports.items():
         lines += ["[[camps]]", f'name = "{name}"', f'listen = "{LOOPBACK}:{port}"']
@@ -122,14 +145,18 @@ def provision_federation(options, directory, record):
         if link.budget_bytes:
             lines += [f"budget = {{ bytes = {link.budget_bytes}, window_s = {BUDGET_WINDOW_S} }}"]
         for side, name in zip("ab", link.ends, strict=True):
-            bind, remote = f"{LOOPBACK}:{ports[name]}", f"{LOOPBACK}:{link.sockets[name].getsockname()[1]}"
-            lines += [f'{side} = "{name}"', f'{side}_udp = {{ bind = "{bind}", remote = "{remote}" }}']
+            lines += [f'{side} = "{name}"', f"{side}_udp = {format_adapter(link, name)}"]
+    for net in nets:
+        lines += ["[[nets]]", f'name = "{net.name}"', f"stations = {json.dumps(list(net.stations))}"]
+        lines += [f"bps = {net.bps}", f"latency_ms = {net.latency_ms}", f"jitter = {JITTER}"]
+        lines += [f"carrier_sense = {json.dumps(net.has_carrier_sense)}"]
+        lines += [f"radios.{name}.udp = {format_adapter(net, name)}" for name in net.stations]
     for room, members in CONFIGURED_ROOMS.items():
         lines += ["[[rooms]]", f'name = "{room}"', f"camps = {json.dumps(list(members))}"]
     (directory / "federation.toml").write_text("\n".join(lines))
     command = [options.thicket, "provision", directory / "federation.toml", "--out", directory / "site"]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-    return servers, links
+    return servers, links + [link for net in nets for link in net.links]
 
 
 @contextlib.contextmanager
@@ -156,4 +183,5 @@ def build_parser(description):
     parser.add_argument("--thicket", required=True, help="the binary to audit")
     parser.add_argument("--seed", type=int, default=1, help="selects links, traffic and faults, but not their timing")
     parser.add_argument("--time-scale", type=float, default=10.0, help="speed of the protocol's clock")
+    parser.set_defaults(nets=False)
     return parser

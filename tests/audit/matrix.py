@@ -36,22 +36,26 @@ def read_earlier_ids(server, room_id, token):
 
 
 def follow_sync(server, record, generator, stop):
-    """Builds each room's timeline from one chain of `/sync` tokens. Discards some replies, as if they were lost."""
+    """Builds each room's timeline from one chain of `/sync` tokens. Discards some replies, as if they were lost.
+
+    A timeline has the `initial_ids` of the room's last initial sync with all pages before it, and then `later_ids`.
+    """
     timelines, since = record["timelines"].setdefault(server.name, {}), ""
     while not stop.wait(0.1):
         status, reply, _ = server.send_request("GET", f"/sync?timeout=1000&since={since}", prefix=MATRIX_PREFIX)
         if status != 200 or generator.random() < 0.1:
             continue
-        updates = {}
+        updates = dict.fromkeys(reply["rooms"].get("leave", {}))
         for room_id, update in reply["rooms"].get("join", {}).items():
-            timeline = update["timeline"]
-            earlier_ids = timelines.get(room_id, [])
-            if (
-                timeline["limited"]
-                and (earlier_ids := read_earlier_ids(server, room_id, timeline["prev_batch"])) is None
-            ):
+            timeline, known = update["timeline"], timelines.get(room_id)
+            message_ids = list_message_ids(timeline["events"])
+            if known and not timeline["limited"]:
+                updates[room_id] = dict(known, later_ids=known["later_ids"] + message_ids)
+                continue
+            earlier_ids = read_earlier_ids(server, room_id, timeline["limited"] and timeline["prev_batch"])
+            if earlier_ids is None:
                 break
-            updates[room_id] = earlier_ids + list_message_ids(timeline["events"])
+            updates[room_id] = dict(initial_ids=earlier_ids + message_ids, later_ids=[])
         else:
             timelines.update(updates)
             since = reply["next_batch"]

@@ -19,9 +19,14 @@ def change_membership(server, record, generator, load_end, stop):
     """Joins, writes and leaves until `load_end` is set, and from then on only joins."""
     room, indexes = record["changing_room"], itertools.count()
 
+    def list_servers():
+        return server.send_request("GET", f"/rooms/{room}")[1].get("servers", [])
+
     def send_message(**fields):
         key = f"{server.name} membership {next(indexes)}"
+        due_servers = list_servers()
         post_message(server, record, dict(key=key, room=room, body=key, priority="normal", **fields))
+        record["due_servers"][key] = [name for name in list_servers() if name in due_servers]
 
     while not stop.wait(0.5):
         if request_change(server, record, room, "join") and not load_end.wait(generator.expovariate(1)):

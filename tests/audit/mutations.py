@@ -3,6 +3,8 @@
 from checks import Audit
 from federation import USER
 
+READ = dict(start=9, interface="/events")
+
 
 def build_correct_record():
     attempts, messages = [], []
@@ -12,16 +14,27 @@ def build_correct_record():
         messages.append(dict(common, origin="a", user=USER, recovered=False, history=False, time=index + 1))
     return dict(
         time_scale=1,
+        scheduling_tolerance_s=0.1,
         open_room="second",
         changing_room="third",
         changes=[],
+        due_servers={},
         matrix_room_ids={"first": "!1"},
-        timelines={"b": {"!1": ["0-1-0", "0-1-2"]}},
+        timelines={"b": {"!1": dict(initial_ids=[], later_ids=["0-1-0", "0-1-2"])}},
         full_disks=[dict(server="a", start=-22, unwritable_start=-21, end=-20)],
         rooms={"first": "ab", "second": "ab"},
         attempts=attempts,
         feeds={"b": [messages]},
-        histories=[dict(server="b", room="first", status=200, messages=messages[::2], gaps=[])],
+        histories=[
+            dict(server="b", room="first", is_backward=is_backward, status=200, messages=messages[::2], gaps=[])
+            for is_backward in (False, True)
+        ],
+        staff_room="first",
+        reads={"kofi@b": {"0": READ}, "nadia@b": {"0": READ}},
+        access={"kofi@b": [dict(time=1, status=200), dict(time=2, status=404)]},
+        final_access={"kofi@b": 404},
+        revocations=[dict(server="a", start=11, end=11.1, accepted_times=[])],
+        token_renewals=[],
         polls=[dict(server="b", room="first", time=7, end=7.1, last_id="0-1-0", catching_up=False)],
         disk_losses=[],
         start_times={"a": [1.6, 1.7]},
@@ -30,13 +43,25 @@ def build_correct_record():
     )
 
 
-def forget_key_in_backup(record):
-    record["disk_losses"].append(dict(server="a", start=5, end=6))
+def forget_key_in_restore(record):
+    record["disk_losses"].append(dict(server="a", kind="restore", start=0.1, end=6))
     record["attempts"].append(dict(record["attempts"][0], start=7, end=8, message_id="0-2-1"))
 
 
-def build_loss(start, end, server="a"):
-    return "disk_losses", dict(server=server, start=start, end=end)
+def answer_before_question(record):
+    """Server b answers message 0-1-2, but its history has the answer first."""
+    fields = dict(message_id="1-1-0", body="answer")
+    record["attempts"].append(record["attempts"][2] | fields | dict(server="b", start=4, end=5))
+    record["histories"][1]["messages"].insert(1, record["feeds"]["b"][0][2] | fields | dict(origin="b"))
+
+
+def accept_token_after_restore(record):
+    record["disk_losses"].append(RESTORE[1])
+    record["revocations"][0]["accepted_times"].append(16)
+
+
+def build_loss(start, end, server="a", kind=None):
+    return "disk_losses", dict(server=server, kind=kind or ("restore" if start else "wipe"), start=start, end=end)
 
 
 def build_change(action, start, status=200):
@@ -53,6 +78,7 @@ def is_refusal_reported(room, status, entries):
 
 
 WIPE, RESTORE = build_loss(0, 6), build_loss(10, 15)
+BLIND_RESTORE = build_loss(10, 15, kind="restore_without_database")
 CAUGHT_UP = "polls", dict(server="a", time=12, end=12.1, catching_up=False)
 ACCEPTED_SEND = "attempts", dict(start=12, end=12.1)
 EARLY_JOIN, LATE_JOIN = build_change("join", 7), build_change("join", 12)  # Before and after the backup of RESTORE.
@@ -62,6 +88,12 @@ REFUSALS = [
     ("first", 401, [build_loss(0, 20.5)], False),
     ("first", 401, [build_loss(10, 20.5)], True),
     ("first", 401, [WIPE], True),
+    ("first", 401, [BLIND_RESTORE], False),
+    ("first", 401, [BLIND_RESTORE, ("token_renewals", dict(server="a", time=16))], True),
+    ("first", 503, [BLIND_RESTORE], False),
+    ("first", 503, [RESTORE], True),
+    ("first", 503, [WIPE, CAUGHT_UP], True),
+    ("direct-1", 409, [WIPE], True),
     ("operations", 403, [WIPE], True),
     ("first", 404, [RESTORE], True),
     ("first", 404, [WIPE], False),
@@ -89,7 +121,7 @@ REFUSALS += [
 
 MUTATIONS = [
     ("check_delivery", lambda record: record["histories"][0]["messages"].pop()),
-    ("check_idempotency", forget_key_in_backup),
+    ("check_idempotency", forget_key_in_restore),
     ("check_content", lambda record: record["feeds"]["b"][0][0].update(body="corrupted")),
     ("check_content", lambda record: record["attempts"][1].update(message_id="0-1-0")),
     ("check_duplicates", lambda record: record["feeds"]["b"][0].extend(record["feeds"]["b"][0][-1:])),
@@ -99,9 +131,18 @@ MUTATIONS = [
     ("check_isolation", lambda record: record["rooms"].update(second="a")),
     ("check_paging", lambda record: record["histories"][0]["messages"].pop()),
     ("check_paging", lambda record: record["feeds"]["b"].insert(0, [])),
-    ("check_sync", lambda record: record["timelines"]["b"]["!1"].reverse()),
+    ("check_sync", lambda record: record["timelines"]["b"]["!1"]["later_ids"].reverse()),
+    ("check_paging", lambda record: record["histories"][1]["messages"].pop()),
+    ("check_causal_order", answer_before_question),
+    ("check_privacy", lambda record: record["attempts"][0].update(removed_users=["kofi@b"])),
+    ("check_privacy", lambda record: record["reads"].update({"omar@b": {"0": READ}})),
+    ("check_privacy", lambda record: record["reads"]["kofi@b"].update({"1": READ})),
+    ("check_privacy", lambda record: record["disk_losses"].append(build_loss(0, 6, "b")[1])),
+    ("check_removals", lambda record: record["access"]["kofi@b"].reverse()),
+    ("check_final_access", lambda record: record["final_access"].update({"kofi@b": 200})),
+    ("check_revocations", accept_token_after_restore),
     ("check_full_disks", lambda record: record["full_disks"][0].update(end=1)),
-    ("check_catch_up", lambda record: record["disk_losses"].append(dict(server="b", start=0, end=6))),
+    ("check_catch_up", lambda record: record["disk_losses"].append(build_loss(0, 6, "b")[1])),
     ("check_refusals", lambda record: record["attempts"][0].update(status=429, error="busy", retry_after="1")),
     ("check_refusals", lambda record: record["attempts"][0].update(status=500)),
     ("check_refusals", lambda record: record["attempts"][0].update(status=503)),

@@ -27,8 +27,21 @@ from matrix import find_matrix_room_id, follow_sync
 from membership import change_membership, invite_former_members
 from mutations import verify_checks
 from overload import run_overload
+from removals import (
+    GUESTS,
+    STAFF_ROOM_MEMBERS,
+    create_staff_room,
+    poll_as_readers,
+    record_final_access,
+    remove_guests,
+    renew_tokens,
+    send_staff_messages,
+    stream_as_reader,
+    try_revoked_tokens,
+)
 
 CONVERGENCE_TIMEOUT_S = 1800  # On the protocol's clock.
+FAULT_REQUEST_TIMEOUT_S = 3  # Shorter than a pause, so that some outcomes are unknown.
 BACKLOG_TIMEOUT_S = 9000  # A full backlog of 320 KiB takes 4,400 s at 600 bps, without headers or loss.
 
 
@@ -36,7 +49,14 @@ def parse_options():
     parser = build_parser(__doc__)
     parser.add_argument("--load-seconds", type=float, default=240, help="real duration of the load and the faults")
     parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS, help="the kinds to inject")
+    parser.add_argument("--nets", action="store_true", help="put half of the servers on radio nets")
     parser.add_argument("--overload", action="store_true", help="provoke `busy` instead of injecting random faults")
+    parser.add_argument(
+        "--scheduling-tolerance-s",
+        type=float,
+        default=0.1,
+        help="real time by which the operating system may delay a frame",
+    )
     parser.add_argument("--output-directory", type=Path, help="a new directory that keeps record.json, logs and data")
     return parser.parse_args()
 
@@ -53,13 +73,14 @@ def wait_for_convergence(servers, record, timeout_s):
         is_correct = not any(Audit(record).check_status())
         if is_correct:
             record_histories(servers, record)
-            is_correct = not any(Audit(record).check_delivery())
+            is_correct = not any((audit := Audit(record)).check_delivery()) and not any(audit.check_final_access())
         correct_count = correct_count + 1 if is_correct else 0
 
 
 def record_histories(servers, record):
     queries = product(servers.values(), record["rooms"], (False, True))
     record["histories"] = [read_history(server, room, is_backward) for server, room, is_backward in queries]
+    record_final_access(servers, record)
 
 
 def create_generator(options, purpose):
@@ -73,9 +94,15 @@ def run_load_with_faults(options, servers, links, record, pool, stop):
             for api in ("http", "matrix"):
                 generator = create_generator(options, f"{name} {api}")
                 tasks.append(pool.submit(send_messages, server, record, api, generator, stop, burst))
+        for name in STAFF_ROOM_MEMBERS:
+            generator = create_generator(options, f"{name} staff")
+            tasks.append(pool.submit(send_staff_messages, servers[name], record, generator, stop))
+        generator, administrator = create_generator(options, "removals"), servers[STAFF_ROOM_MEMBERS[0]]
+        tasks.append(pool.submit(remove_guests, servers, record, generator, options.load_seconds / 8, stop))
         shuffled = create_generator(options, "groups").sample(list(servers.values()), len(servers))
         for index in range(2):
-            injector = FaultInjector(shuffled[index::2], links, record, create_generator(options, index), stop)
+            generator = create_generator(options, index)
+            injector = FaultInjector(shuffled[index::2], administrator, links, record, generator, stop)
             tasks.append(pool.submit(injector.inject_faults, options.faults))
         for fraction, end_phase in [(0.4, burst.set), (0.15, burst.clear), (0.45, stop.set)]:
             time.sleep(options.load_seconds * fraction)
@@ -88,13 +115,17 @@ def run_load_with_faults(options, servers, links, record, pool, stop):
 
 def run_workload(options, servers, links, record):
     load_end, stop, client_tasks = threading.Event(), threading.Event(), []
-    with ThreadPoolExecutor(64) as pool:
+    with ThreadPoolExecutor(128) as pool:
         try:
             for name, server in servers.items():
                 client_tasks.append(pool.submit(read_events, server, record, create_generator(options, name), stop))
                 client_tasks.append(pool.submit(rejoin_open_room, server, record, stop))
                 client_tasks.append(pool.submit(poll_last_page, server, record, stop))
                 client_tasks.append(pool.submit(follow_sync, server, record, create_generator(options, name), stop))
+                client_tasks.append(pool.submit(renew_tokens, server, record, stop))
+                client_tasks.append(pool.submit(try_revoked_tokens, server, record, stop))
+                client_tasks.append(pool.submit(poll_as_readers, server, record, create_generator(options, name), stop))
+                client_tasks.append(pool.submit(stream_as_reader, server.create_client(GUESTS[0]), record, stop))
             if options.overload:
                 run_overload(servers, links, record, create_generator(options, "overload"))
             else:
@@ -117,13 +148,19 @@ def run_workload(options, servers, links, record):
 
 def record_run(options, directory):
     record = dict(attempts=[], feeds={}, histories=[], polls=[], faults=[], disk_losses=[], statuses={})
-    record.update(changes=[], timelines={}, full_disks=[], time_scale=options.time_scale)
+    record.update(changes=[], due_servers={}, timelines={}, full_disks=[], time_scale=options.time_scale)
+    record.update(scheduling_tolerance_s=options.scheduling_tolerance_s)
+    record.update(removals=[], revocations=[], token_renewals=[], reads={}, access={}, final_access={})
     with run_federation(options, directory, record) as (servers, links):
         record["rooms"] = create_rooms(servers)
+        create_staff_room(servers, record)
         record["open_room"] = servers["a"].send_request("GET", "/rooms/open")[1]["room"]
         record["changing_room"] = servers["a"].send_request("GET", f"/rooms/{CHANGING_ROOM_MEMBERS}")[1]["room"]
         rooms = record["rooms"].items()
         record["matrix_room_ids"] = {room: find_matrix_room_id(servers[members[0]], room) for room, members in rooms}
+        if not options.overload:
+            for server in servers.values():
+                server.request_timeout_s = FAULT_REQUEST_TIMEOUT_S
         print("All servers have joined their rooms. Starting the load and the faults.", flush=True)
         run_workload(options, servers, links, record)
     return record
@@ -141,6 +178,9 @@ def print_report(record):
     events = [message for _, feed in audit.feeds for message in feed]
     print(f"Streamed messages: {len(events)}; marked recovered: {sum(message['recovered'] for message in events)}")
     print(f"Keys that gave a second message: {len(audit.find_duplicated_bodies())}")
+    guarded_count = sum(len(attempt.get("removed_users", [])) for attempt in audit.acknowledgements.values())
+    print(f"Removed users: {len(record['final_access'])}; messages that one of them must not read: {guarded_count}")
+    print(f"Revoked tokens: {len(record['revocations'])}; receptions that collided: {record['collision_count']}")
     results = audit.run_checks()
     for name, violations in results.items():
         print(f"{name}: {len(violations)} violations", *violations[:4], sep="\n    ")

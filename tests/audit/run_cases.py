@@ -4,7 +4,6 @@ The server under test is usually f, whose only link is `links[-1]`, to e.
 """
 
 import contextlib
-import copy
 import itertools
 import random
 import resource
@@ -52,7 +51,7 @@ def wait_for_catch_up(server):
 def wipe_server(server):
     server.kill_process()
     shutil.rmtree(server.directory / "data")
-    server.recreate_account()
+    server.recreate_accounts()
     server.start_process()
 
 
@@ -65,14 +64,6 @@ def restore_and_leave_during_cut(server, link, backup_path, room):
     change_room(server, room, "leave")
     link.cut_count = 0
     wait_for_catch_up(server)
-
-
-def create_client(server, user):
-    """Returns a copy of `server` that sends its requests as the new account `user`."""
-    server.run_command("user", "add", user)
-    client = copy.copy(server)
-    client.token = server.run_command("user", "token", user)
-    return client
 
 
 def read_stream(server):
@@ -295,7 +286,8 @@ def test_new_member_gets_history_after_gap(servers, links):
 
 def test_former_member_gets_no_message_after_wipe_and_restart(servers, links):
     inviter, server, room = servers["e"], servers["f"], create_room(servers["e"], "private")
-    other_client = create_client(server, "kofi")
+    server.create_account("kofi")
+    other_client = server.create_client("kofi")
     change_room(inviter, room, "invite", {"user": "kofi@f"})
     for client, body in [(server, "before the leave"), (other_client, "after the leave")]:
         change_room(client, room, "join")
@@ -329,10 +321,7 @@ def test_last_message_of_retired_neighbour_reaches_other_neighbour(servers, link
     subprocess.run([relay.binary, "provision", path, "--out", site_directory], check=True, capture_output=True)
     relay.run_command("roster", "apply", site_directory / "roster-updates.txt")  # Link de gets the index of link cd.
     links_by_ends["de"].cut_count = 0
-    for body in BODIES[:10]:
-        relay.send_request("POST", "/rooms/operations/messages", {"body": body})
-        wait_until(lambda body=body: body in list_bodies(receiver, "operations"), "delivery at e")
-    assert "last" in list_bodies(receiver, "operations"), "e lacks the last message of c"
+    wait_until(lambda: "last" in list_bodies(receiver, "operations"), "delivery at e without further messages")
 
 
 def main():

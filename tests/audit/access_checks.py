@@ -1,0 +1,107 @@
+"""Checks who was refused, and who could read what. Each check yields one description for each violation."""
+
+from itertools import pairwise
+
+from analysis import RecordAnalysis
+from federation import CONFIGURED_ROOMS
+from removals import OUTSIDER, SUCCESSOR
+
+STORAGE_RECOVERY_TIMEOUT_S = 10  # On the protocol's clock; docs/operations.md states "within seconds".
+# How often a disk loss may invalidate every token. A rollback first loses the newer ones, and later revokes the others.
+RENEWAL_COUNTS = {"wipe": 0, "restore_without_database": 1, "rollback": 2}
+
+
+class AccessChecks(RecordAnalysis):
+    def is_token_lost(self, attempt, loss):
+        times = [renewal["time"] for renewal in self.record["token_renewals"] if renewal["server"] == loss["server"]]
+        renewal_count = sum(loss["end"] < time < attempt["start"] for time in times)
+        return attempt["start"] <= loss["end"] or renewal_count < RENEWAL_COUNTS[loss["kind"]]
+
+    def is_access_lost(self, attempt):
+        """Whether disk losses explain the status of `attempt`, by removing its token or every proof of membership."""
+        server, room, status = attempt["server"], attempt["room"], attempt["status"]
+        if status == 401:
+            return any(self.is_token_lost(attempt, loss) for loss in self.list_state_losses(server, attempt["end"]))
+        if status not in (403, 404) or room in CONFIGURED_ROOMS:
+            return False
+        intervals = [(0, 0)]  # In each, the server had the user's membership. Every user joins before the first fault.
+        for request in sorted(self.record["changes"] + self.record["attempts"], key=lambda request: request["end"]):
+            if (request["server"], request["room"]) == (server, room) and request["end"] <= attempt["start"]:
+                if request.get("action") == "leave" and request["status"] // 100 != 4:
+                    intervals.clear()
+                elif request["status"] // 100 == 2:
+                    intervals.append((request["start"], request["end"]))
+        if room == self.record["changing_room"]:
+            # Until the server has caught up, a recovered leave can override a join that precedes a restart.
+            if server in self.find_recovering_servers(attempt["start"], attempt["end"]):
+                restart_time = max(time for time in self.record["start_times"][server] if time <= attempt["end"])
+                intervals = [(start, end) for start, end in intervals if start > restart_time]
+        elif (room, status) != (self.record["open_room"], 403):  # An open room's local users never return.
+            for start, end in map(self.find_catch_up_poll, self.list_disk_losses(server)):
+                # Catching up can end early if a supplier is itself waiting for the history.
+                if end <= attempt["start"] and self.find_recovering_servers(start, end) == {server}:
+                    intervals.append((start, end))
+        return all(self.is_write_lost(server, *interval, attempt["end"]) for interval in intervals)
+
+    def check_refusals(self):
+        for message_id, message in self.shown.items():
+            attempts = self.attempts_by_body.get(message["body"])
+            if attempts and all(400 <= attempt["status"] < 500 for attempt in attempts):
+                yield f"{message_id} is shown, but every attempt to send it was refused"
+        recovery_s = STORAGE_RECOVERY_TIMEOUT_S / self.record["time_scale"]
+        for attempt in self.record["attempts"]:
+            status = attempt["status"]
+            is_busy = status == 429 and attempt["error"] == "busy" and attempt["retry_after"]
+            is_disk_full = status == 503 and any(
+                disk["start"] <= attempt["end"] and attempt["start"] <= disk["end"] + recovery_s
+                for disk in self.record["full_disks"]
+                if disk["server"] == attempt["server"]
+            )
+            is_closed = (
+                status == 503
+                and attempt["room"] not in CONFIGURED_ROOMS
+                and self.list_state_losses(attempt["server"], attempt["end"])
+                and attempt["server"] in self.find_recovering_servers(attempt["start"], attempt["end"])
+            )
+            expected_statuses = (0, 403, 404) if attempt.get("has_left") else (0, 201)
+            is_explained = is_busy or is_disk_full or is_closed
+            if status not in expected_statuses and not (is_explained or self.is_access_lost(attempt)):
+                yield f"unexpected reply: {attempt}"
+
+    def check_privacy(self):
+        """Nobody reads a room without membership, or a message whose origin knew of that reader's removal."""
+        for address, reads in self.record["reads"].items():
+            user, server = address.split("@")
+            wipe_times = [loss["end"] for loss in self.list_disk_losses(server) if loss["kind"] == "wipe"]
+            for body, read in reads.items():
+                # A Matrix client's preview has a prefix.
+                sent = next(iter(self.attempts_by_body.get(body.rpartition("] ")[2], [])), {})
+                is_new_account = user == SUCCESSOR and any(time < read["start"] for time in wipe_times)
+                is_removed = address in sent.get("removed_users", []) and not any(
+                    loss["end"] > sent["listing_time"] for loss in self.list_state_losses(sent["server"], sent["end"])
+                )
+                if user == OUTSIDER or is_new_account or is_removed or sent.get("room") != self.record["staff_room"]:
+                    yield f"{address} read {body!r} through {read['interface']}"
+
+    def check_removals(self):
+        """A removed user gets no access back, unless the server has lost the removal with an unreadable disk."""
+        for address, entries in self.record["access"].items():
+            for refusal, entry in pairwise(entries):
+                if entry["status"] == 200 and not self.list_state_losses(address[-1], entry["time"]):
+                    yield f"{address} got status 200 after {refusal['status']}"
+
+    def check_final_access(self):
+        for address, status in self.record["final_access"].items():
+            if status not in (403, 404):
+                yield f"{address} is removed, but finally gets status {status}"
+
+    def check_revocations(self):
+        """A revoked token works again only between a rollback and the server's discovery of it."""
+        for revocation in self.record["revocations"]:
+            rollbacks = [loss for loss in self.list_disk_losses(revocation["server"]) if loss["kind"] == "rollback"]
+            rollbacks = [loss for loss in rollbacks if loss["start"] <= revocation["end"] <= loss["end"]]
+            for time in revocation["accepted_times"]:
+                if not any(
+                    time < self.find_discovery_time(loss) or not self.is_snapshot_current(loss) for loss in rollbacks
+                ):
+                    yield f"server {revocation['server']} accepted a revoked token at time {time:.1f}"
