@@ -31,7 +31,13 @@ impl Engine {
             (Neighbor::Net(peer), (direction == Direction::Down).then_some(queue_minutes))
         });
         let neighbors = links.map(|link| (Neighbor::Link(link), None)).chain(net_peers).collect();
-        SurveyView { now, server: self.config.server, condition, neighbors }
+        SurveyView {
+            now,
+            server: self.config.server,
+            condition,
+            is_starting: !self.start_recovery.is_finished(),
+            neighbors,
+        }
     }
 
     fn call_survey(&mut self, now: Instant, operation: impl FnOnce(&mut Survey, &SurveyView)) {

@@ -34,6 +34,8 @@ pub struct SurveyView {
     pub now: Instant,
     pub server: ServerId,
     pub condition: Condition,
+    /// Whether the node has yet to learn from its neighbours what it lacks.
+    pub is_starting: bool,
     /// The working neighbours in the tree. A child on a net has the time that its messages wait at this node.
     pub neighbors: BTreeMap<Neighbor, Option<u32>>,
 }
@@ -184,7 +186,13 @@ impl Survey {
                 view.neighbors.contains_key(neighbor) && view.now.get_seconds_since(query.sent_at) < ANSWER_TIMEOUT_S;
         }
         for (target, mut query) in std::mem::take(&mut self.received_queries) {
-            let is_final = self.sent_queries.iter().all(|(&neighbor, sent)| neighbor == target || !sent.is_pending);
+            // A neighbour that has joined since the query arrived is asked too.
+            self.ask_neighbors(view, Some(target), f64::INFINITY);
+            let age_s = view.now.get_seconds_since(query.received_at);
+            // An answer stands for ten minutes, and a start usually ends within seconds.
+            let is_waiting = view.is_starting && age_s < REPORT_INTERVAL_S
+                || self.sent_queries.iter().any(|(&neighbor, sent)| neighbor != target && sent.is_pending);
+            let is_final = !is_waiting || age_s >= ANSWER_TIMEOUT_S;
             if is_final || view.now.get_seconds_since(query.reported_at) >= REPORT_INTERVAL_S {
                 self.send_report(view, target, &query, is_final);
                 (query.reported_at, query.reported_number) = (view.now, Some(self.report_count));
@@ -266,6 +274,7 @@ mod tests {
             now: Instant::default().add_seconds(time_s),
             server: ServerId(1),
             condition: Condition::default(),
+            is_starting: false,
             neighbors,
         }
     }

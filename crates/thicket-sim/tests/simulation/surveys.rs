@@ -55,3 +55,18 @@ fn servers_behind_a_slow_link_or_a_full_net_answer_that_they_are_late() {
         assert_eq!(Vec::from_iter((0..survey.servers.len()).filter(is_late)), expected);
     }
 }
+
+#[test]
+fn survey_during_a_cold_start_waits_for_the_servers_to_finish_starting() {
+    let scenario = build_chain(4, 2000);
+    let mut simulator = start_simulator(&scenario);
+    for time_s in (0..300).step_by(5) {
+        run_until_second(&mut simulator, time_s.into());
+        simulator.call_node(0, |node, now| node.start_survey(now)).unwrap();
+    }
+    let survey = simulator.get_node(0).unwrap().get_survey(simulator.get_instant(0));
+    assert!(
+        survey.servers.iter().all(|server| server.answer.is_some_and(|answer| !answer.is_catching_up)),
+        "{survey:?}"
+    );
+}
