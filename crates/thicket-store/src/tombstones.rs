@@ -16,7 +16,8 @@ pub(crate) fn replace_message(connection: &Connection, tombstone: &Message) -> R
     });
     let Some(((message, ciphertext), row_id, position)) = row.optional()? else { return Ok(()) };
     if ciphertext.is_some() {
-        let plaintext = Message { kind: tombstone.kind, payload: Payload::default(), ..message };
+        let plaintext =
+            Message { room: message.room, user: message.user, payload: Payload::default(), ..tombstone.clone() };
         update_message(connection, row_id, &plaintext, Some(tombstone))?;
     } else {
         update_message(connection, row_id, tombstone, None)?;

@@ -27,6 +27,7 @@ mod relations;
 mod room;
 mod sending;
 mod signatures;
+mod signed_relations;
 mod state;
 mod table;
 #[cfg(test)]

@@ -73,8 +73,11 @@ impl Directory {
             Some(Record::Private(state)) => (self.copy_room(plaintext.room), state),
             _ => (self.copy_room(plaintext.room), RoomState::default()),
         };
-        let Some(delivery) = self.verify_message(message, room.id, Some(&secret)).select_delivery(message, delivery)?
-        else {
+        let verdict = match is_record {
+            true => self.verify_message(message, room.id, Some(&secret)),
+            false => self.verify_plaintext(message, &plaintext, Some(&secret)),
+        };
+        let Some(delivery) = verdict.select_delivery(message, delivery)? else {
             return Ok(());
         };
 
@@ -124,7 +127,7 @@ impl Directory {
             None
         } else if message.addressing.is_encrypted() {
             let (plaintext, secret) = self.decrypt_message(message, &Envelope::parse(message)?)?;
-            let verdict = self.verify_message(message, plaintext.room, Some(&secret));
+            let verdict = self.verify_plaintext(message, &plaintext, Some(&secret));
             Some((Arc::new(plaintext), verdict))
         } else {
             let wire_message = message;
@@ -141,7 +144,7 @@ impl Directory {
             let is_readable = is_public_id
                 && !message.room.has_flag(RoomId::ENCRYPTED_FLAG)
                 && !self.table.get_room(message.room).is_some_and(must_be_encrypted);
-            is_readable.then(|| (message.clone(), self.verify_message(wire_message, message.room, None)))
+            is_readable.then(|| (message.clone(), self.verify_plaintext(wire_message, message, None)))
         }
     }
 

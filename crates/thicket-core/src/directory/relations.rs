@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::keys::{Encryption, Envelope};
 use super::{Directory, Outgoing, Room, RoomError};
-use crate::message::{Draft, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
+use crate::message::{Addressing, Draft, Message, MessageId, MessageKind, Payload, Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -49,7 +49,10 @@ impl Directory {
     /// Returns what replaces the `stored` message, or `None` unless this server can tell that it is in `room`. Every server
     /// derives the same tombstone.
     pub fn build_tombstone(&mut self, stored: &Message, room: RoomId) -> Option<Message> {
-        let erase_text = |message| Message { kind: MessageKind::TOMBSTONE, payload: Payload::default(), ..message };
+        // A signature would confirm a guess of the text.
+        let addressing = Addressing { signature: None, ..stored.addressing.clone() };
+        let erase_text =
+            |message| Message { kind: MessageKind::TOMBSTONE, payload: Payload::default(), addressing, ..message };
         if !stored.addressing.is_encrypted() {
             return (stored.room == room).then(|| erase_text(stored.clone()));
         }

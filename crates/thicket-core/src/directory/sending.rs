@@ -84,10 +84,15 @@ impl Directory {
         if let Some(target) = outgoing.target {
             message.payload = prepend_target(message.id, target, &message.payload);
         }
+        let is_signed = self.is_signed(outgoing.real_room);
+        let has_mac = is_signed && message.kind == MessageKind::ACKNOWLEDGEMENT;
+        if has_mac {
+            self.append_mac(message, outgoing.real_room);
+        }
         if let Some(encryption) = &outgoing.encryption {
             encryption.encrypt_message(&mut self.pairwise_keys, message);
         }
-        if self.is_signed(outgoing.real_room) {
+        if is_signed && !has_mac {
             let secret = outgoing.encryption.as_ref().map(|encryption| &encryption.secret);
             self.sign_message(message, outgoing.real_room, secret);
         }

@@ -15,7 +15,7 @@ use super::keys::{Secret, derive_bytes};
 use super::pending::Obstacle;
 use super::record::encode_value;
 use crate::config::Key;
-use crate::message::{Addressing, Delivery, Message, RoomId, Signature};
+use crate::message::{Addressing, Delivery, Message, RoomId, ServerId, Signature};
 
 const SIGNATURE_CONTEXT: &str = "thicket signed room 1";
 
@@ -30,6 +30,8 @@ pub(super) enum Verdict {
     UnknownKey,
     /// The roster does not say yet whether this seeded room is signed.
     UnknownRoom,
+    /// The origin has withdrawn another server's message, and is not known to have had an administrator of this room.
+    Unauthorized(RoomId),
     Unsigned,
 }
 
@@ -47,6 +49,7 @@ impl Verdict {
             Self::Valid => Ok(Some(delivery)),
             Self::Outdated => Ok(Some(Delivery::History)),
             Self::UnknownKey | Self::UnknownRoom => Err(Obstacle::Roster),
+            Self::Unauthorized(room) => Err(Obstacle::Authority(room)),
             Self::Unsigned => Ok(None),
         }
     }
@@ -94,7 +97,11 @@ impl Directory {
         }
         let Some(signature) = &message.addressing.signature else { return Verdict::Unsigned };
         let (origin, bytes) = (message.id.log.origin, encode_signed_fields(message, room, secret));
-        let is_signer = |key: &Key| verify_bytes(key, &bytes, signature);
+        self.classify_key(origin, |key| verify_bytes(key, &bytes, signature))
+    }
+
+    /// Returns the verdict for the key of `origin` that satisfies `is_signer`.
+    pub(super) fn classify_key(&self, origin: ServerId, is_signer: impl Fn(&Key) -> bool + Copy) -> Verdict {
         let entry = self.roster.get_server(origin);
         // The roster may not have this server's new key yet.
         if origin == self.server && self.pairwise_keys.list_own_public_keys().any(is_signer) {

@@ -121,7 +121,9 @@ impl Engine {
                     store.run_operation(|storage| storage.put_relation(id, relation));
                 }
             }
-            AcknowledgementBody::List { entries, .. } if own_server == server || own_server == order.get_origin() => {
+            AcknowledgementBody::List { entries, .. }
+                if own_server == server || own_server == order.get_origin() && !self.directory.is_signed(room) =>
+            {
                 put_acknowledgements(store, order, message.id, &entries, AcknowledgementState::Forwarded);
             }
             // A server that is recovering a lost disk gets the old queries again, and may lack acknowledgements.

@@ -38,12 +38,14 @@ impl Engine {
         self.forest.get_root(self.logs[self.logs.get_current()].get_tree(&self.config.federation, 0))
     }
 
-    /// Returns `None` if the acknowledgement is to go directly. A collector cannot read that of a private room.
+    /// Returns `None` if the acknowledgement is to go directly. A collector can neither read that of a private
+    /// room, nor vouch for that of a signed one.
     pub(super) fn choose_collector(&self, order: Order) -> Option<ServerId> {
         let min_server_count = MIN_SERVERS_PER_TREE * self.config.federation.tree_count;
         let root = self.find_own_root().filter(|root| root.has_majority && root.uplink.is_none())?;
         let is_merged = ![order.get_origin(), root.server].contains(&self.config.server)
             && !self.directory.is_private(order.room)
+            && !self.directory.is_signed(order.room)
             && self.directory.count_room_servers(order.room) >= min_server_count;
         is_merged.then_some(root.server)
     }

@@ -49,6 +49,11 @@ impl Engine {
         store: &mut Store,
         plaintext: Arc<Message>,
     ) -> Option<Arc<Message>> {
+        // Any server can make up a tombstone.
+        if plaintext.kind == MessageKind::TOMBSTONE && self.directory.is_signed(plaintext.room) {
+            let withdrawals = list_relations(store, plaintext.id, MessageKind::WITHDRAWAL);
+            return withdrawals.iter().any(|withdrawal| withdrawal.room == plaintext.room).then_some(plaintext);
+        }
         match self.apply_relations(store, &plaintext, Some(&plaintext)) {
             Some(tombstone) => self.directory.preview_message(&tombstone),
             None => Some(plaintext),

@@ -14,6 +14,9 @@ use crate::nets::build_fed_net;
 use crate::support::*;
 
 const USER: &str = "amina";
+/// The access of a room, and whether it is signed.
+const ROOM_KINDS: [(Access, bool); 4] =
+    [(Access::Open, false), (Access::InviteOnly, false), (Access::Open, true), (Access::InviteOnly, true)];
 
 /// Acts for the user [`USER`] of each server in one room.
 struct Clients<'a> {
@@ -24,13 +27,14 @@ struct Clients<'a> {
 
 impl<'a> Clients<'a> {
     /// Node 0 creates the room and administers it, and `members` join. Returns at [`START_S`].
-    fn start(scenario: &'a Scenario, access: Access, members: &[usize]) -> Self {
+    fn start(scenario: &'a Scenario, (access, is_signed): (Access, bool), members: &[usize]) -> Self {
         let mut clients = Self::start_in_configured_room(scenario, START_S - 400.0);
         let description = Description { name: "medical".to_owned(), access, is_urgent: false };
         let invitees = members.iter().filter(|_| access != Access::Open);
         let invitees = invitees.map(|&node| UserId { server: ServerId(node as u16), name: USER.into() }).collect();
-        let created =
-            clients.simulator.call_node(0, |core, now| core.create_room(now, &USER.into(), description, invitees));
+        let created = clients.simulator.call_node(0, |core, now| {
+            core.create_room_with_signing(now, &USER.into(), description, invitees, is_signed)
+        });
         clients.room = created.unwrap().unwrap().unwrap();
         clients.advance_time(200.0);
         for &node in members.iter().filter(|_| access != Access::Direct) {
@@ -113,9 +117,9 @@ impl<'a> Clients<'a> {
 
 #[test]
 fn reply_and_correction_carry_their_target_and_text_in_each_kind_of_room() {
-    for access in [Access::Open, Access::InviteOnly, Access::Direct] {
+    for (access, is_signed) in ROOM_KINDS.into_iter().chain([(Access::Direct, false)]) {
         let scenario = build_chain(3, 1200);
-        let mut clients = Clients::start(&scenario, access, &[2]);
+        let mut clients = Clients::start(&scenario, (access, is_signed), &[2]);
         let original = clients.send_text(0, "12 injured");
         let first = clients.send_relation(0, MessageKind::CORRECTION, "21 injured", original);
         clients.send_relation(0, MessageKind::CORRECTION, "22 injured", first);
@@ -133,7 +137,7 @@ fn reply_and_correction_carry_their_target_and_text_in_each_kind_of_room() {
 #[test]
 fn only_author_corrects_and_only_author_or_administrator_withdraws() {
     let scenario = build_chain(3, 1200);
-    let mut clients = Clients::start(&scenario, Access::Open, &[1, 2]);
+    let mut clients = Clients::start(&scenario, (Access::Open, false), &[1, 2]);
     let (id, room) = (clients.send_text(1, "12 injured"), clients.room);
     clients.advance_time(60.0);
     for (node, user, kind) in [
@@ -157,9 +161,9 @@ fn only_author_corrects_and_only_author_or_administrator_withdraws() {
 
 #[test]
 fn withdrawal_erases_text_and_corrections_from_members_and_from_relays_that_can_read_it() {
-    for access in [Access::Open, Access::InviteOnly] {
+    for (access, is_signed) in ROOM_KINDS {
         let scenario = build_chain(3, 1200);
-        let mut clients = Clients::start(&scenario, access, &[2]);
+        let mut clients = Clients::start(&scenario, (access, is_signed), &[2]);
         let original = clients.send_text(0, "12 injured");
         let correction = clients.send_relation(0, MessageKind::CORRECTION, "21 injured", original);
         let other = clients.send_text(0, "road closed");
@@ -175,10 +179,10 @@ fn withdrawal_erases_text_and_corrections_from_members_and_from_relays_that_can_
 
 #[test]
 fn message_that_is_withdrawn_during_cut_crosses_as_tombstone_and_holds_back_nothing() {
-    for access in [Access::Open, Access::InviteOnly] {
+    for (access, is_signed) in ROOM_KINDS {
         let mut scenario = build_chain(3, 1200);
         scenario.add_cut(START_S, 1500.0, 0);
-        let mut clients = Clients::start(&scenario, access, &[2]);
+        let mut clients = Clients::start(&scenario, (access, is_signed), &[2]);
         // In a private room, this author is known only from a message.
         let draft = |clients: &Clients, kind, text| Draft { user: "bridge".into(), ..clients.build_draft(kind, text) };
         let [withdrawn, later] = ["12 injured", "road closed"].map(|text| {
@@ -189,18 +193,20 @@ fn message_that_is_withdrawn_during_cut_crosses_as_tombstone_and_holds_back_noth
         clients.send_draft(0, draft(&clients, MessageKind::WITHDRAWAL, ""), withdrawn).unwrap();
         clients.advance_time(1200.0);
         assert_eq!([1, 2].map(|node| clients.find_stored_kind(node, withdrawn)), [Some(MessageKind::TOMBSTONE); 2]);
-        assert!(clients.is_shown(2, withdrawn) && clients.is_shown(2, later), "{access:?}");
+        assert!(clients.is_shown(2, later), "{access:?}");
+        // In a signed room, a tombstone is shown only if its withdrawal has come first.
+        assert!(is_signed || clients.is_shown(2, withdrawn), "{access:?}");
         assert_eq!(list_gaps(&clients.simulator, 2), []);
     }
 }
 
 #[test]
 fn target_and_correction_that_arrive_after_their_withdrawal_are_erased_before_they_are_shown() {
-    for access in [Access::Open, Access::InviteOnly] {
+    for (access, is_signed) in ROOM_KINDS {
         let mut scenario = build_chain(3, 1200);
         scenario.add_cut(START_S + 100.0, 600.0, 1);
         scenario.add_node_fault(START_S + 300.0, Some(10.0), 1, NodeFault::Wipe);
-        let mut clients = Clients::start(&scenario, access, &[1, 2]);
+        let mut clients = Clients::start(&scenario, (access, is_signed), &[1, 2]);
         let original = clients.send_text(2, "12 injured");
         clients.advance_time(200.0);
         clients.send_relation(0, MessageKind::WITHDRAWAL, "", original);
@@ -233,9 +239,9 @@ fn urgent_only_follower_gets_correction_and_withdrawal_and_acknowledges() {
 
 #[test]
 fn acknowledgement_reaches_origin_once_and_other_members_only_when_they_ask() {
-    for access in [Access::Open, Access::InviteOnly] {
+    for (access, is_signed) in ROOM_KINDS {
         let scenario = build_mesh();
-        let mut clients = Clients::start(&scenario, access, &Vec::from_iter(1..8));
+        let mut clients = Clients::start(&scenario, (access, is_signed), &Vec::from_iter(1..8));
         let order = clients.send_text(0, "evacuate");
         clients.advance_time(60.0);
         let ids = [0, 1, 2, 3, 3].map(|node| clients.send_relation(node, MessageKind::ACKNOWLEDGEMENT, "", order));
@@ -265,12 +271,12 @@ fn acknowledgement_reaches_origin_once_and_other_members_only_when_they_ask() {
 
 #[test]
 fn acknowledgement_survives_cut_restart_and_disk_loss_of_its_recipient() {
-    for access in [Access::Open, Access::InviteOnly] {
+    for (access, is_signed) in ROOM_KINDS {
         let mut scenario = build_chain(4, 1200);
         scenario.add_cut(START_S + 100.0, 900.0, 2);
         scenario.add_node_fault(START_S + 300.0, Some(30.0), 3, NodeFault::Kill);
         scenario.add_node_fault(START_S + 2000.0, Some(30.0), 0, NodeFault::Wipe);
-        let mut clients = Clients::start(&scenario, access, &[3]);
+        let mut clients = Clients::start(&scenario, (access, is_signed), &[3]);
         let order = clients.send_text(0, "evacuate");
         clients.advance_time(200.0);
         clients.send_relation(3, MessageKind::ACKNOWLEDGEMENT, "", order);
@@ -284,7 +290,7 @@ fn acknowledgement_survives_cut_restart_and_disk_loss_of_its_recipient() {
 #[test]
 fn stations_of_net_acknowledge_ask_and_erase() {
     let scenario = build_fed_net();
-    let mut clients = Clients::start(&scenario, Access::Open, &[3, 4, 5]);
+    let mut clients = Clients::start(&scenario, (Access::Open, false), &[3, 4, 5]);
     let order = clients.send_text(3, "evacuate");
     clients.advance_time(300.0);
     [0, 4].into_iter().for_each(|node| _ = clients.send_relation(node, MessageKind::ACKNOWLEDGEMENT, "", order));

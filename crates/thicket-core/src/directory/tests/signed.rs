@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::directory::marks::MarkKind;
+use crate::wire::relation::AcknowledgementBody;
 
 impl Cluster {
     /// Returns a signed room of `amina@0` that `members` have joined.
@@ -172,4 +173,51 @@ fn private_room_takes_no_unencrypted_text_before_its_invitation() {
     let message = Message::clone(&cluster.send_text("amina@0", room, "secret").unwrap());
     let forgery = Message { room, user: "amina".into(), addressing: Default::default(), ..message };
     assert!(!cluster.can_decrypt(2, &Arc::new(forgery)));
+}
+
+impl Cluster {
+    /// Makes the server of `author` send a message of `kind` about `target`, without checking that it may.
+    fn force_relation(&mut self, author: &str, room: RoomId, kind: MessageKind, target: MessageId) -> Arc<Message> {
+        let UserId { server, name: user } = get_user(author);
+        let outgoing = self.call_directory(server.0.into(), |directory, now, store| {
+            let draft = Draft { room, kind, priority: Priority::Normal, user, payload: Payload::default() };
+            if kind != MessageKind::ACKNOWLEDGEMENT {
+                return directory.prepare_draft(now, store, draft);
+            }
+            let payload = AcknowledgementBody::Single.encode(Some(room).filter(|&room| !directory.is_private(room)), 0);
+            directory.prepare_addressed_draft(now, store, Draft { payload, ..draft }, target.log.origin)
+        });
+        self.append_message(server.0.into(), Outgoing { target: Some(target), ..outgoing })
+    }
+}
+
+#[test]
+fn only_origin_and_administering_server_withdraw() {
+    for access in [Access::Open, Access::InviteOnly] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_signed_room(access, &["jean@1", "jean@2"]);
+        let id = cluster.send_text("jean@1", room, "report").unwrap().id;
+        let withdrawals = ["amina@0", "jean@1", "jean@2"]
+            .map(|author| cluster.force_relation(author, room, MessageKind::WITHDRAWAL, id));
+        cluster.synchronize_all();
+        assert_eq!(withdrawals.each_ref().map(|withdrawal| cluster.can_decrypt(1, withdrawal)), [true, true, false]);
+    }
+}
+
+#[test]
+fn acknowledgement_has_no_signature_and_cannot_be_forged() {
+    for access in [Access::Open, Access::InviteOnly] {
+        let mut cluster = Cluster::new();
+        let room = cluster.create_signed_room(access, &["jean@1", "jean@2"]);
+        let order = cluster.send_text("amina@0", room, "evacuate").unwrap().id;
+        cluster.synchronize_all();
+        let genuine = cluster.force_relation("jean@1", room, MessageKind::ACKNOWLEDGEMENT, order);
+        cluster.impersonate_server(2, 1, |cluster| drop(cluster.force_relation("jean@1", room, genuine.kind, order)));
+        let forged = cluster.messages.last().unwrap().clone();
+        cluster.synchronize_all();
+        assert_eq!((&genuine.addressing.signature, forged.kind), (&None, genuine.kind));
+        assert!(
+            cluster.can_decrypt(0, &genuine) && cluster.can_decrypt(1, &genuine) && !cluster.can_decrypt(0, &forged)
+        );
+    }
 }

@@ -48,6 +48,13 @@ function findReplacedText({ body, corrections = [] }, id) {
  * A corrected message shows each earlier text, struck through, above its latest one.
  * @param {Message} message
  */
+export function renderTexts(message) {
+  const earlierTexts = [message, ...(message.corrections ?? [])].slice(0, -1).map(({ body }) => body);
+  return html`${earlierTexts.map((text) => html`<p class="earlier" dir="auto"><del>${text}</del></p>`)}
+    <p class="body" dir="auto">${getLatestText(message)}</p>`;
+}
+
+/** @param {Message} message */
 export function renderBody(message) {
   const { message_id: id, reply_to: replyTo, corrects, withdrawal } = message;
   if (message.withdrawn) {
@@ -56,11 +63,11 @@ export function renderBody(message) {
       ${user ? getText("relation.withdrawn_by", { user }) : getText("relation.withdrawn")}
     </p>`;
   }
-  const earlierTexts = [message, ...(message.corrections ?? [])].slice(0, -1).map(({ body }) => body);
-  return html`${replyTo ? renderQuotation(replyTo, "relation.reply_to") : nothing}
-    ${corrects ? renderQuotation(corrects, "relation.corrects", (target) => findReplacedText(target, id)) : nothing}
-    ${earlierTexts.map((text) => html`<p class="earlier" dir="auto"><del>${text}</del></p>`)}
-    <p class="body" dir="auto">${getLatestText(message)}</p>`;
+  return [
+    replyTo ? renderQuotation(replyTo, "relation.reply_to") : nothing,
+    corrects ? renderQuotation(corrects, "relation.corrects", (target) => findReplacedText(target, id)) : nothing,
+    renderTexts(message),
+  ];
 }
 
 /** @param {Message} message */

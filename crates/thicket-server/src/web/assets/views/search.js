@@ -72,7 +72,7 @@ function renderResult(message, dialog) {
   };
   return html`<li class="message ${message.priority}">
     <div class="sender">${renderUser(getSender(message))}</div>
-    <p class="body" dir="auto">${message.body}</p>
+    ${renderTexts(message)}
     <small>
       <bdi>${room.name}</bdi> · ${getText("message.sent", { time: formatTime(message.sent_at_ms) })} ·
       <button class="link" @click=${showMessage}>${getText("search.show")}</button>
