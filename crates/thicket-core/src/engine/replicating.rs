@@ -111,7 +111,9 @@ impl Engine {
         });
         if is_live {
             self.forest.record_message(now, tree, message);
-            self.spreading.record_message(message.estimate_item_bits(), self.logs.is_current(log));
+            // Acknowledgements have one recipient, so they fill no link that stripes could relieve.
+            let is_own_load = self.logs.is_current(log) && !message.kind.is_acknowledgement();
+            self.spreading.record_message(message.estimate_item_bits(), is_own_load);
         }
     }
 

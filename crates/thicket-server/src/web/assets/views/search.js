@@ -7,6 +7,7 @@ import { openTimeline } from "../model/timeline.js";
 import { formatTime, getText } from "../strings.js";
 import { handleSubmit, renderUser } from "./common.js";
 import { Dialog } from "./dialog.js";
+import { renderTexts } from "./relations.js";
 
 /** @param {string | undefined} roomId The room that is selected at first. */
 function renderSelectionFields(roomId) {
