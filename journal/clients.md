@@ -55,4 +55,7 @@ held. They now share an existing timer, which also saves a wake-up.
 The first test of the delay report failed once in six runs. The report was right: coding each long random text took longer than the
 link took to carry it, so no queue formed. The test now queues its messages in one transaction.
 
-Not done: nets carry neither report.
+Nets first carried neither report, so a camp with only a radio showed every camp as reachable and was never behind. A parent now
+announces both once for all its children, ahead of the messages. That replaced a field with which only a survey learned of a net's delay.
+Children send no report: it would cost a slot of each, and their parent's tree drops the cut-off servers a few minutes later anyway.
+On an overloaded `nets` of 100 servers (simulator, seeds 21 to 23) p99 went from 308, 335 and 278 s to 288, 341 and 264 s, which is noise.

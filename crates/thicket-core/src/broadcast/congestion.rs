@@ -41,6 +41,11 @@ impl Broadcaster {
             + outgoing.count_live_transfer_bits() as f64 / (LIVE_RATE_SHARE * net_bps)
     }
 
+    /// Returns how many live messages wait in the stream to the children on `net`.
+    pub fn count_downstream_messages(&self, net: NetId) -> usize {
+        self.nets[net.0].downstream.as_ref().map_or(0, |downstream| downstream.outgoing.count_live_messages())
+    }
+
     /// `get_ordinary_wait_s` returns the wait for a turn on a net, which is no congestion.
     pub fn measure_congestion(&self, view: &View, get_ordinary_wait_s: impl Fn(NetId) -> f64) -> NetCongestion {
         let mut congestion = NetCongestion::default();

@@ -71,6 +71,12 @@ pub enum Action {
         kind: u32,
         body: Payload,
     },
+    /// A record that the parent on `net` has sent to all its children.
+    Announcement {
+        net: NetId,
+        kind: u32,
+        body: Payload,
+    },
     Review(LogIndex),
     ReviewAll,
 }

@@ -1,16 +1,19 @@
-//! Carries optional records between a parent and one of its children. They are not stored, and arrive in order for as long
+//! Carries optional records between a parent and its children. They are not stored, and arrive in order for as long
 //! as the session lasts.
 
+use super::outgoing::Control;
 use super::{Action, Broadcaster};
 use crate::config::{Config, MAX_NET_STATIONS};
 use crate::message::{NetId, NetPeer, Payload};
 use crate::net::StreamId;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::net_frame::Direction;
-use crate::wire::net_item::NetItem;
+use crate::wire::net_item::{MAX_PART_BITS, NetItem};
 
 /// All children receive a parent's stream, so a record in it starts with the station that it is for.
 const STATION_BITS: u32 = MAX_NET_STATIONS.ilog2();
+/// The kind of an item that holds a record for all children: the record's kind as `golomb(0)`, and then its body.
+const ANNOUNCEMENT_KIND: u32 = 1;
 
 impl Broadcaster {
     /// Lists the parents and children that exchange messages with this server, each with the direction toward it.
@@ -44,6 +47,18 @@ impl Broadcaster {
         }
     }
 
+    /// Queues a record for all children on `net` ahead of the messages, or drops it if it exceeds [`MAX_PART_BITS`].
+    pub fn enqueue_announcement(&mut self, net: NetId, kind: u32, body: &Payload) {
+        let mut writer = BitWriter::default();
+        writer.write_golomb(kind, 0);
+        writer.write_payload(body);
+        let bits = writer.into_payload();
+        let outgoing = self.get_outgoing_mut(StreamId { net, direction: Direction::Down });
+        if let Some(outgoing) = outgoing.filter(|_| bits.bit_count <= MAX_PART_BITS) {
+            outgoing.control.push_back(Control::Item(NetItem::Optional { kind: ANNOUNCEMENT_KIND, bits }));
+        }
+    }
+
     /// Handles an item from `station` on the incoming `stream`.
     pub(super) fn handle_optional(
         &mut self,
@@ -54,6 +69,12 @@ impl Broadcaster {
         bits: &Payload,
     ) {
         let mut reader = BitReader::new(bits);
+        if (stream.direction, kind) == (Direction::Down, ANNOUNCEMENT_KIND) {
+            if let (Ok(kind), Ok(body)) = (reader.read_golomb(0), reader.read_payload(reader.get_remaining_bits())) {
+                self.actions.push(Action::Announcement { net: stream.net, kind, body });
+            }
+            return;
+        }
         let is_addressee =
             stream.direction == Direction::Up || reader.read_bits(STATION_BITS) == Ok(own_station as u32);
         if is_addressee && let Ok(body) = reader.read_payload(reader.get_remaining_bits()) {

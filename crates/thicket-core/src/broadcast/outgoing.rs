@@ -203,6 +203,10 @@ impl Outgoing {
         self.queued_bits
     }
 
+    pub fn count_live_messages(&self) -> usize {
+        self.urgent.len() + self.normal.len() + self.transfers.iter().filter(|transfer| transfer.is_live).count()
+    }
+
     /// Returns what is left of the long live messages, which leave the queues at once and are sent in parts.
     pub fn count_live_transfer_bits(&self) -> usize {
         self.transfers.iter().filter(|transfer| transfer.is_live).map(Transfer::count_remaining_bits).sum()

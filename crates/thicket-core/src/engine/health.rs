@@ -1,12 +1,14 @@
 //! Gives `health` its view of the trees and queues, and sends its reports.
 
 use super::Engine;
-use crate::health::{Neighbor, Route};
-use crate::message::{LinkId, Payload, ServerId};
+use crate::health::{Neighbor, ReportPeer, Route};
+use crate::message::{LinkId, NetId, Payload, ServerId};
 use crate::status::{Lag, NetStatus};
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;
+use crate::wire::control::Record;
 use crate::wire::health::HealthRecord;
+use crate::wire::net_frame::Direction;
 
 /// The tree over which reachability is reported and surveys spread.
 pub(super) const TREE: usize = 0;
@@ -21,12 +23,46 @@ impl Engine {
         kind: u32,
         body: &Payload,
     ) -> DecodeResult<()> {
+        self.handle_report(ReportPeer::Link(link), kind, body)?;
+        self.handle_survey_record(now, Neighbor::Link(link), kind, body)
+    }
+
+    /// Ignores an optional record of another kind.
+    pub(super) fn handle_report(&mut self, peer: ReportPeer, kind: u32, body: &Payload) -> DecodeResult<()> {
         match HealthRecord::decode(kind, body)? {
-            Some(HealthRecord::Unreachable(servers)) => self.reachability.handle_report(link, servers),
-            Some(HealthRecord::Lag(lag)) => self.lag_reports.handle_report(link, lag),
-            None => self.handle_survey_record(now, Neighbor::Link(link), kind, body)?,
+            Some(HealthRecord::Unreachable(servers)) => self.reachability.handle_report(peer, servers),
+            Some(HealthRecord::Lag(lag)) => self.lag_reports.handle_report(peer, lag),
+            None => {}
         }
         Ok(())
+    }
+
+    pub(super) fn end_reports(&mut self, peer: ReportPeer) {
+        self.reachability.end_session(peer);
+        self.lag_reports.end_session(peer);
+    }
+
+    fn send_report(&mut self, peer: ReportPeer, record: HealthRecord) {
+        let (kind, body) = record.encode();
+        match peer {
+            ReportPeer::Link(link) => drop(self.links.enqueue_record(link, Record::Optional { kind, body })),
+            ReportPeer::NetChildren(net) => self.broadcaster.enqueue_announcement(net, kind, &body),
+            ReportPeer::NetParent(_) => {}
+        }
+    }
+
+    /// Returns the parent on a net that supplies this server.
+    fn get_uplink_peer(&self) -> Option<ReportPeer> {
+        self.nets.get_route().map(|(net, _)| ReportPeer::NetParent(net))
+    }
+
+    /// Lists the nets on which this server supplies a child.
+    fn list_supplied_nets(&self) -> Vec<NetId> {
+        let peers = self.broadcaster.list_peers(&self.config).into_iter();
+        let mut nets =
+            Vec::from_iter(peers.filter(|&(_, direction)| direction == Direction::Down).map(|(peer, _)| peer.net));
+        nets.dedup();
+        nets
     }
 
     pub(super) fn is_link_up(&self, now: Instant, link: LinkId) -> bool {
@@ -43,7 +79,8 @@ impl Engine {
     /// Returns the report of the supplier behind which this node is furthest.
     pub(super) fn get_lag(&self, now: Instant) -> Option<Lag> {
         let links = self.links.get_active().iter().filter(|&&link| self.is_link_up(now, link));
-        links.filter_map(|&link| self.lag_reports.get_lag(link)).max_by_key(|lag| lag.delay_s)
+        let peers = links.copied().map(ReportPeer::Link).chain(self.get_uplink_peer());
+        peers.filter_map(|peer| self.lag_reports.get_lag(peer)).max_by_key(|lag| lag.delay_s)
     }
 
     pub(super) fn report_health(&mut self, now: Instant) {
@@ -51,18 +88,32 @@ impl Engine {
         heard_links.retain(|&link| self.is_link_up(now, link) && self.links[link].get_silence_s(now) == 0.0);
         self.report_reachability(now, &heard_links);
         self.advance_survey(now);
-        // A node that is late in every tree is late for its neighbours too. A root is late in none, which ends any cycle.
+        self.report_lag(now, &heard_links);
+    }
+
+    fn report_lag(&mut self, now: Instant, heard_links: &[LinkId]) {
+        // A node that is late in every tree is late for its neighbours too. A root without an uplink is late in none,
+        // which ends any cycle.
         let own_delays_s = (0..self.config.federation.tree_count).map(|tree| {
-            self.forest.get_parent(tree).and_then(|link| self.lag_reports.get_lag(link)).map_or(0, |lag| lag.delay_s)
+            let parent = self.forest.get_parent(tree).map(ReportPeer::Link).or(self.get_uplink_peer());
+            parent.and_then(|peer| self.lag_reports.get_lag(peer)).map_or(0, |lag| lag.delay_s)
         });
         let own_delay_s = f64::from(own_delays_s.min().unwrap_or(0));
-        for link in heard_links {
+        for &link in heard_links {
             let queue_s =
                 self.replicator.get_queue_delay_s(now, link).max(self.replicator.estimate_drain_s(&self.links, link));
             let delay_s = queue_s + if self.forest.is_parent(link) { 0.0 } else { own_delay_s };
             let count_backlog = || self.replicator.count_backlog(&self.logs, link);
-            if let Some(lag) = self.lag_reports.poll_report(now, link, delay_s, count_backlog) {
-                self.links.enqueue_record(link, HealthRecord::Lag(lag).encode());
+            if let Some(lag) = self.lag_reports.poll_report(now, ReportPeer::Link(link), delay_s, count_backlog) {
+                self.send_report(ReportPeer::Link(link), HealthRecord::Lag(lag));
+            }
+        }
+        for net in self.list_supplied_nets() {
+            let delay_s =
+                self.broadcaster.estimate_downstream_wait_s(now, net, self.config.nets[net.0].bps) + own_delay_s;
+            let count_backlog = || self.broadcaster.count_downstream_messages(net) as u64;
+            if let Some(lag) = self.lag_reports.poll_report(now, ReportPeer::NetChildren(net), delay_s, count_backlog) {
+                self.send_report(ReportPeer::NetChildren(net), HealthRecord::Lag(lag));
             }
         }
     }
@@ -73,18 +124,19 @@ impl Engine {
             self.forest.get_parent(TREE).is_some() && tree_links.iter().all(|link| heard_links.contains(link));
         if !is_whole || self.reachability.has_suspects() {
             let is_heard = |server| heard_links.iter().any(|link| self.config.links[link.0].peer == server);
-            // A net does not carry these reports. Its parent only says whether it has a path to most servers.
-            let (uplink, nets) = (self.nets.get_route(), self.nets.get_status(now, |_| 0.0));
-            let is_reached_by_net = |server| {
-                uplink.is_some_and(|(_, path)| path.has_majority)
-                    || nets.iter().flat_map(NetStatus::list_heard_stations).any(|station| station == server)
-            };
+            let nets = self.nets.get_status(now, |_| 0.0);
+            let stations = Vec::from_iter(nets.iter().flat_map(NetStatus::list_heard_stations));
+            // A parent without a path to most servers has a report to send, which may not have arrived yet.
+            let has_majority = self.nets.get_route().is_some_and(|(_, path)| path.has_majority);
+            let uplink = self.get_uplink_peer().filter(|&peer| has_majority || self.reachability.has_report(peer));
             let find_route = |server| match self.forest.find_suppliers(TREE, server) {
                 (links, is_in_subtree) if links.is_empty() && is_in_subtree || is_heard(server) => Route::Direct,
-                (links, _) if links.is_empty() && is_reached_by_net(server) => Route::Direct,
-                (links, _) => {
-                    links.into_iter().find(|link| heard_links.contains(link)).map_or(Route::Broken, Route::Link)
-                }
+                (links, _) if links.is_empty() && stations.contains(&server) => Route::Direct,
+                (links, _) if links.is_empty() => uplink.map_or(Route::Broken, Route::Beyond),
+                (links, _) => links
+                    .into_iter()
+                    .find(|link| heard_links.contains(link))
+                    .map_or(Route::Broken, |link| Route::Beyond(ReportPeer::Link(link))),
             };
             let servers = (0..self.count_roster_servers()).map(|index| ServerId(index as u16));
             let routes = servers
@@ -92,9 +144,10 @@ impl Engine {
                 .map(|server| (server, find_route(server)));
             self.reachability.update_routes(now, routes);
         }
-        for link in tree_links.into_iter().filter(|link| heard_links.contains(link)) {
-            if let Some(servers) = self.reachability.poll_report(now, link) {
-                self.links.enqueue_record(link, HealthRecord::Unreachable(servers).encode());
+        let links = tree_links.into_iter().filter(|link| heard_links.contains(link)).map(ReportPeer::Link);
+        for peer in links.chain(self.list_supplied_nets().into_iter().map(ReportPeer::NetChildren)) {
+            if let Some(servers) = self.reachability.poll_report(now, peer) {
+                self.send_report(peer, HealthRecord::Unreachable(servers));
             }
         }
     }

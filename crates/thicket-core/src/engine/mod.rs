@@ -52,7 +52,7 @@ use crate::broadcast::Broadcaster;
 use crate::config::Config;
 use crate::directory::Directory;
 use crate::event::Event;
-use crate::health::{LagReports, Neighbor, Reachability, Survey};
+use crate::health::{LagReports, Neighbor, Reachability, ReportPeer, Survey};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
@@ -158,8 +158,7 @@ impl Engine {
     fn forget_peer(&mut self, now: Instant, link: LinkId) {
         trace_link_event(now, &self.config, link, format_args!("session reset"));
         self.forest.remove_neighbor(now, link);
-        self.reachability.end_session(link);
-        self.lag_reports.end_session(link);
+        self.end_reports(ReportPeer::Link(link));
         self.survey.end_session(Neighbor::Link(link));
         self.admission.signal.end_session(link);
         self.replicator.end_session(link).into_iter().for_each(|log| self.logs.mark_changed(log));

@@ -3,7 +3,7 @@
 use super::Engine;
 use super::start::NetProgress;
 use crate::broadcast::{Action, BroadcastSource};
-use crate::health::Neighbor;
+use crate::health::{Neighbor, ReportPeer};
 use crate::log::LogIndex;
 use crate::message::{MessageId, MessageKind, NetId};
 use crate::net::NetEvent;
@@ -37,8 +37,14 @@ impl Engine {
         for event in self.nets.take_events() {
             let view = build_view!(self, now, store);
             match event {
-                NetEvent::ParentChanged { net, parent } => self.broadcaster.set_parent(&view, net, parent),
-                NetEvent::ChildJoined { net, station } => self.broadcaster.add_child(&view, net, station),
+                NetEvent::ParentChanged { net, parent } => {
+                    self.broadcaster.set_parent(&view, net, parent);
+                    self.end_reports(ReportPeer::NetParent(net));
+                }
+                NetEvent::ChildJoined { net, station } => {
+                    self.broadcaster.add_child(&view, net, station);
+                    self.reachability.repeat_report(ReportPeer::NetChildren(net));
+                }
                 NetEvent::ChildLeft { net, station } => self.broadcaster.remove_child(net, station),
                 NetEvent::Acknowledged { stream, symbols } => self.broadcaster.handle_acknowledgement(stream, symbols),
                 NetEvent::Received { stream, station, bytes } => {
@@ -100,6 +106,9 @@ impl Engine {
                 // A malformed record is ignored, since its length is known and no decision depends on it.
                 Action::Optional { peer, kind, body } => {
                     self.handle_survey_record(now, Neighbor::Net(peer), kind, &body).ok();
+                }
+                Action::Announcement { net, kind, body } => {
+                    self.handle_report(ReportPeer::NetParent(net), kind, &body).ok();
                 }
                 Action::Review(log) => self.logs.mark_changed(log),
                 Action::ReviewAll => (0..self.logs.count_logs()).for_each(|log| self.logs.mark_changed(log)),

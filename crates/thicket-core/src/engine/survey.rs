@@ -2,13 +2,12 @@
 
 use super::Engine;
 use super::health::TREE;
-use crate::health::{Neighbor, START_DELAY_S, Survey, SurveyView};
+use crate::health::{Neighbor, Survey, SurveyView};
 use crate::message::Payload;
 use crate::status::SurveyStatus;
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;
 use crate::wire::control::Record;
-use crate::wire::net_frame::Direction;
 use crate::wire::survey::{Condition, MAX_MINUTES, SurveyRecord};
 
 fn round_to_minutes(seconds: f64) -> u32 {
@@ -25,12 +24,8 @@ impl Engine {
         let condition =
             Condition { delay_minutes: round_to_minutes(lag.delay_s.into()), missing_bit_count, is_catching_up };
         let links = self.forest.list_tree_links(TREE).into_iter().filter(|&link| self.is_link_up(now, link));
-        let net_peers = self.broadcaster.list_peers(&self.config).into_iter().map(|(peer, direction)| {
-            let queue_s = self.broadcaster.estimate_downstream_wait_s(now, peer.net, self.config.nets[peer.net.0].bps);
-            let queue_minutes = if queue_s < START_DELAY_S { 0 } else { round_to_minutes(queue_s) };
-            (Neighbor::Net(peer), (direction == Direction::Down).then_some(queue_minutes))
-        });
-        let neighbors = links.map(|link| (Neighbor::Link(link), None)).chain(net_peers).collect();
+        let net_peers = self.broadcaster.list_peers(&self.config).into_iter().map(|(peer, _)| Neighbor::Net(peer));
+        let neighbors = links.map(Neighbor::Link).chain(net_peers).collect();
         SurveyView {
             now,
             server: self.config.server,

@@ -6,6 +6,16 @@ mod lag;
 mod reachability;
 mod survey;
 
-pub(crate) use lag::{LagReports, START_DELAY_S};
+pub(crate) use lag::LagReports;
 pub(crate) use reachability::{Reachability, Route};
 pub(crate) use survey::{Neighbor, Survey, SurveyView};
+
+use crate::message::{LinkId, NetId};
+
+/// The other end of a report. On a net, reports go only from a parent to its children, once for all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReportPeer {
+    Link(LinkId),
+    NetParent(NetId),
+    NetChildren(NetId),
+}

@@ -6,14 +6,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::message::{LinkId, ServerId};
+use super::ReportPeer;
+use crate::message::ServerId;
 use crate::time::Instant;
 
 /// A suspicion counts after this long, which lets most fades end and most orphaned subtrees find a new parent.
 const SUSPICION_DELAY_S: f64 = 40.0;
 /// A node suspects nothing for this long after its start, while its trees form.
 const START_DELAY_S: f64 = 120.0;
-/// The least time between two reports on one link.
+/// The least time between two reports to one peer.
 const REPORT_INTERVAL_S: f64 = 30.0;
 
 /// Where a server lies, as seen from this node.
@@ -21,26 +22,27 @@ const REPORT_INTERVAL_S: f64 = 30.0;
 pub enum Route {
     /// It is this node, or is heard directly.
     Direct,
-    /// It lies beyond this link of the tree, which works.
-    Link(LinkId),
+    /// It lies beyond this peer, which is heard.
+    Beyond(ReportPeer),
     /// It is not in the tree, or lies beyond a silent link.
     Broken,
 }
 
 #[derive(Default)]
-struct Peer {
+struct Reports {
     received: BTreeSet<ServerId>,
     sent: Vec<ServerId>,
+    is_repeat_due: bool,
     next_report_at: Instant,
 }
 
 pub struct Reachability {
     started_at: Instant,
-    peers: BTreeMap<LinkId, Peer>,
+    peers: BTreeMap<ReportPeer, Reports>,
     /// When each suspected server counts, or counted, as unreachable.
     deadlines: BTreeMap<ServerId, Instant>,
-    /// Each unreachable server, and the link that reported it.
-    unreachable: Vec<(ServerId, Option<LinkId>)>,
+    /// Each unreachable server, and the peer that reported it.
+    unreachable: Vec<(ServerId, Option<ReportPeer>)>,
 }
 
 impl Reachability {
@@ -52,17 +54,22 @@ impl Reachability {
         self.unreachable.iter().map(|&(server, _)| server).collect()
     }
 
-    pub fn handle_report(&mut self, link: LinkId, servers: Vec<ServerId>) {
-        self.peers.entry(link).or_default().received = servers.into_iter().collect();
+    pub fn handle_report(&mut self, peer: ReportPeer, servers: Vec<ServerId>) {
+        self.peers.entry(peer).or_default().received = servers.into_iter().collect();
     }
 
-    pub fn end_session(&mut self, link: LinkId) {
-        self.peers.remove(&link);
+    /// Returns whether the last report of `peer` names a server.
+    pub fn has_report(&self, peer: ReportPeer) -> bool {
+        self.peers.get(&peer).is_some_and(|reports| !reports.received.is_empty())
+    }
+
+    pub fn end_session(&mut self, peer: ReportPeer) {
+        self.peers.remove(&peer);
     }
 
     /// Returns whether [`Self::update_routes`] can have an effect without a [`Route::Broken`].
     pub fn has_suspects(&self) -> bool {
-        !self.deadlines.is_empty() || self.peers.values().any(|peer| !peer.received.is_empty())
+        !self.deadlines.is_empty() || self.peers.values().any(|reports| !reports.received.is_empty())
     }
 
     /// `routes` has each server that is not retired, in ascending order.
@@ -71,27 +78,33 @@ impl Reachability {
         let new_deadline = now.add_seconds(SUSPICION_DELAY_S).max(self.started_at.add_seconds(START_DELAY_S));
         self.unreachable.clear();
         for (server, route) in routes {
-            let is_reported = |link| self.peers.get(&link).is_some_and(|peer| peer.received.contains(&server));
+            let is_reported = |peer| self.peers.get(&peer).is_some_and(|reports| reports.received.contains(&server));
             // A server that was reported stays unreachable when the tree then drops it.
             let (deadline, source) = match route {
                 Route::Broken => (previous_deadlines.get(&server).copied().unwrap_or(new_deadline), None),
-                Route::Link(link) if is_reported(link) => (now, Some(link)),
-                Route::Link(_) | Route::Direct => continue,
+                Route::Beyond(peer) if is_reported(peer) => (now, Some(peer)),
+                Route::Beyond(_) | Route::Direct => continue,
             };
             self.deadlines.insert(server, deadline);
             self.unreachable.extend((deadline <= now).then_some((server, source)));
         }
     }
 
-    /// Returns the report that is due on `link`, a working link of the tree.
-    pub fn poll_report(&mut self, now: Instant, link: LinkId) -> Option<Vec<ServerId>> {
-        let own_side = self.unreachable.iter().filter(|(_, source)| *source != Some(link));
-        let (servers, peer) =
-            (Vec::from_iter(own_side.map(|&(server, _)| server)), self.peers.entry(link).or_default());
-        if servers == peer.sent || now < peer.next_report_at {
+    /// Makes the last report to `peer` due again, unless it was empty.
+    pub fn repeat_report(&mut self, peer: ReportPeer) {
+        self.peers.entry(peer).and_modify(|reports| reports.is_repeat_due |= !reports.sent.is_empty());
+    }
+
+    /// Returns the report that is due for `peer`, a working neighbour in the tree.
+    pub fn poll_report(&mut self, now: Instant, peer: ReportPeer) -> Option<Vec<ServerId>> {
+        let own_side = self.unreachable.iter().filter(|(_, source)| *source != Some(peer));
+        let (servers, reports) =
+            (Vec::from_iter(own_side.map(|&(server, _)| server)), self.peers.entry(peer).or_default());
+        if servers == reports.sent && !reports.is_repeat_due || now < reports.next_report_at {
             return None;
         }
-        (peer.sent, peer.next_report_at) = (servers.clone(), now.add_seconds(REPORT_INTERVAL_S));
+        (reports.sent, reports.is_repeat_due) = (servers.clone(), false);
+        reports.next_report_at = now.add_seconds(REPORT_INTERVAL_S);
         Some(servers)
     }
 }
@@ -101,20 +114,20 @@ mod tests {
     use super::*;
 
     const SERVER: ServerId = ServerId(7);
-    const PARENT: LinkId = LinkId(0);
-    const CHILD: LinkId = LinkId(1);
+    const PARENT: ReportPeer = ReportPeer::NetParent(crate::NetId(0));
+    const CHILD: ReportPeer = ReportPeer::Link(crate::LinkId(1));
 
     /// Returns the reports for the parent and the child.
     fn update_route(reachability: &mut Reachability, time_s: f64, route: Route) -> [Option<Vec<ServerId>>; 2] {
         let now = Instant::default().add_seconds(time_s);
         reachability.update_routes(now, [(SERVER, route)].into_iter());
-        [PARENT, CHILD].map(|link| reachability.poll_report(now, link))
+        [PARENT, CHILD].map(|peer| reachability.poll_report(now, peer))
     }
 
     #[test]
     fn short_break_is_not_reported() {
         let mut reachability = Reachability::new(Instant::default());
-        for (time_s, route) in [(0.0, Route::Broken), (119.0, Route::Broken), (120.0, Route::Link(PARENT))] {
+        for (time_s, route) in [(0.0, Route::Broken), (119.0, Route::Broken), (120.0, Route::Beyond(PARENT))] {
             assert_eq!(update_route(&mut reachability, time_s, route), [None, None]);
         }
         assert_eq!(update_route(&mut reachability, 200.0, Route::Broken), [None, None]);
@@ -125,11 +138,11 @@ mod tests {
     fn report_is_passed_on_but_not_returned_and_is_withdrawn_once() {
         let mut reachability = Reachability::new(Instant::default());
         reachability.handle_report(PARENT, vec![SERVER]);
-        assert_eq!(update_route(&mut reachability, 1.0, Route::Link(PARENT)), [None, Some(vec![SERVER])]);
+        assert_eq!(update_route(&mut reachability, 1.0, Route::Beyond(PARENT)), [None, Some(vec![SERVER])]);
         reachability.end_session(PARENT);
-        assert_eq!(update_route(&mut reachability, 2.0, Route::Link(PARENT)), [None, None]);
+        assert_eq!(update_route(&mut reachability, 2.0, Route::Beyond(PARENT)), [None, None]);
         assert_eq!(reachability.list_unreachable_servers(), []);
-        assert_eq!(update_route(&mut reachability, 31.0, Route::Link(PARENT)), [None, Some(vec![])]);
-        assert_eq!(update_route(&mut reachability, 99.0, Route::Link(PARENT)), [None, None]);
+        assert_eq!(update_route(&mut reachability, 31.0, Route::Beyond(PARENT)), [None, Some(vec![])]);
+        assert_eq!(update_route(&mut reachability, 99.0, Route::Beyond(PARENT)), [None, None]);
     }
 }

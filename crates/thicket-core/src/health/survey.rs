@@ -4,7 +4,7 @@
 //! at most once in [`RELAY_INTERVAL_S`] and otherwise repeats that neighbour's answers with their age, so the cost of a link
 //! is bounded however many servers ask.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::message::{LinkId, NetPeer, ServerId};
 use crate::status::{ServerAnswer, ServerObservation, SurveyStatus};
@@ -36,8 +36,8 @@ pub struct SurveyView {
     pub condition: Condition,
     /// Whether the node has yet to learn from its neighbours what it lacks.
     pub is_starting: bool,
-    /// The working neighbours in the tree. A child on a net has the time that its messages wait at this node.
-    pub neighbors: BTreeMap<Neighbor, Option<u32>>,
+    /// The working neighbours in the tree and on the nets.
+    pub neighbors: BTreeSet<Neighbor>,
 }
 
 /// This node's last query to a neighbour.
@@ -72,8 +72,6 @@ struct Answer {
 pub struct Survey {
     sent_queries: BTreeMap<Neighbor, SentQuery>,
     received_queries: BTreeMap<Neighbor, ReceivedQuery>,
-    /// The last [`SurveyRecord::net_delay_minutes`] of each neighbour.
-    net_delays: BTreeMap<Neighbor, u32>,
     answers: BTreeMap<ServerId, Answer>,
     report_count: u64,
     /// When each origin sent its newest message that has arrived here, by server ID.
@@ -101,7 +99,6 @@ impl Survey {
     pub fn end_session(&mut self, neighbor: Neighbor) {
         self.sent_queries.remove(&neighbor);
         self.received_queries.remove(&neighbor);
-        self.net_delays.remove(&neighbor);
     }
 
     /// Asks the neighbours that were not asked lately.
@@ -110,38 +107,18 @@ impl Survey {
     }
 
     fn ask_neighbors(&mut self, view: &SurveyView, source: Option<Neighbor>, interval_s: f64) {
-        for &neighbor in view.neighbors.keys().filter(|&&neighbor| Some(neighbor) != source) {
+        for &neighbor in view.neighbors.iter().filter(|&&neighbor| Some(neighbor) != source) {
             let previous = self.sent_queries.get(&neighbor);
             if previous.is_none_or(|query| view.now.get_seconds_since(query.sent_at) >= interval_s) {
                 let round = previous.map_or(0, |query| (query.round + 1) % (1 << ROUND_BITS));
                 self.sent_queries.insert(neighbor, SentQuery { round, sent_at: view.now, is_pending: true });
-                self.send_record(view, neighbor, round, SurveyContent::Query);
+                self.outbox.push((neighbor, SurveyRecord { round, content: SurveyContent::Query }));
             }
         }
     }
 
-    /// Returns how late a net makes the messages from the neighbours other than `excluded`.
-    fn get_net_delay(&self, view: &SurveyView, excluded: Option<Neighbor>) -> u32 {
-        let neighbors = view.neighbors.keys().filter(|&&neighbor| Some(neighbor) != excluded);
-        neighbors.filter_map(|neighbor| self.net_delays.get(neighbor)).copied().max().unwrap_or(0)
-    }
-
-    fn get_own_condition(&self, view: &SurveyView) -> Condition {
-        Condition { delay_minutes: view.condition.delay_minutes.max(self.get_net_delay(view, None)), ..view.condition }
-    }
-
-    fn send_record(&mut self, view: &SurveyView, neighbor: Neighbor, round: u32, content: SurveyContent) {
-        let mut net_delay_minutes = self.get_net_delay(view, Some(neighbor));
-        // A link has its own report of delays, and a net has none.
-        if let Some(Some(queue_minutes)) = view.neighbors.get(&neighbor) {
-            net_delay_minutes = (net_delay_minutes.max(view.condition.delay_minutes) + queue_minutes).min(MAX_MINUTES);
-        }
-        self.outbox.push((neighbor, SurveyRecord { round, net_delay_minutes, content }));
-    }
-
     pub fn handle_record(&mut self, view: &SurveyView, source: Neighbor, record: SurveyRecord) {
         let (now, round) = (view.now, record.round);
-        self.net_delays.insert(source, record.net_delay_minutes);
         match record.content {
             SurveyContent::Query => {
                 self.received_queries
@@ -183,7 +160,7 @@ impl Survey {
     pub fn apply_changes(&mut self, view: &SurveyView) {
         for (neighbor, query) in &mut self.sent_queries {
             query.is_pending &=
-                view.neighbors.contains_key(neighbor) && view.now.get_seconds_since(query.sent_at) < ANSWER_TIMEOUT_S;
+                view.neighbors.contains(neighbor) && view.now.get_seconds_since(query.sent_at) < ANSWER_TIMEOUT_S;
         }
         for (target, mut query) in std::mem::take(&mut self.received_queries) {
             // A neighbour that has joined since the query arrived is asked too.
@@ -207,7 +184,7 @@ impl Survey {
         let is_due = |answer: &Answer| {
             answer.source != target
                 && query.reported_number < Some(answer.number)
-                && view.neighbors.contains_key(&answer.source)
+                && view.neighbors.contains(&answer.source)
                 && self.sent_queries.get(&answer.source).is_some_and(|sent| sent.sent_at == answer.asked_at)
         };
         let get_age_minutes =
@@ -216,7 +193,7 @@ impl Survey {
         let mut entries = Vec::from_iter(
             answers.map(|(&server, answer)| (get_age_minutes(answer).min(MAX_MINUTES), answer.condition, server)),
         );
-        entries.extend(query.reported_number.is_none().then(|| (0, self.get_own_condition(view), view.server)));
+        entries.extend(query.reported_number.is_none().then_some((0, view.condition, view.server)));
         entries.sort_unstable();
         let part_count = entries.len().div_ceil(MAX_REPORT_SERVER_COUNT).max(is_final.into());
         let mut parts = entries.chunks(MAX_REPORT_SERVER_COUNT);
@@ -229,7 +206,7 @@ impl Survey {
                 servers: group.iter().map(|entry| entry.2).collect(),
             });
             let content = SurveyContent::Report { groups: groups.collect(), is_final: is_final && index == part_count };
-            self.send_record(view, target, query.round, content);
+            self.outbox.push((target, SurveyRecord { round: query.round, content }));
         }
     }
 
@@ -238,7 +215,7 @@ impl Survey {
         let now_s = view.now.as_seconds();
         let observe_server = |server: ServerId| {
             let answer = match self.answers.get(&server) {
-                _ if server == view.server => Some((now_s, self.get_own_condition(view))),
+                _ if server == view.server => Some((now_s, view.condition)),
                 answer => answer.map(|answer| (answer.answered_s, answer.condition)),
             };
             let message_s =
@@ -269,7 +246,7 @@ mod tests {
     const NEIGHBORS: [Neighbor; 2] = [Neighbor::Link(LinkId(0)), Neighbor::Link(LinkId(1))];
 
     fn build_view(time_s: f64) -> SurveyView {
-        let neighbors = NEIGHBORS.into_iter().map(|neighbor| (neighbor, None)).collect();
+        let neighbors = NEIGHBORS.into();
         SurveyView {
             now: Instant::default().add_seconds(time_s),
             server: ServerId(1),
@@ -297,11 +274,7 @@ mod tests {
         round: u32,
         content: SurveyContent,
     ) -> Vec<(Neighbor, SurveyContent)> {
-        survey.handle_record(
-            &build_view(time_s),
-            NEIGHBORS[source],
-            SurveyRecord { round, net_delay_minutes: 0, content },
-        );
+        survey.handle_record(&build_view(time_s), NEIGHBORS[source], SurveyRecord { round, content });
         survey.outbox.drain(..).map(|(neighbor, record)| (neighbor, record.content)).collect()
     }
 

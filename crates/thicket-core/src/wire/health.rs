@@ -1,7 +1,6 @@
 //! The optional records of `health`.
 
 use super::bits::{BitReader, BitWriter, DecodeResult};
-use super::control::Record;
 use super::fields::{read_servers, write_servers};
 use crate::message::{Payload, ServerId};
 use crate::status::Lag;
@@ -20,7 +19,8 @@ pub enum HealthRecord {
 }
 
 impl HealthRecord {
-    pub fn encode(&self) -> Record {
+    /// Returns the kind and the body.
+    pub fn encode(&self) -> (u32, Payload) {
         let mut writer = BitWriter::default();
         let kind = match self {
             Self::Unreachable(servers) => {
@@ -33,7 +33,7 @@ impl HealthRecord {
                 LAG_KIND
             }
         };
-        Record::Optional { kind, body: writer.into_payload() }
+        (kind, writer.into_payload())
     }
 
     /// Returns `None` for an optional record of another kind.
@@ -60,7 +60,7 @@ mod tests {
             (HealthRecord::Unreachable(vec![ServerId(2), ServerId(5)]), 0, &[0x48, 0x50, 0x80][..]),
             (HealthRecord::Lag(Lag { delay_s: 180, message_count: 141 }), 1, &[0xda, 0x63, 0x40]),
         ] {
-            let Record::Optional { kind, body } = record.encode() else { panic!("{record:?} is not optional") };
+            let (kind, body) = record.encode();
             assert_eq!((kind, &body.bytes[..]), (expected_kind, expected_bytes));
             assert_eq!(HealthRecord::decode(kind, &body), Ok(Some(record)));
         }

@@ -41,8 +41,6 @@ pub enum SurveyContent {
 pub struct SurveyRecord {
     /// A report repeats that of its query.
     pub round: u32,
-    /// How late a net makes the messages that the receiver gets from the sender.
-    pub net_delay_minutes: u32,
     pub content: SurveyContent,
 }
 
@@ -77,7 +75,6 @@ impl SurveyRecord {
     pub fn encode(&self) -> (u32, Payload) {
         let mut writer = BitWriter::default();
         writer.write_bits(self.round, ROUND_BITS);
-        writer.write_golomb(self.net_delay_minutes, 0);
         let SurveyContent::Report { groups, is_final } = &self.content else {
             return (QUERY_KIND, writer.into_payload());
         };
@@ -93,14 +90,13 @@ impl SurveyRecord {
             return Ok(None);
         }
         let mut reader = BitReader::new(body);
-        let (round, net_delay_minutes, mut content) =
-            (reader.read_bits(ROUND_BITS)?, read_minutes(&mut reader, 0)?, SurveyContent::Query);
+        let (round, mut content) = (reader.read_bits(ROUND_BITS)?, SurveyContent::Query);
         if kind == REPORT_KIND {
             let is_final = reader.read_flag()?;
             let groups = (0..reader.read_golomb(1)?).map(|_| read_group(&mut reader)).collect::<DecodeResult<_>>()?;
             content = SurveyContent::Report { groups, is_final };
         }
-        Ok(Some(Self { round, net_delay_minutes, content }))
+        Ok(Some(Self { round, content }))
     }
 }
 
@@ -116,10 +112,10 @@ mod tests {
             AnswerGroup { age_minutes: 4, condition, servers: vec![ServerId(3)] },
         ];
         for (content, expected_kind, expected_bytes) in [
-            (SurveyContent::Query, 2, &[0xac][..]),
-            (SurveyContent::Report { groups, is_final: true }, 3, &[0xae, 0x92, 0x42, 0x84, 0x5a, 0xaf, 0xc1, 0x80]),
+            (SurveyContent::Query, 2, &[0xa0][..]),
+            (SurveyContent::Report { groups, is_final: true }, 3, &[0xb4, 0x92, 0x14, 0x22, 0xd5, 0x7e, 0x0c]),
         ] {
-            let record = SurveyRecord { round: 5, net_delay_minutes: 2, content };
+            let record = SurveyRecord { round: 5, content };
             let (kind, body) = record.encode();
             assert_eq!((kind, &body.bytes[..]), (expected_kind, expected_bytes));
             assert_eq!(SurveyRecord::decode(kind, &body), Ok(Some(record)));

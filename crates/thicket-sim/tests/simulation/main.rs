@@ -11,6 +11,7 @@ mod healthy_network;
 mod healthy_path;
 mod hints;
 mod link_reports;
+mod net_health;
 mod nets;
 mod operations;
 mod overload;
