@@ -40,7 +40,13 @@ impl DemoFederation {
         let Some(file) = &self.file else { return format!("demo of {node_count} nodes") };
         let camps = file.camps.iter().map(|camp| (&camp.name, camp.retired)).collect_vec();
         let rooms = file.rooms.iter().map(|room| {
-            (&room.name, &room.camps, &room.urgent_only_camps, &room.administrators, room.restricted, room.urgent)
+            (
+                &room.name,
+                &room.camps,
+                &room.urgent_only_camps,
+                &room.administrators,
+                [room.restricted, room.urgent, room.signed],
+            )
         });
         let fields = serde_json::json!([camps, rooms.collect_vec(), file.tree_count, file.redundancy]);
         format!("rehearsal of camps and rooms with checksum {:08x}", crc32fast::hash(fields.to_string().as_bytes()))
