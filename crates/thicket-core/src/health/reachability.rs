@@ -12,6 +12,11 @@ use crate::time::Instant;
 
 /// A suspicion counts after this long, which lets most fades end and most orphaned subtrees find a new parent.
 const SUSPICION_DELAY_S: f64 = 40.0;
+/// The delay doubles, up to this, for a server that returns after each report. Reports cost airtime on every link, so on a
+/// starved modem or budget they would otherwise cause the next silence themselves.
+const MAX_SUSPICION_DELAY_S: f64 = 1280.0;
+/// The delay starts again after this time without a report.
+const DAMPING_PERIOD_S: f64 = 7200.0;
 /// A node suspects nothing for this long after its start, while its trees form.
 const START_DELAY_S: f64 = 120.0;
 /// The least time between two reports to one peer.
@@ -41,13 +46,16 @@ pub struct Reachability {
     peers: BTreeMap<ReportPeer, Reports>,
     /// When each suspected server counts, or counted, as unreachable.
     deadlines: BTreeMap<ServerId, Instant>,
+    /// The delay of each server that has returned after a report, and until when it applies.
+    damped_delays: BTreeMap<ServerId, (f64, Instant)>,
     /// Each unreachable server, and the peer that reported it.
     unreachable: Vec<(ServerId, Option<ReportPeer>)>,
 }
 
 impl Reachability {
     pub fn new(now: Instant) -> Self {
-        Self { started_at: now, peers: BTreeMap::new(), deadlines: BTreeMap::new(), unreachable: Vec::new() }
+        let (peers, deadlines, damped_delays, unreachable) = Default::default();
+        Self { started_at: now, peers, deadlines, damped_delays, unreachable }
     }
 
     pub fn list_unreachable_servers(&self) -> Vec<ServerId> {
@@ -75,15 +83,23 @@ impl Reachability {
     /// `routes` has each server that is not retired, in ascending order.
     pub fn update_routes(&mut self, now: Instant, routes: impl Iterator<Item = (ServerId, Route)>) {
         let previous_deadlines = std::mem::take(&mut self.deadlines);
-        let new_deadline = now.add_seconds(SUSPICION_DELAY_S).max(self.started_at.add_seconds(START_DELAY_S));
-        self.unreachable.clear();
+        let previous_unreachable = std::mem::take(&mut self.unreachable);
+        self.damped_delays.retain(|_, (_, expires_at)| now < *expires_at);
         for (server, route) in routes {
+            let delay_s = self.damped_delays.get(&server).map_or(SUSPICION_DELAY_S, |&(delay_s, _)| delay_s);
+            let new_deadline = now.add_seconds(delay_s).max(self.started_at.add_seconds(START_DELAY_S));
             let is_reported = |peer| self.peers.get(&peer).is_some_and(|reports| reports.received.contains(&server));
             // A server that was reported stays unreachable when the tree then drops it.
             let (deadline, source) = match route {
                 Route::Broken => (previous_deadlines.get(&server).copied().unwrap_or(new_deadline), None),
                 Route::Beyond(peer) if is_reported(peer) => (now, Some(peer)),
-                Route::Beyond(_) | Route::Direct => continue,
+                Route::Beyond(_) | Route::Direct => {
+                    if previous_unreachable.contains(&(server, None)) {
+                        let delay_s = (2.0 * delay_s).min(MAX_SUSPICION_DELAY_S);
+                        self.damped_delays.insert(server, (delay_s, now.add_seconds(DAMPING_PERIOD_S)));
+                    }
+                    continue;
+                }
             };
             self.deadlines.insert(server, deadline);
             self.unreachable.extend((deadline <= now).then_some((server, source)));
@@ -132,6 +148,18 @@ mod tests {
         }
         assert_eq!(update_route(&mut reachability, 200.0, Route::Broken), [None, None]);
         assert_eq!(update_route(&mut reachability, 240.0, Route::Broken), [Some(vec![SERVER]), Some(vec![SERVER])]);
+    }
+
+    #[test]
+    fn server_that_keeps_returning_is_reported_later_until_it_is_stable() {
+        let mut reachability = Reachability::new(Instant::default());
+        for (start_s, delay_s) in [(1000.0, 40.0), (2000.0, 80.0), (3000.0, 160.0), (20_000.0, 40.0)] {
+            for (elapsed_s, expected_count) in [(0.0, 0), (delay_s - 1.0, 0), (delay_s, 1)] {
+                update_route(&mut reachability, start_s + elapsed_s, Route::Broken);
+                assert_eq!(reachability.list_unreachable_servers().len(), expected_count, "start_s={start_s}");
+            }
+            update_route(&mut reachability, start_s + 500.0, Route::Direct);
+        }
     }
 
     #[test]
