@@ -127,7 +127,7 @@ So the trainer does not touch the network.
 ## Not verified
 
 The test vectors pass with the AVX-512 kernel, and under QEMU with the AVX2 and portable kernels (`-cpu Haswell` and
-`-cpu Nehalem`). They have not been run on ARM, and the speed of the other two kernels is unmeasured.
+`-cpu Nehalem`). The speed of the other two kernels is unmeasured. [ARM](#arm) was tested with the second model.
 
 # The second model: 25 languages
 
@@ -224,3 +224,9 @@ instead of training again with known ones left out.
 
 The first model was measured with a fitted code for the length, 8.1 bits, while frames used Exp-Golomb at 8.7. Instead
 of counting the worse code, frames now use the fitted one.
+
+## ARM
+
+The vectors of both built-in models and the codec's unit tests pass under QEMU 7.2 on `aarch64` and on `armv7`, at b820a73. These
+were the commands of `scripts/test-arm` with Rust 1.94, and for `armv7` a standard library built from source. The speed on real
+ARM boards is unmeasured.
