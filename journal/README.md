@@ -10,6 +10,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [prior-art.md](prior-art.md) | What comes from Plumtree and Thicket, and the designs that were rejected |
 | [tree-balance.md](tree-balance.md) | Parent choice, the number of trees, and the cost of a move |
 | [layout.md](layout.md) | Roots and trees planned from the map, capacity, and the cold start of 1,000 servers |
+| [capacity.md](capacity.md) | Header bits behind a queue, feedback from queues, and the number of trees |
 | [fades.md](fades.md) | Silent links in the trees, stalls, and why there is no second supplier |
 | [spreading.md](spreading.md) | An origin that sends most of the traffic |
 | [catch-up.md](catch-up.md) | Returning after a cut |

@@ -9,7 +9,7 @@ use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::control::Record;
 use crate::wire::frame::FrameHeader;
-use crate::wire::item::Item;
+use crate::wire::item::{Item, ItemContext};
 use crate::wire::lineage::{decode_lineage, encode_lineage};
 use crate::*;
 
@@ -45,10 +45,11 @@ pub fn check_wire_round_trips(input: &[u8]) {
         assert_eq!(FrameHeader::decode(&mut BitReader::new(writer.as_payload())), Ok(header));
     }
     let (stream_count, minute) = (5, 30_000_000);
-    if let Ok(Some(item)) = Item::decode(&mut BitReader::new(&payload), stream_count, minute, None) {
+    let context = ItemContext { stream_count, minute, run_stream: None };
+    if let Ok(Some(item)) = Item::decode(&mut BitReader::new(&payload), context) {
         let mut writer = BitWriter::default();
-        item.encode(stream_count, minute, None, &mut writer);
-        assert_eq!(Item::decode(&mut BitReader::new(writer.as_payload()), stream_count, minute, None), Ok(Some(item)));
+        item.encode(context, &mut writer);
+        assert_eq!(Item::decode(&mut BitReader::new(writer.as_payload()), context), Ok(Some(item)));
     }
 }
 

@@ -7,13 +7,21 @@ use super::fields::{read_created_room, read_sequence, read_servers, write_create
 use super::lineage::decode_lineage;
 use super::payload_length::{read_payload_length, write_payload_length};
 use super::room_clock::ClockCode;
+use super::window_code::{Window, WindowCode, WindowTable};
 use crate::federation::Federation;
 use crate::message::{
     Addressing, Draft, MAX_ENCRYPTED_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, MAX_USER_NAME_BYTES, Message, MessageId,
     MessageKind, Payload, Priority, RoomId, Signature,
 };
 
-pub const NEAR_START_BITS: u32 = 4;
+/// The windows of a [`StartCode`]. They reach back, because an urgent message overtakes those before it.
+pub const START_WINDOWS: WindowTable = WindowTable(&[
+    Window::Near { width: 0, lead: 0 },
+    Window::Near { width: 5, lead: 14 },
+    Window::Near { width: 2, lead: 3 },
+    Window::Near { width: 7, lead: 45 },
+    Window::Absolute { order: 5 },
+]);
 pub const NEAR_MINUTE_BITS: u32 = 2;
 /// The longest encoding of a [`Body`] that is split into fragments. The last term allows for thousands of recipients.
 pub const MAX_BODY_BYTES: usize = MAX_ENCRYPTED_PAYLOAD_BYTES + 4096;
@@ -79,19 +87,29 @@ fn read_type_code(reader: &mut BitReader, end: usize) -> DecodeResult<Option<u32
 /// The first sequence number that an item answers, relative to the highest end of the stream's earlier items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StartCode {
-    Adjacent,
-    /// The low [`NEAR_START_BITS`] of a number that is not less than that end.
-    Near(u32),
-    Absolute(u32),
+    /// In [`START_WINDOWS`], with that end as the reference.
+    Window(WindowCode),
     /// The end of the previous item of the frame, which is a catch-up message of the same stream, as this item is.
     Continued,
 }
 
-/// What a catch-up message with [`StartCode::Continued`] takes from the previous item.
+/// What an item's code takes from the earlier items of its frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Run {
-    pub stream: u32,
-    sent_minute: u32,
+pub struct ItemContext {
+    pub stream_count: u32,
+    /// That of the last message, or else the frame's. The messages of a queue have about the same age.
+    pub minute: u32,
+    /// The stream of the previous item, if it is a catch-up message that [`StartCode::Continued`] can continue.
+    pub run_stream: Option<u32>,
+}
+
+impl ItemContext {
+    pub fn record_item(&mut self, item: &Item) {
+        self.run_stream = None;
+        if let Item::Message { stream, is_live, body: Body { envelope: Some(envelope), .. }, .. } = item {
+            (self.minute, self.run_stream) = (envelope.sent_minute, (!is_live).then_some(*stream));
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -181,31 +199,25 @@ impl Item {
         *stream
     }
 
-    /// Returns the run that the next item may continue.
-    pub fn get_run(&self) -> Option<Run> {
-        let Self::Message { stream, is_live: false, body, .. } = self else { return None };
-        Some(Run { stream: *stream, sent_minute: body.envelope.as_ref()?.sent_minute })
-    }
-
-    /// Returns the number of bits that the text and its length took. `run` is that of the previous item of the frame.
-    pub fn encode(&self, stream_count: u32, base_minute: u32, run: Option<Run>, writer: &mut BitWriter) -> usize {
+    /// Returns the number of bits that the text and its length took.
+    pub fn encode(&self, context: ItemContext, writer: &mut BitWriter) -> usize {
         writer.write_unary(match self {
             Self::Message { is_live: true, .. } => 0,
             Self::Message { is_live: false, .. } => 1,
             Self::FilteredRange { .. } => 2,
             Self::Fragment { .. } => 3,
         });
-        if let (Self::Message { start, skipped_count, is_live: false, body, .. }, Some(run)) = (self, run)
+        if let (Self::Message { start, skipped_count, is_live: false, body, .. }, Some(_)) = (self, context.run_stream)
             && writer.write_flag(*start == StartCode::Continued)
         {
             write_range(*start, *skipped_count, writer);
-            return body.encode(run.sent_minute, writer);
+            return body.encode(context.minute, writer);
         }
-        writer.write_bounded(self.get_stream(), stream_count);
+        writer.write_bounded(self.get_stream(), context.stream_count);
         match self {
             Self::Message { start, skipped_count, body, .. } => {
                 write_range(*start, *skipped_count, writer);
-                body.encode(base_minute, writer)
+                body.encode(context.minute, writer)
             }
             Self::FilteredRange { start, skipped_count, .. } => {
                 write_range(*start, *skipped_count, writer);
@@ -224,17 +236,12 @@ impl Item {
     }
 
     /// Returns `None` at the end of the frame.
-    pub fn decode(
-        reader: &mut BitReader,
-        stream_count: u32,
-        base_minute: u32,
-        run: Option<Run>,
-    ) -> DecodeResult<Option<Self>> {
+    pub fn decode(reader: &mut BitReader, context: ItemContext) -> DecodeResult<Option<Self>> {
         let Some(type_code) = read_type_code(reader, 4)? else { return Ok(None) };
-        if let (1, Some(Run { stream, sent_minute })) = (type_code, run)
+        if let (1, Some(stream)) = (type_code, context.run_stream)
             && reader.read_flag()?
         {
-            let (skipped_count, body) = (reader.read_golomb(0)?, Body::decode(reader, sent_minute)?);
+            let (skipped_count, body) = (reader.read_golomb(0)?, Body::decode(reader, context.minute)?);
             return Ok(Some(Self::Message {
                 stream,
                 start: StartCode::Continued,
@@ -243,7 +250,7 @@ impl Item {
                 body,
             }));
         }
-        let stream = reader.read_bounded(stream_count)?;
+        let stream = reader.read_bounded(context.stream_count)?;
         if type_code == 3 {
             let (sequence, is_live) = (read_sequence(reader, 6, 0)?, reader.read_flag()?);
             let total_length = check_below("total_length", reader.read_golomb(6)?, MAX_BODY_BYTES + 1)?;
@@ -252,34 +259,19 @@ impl Item {
             let bytes = reader.read_payload(length * 8)?.bytes;
             return Ok(Some(Self::Fragment { stream, sequence, is_live, total_length, offset, bytes }));
         }
-        let start = if reader.read_flag()? {
-            StartCode::Adjacent
-        } else if reader.read_flag()? {
-            StartCode::Near(reader.read_bits(NEAR_START_BITS)?)
-        } else {
-            StartCode::Absolute(reader.read_golomb(5)?)
-        };
+        let start = StartCode::Window(START_WINDOWS.read_code(reader)?);
         let skipped_count = reader.read_golomb(0)?;
         if type_code == 2 {
             return Ok(Some(Self::FilteredRange { stream, start, skipped_count }));
         }
-        let body = Body::decode(reader, base_minute)?;
+        let body = Body::decode(reader, context.minute)?;
         Ok(Some(Self::Message { stream, start, skipped_count, is_live: type_code == 0, body }))
     }
 }
 
 fn write_range(start: StartCode, skipped_count: u32, writer: &mut BitWriter) {
-    match start {
-        StartCode::Continued => {}
-        StartCode::Adjacent => writer.write_bits(1u8, 1),
-        StartCode::Near(start) => {
-            writer.write_bits(1u8, 2);
-            writer.write_bits(start, NEAR_START_BITS);
-        }
-        StartCode::Absolute(start) => {
-            writer.write_bits(0u8, 2);
-            writer.write_golomb(start, 5);
-        }
+    if let StartCode::Window(code) = start {
+        START_WINDOWS.write_code(code, writer);
     }
     writer.write_golomb(skipped_count, 0);
 }

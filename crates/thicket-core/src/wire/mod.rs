@@ -20,6 +20,7 @@ pub mod room_clock;
 pub mod spending;
 pub mod survey;
 mod type_code;
+pub mod window_code;
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record
 /// are the same in all versions, so that a mismatch can be reported.

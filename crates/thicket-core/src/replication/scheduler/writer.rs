@@ -11,7 +11,7 @@ use crate::replication::fragments::Transfer;
 use crate::replication::session::{Compressor, FrameContext};
 use crate::replication::subscriptions::Answer;
 use crate::status::BitClass;
-use crate::wire::item::{ContextCode, Item, Run};
+use crate::wire::item::{ContextCode, Item, ItemContext};
 
 pub enum SentItem {
     Answer { answer: Answer, is_live: bool, defined_user: Option<u32> },
@@ -39,7 +39,7 @@ pub struct DataWriter<'a> {
     /// The length of the frame's body before the data section.
     start_bits: usize,
     context_code: ContextCode,
-    run: Option<Run>,
+    item_context: ItemContext,
     pub data: SentData,
     pub contents: FrameContents,
 }
@@ -52,7 +52,7 @@ impl<'a> DataWriter<'a> {
             start_bits: frame.body.get_bit_count(),
             frame,
             context_code,
-            run: None,
+            item_context: frame_context.build_item_context(),
             data,
             contents: FrameContents::default(),
         }
@@ -80,19 +80,19 @@ impl<'a> DataWriter<'a> {
 
     /// Returns whether the previous item is a catch-up message of `stream` that ends at `start`.
     pub fn can_continue_run(&self, stream: u32, start: u32) -> bool {
-        self.run.is_some_and(|run| run.stream == stream)
+        self.item_context.run_stream == Some(stream)
             && matches!(self.data.items.last(), Some(SentItem::Answer { answer, .. }) if answer.sequences.end == start)
     }
 
     /// Writes `item`, or returns by how many bits the frame's limit is too small for it.
     pub fn write_item(&mut self, item: &Item, sent: SentItem, is_resend: bool) -> Result<(), usize> {
         let FrameBuilder { body, bit_counts, limit_bits, .. } = &mut *self.frame;
-        let (context, context_start) = (self.data.frame_context, body.get_bit_count());
+        let context_start = body.get_bit_count();
         if self.data.items.is_empty() {
             self.context_code.encode(body);
         }
         let item_start = body.get_bit_count();
-        let text_bits = item.encode(context.stream_count, context.minute, self.run, body);
+        let text_bits = item.encode(self.item_context, body);
         let end = body.get_bit_count();
         if end > *limit_bits {
             body.truncate(context_start);
@@ -113,7 +113,7 @@ impl<'a> DataWriter<'a> {
             .text_ids
             .extend(message.filter(|message| message.kind == MessageKind::Text).map(|message| message.id));
         self.data.items.push(sent);
-        self.run = item.get_run();
+        self.item_context.record_item(item);
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use crate::log::LogIndex;
 use crate::range_set::OPEN_END;
 use crate::wire::bits::{DecodeError, DecodeResult, check_below};
 use crate::wire::frame::expand_number;
-use crate::wire::item::{ContextCode, NEAR_MINUTE_BITS, NEAR_START_BITS, StartCode, UserCode};
+use crate::wire::item::{ContextCode, ItemContext, NEAR_MINUTE_BITS, START_WINDOWS, StartCode, UserCode};
 
 /// Further user names are sent in full each time.
 const MAX_USER_COUNT: usize = 1 << 14;
@@ -33,6 +33,13 @@ pub struct FrameContext {
     pub minute: u32,
     /// Counts, at the sender, the changes that [`ContextCode::NearMinute`] cannot express.
     generation: u32,
+}
+
+impl FrameContext {
+    /// Returns the context of the frame's first item.
+    pub fn build_item_context(self) -> ItemContext {
+        ItemContext { stream_count: self.stream_count, minute: self.minute, run_stream: None }
+    }
 }
 
 struct SentStream {
@@ -86,11 +93,7 @@ impl Compressor {
         let stream = &self.streams[stream as usize];
         let certain_end =
             stream.acknowledged_end.max(if stream.last_frame == frame { stream.last_frame_end } else { 0 });
-        match start.checked_sub(certain_end).filter(|_| start >= stream.sent_end) {
-            Some(0) => StartCode::Adjacent,
-            Some(difference) if difference < 1 << NEAR_START_BITS => StartCode::Near(start),
-            _ => StartCode::Absolute(start),
-        }
+        StartCode::Window(START_WINDOWS.find_code(start, certain_end..=stream.sent_end))
     }
 
     pub fn record_item(&mut self, frame: u64, stream: u32, end: u32) {
@@ -200,16 +203,16 @@ impl Decompressor {
         skipped_count: u32,
     ) -> DecodeResult<(u32, u32)> {
         let earlier_items = self.recent_items.iter().filter(|item| item.0 <= frame && item.1 == stream);
-        let base = earlier_items.fold(self.streams[stream as usize].1, |base, item| base.max(item.2)).into();
+        let base = earlier_items.fold(self.streams[stream as usize].1, |base, item| base.max(item.2));
         let start = match code {
-            StartCode::Adjacent => base,
-            StartCode::Near(low_bits) => expand_number(low_bits.into(), NEAR_START_BITS, base),
-            StartCode::Absolute(start) => start.into(),
-            StartCode::Continued => self.recent_items.last().map_or(0, |item| item.2.into()),
+            StartCode::Window(code) => {
+                check_below("start", START_WINDOWS.expand_code(code, base).cast_unsigned(), OPEN_END as usize)?
+            }
+            StartCode::Continued => self.recent_items.last().map_or(0, |item| item.2),
         };
-        let last = check_below("sequence", start + u64::from(skipped_count), OPEN_END as usize - 2)?;
+        let last = check_below("sequence", u64::from(start) + u64::from(skipped_count), OPEN_END as usize - 2)?;
         self.recent_items.push((frame, stream, last + 1));
-        Ok((start as u32, last))
+        Ok((start, last))
     }
 
     pub fn decode_user(&mut self, code: UserCode) -> DecodeResult<Arc<str>> {

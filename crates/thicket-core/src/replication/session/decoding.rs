@@ -28,11 +28,11 @@ impl Session {
         reader: &mut BitReader,
         arrivals: &mut Vec<MessageId>,
     ) -> DecodeResult<Vec<ReceivedAnswer>> {
-        let (mut answers, mut run, decompressor) = (Vec::new(), None, &mut self.decompressor);
+        let (mut answers, decompressor) = (Vec::new(), &mut self.decompressor);
         let Some(code) = ContextCode::decode(reader)? else { return Ok(answers) };
-        let context = decompressor.decode_context(frame_number, code)?;
-        while let Some(item) = Item::decode(reader, context.stream_count, context.minute, run)? {
-            run = item.get_run();
+        let mut context = decompressor.decode_context(frame_number, code)?.build_item_context();
+        while let Some(item) = Item::decode(reader, context)? {
+            context.record_item(&item);
             let target = decompressor.get_target(item.get_stream());
             let (log, is_fragment) = (&view.logs[target.log], matches!(item, Item::Fragment { .. }));
             let ((start, last), body, is_live) = match item {
