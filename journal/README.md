@@ -14,6 +14,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [fades.md](fades.md) | Silent links in the trees, stalls, and why there is no second supplier |
 | [spreading.md](spreading.md) | An origin that sends most of the traffic |
 | [catch-up.md](catch-up.md) | Returning after a cut |
+| [contacts.md](contacts.md) | Short contacts, urgent catch-up, and carrying messages for a camp that is away |
 | [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |
 | [restarts.md](restarts.md) | The order of an origin's logs, and resuming the trees |
 | [gaps.md](gaps.md) | When a message counts as lost |

@@ -40,4 +40,3 @@ price, rooms that a neighbour fetches anyway are free. Longer frames gained noth
 - A region makes 20 to 50 moves a server while it catches up.
 - One run with 100 servers, on the code of commit 6255be5, stalled with idle links until the six-hour aging of logs. The
   same scenario did not stall on later code, and the cause is not known.
-- Urgent messages inside a backlog are not sent first.

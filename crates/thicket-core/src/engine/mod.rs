@@ -161,7 +161,10 @@ impl Engine {
         self.end_reports(ReportPeer::Link(link));
         self.survey.end_session(Neighbor::Link(link));
         self.admission.signal.end_session(link);
-        self.replicator.end_session(link).into_iter().for_each(|log| self.logs.mark_changed(log));
+        for (log, pending) in self.replicator.end_session(link) {
+            self.logs.get_absent_needs(log).union_with(&pending);
+            self.logs.mark_changed(log);
+        }
     }
 
     fn end_session(&mut self, now: Instant, link: LinkId) {
@@ -196,6 +199,7 @@ impl Engine {
         self.update_trees(now, store);
         self.update_net_subscriptions(now, store);
         let (changed_logs, changed_trees) = (self.logs.take_changed(), self.forest.take_changed_trees());
+        self.update_absent_needs(changed_trees);
         self.review_net_logs(now, store, &changed_logs);
         self.call_replicator(now, store, |replicator, view| replicator.review_logs(view, changed_logs, changed_trees));
         self.save_trees(store, changed_trees);

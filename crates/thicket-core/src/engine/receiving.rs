@@ -100,6 +100,7 @@ impl Engine {
         };
         let answers = session.read_data(&build_view!(self, now, store), number, &mut reader, arrivals)?;
         let hints = self.hints.read_hints(&build_view!(self, now, store), session, &mut reader)?;
+        self.replicator.record_frame(&build_view!(self, now, store), link, &answers);
         answers.into_iter().for_each(|answer| self.accept_answer(now, store, link, answer));
         self.events.extend(hints.into_iter().map(Event::Hint));
         Ok(())
@@ -122,7 +123,7 @@ impl Engine {
             (Record::Stall(trees, stall), _) => self.forest.handle_stall(link, trees, stall),
             (Record::Load(load), _) => self.forest.handle_load(link, load),
             (Record::Tree(tree, record), _) => {
-                let is_graft = matches!(record, TreeRecord::Graft { .. });
+                let is_graft = matches!(record, TreeRecord::Graft { .. } | TreeRecord::Absent(_));
                 let old_rooms = self.forest.get_child_rooms(tree, link).filter(|_| is_graft).cloned();
                 self.forest.handle_record(now, link, tree, record)?;
                 if let Some(old_rooms) = old_rooms {
@@ -136,7 +137,7 @@ impl Engine {
             }
             (Record::Log(record), _) => {
                 if let LogRecord::Name { log, descriptor } = record {
-                    self.logs.find_or_add_log(log, descriptor);
+                    self.add_named_log(log, descriptor);
                 }
                 self.call_replicator(now, store, |replicator, view| replicator.handle_record(view, link, record))?;
             }

@@ -114,6 +114,8 @@ impl Engine {
             // Acknowledgements have one recipient, so they fill no link that stripes could relieve.
             let is_own_load = self.logs.is_current(log) && !message.kind.is_acknowledgement();
             self.spreading.record_message(message.estimate_item_bits(), is_own_load);
+            let max_age_s = (f64::from(self.minute.abs_diff(message.sent_minute)) + 1.0) * 60.0;
+            self.forest.end_absences(now, message.id.log.origin, max_age_s);
         }
     }
 

@@ -1,11 +1,16 @@
 //! Passes the state of the links to the trees, and carries out their actions.
 
 use super::Engine;
-use crate::message::LinkId;
+use crate::message::{LinkId, LogId};
+use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::{StateKey, Store};
 use crate::time::Instant;
 use crate::tree::{Action, LinkProfile, ModemProfile};
 use crate::wire::control::{LogRecord, Record};
+use crate::wire::descriptor::LogDescriptor;
+
+/// On a shared modem, a link with urgent catch-up goes ahead of those that have waited up to this much longer.
+const URGENT_BACKLOG_LEAD_S: f64 = 6.0;
 
 impl Engine {
     pub fn build_link_profile(&self, now: Instant, link: LinkId) -> LinkProfile {
@@ -58,6 +63,30 @@ impl Engine {
         }
     }
 
+    /// Adds the log of a `Name`. If it is new, the absent servers have none of it.
+    pub(super) fn add_named_log(&mut self, id: LogId, descriptor: LogDescriptor) {
+        let log_count = self.logs.count_logs();
+        let log = self.logs.find_or_add_log(id, descriptor);
+        if log >= log_count && self.forest.has_absent_servers(self.logs[log].get_tree(&self.config.federation, 0)) {
+            self.logs.get_absent_needs(log).insert(0..OPEN_END);
+        }
+    }
+
+    /// Starts or ends the requests on behalf of absent servers in the bit set `trees`. Where such a server had no request, as
+    /// when it was the root, they start at the end of the log.
+    pub(super) fn update_absent_needs(&mut self, trees: u32) {
+        for log in (0..self.logs.count_logs()).take_while(|_| trees != 0) {
+            let (tree, known_end) =
+                (self.logs[log].get_tree(&self.config.federation, 0), self.logs[log].state.known_end);
+            let needs = self.logs.get_absent_needs(log);
+            if !self.forest.has_absent_servers(tree) {
+                *needs = RangeSet::default();
+            } else if needs.is_empty() {
+                needs.insert(known_end..OPEN_END);
+            }
+        }
+    }
+
     pub(super) fn update_trees(&mut self, now: Instant, store: &mut Store) {
         self.forest.apply_changes(now);
         for action in self.forest.take_actions() {
@@ -81,7 +110,10 @@ impl Engine {
                     self.links.enqueue_record(link, Record::Log(LogRecord::Flush { tree }));
                 }
                 Action::SetFrameInterval(link, interval_s) => self.links[link].frame_interval_s = interval_s,
-                Action::SetBacklogLead(link, lead_s) => self.links[link].backlog_lead_s = lead_s,
+                Action::SetBacklogLead(link, lead_s) => {
+                    let min_lead_s = if self.replicator.has_urgent_backlog(link) { URGENT_BACKLOG_LEAD_S } else { 0.0 };
+                    self.links[link].backlog_lead_s = lead_s.max(min_lead_s);
+                }
             }
         }
     }

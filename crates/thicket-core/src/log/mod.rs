@@ -80,6 +80,8 @@ pub struct Log {
     pub extension: LogExtension,
     pub coverage: Coverage,
     pub relayed_needs: RelayedNeeds,
+    /// What children that are now absent had requested when their sessions ended.
+    pub absent_needs: RangeSet,
     /// A filtered range below this is reported however short it is; see [`Logs::age_logs`].
     pub aged_end: u32,
     /// Whether this server is the origin.
@@ -219,6 +221,7 @@ impl Logs {
                 extension: LogExtension { placement: descriptor.placement, ..LogExtension::default() },
                 coverage: Coverage::default(),
                 relayed_needs: Vec::new(),
+                absent_needs: RangeSet::default(),
                 aged_end: 0,
                 is_own: id.origin == self.server,
                 was_announced_at_start: false,
@@ -257,6 +260,10 @@ impl Logs {
 
     pub fn set_relayed_needs(&mut self, index: LogIndex, needs: RelayedNeeds) {
         self.logs[index].relayed_needs = needs;
+    }
+
+    pub fn get_absent_needs(&mut self, index: LogIndex) -> &mut RangeSet {
+        &mut self.logs[index].absent_needs
     }
 
     pub fn set_forwarded_end(&mut self, index: LogIndex, end: u32) {

@@ -11,6 +11,7 @@
 mod announcements;
 mod fragments;
 mod offers;
+mod pauses;
 mod peer;
 mod records;
 mod scheduler;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 
 use fragments::Reassembler;
 use offers::Offers;
+use pauses::Pauses;
 use peer::{Peer, Peers, collect_needs};
 use rustc_hash::FxHashMap;
 pub use scheduler::FrameContents;
@@ -52,6 +54,7 @@ pub struct Replicator {
     idle_reassemblers: FxHashMap<LinkId, Reassembler>,
     pub searches: Searches,
     offers: Offers,
+    pauses: Pauses,
 }
 
 impl Replicator {
@@ -69,13 +72,18 @@ impl Replicator {
     }
 
     /// Forgets everything about the session on `link`, because the peer may come back with another disk. Returns the logs
-    /// that have to be reviewed.
-    pub fn end_session(&mut self, link: LinkId) -> Vec<LogIndex> {
+    /// that have to be reviewed, each with what the peer had requested of it as a child.
+    pub fn end_session(&mut self, link: LinkId) -> Vec<(LogIndex, RangeSet)> {
         let Some(mut peer) = self.peers.remove(&link) else { return Vec::new() };
         self.searches.end_session(link);
+        self.pauses.end_session(link);
         peer.session.reassembler.end_session();
         self.idle_reassemblers.insert(link, peer.session.reassembler);
-        peer.subscriptions.list_logs().collect()
+        let get_pending = |log| {
+            let subscription = &peer.subscriptions.find_channel(log)?.subscriptions[0];
+            subscription.outgoing.filter(|stream| !stream.is_unfiltered).map(|_| subscription.pending.clone())
+        };
+        peer.subscriptions.list_logs().map(|log| (log, get_pending(log).unwrap_or_default())).collect()
     }
 
     pub fn get_session(&self, link: LinkId) -> Option<&Session> {
@@ -101,6 +109,7 @@ impl Replicator {
     /// Brings the requests and the answers up to date with `changed_logs`, which are in ascending order, and with the bit set
     /// `changed_trees`.
     pub fn review_logs(&mut self, view: &View, mut changed_logs: Vec<LogIndex>, changed_trees: u32) {
+        self.pauses.resume_links(view, &mut self.peers);
         for peer in self.peers.values_mut() {
             let has_waiting_data = peer.get_waiting_time() != Instant::NEVER;
             peer.deferred_names.release_names(view, &mut peer.session, has_waiting_data);
@@ -204,9 +213,15 @@ impl Replicator {
                     SubscriptionKey { log, replica },
                     old_rooms,
                 );
+                peer.subscriptions.schedule_urgent_scan(view.now, SubscriptionKey { log, replica }, 0);
                 peer.scheduler.enqueue_recent_messages(view, peer.subscriptions.get_channel(log), replica);
             }
         }
+    }
+
+    /// Examines all `answers` of one frame from `link`.
+    pub fn record_frame(&mut self, view: &View, link: LinkId, answers: &[ReceivedAnswer]) {
+        self.pauses.record_frame(view, &mut self.peers, link, answers);
     }
 
     /// Records an answer from `link` that the caller applies to the logs.
@@ -286,6 +301,10 @@ impl Replicator {
     /// Like [`Self::get_waiting_time`], for urgent messages and resends alone.
     pub fn get_urgent_waiting_time(&self, link: LinkId) -> Instant {
         self.peers.get(&link).and_then(|peer| peer.scheduler.get_urgent_waiting_time()).unwrap_or(Instant::NEVER)
+    }
+
+    pub fn has_urgent_backlog(&self, link: LinkId) -> bool {
+        self.peers.get(&link).is_some_and(|peer| peer.scheduler.has_urgent_backlog)
     }
 
     /// Returns how long the next live message has waited for `link`.

@@ -10,7 +10,7 @@ use super::subscriptions::{Needs, ScanKind, SubscriptionKey, Subscriptions};
 use super::view::View;
 use crate::link_map::LinkMap;
 use crate::log::LogIndex;
-use crate::message::{LinkId, Message};
+use crate::message::{LinkId, Message, Priority};
 use crate::range_set::RangeSet;
 use crate::time::Instant;
 use crate::wire::control::{LogName, LogRecord};
@@ -54,7 +54,11 @@ impl Peer {
                 let is_live =
                     is_live && !view.predates_link(channel.link, message) || view.is_recent(channel.link, message);
                 if !(is_live && self.scheduler.enqueue_message(view, channel, replica, message)) {
-                    self.subscriptions.schedule_scan(view.now, SubscriptionKey { log, replica }, ScanKind::CatchUp);
+                    let key = SubscriptionKey { log, replica };
+                    self.subscriptions.schedule_scan(view.now, key, ScanKind::CatchUp);
+                    if message.priority == Priority::Urgent {
+                        self.subscriptions.schedule_urgent_scan(view.now, key, message.id.sequence);
+                    }
                 }
             }
         }

@@ -45,6 +45,7 @@ impl Replicator {
                 let key = get_key(session.decompressor.get_target(stream));
                 subscriptions.handle_skipped(view, session, key, &sequences, &rooms);
             }
+            LogRecord::Pause { is_paused } => subscriptions.handle_pause(view.now, is_paused),
             LogRecord::Flush { tree } => subscriptions.handle_flush(view, session, tree),
             LogRecord::Extent { log, end } => {
                 let log = session.resolve_name(log)?;

@@ -45,6 +45,14 @@ pub const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
 pub const RECENT_MINUTES: u32 = 10;
 /// A new request has at most this many of a log's last messages queued as live.
 pub const MAX_RECENT_COUNT: u32 = 256;
+/// The urgent messages among this many of a log's last numbers go ahead of the rest of a backlog.
+pub const MAX_URGENT_SCAN_LENGTH: u32 = 16_384;
+/// The most batches that are read in search of them at one step of filling a frame.
+pub const MAX_URGENT_SCANS_PER_FRAME: usize = 256;
+/// A frame whose catch-up is at least this many messages, all urgent, shows that its sender has more of them.
+pub const MIN_URGENT_RUN_LENGTH: usize = 3;
+/// A supplier's urgent backlog is taken to have ended when no such frame has arrived for this long.
+pub const URGENT_BACKLOG_TIMEOUT_S: f64 = 20.0;
 /// A message on its way to the root has most of its room waiting, so it is queued as if it had arrived this much earlier.
 pub const UPWARD_LEAD_S: f64 = 200.0;
 /// Catch-up is guaranteed one bit for this many bits of other data.

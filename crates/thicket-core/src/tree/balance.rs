@@ -32,6 +32,8 @@ impl Forest {
             .clamp(min_share, 1.0);
         }
         self.update_backlog_leads();
+        self.update_absence_suspension(now);
+        self.probation.update_delay(now);
         let loads = self.compute_loads();
         let estimates: Vec<_> =
             (0..self.trees.len()).map(|index| self.estimate_current_parent(&loads, index)).collect();

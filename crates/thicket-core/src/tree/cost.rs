@@ -130,8 +130,13 @@ impl Forest {
         let delay_s = DELAY_SCALE.decode(summary.delay) + transit_s + queueing_s;
         let backlog_delay_s = self.compute_backlog_delay_s(index, link, &resources[0])
             * get_link_relevance(&self.links, link, resources[0].bps);
-        let (delay_s, backlog_cost) =
-            (delay_s.max(INHERITED_BACKLOG_SHARE * backlog_delay_s), demand.weight * backlog_delay_s);
+        let modem_delay_s =
+            if path.modem.is_some() { self.compute_modem_backlog_delay_s(link, &resources[1]) } else { 0.0 };
+        let backlog_delay_s = backlog_delay_s.max(modem_delay_s);
+        let (delay_s, backlog_cost) = (
+            delay_s.max(self.probation.min_delay_s).max(INHERITED_BACKLOG_SHARE * backlog_delay_s),
+            demand.weight * backlog_delay_s,
+        );
 
         // The parent has to fetch the rooms that it would not carry otherwise.
         let (marginal_share, upstream_price) =

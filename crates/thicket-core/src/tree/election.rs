@@ -50,6 +50,7 @@ impl Forest {
         let planned_root = self.federation.get_layout().map(|layout| ServerId(layout.roots[index]));
         let capacity_class = if planned_root == Some(self.server) { PLANNED_ROOT_CLASS } else { self.capacity_class };
         let mut claim = Root { server: self.server, capacity_class, has_majority: false, uplink: self.uplink };
+        let may_replace_root = self.trees[index].root.is_some_and(|root| self.may_replace_root(now, root));
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let attachment = &mut tree.attachment;
         match tree.root {
@@ -76,6 +77,7 @@ impl Forest {
             }
             Some(root)
                 if claim.capacity_class >= root.capacity_class + CLASSES_PER_DOUBLING
+                    && may_replace_root
                     && compute_priority(claim, index) > compute_priority(root, index) =>
             {
                 (claim.has_majority, attachment.had_majority_at) = (root.has_majority, now);
@@ -85,7 +87,11 @@ impl Forest {
                 // The better candidates claim first, so that most nodes never do. A lost root may yet be confirmed.
                 let priority_deficit = IMMEDIATE_CLAIM_PRIORITY.saturating_sub(compute_priority(claim, index).0);
                 let delay_s = if attachment.lost_roots.is_empty() {
-                    if planned_root.is_some_and(|root| root != self.server) { PLANNED_ROOT_TIMEOUT_S } else { 0.0 }
+                    match planned_root {
+                        Some(root) if root != self.server => PLANNED_ROOT_TIMEOUT_S,
+                        _ if self.probation.has_restarted => RESTARTED_CLAIM_DELAY_S,
+                        _ => 0.0,
+                    }
                 } else {
                     VERIFY_TIMEOUT_S
                         + (LOST_ROOT_DELAY_S

@@ -40,8 +40,9 @@ impl Forest {
         let mut interest = local_interest.clone();
         self.list_children(index).for_each(|(_, child)| interest.union_with(&child.interest));
         self.add_expected_children(index, &mut interest);
+        self.add_absent_servers(index, &mut interest);
         let tree = &mut self.trees[index];
-        if tree.interest.build_graft(&interest).is_some() {
+        if tree.interest.build_graft(&interest).is_some() || tree.interest.absent_servers != interest.absent_servers {
             for link in tree.children.keys().copied().collect::<LinkList>() {
                 let mut other_rooms = local_interest.build_room_set(&self.federation);
                 let others = tree.children.iter().filter(|(other, _)| **other != link);
@@ -80,10 +81,23 @@ impl Forest {
                 if is_first {
                     tree.graft_position = u64::MAX;
                 }
-                let is_complete = sent.joined_rooms == tree.interest.joined_rooms;
+                let is_complete = sent.joined_rooms == tree.interest.joined_rooms
+                    && sent.absent_servers == tree.interest.absent_servers;
                 let rooms =
                     if is_complete { tree.rooms.clone() } else { Arc::new(sent.build_room_set(&self.federation)) };
                 neighbor.grafts[index].record_graft(rooms);
+                neighbor.unstable_grafts |= 1 << index;
+            }
+            if sent.absent_servers != tree.interest.absent_servers {
+                let servers = Vec::from_iter(&sent.absent_servers ^ &tree.interest.absent_servers);
+                sent.toggle_absent_servers(&servers);
+                self.actions.push(Action::Graft {
+                    link,
+                    tree: index,
+                    record: TreeRecord::Absent(servers),
+                    is_first: false,
+                });
+                neighbor.grafts[index].record_graft(tree.rooms.clone());
                 neighbor.unstable_grafts |= 1 << index;
             }
         }

@@ -23,6 +23,8 @@ pub struct Interest {
     /// The cached size of `servers`.
     server_count: usize,
     pub joined_rooms: BTreeSet<RoomId>,
+    /// The servers whose configured rooms the subtree fetches while they are away; see `absence`.
+    pub absent_servers: BTreeSet<ServerId>,
 }
 
 impl Interest {
@@ -52,6 +54,7 @@ impl Interest {
         }
         self.servers.union_with(&other.servers);
         self.server_count = self.servers.count_ones(..);
+        self.absent_servers.extend(&other.absent_servers);
     }
 
     /// Returns a `Graft` that brings `self` closer to `target`, or `None` if they are equal.
@@ -77,8 +80,16 @@ impl Interest {
         }
     }
 
+    pub fn toggle_absent_servers(&mut self, servers: &[ServerId]) {
+        self.absent_servers = &self.absent_servers ^ &servers.iter().copied().collect();
+    }
+
     pub fn build_room_set(&self, federation: &Federation) -> RoomSet {
-        federation.build_room_set(self.list_servers(), &self.joined_rooms)
+        let mut rooms = federation.build_room_set(self.list_servers(), &self.joined_rooms);
+        if !self.absent_servers.is_empty() {
+            rooms.union_with(&federation.build_room_set(self.absent_servers.iter().copied(), &BTreeSet::new()));
+        }
+        rooms
     }
 }
 

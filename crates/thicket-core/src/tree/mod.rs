@@ -3,6 +3,7 @@
 //! [`Forest`] takes the neighbours' records and a [`LinkProfile`] of each link, and returns a list of [`Action`].
 //! The trees only tell `replication` whom to ask. A transient loop or a second root costs time, never a message.
 
+mod absence;
 mod advertising;
 mod attachment;
 mod backlog;
@@ -19,6 +20,7 @@ mod moves;
 mod neighbors;
 mod nets;
 mod outages;
+mod probation;
 mod profile;
 mod resume;
 mod stalls;
@@ -47,8 +49,6 @@ use crate::status::TreeStatus;
 use crate::time::Instant;
 use crate::wire::control::{Record, Root, TreeRecord};
 
-/// The messages that a node misses in a longer partition than this are catch-up, however recent they are.
-const LONG_PARTITION_S: f64 = 300.0;
 /// The bit set that contains every tree.
 const ALL_TREES: u32 = u32::MAX;
 
@@ -118,6 +118,8 @@ struct Tree {
     /// The interest of this node and its responsive children, and its rooms.
     interest: Interest,
     rooms: Arc<RoomSet>,
+    /// The part of `rooms` that stands for this node's lost children; see `absence`.
+    absent_rooms: Option<RoomSet>,
     /// The estimated traffic of `rooms`.
     bps: f64,
     /// The weight of the servers elsewhere that wait for the origins in the subtree, in the unit of one receiver.
@@ -153,6 +155,10 @@ pub struct Forest {
     neighbors: LinkMap<Neighbor>,
     links: LinkProfiles,
     actions: Vec<Action>,
+    absent_servers: Vec<absence::AbsentServer>,
+    /// When congestion last suspended the fetching for `absent_servers`, if that still holds.
+    absences_suspended_at: Option<Instant>,
+    probation: probation::Probation,
     resumption: Option<resume::Resumption>,
     /// The servers that have not been retired.
     server_count: usize,
@@ -198,6 +204,9 @@ impl Forest {
             neighbors: LinkMap::default(),
             links: LinkMap::default(),
             actions: Vec::new(),
+            absent_servers: Vec::new(),
+            absences_suspended_at: None,
+            probation: Default::default(),
             resumption: None,
             server_count: config.federation.get_founder_count(),
             traffic: TrafficEstimate::new(config),
@@ -269,8 +278,10 @@ impl Forest {
         }
         if self.is_in_minority() {
             self.minority_since.get_or_insert(now);
-        } else if self.minority_since.take().is_some_and(|since| now.get_seconds_since(since) > LONG_PARTITION_S) {
-            self.rejoined_at = now;
+        } else if let Some(since) = self.minority_since.take() {
+            let partition_s = now.get_seconds_since(since);
+            self.probation.end_partition(now, partition_s);
+            self.rejoined_at = if partition_s > tuning::LONG_PARTITION_S { now } else { self.rejoined_at };
         }
         self.next_check_at = self.trees.iter().map(|tree| tree.attachment.check_at).min().unwrap_or(Instant::NEVER);
         for index in updated_trees {

@@ -141,6 +141,7 @@ impl Forest {
         (self.stale_trees, self.changed_trees) = (ALL_TREES, ALL_TREES);
         (neighbor.is_usable, neighbor.changed_at) = (is_usable, now);
         if !is_usable {
+            self.record_absence(now, link);
             (0..self.trees.len()).for_each(|tree| self.abandon_link(now, tree, link));
         }
     }
@@ -175,6 +176,13 @@ impl Forest {
                     self.refuse_if_overloaded(link, index);
                 }
                 self.report_moved_servers(now, link, index, &servers);
+            }
+            TreeRecord::Absent(servers) => {
+                if let Some(child) = tree.children.get_mut(&link) {
+                    child.interest.toggle_absent_servers(&servers);
+                    child.rooms = child.interest.build_room_set(&self.federation);
+                    self.changed_trees |= 1 << index;
+                }
             }
             TreeRecord::Prune => {
                 tree.children.remove(&link);

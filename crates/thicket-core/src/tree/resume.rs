@@ -72,6 +72,7 @@ impl Forest {
         }
         if trees.iter().any(|tree| tree.parent.is_some() || !tree.children.is_empty()) {
             self.resumption = Some(Resumption { trees, deadline: None });
+            self.probation.has_restarted = true;
         }
         (0..self.trees.len()).for_each(|index| self.update_interest(index));
         self.trees.iter().map(|tree| tree.rooms.clone()).collect()

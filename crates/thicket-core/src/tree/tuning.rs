@@ -273,3 +273,24 @@ pub const PLANNED_ROOT_TIMEOUT_S: f64 = 60.0;
 pub const RESUME_TIMEOUT_S: f64 = 60.0;
 /// A resumed tree makes no voluntary move for this long, since the backlog of the outage distorts the estimates.
 pub const RESUME_HOLD_S: f64 = 400.0;
+
+// Absent children: `absence`.
+
+/// A parent fetches the rooms of a lost child for this long.
+pub const MAX_ABSENCE_S: f64 = 86_400.0;
+/// It does the same for the child's subtree if that has at most this many servers.
+pub const MAX_ABSENT_SUBTREE_SERVERS: usize = 8;
+/// It stops while its path has a queue or this share of all servers is delayed, and for the suspension after that.
+pub const MIN_SUSPENDING_DELAYED_SHARE: f64 = 0.1;
+pub const ABSENCE_SUSPENSION_S: f64 = 120.0;
+
+// Returning servers: `probation`.
+
+/// The messages that a node misses in a longer partition than this are catch-up, however recent they are.
+pub const LONG_PARTITION_S: f64 = 300.0;
+/// After a long partition, a node is on probation for as long as that lasted, up to this limit.
+pub const MAX_PROBATION_S: f64 = 3600.0;
+/// A restarted node waits this long for its neighbours' roots before it claims a tree.
+pub const RESTARTED_CLAIM_DELAY_S: f64 = 45.0;
+/// The least delay that a node which was isolated advertises, for each second of probation that remains.
+pub const DELAY_PER_PROBATION_S: f64 = 0.03;

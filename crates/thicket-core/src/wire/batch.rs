@@ -102,7 +102,9 @@ impl BatchCoder {
                 writer.write_bits(*digest, 64);
                 writer.write_flag(*is_from_start);
             }
-            LogRecord::DigestReply { is_match } => writer.write_bits(*is_match, 1),
+            LogRecord::DigestReply { is_match: flag } | LogRecord::Pause { is_paused: flag } => {
+                writer.write_bits(*flag, 1)
+            }
             LogRecord::Flush { tree } => writer.write_bounded(*tree as u32, self.tree_count),
             LogRecord::Open { log, replica, is_unfiltered } => {
                 self.write_name(*log, writer);
@@ -154,7 +156,11 @@ impl BatchCoder {
                 descriptor: LogDescriptor::decode(reader)?,
             },
             type_code::CANCEL => LogRecord::Cancel { stream: self.read_stream(reader)? },
-            type_code::SUMMARY..=type_code::CONFIRM | type_code::MOVED | type_code::RAISE | type_code::RANK => {
+            type_code::SUMMARY..=type_code::CONFIRM
+            | type_code::ABSENT
+            | type_code::MOVED
+            | type_code::RAISE
+            | type_code::RANK => {
                 let tree = reader.read_bounded(self.tree_count)? as usize;
                 return Ok(Record::Tree(tree, decode_tree_record(code, reader)?));
             }
@@ -173,6 +179,7 @@ impl BatchCoder {
                 is_from_start: reader.read_flag()?,
             },
             type_code::DIGEST_REPLY => LogRecord::DigestReply { is_match: reader.read_flag()? },
+            type_code::PAUSE => LogRecord::Pause { is_paused: reader.read_flag()? },
             type_code::FLUSH => LogRecord::Flush { tree: reader.read_bounded(self.tree_count)? as usize },
             type_code::BARRIER => LogRecord::Barrier,
             type_code::BARRIER_ECHO => LogRecord::BarrierEcho,
@@ -271,6 +278,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
             rooms.iter().for_each(|&room| write_created_room(room, writer));
         }
         TreeRecord::Raise(rank) | TreeRecord::Rank(rank) => writer.write_golomb(*rank, RANK_ORDER),
+        TreeRecord::Absent(servers) => write_servers(servers, writer),
         TreeRecord::Moved(server) => write_server(*server, writer),
         TreeRecord::Prune | TreeRecord::Refuse | TreeRecord::Verify | TreeRecord::Confirm => {}
     }
@@ -302,6 +310,7 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
         }
         type_code::ROOT => TreeRecord::Root(None),
         type_code::MOVED => TreeRecord::Moved(read_server(reader)?),
+        type_code::ABSENT => TreeRecord::Absent(read_servers(reader)?),
         type_code::PRUNE => TreeRecord::Prune,
         type_code::REFUSE => TreeRecord::Refuse,
         type_code::RAISE => TreeRecord::Raise(reader.read_golomb(RANK_ORDER)?),

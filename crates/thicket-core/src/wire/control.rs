@@ -66,6 +66,8 @@ pub enum TreeRecord {
         servers: Vec<ServerId>,
         rooms: Vec<RoomId>,
     },
+    /// Toggles servers whose rooms a child subscribes to although they are not in its subtree; see `tree::absence`.
+    Absent(Vec<ServerId>),
     /// The sender is no longer a child.
     Prune,
     /// The sender is overloaded, and asks the child that has just grafted to return to its previous parent.
@@ -173,6 +175,10 @@ pub enum LogRecord {
     },
     /// The sender has named all that it knows of the receiver's own logs.
     Ready,
+    /// Stops or resumes the receiver's catch-up of normal messages.
+    Pause {
+        is_paused: bool,
+    },
     /// Asks for a `BarrierEcho`, which proves that the receiver's earlier requests have all arrived.
     Barrier,
     BarrierEcho,

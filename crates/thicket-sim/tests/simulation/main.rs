@@ -2,6 +2,7 @@
 
 mod allowances;
 mod catch_up;
+mod contacts;
 mod defective_nodes;
 mod disk_loss;
 mod faults;

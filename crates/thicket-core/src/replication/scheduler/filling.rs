@@ -1,4 +1,4 @@
-//! Spends the space of each frame: urgent messages, then repairs, then live messages, then catch-up.
+//! Spends the space of each frame: urgent messages, then repairs, then live messages, then catch-up, the urgent part first.
 //!
 //! An urgent message that overtakes messages of its log leaves a hole in its subscription, so they follow it as a repair.
 
@@ -75,10 +75,11 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let is_drained = is_drained
             && (!is_transfer_turn || self.write_fragments())
             && self.write_scans(ScanKind::Repair, usize::MAX)
-            && (!has_credit || self.write_scans(ScanKind::CatchUp, 1))
+            && (!has_credit || self.write_urgent_backlog() && self.write_scans(ScanKind::CatchUp, 1))
             && self.write_messages(Priority::Normal)
             && self.write_scans(ScanKind::Repair, usize::MAX)
             && self.write_fragments()
+            && self.write_urgent_backlog()
             && self.write_scans(ScanKind::CatchUp, usize::MAX);
         if !is_drained {
             self.pack_short_messages();
@@ -86,7 +87,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let is_drained = self.write_fragments() && is_drained;
 
         let Self { subscriptions, scheduler, writer, .. } = self;
-        let has_scans = subscriptions.scans.iter().any(|scans| !scans.is_empty());
+        let has_scans = subscriptions.has_due_scans();
         // Only frames that leave both kinds waiting count, so that the use of spare capacity is free.
         scheduler.catch_up_credit = if has_scans && scheduler.live.get_bit_count() > 0 {
             scheduler.catch_up_credit.min(0) + writer.get_bit_count() as i64
@@ -130,6 +131,9 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
     /// Gives up to `turn_count` subscriptions a turn: one answer for a repair, and up to the rest of the frame for catch-up,
     /// whose headers are shorter in a run.
     fn write_scans(&mut self, kind: ScanKind, turn_count: usize) -> bool {
+        if kind == ScanKind::CatchUp && self.subscriptions.is_paused {
+            return true;
+        }
         for _ in 0..turn_count {
             let Some(key) = self.subscriptions.scans[kind as usize].pop_front() else { break };
             let start_bits = self.writer.get_bit_count();
@@ -142,7 +146,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
                 self.subscriptions.scans[kind as usize].push_front(key);
                 return false;
             }
-            self.scheduler.catch_up_credit -= written_bits as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
+            self.charge_catch_up(written_bits);
             self.subscriptions.get_channel(key.log).subscriptions[key.replica].is_scheduled[kind as usize] = false;
             if outcome != ScanOutcome::Exhausted {
                 self.subscriptions.schedule_scan(self.view.now, key, kind);
@@ -151,6 +155,36 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
                 return false;
             }
         }
+        true
+    }
+
+    fn charge_catch_up(&mut self, bit_count: usize) {
+        self.scheduler.catch_up_credit -= bit_count as i64 * (LIVE_BITS_PER_CATCH_UP_BIT + 1);
+    }
+
+    /// Gives the subscriptions one urgent message a turn, so that the oldest of all logs go first.
+    fn write_urgent_backlog(&mut self) -> bool {
+        const URGENT: usize = ScanKind::Urgent as usize;
+        for _ in 0..MAX_URGENT_SCANS_PER_FRAME {
+            let Some(&key) = self.subscriptions.scans[URGENT].front() else { break };
+            let (channel, start_bits) = (&*self.subscriptions.get_channel(key.log), self.writer.get_bit_count());
+            let start = channel.subscriptions[key.replica].urgent_start;
+            let supply = Supply::open(self.view, channel, key.replica);
+            let is_open = supply.is_some();
+            let (answer, next_start) = supply.map_or((None, start), |supply| supply.scan_urgent(start));
+            if answer.is_some_and(|answer| !self.write_answer(answer, false, false)) {
+                self.scheduler.has_urgent_backlog = true;
+                return false;
+            }
+            self.charge_catch_up(self.writer.get_bit_count() - start_bits);
+            self.subscriptions.scans[URGENT].pop_front();
+            let subscription = &mut self.subscriptions.get_channel(key.log).subscriptions[key.replica];
+            (subscription.is_scheduled[URGENT], subscription.urgent_start) = (false, next_start);
+            if is_open {
+                self.subscriptions.schedule_urgent_scan(self.view.now, key, OPEN_END);
+            }
+        }
+        self.scheduler.has_urgent_backlog = false;
         true
     }
 
@@ -164,6 +198,8 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             .or_else(|| Supply::open(view, channel, key.replica)?.scan_pending(kind, is_congested, &mut has_backlog));
         if has_backlog {
             self.subscriptions.schedule_scan(view.now, key, ScanKind::CatchUp);
+            // A scan for urgent messages stops while the subscription is blocked.
+            self.subscriptions.schedule_urgent_scan(view.now, key, OPEN_END);
         }
         let Some(answer) = answer else { return ScanOutcome::Exhausted };
         // A live message that the scan reaches first stays live, or the next hop would send it after its backlog.

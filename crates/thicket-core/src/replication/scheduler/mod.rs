@@ -33,6 +33,8 @@ pub struct Scheduler {
     /// Since when there may be a message or a fragment to send.
     pub waiting_since: Option<Instant>,
     pub transfers: Transfers,
+    /// Whether the urgent messages of the catch-up did not fit into the last frame that took them.
+    pub has_urgent_backlog: bool,
     /// Whether an urgent transfer may have bytes to send.
     has_urgent_fragments: bool,
     /// The data sections of the unresolved frames, in ascending order of frame number.
@@ -153,6 +155,8 @@ impl Scheduler {
             // It has had its turn and later messages are held for it, so it goes ahead of all others.
             if is_live {
                 self.urgent.insert_resend(view.now, answer.key, message);
+            } else if message.priority == Priority::Urgent {
+                subscriptions.schedule_urgent_scan(view.now, answer.key, message.id.sequence);
             }
         }
         // The other replicas may have been waiting for this copy.

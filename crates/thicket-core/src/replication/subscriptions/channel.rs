@@ -38,7 +38,9 @@ pub struct Subscription {
     /// The sequence numbers that the peer has requested and that this node has not answered.
     pub pending: RangeSet,
     /// Whether the subscription is in the queue for each `ScanKind`.
-    pub is_scheduled: [bool; 2],
+    pub is_scheduled: [bool; 3],
+    /// Where the scan for urgent messages continues, or `OPEN_END` if it has finished.
+    pub urgent_start: u32,
 }
 
 pub struct Channel {

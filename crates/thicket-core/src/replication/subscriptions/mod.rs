@@ -28,6 +28,8 @@ use crate::wire::control::LogRecord;
 pub enum ScanKind {
     CatchUp,
     Repair,
+    /// The urgent messages of a backlog, which the receiver previews until the rest has arrived.
+    Urgent,
 }
 
 pub struct Subscriptions {
@@ -35,7 +37,9 @@ pub struct Subscriptions {
     redundancy: usize,
     channels: FxHashMap<LogIndex, Box<Channel>>,
     /// The subscriptions to scan, by [`ScanKind`]. A backlog is such an entry and a range, never a list of messages.
-    pub scans: [VecDeque<SubscriptionKey>; 2],
+    pub scans: [VecDeque<SubscriptionKey>; 3],
+    /// Whether the peer has paused the scans of [`ScanKind::CatchUp`]; see `pauses`.
+    pub is_paused: bool,
     /// Since when there may be something to send.
     pub waiting_since: Option<Instant>,
     /// The subscriptions that wait for the acknowledgement of a `blocking_position`, in ascending order of it.
@@ -52,6 +56,7 @@ impl Subscriptions {
             redundancy,
             channels: FxHashMap::default(),
             scans: Default::default(),
+            is_paused: false,
             waiting_since: None,
             blocked: VecDeque::new(),
             want_position: 0,
@@ -78,6 +83,26 @@ impl Subscriptions {
         let subscription = &mut self.get_channel(key.log).subscriptions[key.replica];
         if !std::mem::replace(&mut subscription.is_scheduled[kind as usize], true) {
             self.scans[kind as usize].push_back(key);
+        }
+    }
+
+    pub fn handle_pause(&mut self, now: Instant, is_paused: bool) {
+        self.is_paused = is_paused;
+        self.waiting_since.get_or_insert(now);
+    }
+
+    /// Returns whether a scan is scheduled that is not paused.
+    pub fn has_due_scans(&self) -> bool {
+        let [catch_up, repair, urgent] = &self.scans;
+        !(repair.is_empty() && urgent.is_empty() && (self.is_paused || catch_up.is_empty()))
+    }
+
+    /// Schedules a scan for the urgent messages from sequence number `start` on, or from where an unfinished one stopped.
+    pub fn schedule_urgent_scan(&mut self, now: Instant, key: SubscriptionKey, start: u32) {
+        let subscription = &mut self.get_channel(key.log).subscriptions[key.replica];
+        subscription.urgent_start = subscription.urgent_start.min(start);
+        if subscription.urgent_start != OPEN_END {
+            self.schedule_scan(now, key, ScanKind::Urgent);
         }
     }
 
@@ -151,6 +176,7 @@ impl Subscriptions {
         subscription.pending.union_with(&span);
         subscription.outgoing = Some(Stream { index, is_unfiltered });
         self.schedule_scan(view.now, SubscriptionKey { log, replica }, ScanKind::Repair);
+        self.schedule_urgent_scan(view.now, SubscriptionKey { log, replica }, span.get_span().start);
         // The extent lets the requester report its progress.
         if last.end == OPEN_END && view.logs[log].state.known_end.saturating_sub(last.start) > MAX_REPAIR_BACKLOG {
             self.share_extent(view, session, log);

@@ -36,11 +36,13 @@ impl Needs {
             (if is_unfiltered { &mut needs.unfiltered } else { &mut needs.filtered }).union_with(&sequences);
         };
         log.relayed_needs.iter().for_each(|(sequences, rooms)| add_needs(sequences, rooms));
+        let absent_rooms = view.forest.get_absent_rooms(tree);
+        absent_rooms.into_iter().for_each(|rooms| add_needs(&log.absent_needs, rooms));
         for channel in channels {
             let subscription = &channel.subscriptions[key.replica];
             let rooms = subscription.outgoing.and_then(|stream| match stream.is_unfiltered {
                 true => Some(&**RoomSet::get_universal()),
-                false => view.forest.get_fetched_rooms(tree, channel.link),
+                false => view.forest.get_fetched_rooms(tree, channel.link).or(absent_rooms),
             });
             rooms.into_iter().for_each(|rooms| add_needs(&subscription.pending, rooms));
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Channel, ScanKind, SubscriptionKey};
-use crate::message::Message;
+use crate::message::{Message, Priority};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::tuning::*;
 use crate::replication::view::View;
@@ -118,6 +118,21 @@ impl<'a, 'b> Supply<'a, 'b> {
         let start = self.pending.find_range(sequence)?.start.max(sequence.saturating_sub(MAX_SKIPPED));
         let start = start.max(self.find_unskippable(start..sequence).get_span().end);
         Some(Answer { message: Some(message.clone()), ..self.build_filtered_range(start..sequence + 1) })
+    }
+
+    /// Examines the next [`SCAN_BATCH`] pending messages from sequence number `start` on. Returns the answer that carries the
+    /// first urgent one that the peer needs, and where the scan continues, which is `OPEN_END` after the last batch.
+    pub fn scan_urgent(&self, start: u32) -> (Option<Answer>, u32) {
+        let Self { view, channel, key, rooms, .. } = *self;
+        let known_end = view.logs[key.log].state.known_end;
+        let window = start.max(known_end.saturating_sub(MAX_URGENT_SCAN_LENGTH))..known_end;
+        let Some(range) = self.pending.get_intersection(&window.into()).get_first() else { return (None, OPEN_END) };
+        let stored = view.read_messages(key.log, range.clone(), SCAN_BATCH);
+        let urgent = stored.iter().find(|message| {
+            message.priority == Priority::Urgent && rooms.matches(message) && channel.is_unsent(message.id.sequence)
+        });
+        let last = urgent.or(stored.get(SCAN_BATCH - 1));
+        (urgent.and_then(|message| self.build_answer(message)), last.map_or(range.end, |last| last.id.sequence + 1))
     }
 
     /// Appends filtered ranges for all that is pending below `end`, unless a part of it cannot be skipped.

@@ -1,0 +1,51 @@
+//! Keeps a server that has just returned out of the other servers' paths.
+//!
+//! Its links are full of catch-up, and it may be about to leave again, as a camp with contact windows does. As a root or a
+//! relay it would delay the others twice, spend its own short contact on their traffic, and take messages away with it.
+
+use super::Forest;
+use super::tuning::{DELAY_PER_PROBATION_S, LONG_PARTITION_S, MAX_PROBATION_S};
+use crate::time::Instant;
+use crate::wire::control::Root;
+
+#[derive(Default)]
+pub(super) struct Probation {
+    /// Whether the node has restarted, and has not been in a majority since.
+    pub has_restarted: bool,
+    /// Whether the node has lost all its neighbours since it was last in a majority.
+    pub is_isolated: bool,
+    /// The members of a region that was cut off have to relay for each other, so this holds only after an isolation.
+    is_kept_as_leaf: bool,
+    ends_at: Instant,
+    /// The least delay that the node advertises.
+    pub min_delay_s: f64,
+}
+
+impl Probation {
+    /// Records that the node has joined a majority after `partition_s` without one.
+    pub fn end_partition(&mut self, now: Instant, partition_s: f64) {
+        if partition_s > LONG_PARTITION_S {
+            (self.ends_at, self.is_kept_as_leaf) =
+                (now.add_seconds(partition_s.min(MAX_PROBATION_S)), self.is_isolated);
+        }
+        (self.has_restarted, self.is_isolated) = (false, false);
+        self.update_delay(now);
+    }
+
+    /// Called periodically.
+    pub fn update_delay(&mut self, now: Instant) {
+        let remaining_s = if self.is_kept_as_leaf { self.ends_at.get_seconds_since(now) } else { 0.0 };
+        self.min_delay_s = DELAY_PER_PROBATION_S * remaining_s;
+    }
+}
+
+impl Forest {
+    /// Returns whether this node may take a tree from `root`, if it has the higher priority.
+    pub(super) fn may_replace_root(&self, now: Instant, root: Root) -> bool {
+        if !root.has_majority {
+            return !self.probation.has_restarted;
+        }
+        now >= self.probation.ends_at
+            && self.minority_since.is_none_or(|since| now.get_seconds_since(since) <= LONG_PARTITION_S)
+    }
+}

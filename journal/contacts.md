@@ -1,0 +1,59 @@
+# Short contacts, and camps that are away
+
+All figures are from the simulator with 100 servers, on the tuning seeds 21 to 34. Each is a single run.
+
+## A short contact carries orders first
+
+On `contact-windows` a tenth of the camps are connected for 15 minutes every 2 hours. A camp is owed 500 to 1,200 urgent messages and five times as
+many normal ones, through a shared modem of 600 to 2,000 bps. The figure is the worst server's urgent p99, previews included. It is about 6,500 s if every
+camp gets its urgent messages in each contact, and 9,000 s or more if one camp misses 1% of them once.
+
+| Step | Seed 21 | 22 | 23 | 24 | 25 |
+|---|---|---|---|---|---|
+| Catch-up in log order | 26,414 | | | | |
+| Each supplier sends its urgent backlog first | 24,196 | 27,443 | 18,966 | | |
+| The changes below, except the last three | 22,884 | 25,626 | 12,951 | | |
+| A lost urgent message keeps its priority | 6,571 | 11,889 | 10,420 | 6,578 | |
+| A link with an urgent backlog leads on the supplier's modem | 6,591 | 10,490 | 6,595 | 6,518 | 9,059 |
+
+The largest cause was a bug that the first design hid. The suppliers overran the camp's modem, a quarter of the frames were lost, and a lost urgent
+message went back into the normal backlog. We had blamed the trees, and had changed them first. Those changes help the other servers, so they stay.
+
+| Part | Without it | With it |
+|---|---|---|
+| `Pause` of normal catch-up on the receiver's other links, seeds 21 to 24 | 11,078, 12,006, 12,328, 12,076 | 6,571, 11,889, 10,420, 6,578 |
+| Urgent catch-up takes the guaranteed fifth of a full link | 6,625, 12,121, 16,312, 12,947 | the same |
+| A returning camp takes no root. Bystanders' p99 and worst window, seed 21 | 66, 247 | 37, 159 |
+| It advertises a delay, which keeps it a leaf | 45, 159 | the same |
+| The catch-up of the whole shared modem counts in a parent's cost | 41, 159 | the same |
+
+Before the last three, one returning camp took 214 grafts in its contact, and relayed 1,100 messages through a transmitter that was already full.
+
+| Rejected | Result |
+|---|---|
+| A paused link also defers the live messages of logs that have a backlog | 6,534, 10,220, 13,305, 9,588: no gain |
+| No voluntary moves while urgent catch-up arrives | 9,611, 12,307, 6,491, 11,610, 12,756. A camp grafts onto the first neighbour that answers, and has to spread from there |
+| Subscribe to urgent messages only, then widen | Not built. Every relay on the path would request each log twice |
+
+## Carrying messages for a camp that is away
+
+On `offset-schedules` a region is connected for 15 minutes an hour, and six of its camps run during 15 other minutes. The figure is the worst server's p99.
+
+| Step | Seed 21 | 22 | 25 | 26 | 31 |
+|---|---|---|---|---|---|
+| Nothing is fetched for an absent child | 43,935 | | | | |
+| The parent keeps the child's rooms and requests | 31,847 | 9,082 | 39,108 | 31,826 | |
+| A restarted server takes no tree from a minority's root, and new logs are fetched too | 31,848 | 7,776 | 9,275 | 10,179 | 23,398 |
+| The children of a minority's root fetch for it | | | 10,016 | 7,665 | 15,056 |
+
+A camp that was the root of its region's tree kept its own messages, since nothing climbs beyond a root, and took them away when it stopped.
+Without that change alone, seeds 25 and 26 have 39,073 and 31,836 s.
+
+The target of 5,400 s is missed. The worst server's urgent p99 is 4,540 to 4,620 s, where the limit is about 4,500 s. The normal messages that are late are mostly those of
+*islands*: servers outside the region whose only links lead into it, so that they too are connected for 15 minutes an hour, over 100 to 300 bps. Six of the nine seeds examined
+have one as their worst server. On seed 21, four servers share 500 bps, and those links are busy for the whole contact. A maximum flow over the schedule, at 155 bits a message and for one
+server at a time, shows that seeds 28, 30 and 33 need 1.2 to 1.8 times the airtime that exists. The other late servers are camps behind other camps.
+
+Absent servers' messages are ordinary live messages on their way, because a relay that skipped them would have to hold the later ones of their origin. They yield to
+present servers only through the suspension under congestion. That changes this scenario by less than the spread of its seeds: 9,082 and 21,309 s with it on seeds 22 and 23,
+and 8,031 and 22,379 s without.
