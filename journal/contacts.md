@@ -49,10 +49,10 @@ On `offset-schedules` a region is connected for 15 minutes an hour, and six of i
 A camp that was the root of its region's tree kept its own messages, since nothing climbs beyond a root, and took them away when it stopped.
 Without that change alone, seeds 25 and 26 have 39,073 and 31,836 s.
 
-The target of 5,400 s is missed. The worst server's urgent p99 is 4,540 to 4,620 s, where the limit is about 4,500 s. The normal messages that are late are mostly those of
-*islands*: servers outside the region whose only links lead into it, so that they too are connected for 15 minutes an hour, over 100 to 300 bps. Six of the nine seeds examined
+The target of 5,400 s is missed. The worst server's urgent p99 is 4,540 to 4,620 s, where the limit is about 4,500 s. Many of the normal messages that are late are those of
+*islands*: servers outside the region whose only links lead into it, so that they too are connected for 15 minutes an hour, over 100 to 300 bps. Five of the ten seeds examined
 have one as their worst server. On seed 21, four servers share 500 bps, and those links are busy for the whole contact. A maximum flow over the schedule, at 155 bits a message and for one
-server at a time, shows that seeds 28, 30 and 33 need 1.2 to 1.8 times the airtime that exists. The other late servers are camps behind other camps.
+server at a time, shows that seeds 28, 30 and 33 need 1.2 to 1.8 times the airtime that exists. The other worst servers are scheduled camps, most of them behind thin links or other camps; we did not trace each.
 
 Absent servers' messages are ordinary live messages on their way, because a relay that skipped them would have to hold the later ones of their origin. They yield to
 present servers only through the suspension under congestion. That changes this scenario by less than the spread of its seeds: 9,082 and 21,309 s with it on seeds 22 and 23,

@@ -279,6 +279,9 @@ mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
 
+    use super::{LinkId, Network, Record};
+    use crate::wire::control::ModemSharing;
+
     /// Runs of zeros select the long codes, and so the rare record types and the large values.
     fn generate_bytes(max_length: usize) -> impl Strategy<Value = Vec<u8>> {
         vec(prop_oneof![6 => any::<u8>(), 1 => 0..16u8, 1 => Just(0)], 0..max_length)
@@ -287,6 +290,21 @@ mod tests {
     #[test]
     fn unedited_state_is_accepted() {
         assert!(super::run_on_edited_state(&[]));
+    }
+
+    #[test]
+    fn unknown_optional_record_is_skipped_and_session_continues() {
+        let mut network = Network::new(1);
+        network.advance_time(90);
+        let session_count = network.get_link(1, LinkId(1)).counters.established_sessions;
+        let control = &mut network.get_link(0, LinkId(0)).session.as_mut().unwrap().control;
+        let modem = ModemSharing { bps: 300, line_bps: 1200, link_count: 4 };
+        control.enqueue_record(Record::Optional { kind: 1000, body: vec![0xff; 20].into() });
+        control.enqueue_record(Record::Modem(modem));
+        network.advance_time(30);
+        let receiver = network.get_link(1, LinkId(1));
+        assert_eq!(receiver.path.peer_modem, Some(modem), "the following record was not processed");
+        assert_eq!((receiver.counters.established_sessions, receiver.counters.malformed_frames), (session_count, 0));
     }
 
     proptest! {

@@ -6,6 +6,8 @@ pub mod congestion;
 pub mod control;
 pub mod descriptor;
 pub mod fields;
+#[cfg(test)]
+mod fixtures;
 pub mod frame;
 pub mod health;
 pub mod hint;
