@@ -16,8 +16,10 @@ const ORIGIN_INTERVAL_S: f64 = 600.0;
 const RELAY_INTERVAL_S: f64 = 480.0;
 /// A relay stops waiting for a neighbour after this time.
 const ANSWER_TIMEOUT_S: f64 = 450.0;
-/// A relay passes on the answers so far at this interval, so that one slow branch does not hide the others.
-const REPORT_INTERVAL_S: f64 = 120.0;
+/// A relay merges answers for this long. It then passes on what it has, so that one slow branch does not hide the others.
+const MERGE_TIMEOUT_S: f64 = 120.0;
+/// The least time between such partial reports. It is short, because each relay above a slow branch adds it.
+const REPORT_INTERVAL_S: f64 = 10.0;
 /// An answer outlasts one round that misses its server, as when a subtree moves.
 const ANSWER_LIFETIME_S: f64 = 3.0 * ORIGIN_INTERVAL_S;
 /// Keeps a report below the length limit of an item on a net.
@@ -167,10 +169,12 @@ impl Survey {
             self.ask_neighbors(view, Some(target), f64::INFINITY);
             let age_s = view.now.get_seconds_since(query.received_at);
             // An answer stands for ten minutes, and a start usually ends within seconds.
-            let is_waiting = view.is_starting && age_s < REPORT_INTERVAL_S
+            let is_waiting = view.is_starting && age_s < MERGE_TIMEOUT_S
                 || self.sent_queries.iter().any(|(&neighbor, sent)| neighbor != target && sent.is_pending);
             let is_final = !is_waiting || age_s >= ANSWER_TIMEOUT_S;
-            if is_final || view.now.get_seconds_since(query.reported_at) >= REPORT_INTERVAL_S {
+            if is_final
+                || age_s >= MERGE_TIMEOUT_S && view.now.get_seconds_since(query.reported_at) >= REPORT_INTERVAL_S
+            {
                 self.send_report(view, target, &query, is_final);
                 (query.reported_at, query.reported_number) = (view.now, Some(self.report_count));
             }
