@@ -93,6 +93,65 @@ separates them. In 12-server tests the surge price left the bottleneck idle (98 
 Slow start alone took `burst` from 367 and 407 s to 38 and 40 s. Discounting the backlog of a restart took `blackout` from
 about 1,000 refusals to 0. `laggard` refuses 15 to 120 sends with and without all this.
 
+## A price for each room
+
+All figures are from the simulator with 300 servers, one run each, in seconds. "Preview" is the p99 until an urgent message is shown or held.
+The constants were chosen on seeds 21 to 25.
+
+The design above did not hold on other seeds. With sends until 3,000 s:
+
+| Seeds 21, 22 | `overload` | `radio-overload` | `nets-overload` |
+|---|---|---|---|
+| Before the general price moved to the root | 666, 625 | 1,710, 1,730 | 6,448 (seed 21; nothing was refused) |
+| The design above (55c3469) | 290, 235 | 1,372, 1,184 | 1,274, 958 |
+
+The reports showed why. On `overload` seed 21, 49% of the slowest deliveries crossed one 100 bps link. On `radio-overload` seed 22 they queued
+at one gateway's radio for 1,100 s. The general price followed the mean of the slowest 2% to 20%, which ignores both. And with one debt a server,
+a higher price for one room could not have helped: a server in debt refused all rooms alike, so its accepted mix was its offered mix. Small rooms fell
+from 110 to 15 messages in 30 s whenever they had any price.
+
+| Way to tell rooms apart | Verdict |
+|---|---|
+| A token bucket for each room and server | A server sends too rarely in one room. Prices would be hours, and each bucket's first token is a burst. Not built |
+| One bucket, and a send needs its cost in tokens | Cheap sends starve expensive rooms at a busy server. Not built |
+| A debt for each room, replayed from the server's last sends at present prices | Kept. It also replaces the two special rules for rising and falling prices |
+
+With that, a room's price became the general price times a factor for its size and one for its slowest members. The general price became a multiple of
+the interval at which servers sent before the overload: 200 s had been 3.3 such intervals on `overload`, and 1 on `radio-overload`, where it refused almost nothing.
+These three changes were only measured together. The rows then change one thing each, or what they name:
+
+| Variant | `overload` 21, 22, 23 | `radio-overload` 21, 22 |
+|---|---|---|
+| First version: price exponent 0.8, tail factor (t / 60 s)² | 252 | -, 382 |
+| Tail from 40 s | -, 181 | 426, 339 |
+| Twice the general price | 201 | 414, 360 |
+| Half the general price, tail from 35 s and up to 40 | -, 208; large rooms swing by 3.1 | 494, 375 |
+| 1.5 times the price, tail from 50 s, and a surge needs no delayed server if it fills the root's link | 186, 113, 129 | 410 |
+| That, with 2.5 times the price and exponents of 0.4 and 1.5 | 114, 79, 92 | 360 |
+| That, with twice the price, exponents of 0.3 and 1.2, tail from 35 s, a higher surge price and release in 300 s | 97, 67, 81 | 320 |
+| **The same with release in 120 s** | **94, 68** | **306, 263** |
+| Release in 240 s and a surge price of 7 intervals | 88; refusals last 5 minutes longer | 321, 252 |
+
+A high price with a low gain beat a low price with a high gain. The reports are minutes old, so a steep response oscillates. Accepted messages rose
+from 8.3 to over 10 a second in the worst window although the delay fell, because rooms without a late member are no longer refused for the others.
+
+### Wrong guesses
+
+- **A message's age tells live traffic from catch-up.** Wall clocks on nets are wrong by up to an hour, so the root counted between none and a quarter of the
+  messages, and the surge was noticed after 150 s. Using the live flag took `nets-overload` from 739 and 678 to 358 and 344 (seeds 21, 23). We first blamed
+  the share of rooms that the root receives. The estimate from sequence numbers gained nothing there by itself, and stays because it makes the base interval independent of the root.
+- **A smaller allowance for a net's turn finds an overload sooner.** At 0.75 cycles, `nets-overload` seed 21 had a p99 of 148 s, but only because the price had
+  started at the ordinary load. The smaller allowance now applies only once there is a general price.
+- **A surge and a few delayed servers mean an overload.** No preset has a quiet period. With 5% of the traffic until 1,800 s and the ordinary peak after it, `peak` refused
+  2,916 of 6,000 sends: the trees need a few minutes to adapt, which delays up to a quarter of the servers, and the refusals then made each recovery look like a new surge.
+  Only delay from before a surge now counts, and a quiet time no longer sets the base rate.
+- **Any root may judge a surge.** On `chaos` the root of a small partition took its healing for one. A root in a minority now computes no price.
+- **The urgent quota can follow the price.** At a twentieth of the room's price, or a share that grew with the delay, it refused 180 to 1,300 urgent messages on
+  `nets-overload`, where they were not the cause. It also failed where they were: with 64% of `overload`'s burst urgent, the p99 was 1,101 s and the preview 415 s.
+  The root now measures the urgent rate itself, which gives 152 and 68 s. With the threshold at 1.0 instead of 1.3 times the base rate it gives 123 and 65 s, but that is too near the ordinary burst's 0.7.
+- **Charging a long message by its bits is enough.** It was accepted on a debt of zero, and then closed its camp for hours. Limiting its cost to 300 s was not enough either:
+  a quiet server on a full 300 bps link had a price under 0.7 s, and accepted 8 kB. Any price now refuses it.
+
 ## Not tried
 
 Shortest-first order. Queueing

@@ -40,3 +40,16 @@ price, rooms that a neighbour fetches anyway are free. Longer frames gained noth
 - A region makes 20 to 50 moves a server while it catches up.
 - One run with 100 servers, on the code of commit 6255be5, stalled with idle links until the six-hour aging of logs. The
   same scenario did not stall on later code, and the cause is not known.
+
+## The full-size test
+
+**A server in every room** returns on two 2 kbps links after two hours, and is owed 36,000 messages:
+
+    cargo test --release -p thicket-sim --test simulation catch_up -- --ignored --nocapture
+
+| Figure | Result |
+|---|---|
+| Catch-up | 1,974 s; the backlog over the spare capacity is 1,883 s |
+| With a further cut and a restart of each end | 2,187 s; no message crosses a link twice |
+| p99 of live messages to it and from it, until shown or held | 17 s and 14 s |
+| Heap early, late and after catch-up | 162, 163 and 149 kB; a supplier's 884, 851 and 866 kB |

@@ -46,6 +46,8 @@ pub enum BusyReason {
     OriginBacklog,
     #[error("the links toward this room's servers are congested")]
     Congestion,
+    #[error("the links toward this room's servers are too congested for a message of this length; send a shorter one")]
+    MessageLength,
 }
 
 /// Why a message was not accepted. A refused message leaves no trace.

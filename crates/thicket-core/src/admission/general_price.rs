@@ -1,8 +1,9 @@
-//! Finds the one price of all large rooms in an overload of the whole federation.
+//! Finds the price that all rooms pay in an overload of the whole federation, and the urgent quota that fits it.
 //!
-//! The root of the signal's tree computes it, since the list of delayed servers reaches thin camps minutes late. The price
-//! follows the delay of the slowest servers smoothly and ahead of its trend, so that the accepted rate settles.
+//! The root of the signal's tree computes both, since the list of delayed servers reaches thin camps minutes late. They are
+//! multiples of the interval at which servers sent before the overload, so they suit a federation of any capacity.
 
+use super::traffic::Traffic;
 use super::tuning::*;
 use crate::time::Instant;
 use crate::wire::congestion::LEVEL_COUNT;
@@ -17,118 +18,157 @@ pub fn encode_price(level: u8, price_s: f64) -> u8 {
     if (exact - f64::from(level)).abs() < 0.7 { level } else { exact.round() as u8 }
 }
 
-/// The rate of new messages that reach this server. A surge shows an overload a minute before most queues do.
-#[derive(Default)]
-struct Traffic {
-    /// Since the last update.
-    message_count: u32,
-    recent_rate: f64,
-    mean_rate: f64,
-    /// The time since the first message, up to [`MEAN_RATE_MEMORY_S`].
-    observed_s: f64,
-}
-
-impl Traffic {
-    fn update_rates(&mut self, elapsed_s: f64) {
-        if elapsed_s > 0.0 && (self.observed_s > 0.0 || self.message_count > 0) {
-            let rate = f64::from(std::mem::take(&mut self.message_count)) / elapsed_s;
-            self.observed_s = (self.observed_s + elapsed_s).min(MEAN_RATE_MEMORY_S);
-            self.recent_rate += (rate - self.recent_rate) * (elapsed_s / RECENT_RATE_MEMORY_S).min(1.0);
-            self.mean_rate += (rate - self.mean_rate) * (elapsed_s / self.observed_s).min(1.0);
-        }
-    }
-
-    fn is_surging(&self) -> bool {
-        self.observed_s >= MEAN_RATE_MEMORY_S / 2.0
-            && self.recent_rate >= (SURGE_FACTOR * self.mean_rate).max(MIN_SURGE_RATE)
-    }
-}
-
 #[derive(Default)]
 pub struct GeneralPrice {
-    traffic: Traffic,
-    /// The mean rate of messages when the overload began.
-    onset_rate: f64,
-    price_s: f64,
+    pub traffic: Traffic,
+    /// The rate of messages that the federation carried before the overload began, in total and as the root received it.
+    base_rate: f64,
+    received_base_rate: f64,
+    /// The price, and the interval of the urgent quota.
+    prices_s: [f64; 2],
     smoothed_delay_s: f64,
+    smoothed_rate: f64,
+    /// The mean share of the servers that are delayed, outside surges and overloads.
+    mean_share: f64,
     updated_at: Instant,
     general_until: Instant,
 }
 
 impl GeneralPrice {
-    /// Counts a message that was sent within the last minutes.
-    pub fn record_message(&mut self) {
-        self.traffic.message_count = self.traffic.message_count.saturating_add(1);
+    pub fn new(now: Instant) -> Self {
+        Self { updated_at: now, ..Self::default() }
     }
 
-    /// `delays_s` has one entry for each of `server_count` servers that is delayed and has not fallen behind.
-    pub fn update_price(&mut self, now: Instant, mut delays_s: Vec<f64>, server_count: usize) -> f64 {
+    /// Returns the price and the interval of the urgent quota.
+    ///
+    /// `delays_s` has one entry for each of `server_count` servers that is delayed and has not fallen behind. `link_bps` is the
+    /// rate of this server's fastest link.
+    pub fn update_prices(&mut self, now: Instant, delays_s: Vec<f64>, server_count: usize, link_bps: f64) -> [f64; 2] {
         let elapsed_s = now.get_seconds_since(std::mem::replace(&mut self.updated_at, now));
         self.traffic.update_rates(elapsed_s);
         let share = delays_s.len() as f64 / server_count as f64;
+        let is_surge = self.update_overload(now, elapsed_s, share, link_bps, server_count);
+        let delay_ratio = self.predict_delay_s(elapsed_s, delays_s, server_count) / REFERENCE_DELAY_S;
+        let price_factor = REFERENCE_PRICE_FACTOR * delay_ratio.powf(PRICE_EXPONENT).max(delay_ratio);
+        let price_factor = price_factor.max(if is_surge { SURGE_PRICE_FACTOR } else { 0.0 });
+        let urgent_ratio = self.traffic.recent_urgent_rate / self.received_base_rate.max(MIN_URGENT_BASE_RATE);
+        let urgent_factor = (urgent_ratio / URGENT_RATE_RATIO).powf(URGENT_EXPONENT).min(MAX_URGENT_FACTOR);
+        let base_interval_s = if now < self.general_until {
+            (server_count as f64 / self.base_rate).min(MAX_BASE_INTERVAL_S)
+        } else {
+            0.0
+        };
+        for (price_s, factor) in self.prices_s.iter_mut().zip([price_factor, urgent_factor]) {
+            let floor_s = *price_s * (-elapsed_s / RELEASE_S).exp();
+            *price_s = (factor * base_interval_s).max(floor_s).min(decode_price_s(LEVEL_COUNT - 1));
+        }
+        self.prices_s
+    }
+
+    /// Starts or prolongs the overload, given the `share` of servers that are delayed. Returns whether traffic is surging beyond
+    /// the capacity.
+    fn update_overload(
+        &mut self,
+        now: Instant,
+        elapsed_s: f64,
+        share: f64,
+        link_bps: f64,
+        server_count: usize,
+    ) -> bool {
+        let (traffic, get_weight) = (&self.traffic, |memory_s: f64| (elapsed_s / memory_s).min(1.0));
+        let (rate, is_overloaded) = (traffic.estimate_total_rate(), now < self.general_until);
+        self.smoothed_rate += (rate - self.smoothed_rate) * get_weight(LASTING_RATE_MEMORY_S);
+        if is_overloaded {
+            // A base rate that was too low would otherwise keep the price for as long as the traffic lasts.
+            self.base_rate += (traffic.total_mean_rate - self.base_rate).max(0.0) * get_weight(BASE_RATE_MEMORY_S);
+        } else {
+            self.base_rate = traffic.total_mean_rate.max(MIN_BASE_RATE_SHARE * rate);
+            self.received_base_rate = traffic.mean_rate.max(MIN_BASE_RATE_SHARE * traffic.recent_rate);
+            if !traffic.is_surging() {
+                self.mean_share += (share - self.mean_share) * get_weight(MEAN_RATE_MEMORY_S);
+            }
+        }
+        let exceeds_capacity =
+            self.mean_share >= SURGE_MEAN_SHARE || rate * PRICED_MESSAGE_BITS >= SURGE_LINK_SHARE * link_bps;
+        let is_surge = traffic.is_surging() && exceeds_capacity && server_count >= MIN_SURGE_SERVER_COUNT;
+        let is_lasting =
+            self.smoothed_rate > LASTING_RATE_FACTOR * self.base_rate || share >= self.mean_share + LASTING_SHARE;
+        if is_surge || share >= GENERAL_ONSET_SHARE || is_overloaded && is_lasting {
+            self.general_until = now.add_seconds(GENERAL_TIMEOUT_S);
+        }
+        is_surge
+    }
+
+    /// Returns the mean delay of the slowest servers, extrapolated from its trend.
+    fn predict_delay_s(&mut self, elapsed_s: f64, mut delays_s: Vec<f64>, server_count: usize) -> f64 {
         let [start, end] = [TAIL_START_SHARE, TAIL_END_SHARE].map(|share| (share * server_count as f64) as usize);
         delays_s.sort_unstable_by(|left, right| right.total_cmp(left));
         let delay_s = delays_s.iter().take(end).skip(start).sum::<f64>() / (end - start) as f64;
         self.smoothed_delay_s += (delay_s - self.smoothed_delay_s) * (1.0 - (-elapsed_s / TREND_MEMORY_S).exp());
-        let predicted_s = (delay_s + (delay_s - self.smoothed_delay_s) * PREDICTION_S / TREND_MEMORY_S).max(0.0);
-        let mut target_s = REFERENCE_PRICE_S * (predicted_s / REFERENCE_DELAY_S).powf(PRICE_EXPONENT);
-
-        let is_surge =
-            self.traffic.is_surging() && share >= SURGE_ONSET_SHARE && server_count >= MIN_SURGE_SERVER_COUNT;
-        if now >= self.general_until {
-            self.onset_rate = self.traffic.mean_rate;
-        } else if target_s >= REFERENCE_PRICE_S / 4.0 && self.traffic.mean_rate > self.onset_rate {
-            // Without the condition on the rate, a few servers that are always slow would keep the price for ever.
-            self.general_until = now.add_seconds(GENERAL_TIMEOUT_S);
-        }
-        if is_surge || share >= GENERAL_ONSET_SHARE {
-            self.general_until = now.add_seconds(GENERAL_TIMEOUT_S);
-        }
-        if now >= self.general_until {
-            target_s = 0.0;
-        } else if is_surge {
-            target_s = target_s.max(SURGE_PRICE_S);
-        }
-        let floor_s = self.price_s * (-elapsed_s / RELEASE_S).exp();
-        self.price_s = target_s.max(floor_s).min(decode_price_s(LEVEL_COUNT - 1));
-        self.price_s
+        (delay_s + (delay_s - self.smoothed_delay_s) * PREDICTION_S / TREND_MEMORY_S).max(0.0)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::message::{Priority, ServerId};
+
+    const FAST_LINK_BPS: f64 = 1e6;
 
     /// Returns the price after `duration_s` at `rate` messages a second, in which `delayed_count` of 300 servers have
     /// `delay_s`.
-    fn run_period(price: &mut GeneralPrice, duration_s: u32, rate: u32, delayed_count: usize, delay_s: f64) -> f64 {
+    fn run_period(price: &mut GeneralPrice, duration_s: u32, rate: u16, delayed_count: usize, delay_s: f64) -> f64 {
         for _ in 0..duration_s {
-            (0..rate).for_each(|_| price.record_message());
-            price.update_price(price.updated_at.add_seconds(1.0), vec![delay_s; delayed_count], 300);
+            (0..rate).for_each(|origin| price.traffic.record_message(ServerId(origin), Priority::Normal, 1));
+            price.update_prices(price.updated_at.add_seconds(1.0), vec![delay_s; delayed_count], 300, FAST_LINK_BPS);
         }
-        price.price_s
+        price.prices_s[0]
     }
 
     #[test]
     fn few_slow_servers_cause_price_only_after_surge() {
         let mut price = GeneralPrice::default();
-        assert_eq!(run_period(&mut price, 900, 5, 30, 300.0), 0.0);
-        assert!(run_period(&mut price, 15, 25, 30, 300.0) >= SURGE_PRICE_S);
-        assert_eq!(encode_price(7, run_period(&mut price, 2400, 4, 30, 300.0)), 0);
+        assert_eq!(run_period(&mut price, 900, 6, 30, 300.0), 0.0);
+        assert!(run_period(&mut price, 15, 30, 30, 300.0) >= SURGE_PRICE_FACTOR * 300.0 / 7.0);
+        assert_eq!(encode_price(7, run_period(&mut price, 3600, 5, 30, 300.0)), 0);
     }
 
     #[test]
-    fn surge_without_delay_causes_no_price() {
-        let mut price = GeneralPrice::default();
-        run_period(&mut price, 900, 5, 0, 0.0);
-        assert_eq!(run_period(&mut price, 60, 100, 0, 0.0), 0.0);
+    fn surge_without_delay_causes_price_only_on_slow_links_and_from_many_origins() {
+        for (link_bps, origin_count, has_price) in [(2000.0, 50, true), (2000.0, 2, false), (FAST_LINK_BPS, 50, false)]
+        {
+            let mut price = GeneralPrice::default();
+            run_period(&mut price, 900, 5, 0, 0.0);
+            (0..500)
+                .for_each(|index| price.traffic.record_message(ServerId(index % origin_count), Priority::Normal, 1));
+            let [price_s, _] = price.update_prices(price.updated_at.add_seconds(10.0), Vec::new(), 300, link_bps);
+            assert_eq!(price_s > 0.0, has_price, "link_bps={link_bps} origin_count={origin_count}");
+        }
+    }
+
+    #[test]
+    fn urgent_quota_shrinks_only_if_urgent_messages_alone_exceed_earlier_rate() {
+        for (urgent_count, is_reduced) in [(3, false), (15, true)] {
+            let (mut price, mut interval_s) = (GeneralPrice::default(), 0.0);
+            run_period(&mut price, 900, 5, 0, 0.0);
+            for _ in 0..60 {
+                for origin in 0..25 {
+                    let priority = if origin < urgent_count { Priority::Urgent } else { Priority::Normal };
+                    price.traffic.record_message(ServerId(origin), priority, 1);
+                }
+                [_, interval_s] = price.update_prices(price.updated_at.add_seconds(1.0), Vec::new(), 300, 2000.0);
+            }
+            assert_eq!(interval_s > SERVER_QUOTA_INTERVAL_S, is_reduced, "interval_s={interval_s}");
+        }
     }
 
     #[test]
     fn price_leads_rising_delay_settles_and_ends() {
         let mut price = GeneralPrice::default();
-        assert!(run_period(&mut price, 1, 5, 150, REFERENCE_DELAY_S) > 1.5 * REFERENCE_PRICE_S);
-        assert!((run_period(&mut price, 900, 5, 150, REFERENCE_DELAY_S) - REFERENCE_PRICE_S).abs() < 1.0);
-        assert_eq!(encode_price(7, run_period(&mut price, 900, 5, 0, 0.0)), 0);
+        let steady_price_s = REFERENCE_PRICE_FACTOR * 300.0 / 5.0;
+        assert!(run_period(&mut price, 1, 5, 150, REFERENCE_DELAY_S) > 1.2 * steady_price_s);
+        assert!((run_period(&mut price, 900, 5, 150, REFERENCE_DELAY_S) - steady_price_s).abs() < 1.0);
+        assert_eq!(encode_price(7, run_period(&mut price, 1800, 5, 0, 0.0)), 0);
     }
 }

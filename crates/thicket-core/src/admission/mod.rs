@@ -1,4 +1,4 @@
-//! Decides whether a send is accepted or answered with `busy`. `docs/overload.md` describes the policy.
+//! Decides whether a send is accepted or answered with `busy`. `docs/protocol-admission.md` describes the policy.
 
 mod backlog;
 mod general_price;
@@ -6,6 +6,8 @@ mod pricing;
 mod rate_limit;
 mod signal;
 mod slow_start;
+mod tail_delays;
+mod traffic;
 mod tuning;
 
 use std::time::Duration;
@@ -13,7 +15,7 @@ use std::time::Duration;
 use backlog::Backlog;
 use general_price::{decode_price_s, encode_price};
 use pricing::Prices;
-use rate_limit::RateLimiter;
+use rate_limit::{RateLimiter, is_too_long};
 use signal::Signal;
 use slow_start::SlowStart;
 use tuning::*;
@@ -23,7 +25,7 @@ use crate::config::Config;
 use crate::event::{BusyReason, SendError};
 use crate::federation::Federation;
 use crate::log::Logs;
-use crate::message::{Draft, LinkId, NetId, Priority};
+use crate::message::{Draft, LinkId, Message, NetId, Priority};
 use crate::replication::Replicator;
 use crate::replication::View;
 use crate::storage::Store;
@@ -31,14 +33,19 @@ use crate::time::Instant;
 use crate::wire::congestion::LevelChanges;
 use crate::wire::control::Record;
 
+/// Iterates over the nominal rates of this server's links and nets.
+fn list_rates_bps(config: &Config) -> impl Iterator<Item = f64> {
+    config.links.iter().map(|link| link.bps).chain(config.nets.iter().map(|net| net.bps))
+}
+
 pub struct Admission {
     pub backlog: Backlog,
     pub signal: Signal,
     pub prices: Prices,
     limiter: RateLimiter,
     slow_start: SlowStart,
-    /// The price of large rooms that the children on nets are told.
-    net_price_level: u8,
+    /// The price and the urgent interval that the children on nets are told.
+    net_price_levels: [u8; 2],
     updated_at: Instant,
     has_new_levels: bool,
     /// Keeps hints shed until the last refusal has been reported to its client.
@@ -54,7 +61,7 @@ impl Admission {
             prices: Prices::default(),
             limiter: RateLimiter::default(),
             slow_start: SlowStart::new(config),
-            net_price_level: 0,
+            net_price_levels: [0; 2],
             updated_at: now,
             has_new_levels: false,
             overloaded_until: now,
@@ -67,10 +74,10 @@ impl Admission {
         self.has_new_levels = true;
     }
 
-    /// Counts a new message of another server.
-    pub fn record_message(&mut self, age_minutes: u32) {
-        if age_minutes <= MAX_LIVE_AGE_MINUTES {
-            self.signal.general_price.record_message();
+    /// Counts a new live message of another server, which advanced its log by `sequence_count`.
+    pub fn record_message(&mut self, message: &Message, sequence_count: u32) {
+        if let Some(general_price) = self.signal.general_price.as_mut().filter(|_| message.kind.expires()) {
+            general_price.traffic.record_message(message.id.log.origin, message.priority, sequence_count);
         }
     }
 
@@ -89,22 +96,29 @@ impl Admission {
         let interval_s = if self.has_new_levels { FORWARDING_INTERVAL_S } else { UPDATE_INTERVAL_S };
         if now.get_seconds_since(self.updated_at) >= interval_s {
             (self.updated_at, self.has_new_levels) = (now, false);
-            let nets = broadcaster.measure_congestion(view, |net| NET_WAIT_CYCLES * get_cycle_s(net));
+            let cycle_count = if self.prices.has_general_price() { OVERLOAD_NET_WAIT_CYCLES } else { NET_WAIT_CYCLES };
+            let nets = broadcaster.measure_congestion(view, |net| cycle_count * get_cycle_s(net));
             records = self.signal.update_levels(view, replicator, &nets.attached_delays_s);
-            let delayed_servers: Vec<_> = self.signal.list_delayed_servers().collect();
-            self.prices.update_rooms(now, &view.config.federation, view.logs.get_own_rooms(), &delayed_servers);
-            let general_price_s = decode_price_s(self.signal.price_level.max(nets.price_level));
-            self.prices.set_general_prices(self.signal.outbound_delay_s + nets.upward_delay_s, general_price_s);
-            self.net_price_level = encode_price(self.net_price_level, self.prices.get_large_room_price_s());
-            broadcaster.announce_price(self.net_price_level);
-            self.limiter.set_highest_price(now, self.prices.get_highest_price_s());
+            let [general_price_s, urgent_interval_s] =
+                [0, 1].map(|index| decode_price_s(self.signal.price_levels[index].max(nets.price_levels[index])));
+            let outbound_delay_s = self.signal.outbound_delay_s + nets.upward_delay_s;
+            self.prices.set_general_prices(outbound_delay_s, general_price_s);
+            self.limiter.urgent_interval_s = urgent_interval_s;
+            let (federation, delayed_servers) =
+                (&view.config.federation, Vec::from_iter(self.signal.list_delayed_servers()));
+            self.prices.update_rooms(now, federation, view.logs.get_own_rooms(), &delayed_servers);
+            if !view.config.nets.is_empty() {
+                let prices_s = [self.prices.get_attached_price_s(federation), urgent_interval_s];
+                self.net_price_levels = [0, 1].map(|index| encode_price(self.net_price_levels[index], prices_s[index]));
+                broadcaster.announce_prices(self.net_price_levels);
+            }
         }
         records
     }
 
     /// Returns whether any send could be refused.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        now < self.overloaded_until || self.backlog.is_half_full() || self.prices.get_highest_price_s() >= MIN_PRICE_S
+        now < self.overloaded_until || self.backlog.is_half_full() || self.prices.has_price()
     }
 
     pub fn admit_draft(&mut self, now: Instant, federation: &Federation, draft: &Draft) -> Result<(), SendError> {
@@ -113,7 +127,8 @@ impl Admission {
         } else if draft.kind.is_from_user()
             && let Err(wait_s) = self.charge_draft(now, federation, draft)
         {
-            (BusyReason::Congestion, wait_s.min(MAX_RETRY_AFTER_S))
+            let reason = if wait_s.is_finite() { BusyReason::Congestion } else { BusyReason::MessageLength };
+            (reason, wait_s.min(MAX_RETRY_AFTER_S))
         } else {
             return Ok(());
         };
@@ -122,21 +137,24 @@ impl Admission {
         Err(SendError::Busy { reason, retry_after: Duration::from_secs(wait_s.ceil() as u64) })
     }
 
-    /// Charges `draft` to every limit, or returns the seconds until it could be accepted.
+    /// Charges `draft` to every limit, or returns the seconds until it could be accepted. They are infinite if it is too
+    /// long for the present price.
     fn charge_draft(&mut self, now: Instant, federation: &Federation, draft: &Draft) -> Result<(), f64> {
         let (price_s, member_count) =
             (self.prices.get_price_s(federation, draft.room), self.prices.count_members(federation, draft.room));
         let wait_s = if member_count >= WIDE_ROOM_SIZE { self.slow_start.get_wait_s(now, &draft.user) } else { 0.0 };
         let is_limited = wait_s > 0.0 || price_s >= MIN_PRICE_S;
         let quota_result = match draft.priority {
-            Priority::Urgent if is_limited => self.limiter.charge_urgent_quota(now, draft, price_s),
+            Priority::Urgent if is_limited => self.limiter.charge_urgent_quota(now, draft),
             _ => Err(f64::INFINITY),
         };
         if let Err(quota_wait_s) = quota_result {
-            let result = if wait_s > 0.0 {
+            let result = if is_too_long(draft, price_s) {
+                Err(f64::INFINITY)
+            } else if wait_s > 0.0 {
                 Err(wait_s)
             } else {
-                self.limiter.charge_draft(now, draft, price_s, member_count >= LARGE_ROOM_SIZE)
+                self.limiter.charge_draft(now, draft, |room| self.prices.get_price_s(federation, room))
             };
             result.inspect_err(|_| self.prices.record_refusal(now)).map_err(|wait_s| wait_s.min(quota_wait_s))?;
         }

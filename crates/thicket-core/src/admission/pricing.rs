@@ -3,13 +3,14 @@
 //! A room becomes congested only when many of its members are delayed, since a few slow ones should fall behind instead.
 //! From then on the price follows the delays of all members.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 
 use rustc_hash::FxBuildHasher;
 
 use super::signal::BEHIND_DELAY_S;
+use super::tail_delays::TailDelays;
 use super::tuning::*;
 use crate::federation::Federation;
 use crate::message::{RoomId, ServerId};
@@ -32,8 +33,8 @@ pub struct Prices {
     /// The highest price in `congested_rooms`.
     highest_room_price_s: f64,
     outbound_price_s: f64,
-    /// The least price of large rooms.
     general_price_s: f64,
+    tail_delays: TailDelays,
     updated_at: Instant,
     binding_until: Instant,
 }
@@ -53,18 +54,6 @@ impl Prices {
         self.general_price_s = general_price_s;
     }
 
-    /// In a general overload the list of delayed servers lags, so a room's own price may raise the general one only so far.
-    fn combine_prices(&self, room_price_s: f64) -> f64 {
-        let limit_s =
-            if self.general_price_s > 0.0 { MAX_ROOM_PRICE_FACTOR * self.general_price_s } else { MAX_PRICE_S };
-        room_price_s.min(limit_s).max(self.general_price_s)
-    }
-
-    /// Returns the highest price of a large room, without the outbound price.
-    pub fn get_large_room_price_s(&self) -> f64 {
-        self.combine_prices(self.highest_room_price_s)
-    }
-
     /// `delayed_servers` lists each server that reports a delay, with that delay in seconds.
     pub fn update_rooms(
         &mut self,
@@ -74,26 +63,36 @@ impl Prices {
         delayed_servers: &[(ServerId, f64)],
     ) {
         self.server_sets.retain(|_, (_, expires_at)| now < *expires_at);
-        self.congested_rooms.retain(|room, state| {
-            now < state.expires_at && (own_rooms.contains(*room) || self.server_sets.contains_key(room))
-        });
+        self.tail_delays.start_update(self.has_general_price(), delayed_servers);
         if self.congested_rooms.is_empty()
+            && !self.has_general_price()
             && delayed_servers.iter().map(|(_, delay_s)| delay_s).sum::<f64>() < ONSET_MARGIN_S
         {
             self.highest_room_price_s = 0.0;
             return;
         }
+        // A server that follows only the urgent messages of a room can still send to it.
+        let indexes = own_rooms.iter().filter_map(|room| room.get_configured_index().or(room.get_urgent_index()));
+        let configured_rooms =
+            indexes.filter(|&index| index < federation.get_rooms().len()).map(RoomId::from_configured_index);
+        let rooms = BTreeSet::from_iter(configured_rooms.chain(self.server_sets.keys().copied()));
+        self.congested_rooms.retain(|room, state| now < state.expires_at && rooms.contains(room));
         let mut delays = Vec::with_capacity(delayed_servers.len());
-        let configured_rooms = own_rooms.iter().filter(|room| room.get_configured_index().is_some());
-        for room in configured_rooms.chain(self.server_sets.keys().copied()).collect::<Vec<_>>() {
+        for room in rooms {
             let members = self.find_members(federation, room);
             let is_member = |server| match room.get_configured_index() {
                 Some(_) => federation.get_configured_rooms(server).is_some_and(|rooms| rooms.contains(room)),
                 None => members.is_none_or(|members| members.binary_search(&server).is_ok()),
             };
+            let delayed_members =
+                Vec::from_iter(delayed_servers.iter().copied().filter(|(server, _)| is_member(*server)));
+            let member_count = self.count_members(federation, room);
+            if self.has_general_price() {
+                self.tail_delays.update_room(room, member_count, &delayed_members);
+            }
             delays.clear();
-            delays.extend(delayed_servers.iter().filter(|(server, _)| is_member(*server)).map(|&(_, delay_s)| delay_s));
-            self.update_room(now, room, self.count_members(federation, room), &mut delays);
+            delays.extend(delayed_members.iter().map(|&(_, delay_s)| delay_s));
+            self.update_room(now, room, member_count, &mut delays);
         }
         self.highest_room_price_s = self.congested_rooms.values().map(|state| state.price_s).fold(0.0, f64::max);
         self.updated_at = now;
@@ -143,15 +142,32 @@ impl Prices {
         self.binding_until = now.add_seconds(BINDING_S);
     }
 
-    pub fn get_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
-        let price_s = self.congested_rooms.get(&room).map_or(0.0, |state| state.price_s);
-        let small_room_price_s = SMALL_ROOM_PRICE_SHARE * (self.general_price_s - SMALL_ROOM_EXEMPTION_S);
-        let is_large = self.count_members(federation, room) >= LARGE_ROOM_SIZE;
-        self.outbound_price_s.max(if is_large { self.combine_prices(price_s) } else { price_s.max(small_room_price_s) })
+    /// Returns the factor by which the delay of the slowest members of `room` raises its general price.
+    fn get_tail_factor(&self, room: RoomId) -> f64 {
+        (self.tail_delays.get_delay_s(room) / ROOM_TAIL_DELAY_S).powf(ROOM_TAIL_EXPONENT).max(1.0)
     }
 
-    pub fn get_highest_price_s(&self) -> f64 {
-        self.get_large_room_price_s().max(self.outbound_price_s)
+    pub fn get_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
+        let size_share = (self.count_members(federation, room) as f64 / FULL_PRICE_ROOM_SIZE).min(1.0);
+        let factor = (size_share.powf(ROOM_SIZE_EXPONENT) * self.get_tail_factor(room)).min(MAX_ROOM_PRICE_FACTOR);
+        let room_price_s = self.congested_rooms.get(&room).map_or(0.0, |state| state.price_s);
+        room_price_s.max(self.outbound_price_s).max(factor * self.general_price_s)
+    }
+
+    /// Returns the general price for a child on a net. It knows of no delays, so it pays as this server's median wide room does.
+    pub fn get_attached_price_s(&self, federation: &Federation) -> f64 {
+        let room = self.tail_delays.find_median_room(|room| self.count_members(federation, room) >= WIDE_ROOM_SIZE);
+        let factor =
+            room.map_or(1.0, |room| self.get_tail_factor(room).powf(NET_TAIL_EXPONENT).min(MAX_ROOM_PRICE_FACTOR));
+        (factor * self.general_price_s).max(self.highest_room_price_s)
+    }
+
+    pub fn has_general_price(&self) -> bool {
+        self.general_price_s > 0.0
+    }
+
+    pub fn has_price(&self) -> bool {
+        self.highest_room_price_s.max(self.general_price_s).max(self.outbound_price_s) >= MIN_PRICE_S
     }
 }
 

@@ -1,7 +1,9 @@
 //! Spaces this server's sends by their price, fairly between its users.
 //!
-//! An accepted message adds its price to the server's debt, which falls by one second a second. Every server thus gets
-//! the same rate however often its clients retry, and one that needs less is not refused.
+//! The *debt* for a room is what the server's recent sends would have cost at that room's present price, less one second for
+//! each second since. Every server thus gets the same rate however often its clients retry, and one that needs less is not
+//! refused. The debt is computed from the history of sends, so a new price applies at once in both directions, and a send to
+//! an expensive room closes a cheap one only briefly.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,99 +11,164 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use super::tuning::*;
-use crate::message::Draft;
+use crate::message::{Draft, RoomId};
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
 
-/// A rate at which urgent messages are exempt from the price. Beyond it they are treated as normal ones.
-struct UrgentQuota {
-    interval_s: f64,
-    burst_count: f64,
-}
-
-const SERVER_QUOTA: UrgentQuota = UrgentQuota { interval_s: 8.0, burst_count: 40.0 };
-const USER_QUOTA: UrgentQuota = UrgentQuota { interval_s: 30.0, burst_count: 12.0 };
-
+/// Returns the size of `draft` in typical messages.
 fn compute_weight(draft: &Draft) -> f64 {
     draft.payload.estimate_item_bits() as f64 / PRICED_MESSAGE_BITS
 }
 
+/// Returns the most that one message may cost at `price_s`. It bounds the time for which that message closes a room.
+fn get_max_cost_s(price_s: f64) -> f64 {
+    MAX_COST_S.max(SHORT_MESSAGE_WEIGHT * price_s)
+}
+
+/// Returns whether `draft` is too long to be accepted at `price_s`. A room change never is, since nobody can shorten it.
+pub fn is_too_long(draft: &Draft, price_s: f64) -> bool {
+    let max_weight = (get_max_cost_s(price_s) / price_s).min(LONG_MESSAGE_WEIGHT);
+    price_s >= MIN_PRICE_S && draft.kind.expires() && compute_weight(draft) > max_weight
+}
+
+struct Send {
+    sent_at: Instant,
+    user: Arc<str>,
+    room: RoomId,
+    weight: f64,
+}
+
+/// The last accepted sends, oldest first.
+#[derive(Default)]
+struct SendHistory(VecDeque<Send>);
+
+impl SendHistory {
+    fn record_send(&mut self, now: Instant, draft: &Draft) {
+        if self.0.len() == HISTORY_LENGTH {
+            self.0.pop_front();
+        }
+        let (user, room) = (draft.user.clone(), draft.room);
+        self.0.push_back(Send { sent_at: now, user, room, weight: compute_weight(draft) });
+    }
+
+    /// Returns the debt for a room at `price_s`. Sends that `max_debt_s` would have refused at that price add nothing.
+    fn compute_debt_s(&self, now: Instant, price_s: f64, max_debt_s: f64, get_price_s: impl Fn(RoomId) -> f64) -> f64 {
+        let mut paid_at = Instant::default();
+        for send in &self.0 {
+            // With a linear share, the sends to a cheap room could keep an expensive room closed for ever.
+            let share = (get_price_s(send.room) / price_s).min(1.0).powi(2);
+            let cost_s = (send.weight * share * price_s).min(get_max_cost_s(price_s));
+            let debt_s = paid_at.get_seconds_since(send.sent_at).min(max_debt_s);
+            paid_at = paid_at.max(send.sent_at.add_seconds(debt_s + cost_s));
+        }
+        paid_at.get_seconds_since(now)
+    }
+}
+
 #[derive(Default)]
 pub struct RateLimiter {
-    debt: TokenBucket,
-    highest_price_s: f64,
-    /// The time and the user of the last priced sends, newest first.
-    recent_sends: VecDeque<(Instant, Arc<str>)>,
-    /// The time and the weight of the last sends to large rooms, newest first.
-    large_room_sends: VecDeque<(Instant, f64)>,
-    urgent_debt: TokenBucket,
-    urgent_debts_by_user: FxHashMap<Arc<str>, TokenBucket>,
+    /// The interval of the server's urgent quota that the root has announced, or 0.
+    pub urgent_interval_s: f64,
+    priced_sends: SendHistory,
+    quota_sends: SendHistory,
+    quota_debts_by_user: FxHashMap<Arc<str>, TokenBucket>,
 }
 
 impl RateLimiter {
-    /// Charges `draft` at `price_s`, or returns the seconds until it could be accepted. If its room `is_large`, a later
-    /// general price applies to it too.
-    pub fn charge_draft(&mut self, now: Instant, draft: &Draft, price_s: f64, is_large: bool) -> Result<(), f64> {
+    /// Charges `draft` at the price of its room, or returns the seconds until it could be accepted.
+    pub fn charge_draft(
+        &mut self,
+        now: Instant,
+        draft: &Draft,
+        get_price_s: impl Fn(RoomId) -> f64,
+    ) -> Result<(), f64> {
+        let price_s = get_price_s(draft.room);
         if price_s >= MIN_PRICE_S {
-            self.charge_debt(now, &draft.user, compute_weight(draft) * price_s)?;
-        }
-        if is_large {
-            self.large_room_sends.truncate(RECENT_SEND_COUNT - 1);
-            self.large_room_sends.push_front((now, compute_weight(draft)));
-        }
-        Ok(())
-    }
-
-    /// Reduces the debt in proportion when the highest price falls, or refusals would outlast the congestion by minutes.
-    pub fn set_highest_price(&mut self, now: Instant, price_s: f64) {
-        if price_s < self.highest_price_s {
-            self.debt = TokenBucket::with_deficit(now, self.debt.get_deficit_s(now) * price_s / self.highest_price_s);
-        }
-        // Sends just before the rise count too, or each server would add a further burst to the queues.
-        if price_s > self.highest_price_s {
-            let (mut cost_s, mut debt_s) = (0.0, self.debt.get_deficit_s(now));
-            let sends = self.large_room_sends.iter().map(|&(sent_at, weight)| (now.get_seconds_since(sent_at), weight));
-            for (age_s, weight) in sends.take_while(|&(age_s, _)| age_s < RETROACTIVE_S) {
-                cost_s += weight * price_s;
-                debt_s = debt_s.max((cost_s - age_s).min(MAX_DEBT_S + price_s));
+            let max_debt_s = MAX_DEBT_S.min(MAX_DEBT_WEIGHT * price_s);
+            let wait_s = self.priced_sends.compute_debt_s(now, price_s, max_debt_s, get_price_s)
+                - max_debt_s / f64::from(1 << self.count_halvings(now, &draft.user));
+            if wait_s > 0.0 {
+                return Err(wait_s);
             }
-            self.debt = TokenBucket::with_deficit(now, debt_s);
         }
-        self.highest_price_s = price_s;
-    }
-
-    /// Charges an urgent `draft` to the quotas, or returns the seconds until they would allow it. The server's quota
-    /// shrinks at a high `price_s`, since all servers within theirs can overload the network together.
-    pub fn charge_urgent_quota(&mut self, now: Instant, draft: &Draft, price_s: f64) -> Result<(), f64> {
-        let (user, weight) = (&draft.user, compute_weight(draft));
-        let interval_s = SERVER_QUOTA.interval_s.max(URGENT_PRICE_SHARE * price_s);
-        let server_quota =
-            UrgentQuota { interval_s, burst_count: SERVER_QUOTA.burst_count * SERVER_QUOTA.interval_s / interval_s };
-        self.urgent_debts_by_user.retain(|_, debt| debt.get_deficit_s(now) > 0.0);
-        let user_debt = self.urgent_debts_by_user.entry(user.clone()).or_default();
-        let debts = [(&mut self.urgent_debt, server_quota), (user_debt, USER_QUOTA)];
-        let wait_s = debts
-            .iter()
-            .map(|(debt, quota)| debt.get_deficit_s(now) - quota.interval_s * quota.burst_count)
-            .fold(0.0, f64::max);
-        if wait_s > 0.0 {
-            return Err(wait_s);
-        }
-        debts.into_iter().for_each(|(debt, quota)| debt.spend_seconds(now, weight * quota.interval_s));
+        self.priced_sends.record_send(now, draft);
         Ok(())
     }
 
-    fn charge_debt(&mut self, now: Instant, user: &Arc<str>, cost_s: f64) -> Result<(), f64> {
-        self.recent_sends.retain(|(sent_at, _)| now.get_seconds_since(*sent_at) < RECENT_SEND_TIMEOUT_S);
-        let own_count = self.recent_sends.iter().filter(|(_, sender)| sender == user).count();
-        let halving_count = MAX_HALVING_COUNT * own_count / self.recent_sends.len().max(MAX_HALVING_COUNT);
-        let wait_s = self.debt.get_deficit_s(now) - MAX_DEBT_S / f64::from(1 << halving_count);
+    /// Returns how often the debt limit of `user` is halved, which grows with the user's share of the recent sends.
+    fn count_halvings(&self, now: Instant, user: &Arc<str>) -> usize {
+        let sends = self.priced_sends.0.iter().rev().take(RECENT_SEND_COUNT);
+        let recent = sends.take_while(|send| now.get_seconds_since(send.sent_at) < RECENT_SEND_TIMEOUT_S);
+        let own_count = recent.clone().filter(|send| send.user == *user).count();
+        MAX_HALVING_COUNT * own_count / recent.count().max(MAX_HALVING_COUNT)
+    }
+
+    /// Charges an urgent `draft` to the quotas of its user and of the server, or returns the seconds until they would allow it.
+    pub fn charge_urgent_quota(&mut self, now: Instant, draft: &Draft) -> Result<(), f64> {
+        let interval_s = self.urgent_interval_s.max(SERVER_QUOTA_INTERVAL_S);
+        if is_too_long(draft, interval_s) {
+            return Err(f64::INFINITY);
+        }
+        self.quota_debts_by_user.retain(|_, debt| debt.get_deficit_s(now) > 0.0);
+        let user_debt = self.quota_debts_by_user.entry(draft.user.clone()).or_default();
+        let server_debt_s = self.quota_sends.compute_debt_s(now, interval_s, SERVER_QUOTA_BURST_S, |_| interval_s);
+        let wait_s = (server_debt_s - SERVER_QUOTA_BURST_S).max(user_debt.get_deficit_s(now) - USER_QUOTA_BURST_S);
         if wait_s > 0.0 {
             return Err(wait_s);
         }
-        self.debt.spend_seconds(now, cost_s);
-        self.recent_sends.truncate(RECENT_SEND_COUNT - 1);
-        self.recent_sends.push_front((now, user.clone()));
+        user_debt.spend_seconds(now, (compute_weight(draft) * USER_QUOTA_INTERVAL_S).min(USER_QUOTA_BURST_S));
+        self.quota_sends.record_send(now, draft);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{MessageKind, Priority};
+
+    const CHEAP_ROOM: RoomId = RoomId::from_configured_index(0);
+    const EXPENSIVE_ROOM: RoomId = RoomId::from_configured_index(1);
+    /// The length of a message of weight 1, approximately.
+    const TYPICAL_BYTES: usize = 14;
+
+    fn get_time(seconds: u32) -> Instant {
+        Instant::default().add_seconds(seconds.into())
+    }
+
+    fn build_draft(room: RoomId, user: &str, byte_count: usize) -> Draft {
+        let payload = vec![0; byte_count].into();
+        Draft { room, kind: MessageKind::Text, priority: Priority::Normal, user: user.into(), payload }
+    }
+
+    #[test]
+    fn each_room_gets_rate_of_its_price_however_often_client_retries() {
+        let (mut limiter, mut counts) = (RateLimiter::default(), [0; 2]);
+        let get_price_s = |room| if room == CHEAP_ROOM { 20.0 } else { 400.0 };
+        for second in 0..8000 {
+            for (room, count) in [CHEAP_ROOM, EXPENSIVE_ROOM].into_iter().zip(&mut counts) {
+                let draft = build_draft(room, "amina", TYPICAL_BYTES);
+                *count += u32::from(limiter.charge_draft(get_time(second), &draft, get_price_s).is_ok());
+            }
+        }
+        assert!((360..=410).contains(&counts[0]) && (16..=21).contains(&counts[1]), "counts={counts:?}");
+    }
+
+    #[test]
+    fn new_price_applies_at_once_and_long_message_costs_at_most_limit() {
+        let mut limiter = RateLimiter::default();
+        limiter.charge_draft(get_time(0), &build_draft(CHEAP_ROOM, "reporter", 8192), |_| 0.0).unwrap();
+        let draft = build_draft(CHEAP_ROOM, "amina", TYPICAL_BYTES);
+        assert_eq!(limiter.charge_draft(get_time(10), &draft, |_| 50.0), Err(MAX_COST_S - 10.0 - MAX_DEBT_S));
+        assert_eq!(limiter.charge_draft(get_time(10), &draft, |_| 0.0), Ok(()));
+    }
+
+    #[test]
+    fn long_urgent_message_cannot_spend_quota_of_server() {
+        let (mut limiter, now) = (RateLimiter::default(), get_time(0));
+        let mut charge_quota =
+            |user, byte_count| limiter.charge_urgent_quota(now, &build_draft(CHEAP_ROOM, user, byte_count));
+        assert!(charge_quota("reporter", 8192).is_err());
+        assert_eq!([charge_quota("reporter", 600), charge_quota("commander", TYPICAL_BYTES)], [Ok(()); 2]);
     }
 }

@@ -7,6 +7,7 @@
 use smallvec::SmallVec;
 
 use super::general_price::{GeneralPrice, encode_price};
+use super::list_rates_bps;
 use super::tuning::*;
 use crate::link_map::LinkMap;
 use crate::message::{LinkId, ServerId};
@@ -76,8 +77,8 @@ struct Exchange {
 }
 
 /// With T trees, key t is the delay from the root of tree t to the receiver, key T + t is the delay from the sender to
-/// that root, key 2T is the share of all servers that are delayed, key 2T + 1 is the general price, and key 2T + 2 + s is the
-/// level of server s.
+/// that root, key 2T is the share of all servers that are delayed, key 2T + 1 is the general price, key 2T + 2 is the
+/// interval of the urgent quota, and key 2T + 3 + s is the level of server s.
 pub struct Signal {
     tree_count: usize,
     exchanges: LinkMap<Exchange>,
@@ -86,8 +87,10 @@ pub struct Signal {
     /// The queueing delay that this server's own messages meet on their way to the root.
     pub outbound_delay_s: f64,
     share_level: u8,
-    pub general_price: GeneralPrice,
-    pub price_level: u8,
+    /// Only at the root of the signal's tree.
+    pub general_price: Option<Box<GeneralPrice>>,
+    /// The general price, and the interval of the urgent quota.
+    pub price_levels: [u8; 2],
     /// Below 1 when the root counts fewer delayed servers than `server_levels`, which lags on a slow link, still lists.
     freshness: f64,
     /// The last time at which the trees were resuming after a restart.
@@ -102,8 +105,8 @@ impl Signal {
             server_levels: LevelTable::default(),
             outbound_delay_s: 0.0,
             share_level: 0,
-            general_price: GeneralPrice::default(),
-            price_level: 0,
+            general_price: None,
+            price_levels: [0; 2],
             freshness: 1.0,
             resumed_at: None,
         }
@@ -129,8 +132,12 @@ impl Signal {
         2 * self.tree_count
     }
 
-    fn get_price_key(&self) -> usize {
-        self.get_share_key() + 1
+    fn get_price_keys(&self) -> [usize; 2] {
+        [1, 2].map(|offset| self.get_share_key() + offset)
+    }
+
+    fn get_first_server_key(&self) -> usize {
+        self.get_share_key() + 3
     }
 
     /// Returns the share of all servers that are delayed but have not fallen behind, as the root counts it.
@@ -174,12 +181,18 @@ impl Signal {
         let levels = reports.iter().map(|&(_, level, _)| level).filter(|&level| level < BEHIND_LEVEL);
         let server_count = view.config.federation.get_founder_count().max(MIN_SERVER_COUNT);
         let share = levels.clone().count() as f64 / server_count as f64;
-        self.price_level = match view.forest.get_parent(SIGNAL_TREE) {
-            Some(_) => self.get_parent_level(view, SIGNAL_TREE, self.get_price_key()),
-            None => encode_price(
-                self.price_level,
-                self.general_price.update_price(view.now, levels.map(get_delay_s).collect(), server_count),
-            ),
+        // The root of a small partition takes the backlog of its healing for a surge.
+        let is_root =
+            view.forest.get_parent(SIGNAL_TREE).is_none() && !view.forest.has_uplink() && !view.forest.is_in_minority();
+        self.price_levels = if is_root {
+            let (delays_s, link_bps) =
+                (levels.map(get_delay_s).collect(), list_rates_bps(view.config).fold(0.0, f64::max));
+            let general_price = self.general_price.get_or_insert_with(|| GeneralPrice::new(view.now).into());
+            let prices_s = general_price.update_prices(view.now, delays_s, server_count, link_bps);
+            [0, 1].map(|index| encode_price(self.price_levels[index], prices_s[index]))
+        } else {
+            self.general_price = None;
+            self.get_price_keys().map(|key| self.get_parent_level(view, SIGNAL_TREE, key))
         };
         self.share_level = match view.forest.get_parent(SIGNAL_TREE) {
             Some(_) => self.get_parent_level(view, SIGNAL_TREE, self.get_share_key()),
@@ -187,12 +200,13 @@ impl Signal {
         };
         self.freshness = ((self.get_delayed_share() + SHARE_PER_LEVEL) / share).min(1.0);
 
-        let (signal_links, price_key) = (view.forest.list_tree_links(SIGNAL_TREE), self.get_price_key());
+        let (signal_links, price_keys) = (view.forest.list_tree_links(SIGNAL_TREE), self.get_price_keys());
         for &link in view.links.get_active() {
             let exchange = self.exchanges.entry(link).or_default();
             let is_due = view.now >= exchange.next_record_at && view.links.is_processed(link, exchange.position);
             // Every second that the news of a spreading overload takes adds more than a second to the queues.
-            let is_pressing = self.price_level > exchange.sent.get_level(price_key) + 1
+            let is_pressing = (0..2)
+                .any(|index| self.price_levels[index] > exchange.sent.get_level(price_keys[index]) + 1)
                 && view.forest.get_child_rooms(SIGNAL_TREE, link).is_some();
             if !is_due && !is_pressing {
                 continue;
@@ -201,7 +215,7 @@ impl Signal {
             for &(index, level, _) in
                 reports.iter().filter(|(.., source)| *source != Some(link) && signal_links.contains(&link))
             {
-                target.set_level(self.get_price_key() + 1 + index, level);
+                target.set_level(self.get_first_server_key() + index, level);
             }
             records.extend(self.build_record(view, link, target).map(|record| (link, record)));
         }
@@ -227,7 +241,7 @@ impl Signal {
             let is_supplier =
                 |index: usize| view.forest.find_suppliers(SIGNAL_TREE, ServerId(index as u16)).0.last() == Some(&link);
             let levels =
-                exchange.received.list_levels(self.get_price_key() + 1).filter(|&(index, _)| is_supplier(index));
+                exchange.received.list_levels(self.get_first_server_key()).filter(|&(index, _)| is_supplier(index));
             reports.extend(levels.map(|(index, level)| (index, level, Some(link))));
         }
         reports
@@ -261,14 +275,17 @@ impl Signal {
             }
             if tree == SIGNAL_TREE {
                 levels.set_level(self.get_share_key(), self.share_level);
-                levels.set_level(self.get_price_key(), self.price_level);
+                self.get_price_keys()
+                    .into_iter()
+                    .zip(self.price_levels)
+                    .for_each(|(key, level)| levels.set_level(key, level));
             }
         }
         levels
     }
 
     fn build_record(&mut self, view: &View, link: LinkId, target: LevelTable) -> Option<Record> {
-        let (now, price_key) = (view.now, self.get_price_key() as u32);
+        let (now, first_server_key) = (view.now, self.get_first_server_key() as u32);
         let exchange = self.exchanges.get_mut(&link).filter(|exchange| exchange.sent != target)?;
         let link_bps = view.links[link].path.get_sustained_bps() / view.links.list_competing_links(link).count() as f64;
         let get_next_time = |change_count: usize| {
@@ -276,7 +293,7 @@ impl Signal {
             now.add_seconds((bit_count / (AIRTIME_SHARE * link_bps)).min(MAX_RECORD_INTERVAL_S))
         };
         let mut changes = exchange.sent.list_changes(&target);
-        let path_count = changes.partition_point(|&(key, _)| key <= price_key);
+        let path_count = changes.partition_point(|&(key, _)| key < first_server_key);
         if now < exchange.next_servers_at {
             changes.truncate(path_count);
         } else if changes.len() > path_count {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::list_rates_bps;
 use super::tuning::*;
 use crate::config::Config;
 use crate::time::Instant;
@@ -40,7 +41,7 @@ pub struct SlowStart {
 
 impl SlowStart {
     pub fn new(config: &Config) -> Self {
-        let rates = config.links.iter().map(|link| link.bps).chain(config.nets.iter().map(|net| net.bps));
+        let rates = list_rates_bps(config);
         let initial_user_bps = (INITIAL_LINK_SHARE * rates.fold(f64::INFINITY, f64::min)).max(INITIAL_USER_BPS);
         Self { initial_user_bps, server: Sender::default(), users: FxHashMap::default() }
     }

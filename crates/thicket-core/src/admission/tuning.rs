@@ -1,4 +1,4 @@
-//! The tuning constants of admission. `docs/overload.md` explains how they work together.
+//! The tuning constants of admission. `docs/protocol-admission.md` explains how they work together.
 
 use std::ops::Range;
 
@@ -74,42 +74,75 @@ pub const OUTBOUND_DELAY_RANGE_S: Range<f64> = 180.0..900.0;
 // The general price
 
 /// The price of level 1, and the ratio of successive levels.
-pub const FIRST_PRICE_S: f64 = 4.0;
+pub const FIRST_PRICE_S: f64 = 10.0;
 pub const PRICE_LEVEL_RATIO: f64 = 1.6;
-/// An overload is general once this share of all servers is delayed, and until no price has been needed for this long.
+/// An overload is general once this share of all servers is delayed, and ends this long after its last sign.
 pub const GENERAL_ONSET_SHARE: f64 = 0.4;
-pub const GENERAL_TIMEOUT_S: f64 = 600.0;
-/// In a surge this share suffices, and the price is at least this.
-pub const SURGE_ONSET_SHARE: f64 = 0.01;
-pub const SURGE_PRICE_S: f64 = 200.0;
+pub const GENERAL_TIMEOUT_S: f64 = 300.0;
+/// A surge starts it too if this share was delayed on average before, which shows that there was no spare capacity.
+pub const SURGE_MEAN_SHARE: f64 = 0.003;
+/// In a surge the price is at least this multiple of the base interval.
+pub const SURGE_PRICE_FACTOR: f64 = 5.0;
+/// So does a surge if it would fill this share of the root's fastest link.
+pub const SURGE_LINK_SHARE: f64 = 0.75;
+/// A message counts toward a surge if its origin is not among this many that were last counted.
+pub const DISTINCT_ORIGIN_COUNT: usize = 4;
+/// A message stands for at most this many of its log that this server does not receive.
+pub const MAX_SEQUENCE_STEP: u32 = 32;
 /// A smaller federation ignores surges, since the price of a surge would leave its links idle.
 pub const MIN_SURGE_SERVER_COUNT: usize = 150;
 /// In a surge the recent rate of messages is at least this multiple of the mean, and at least this many a second.
 pub const SURGE_FACTOR: f64 = 2.0;
-pub const MIN_SURGE_RATE: f64 = 3.0;
+pub const MIN_SURGE_RATE: f64 = 2.5;
 pub const RECENT_RATE_MEMORY_S: f64 = 15.0;
 pub const MEAN_RATE_MEMORY_S: f64 = 600.0;
-/// An older message is catch-up, and does not count toward a surge.
-pub const MAX_LIVE_AGE_MINUTES: u32 = 3;
 /// The price follows the mean delay of the servers between these shares of all, counted from the slowest.
 pub const TAIL_START_SHARE: f64 = 0.02;
 pub const TAIL_END_SHARE: f64 = 0.2;
-/// At this delay the price is this, and it grows with this power of the delay.
+/// The *base interval* is the mean time between the messages of one server before the overload, up to this.
+pub const MAX_BASE_INTERVAL_S: f64 = 400.0;
+/// The rate before the overload counts as at least this share of the rate at its start, since a quiet time shows no limit.
+pub const MIN_BASE_RATE_SHARE: f64 = 0.45;
+/// During the overload it rises toward the accepted rate with this time constant.
+pub const BASE_RATE_MEMORY_S: f64 = 2400.0;
+/// The overload lasts while the rate over this time exceeds this multiple of the earlier one, or while this share of the servers
+/// is delayed in addition to the earlier share.
+pub const LASTING_RATE_MEMORY_S: f64 = 60.0;
+pub const LASTING_RATE_FACTOR: f64 = 1.15;
+pub const LASTING_SHARE: f64 = 0.15;
+/// When urgent messages alone reach this multiple of the earlier rate, the interval of the urgent quota is the base interval. It
+/// grows with this power of their rate, up to this multiple of the base interval.
+pub const URGENT_RATE_RATIO: f64 = 1.3;
+pub const URGENT_EXPONENT: f64 = 4.0;
+pub const MAX_URGENT_FACTOR: f64 = 4.0;
+/// A lower earlier rate counts as this, since a few messages would otherwise exceed it by chance.
+pub const MIN_URGENT_BASE_RATE: f64 = 1.5;
+/// At this delay the price is this multiple of the base interval, and it grows with this power of a shorter delay and in
+/// proportion to a longer one.
 pub const REFERENCE_DELAY_S: f64 = 40.0;
-pub const REFERENCE_PRICE_S: f64 = 80.0;
-pub const PRICE_EXPONENT: f64 = 0.8;
+pub const REFERENCE_PRICE_FACTOR: f64 = 3.0;
+pub const PRICE_EXPONENT: f64 = 0.3;
 /// The delay is extrapolated for this long, from its change over this time.
 pub const PREDICTION_S: f64 = 30.0;
 pub const TREND_MEMORY_S: f64 = 20.0;
 /// The price falls with at least this time constant.
 pub const RELEASE_S: f64 = 120.0;
-/// While there is a general price, that of a large room is at most this multiple of it.
-pub const MAX_ROOM_PRICE_FACTOR: f64 = 2.0;
-/// Small rooms pay this share of what the general price exceeds this by.
-pub const SMALL_ROOM_PRICE_SHARE: f64 = 0.3;
-pub const SMALL_ROOM_EXEMPTION_S: f64 = 150.0;
-/// A net's queue is a delay beyond this many cycles.
+/// A room of this many servers pays the general price. A smaller one pays less, by this power of its size.
+pub const FULL_PRICE_ROOM_SIZE: f64 = 100.0;
+pub const ROOM_SIZE_EXPONENT: f64 = 0.75;
+/// A room pays more if the mean delay of this share of its members, the slowest, exceeds this: by this power of the ratio, up
+/// to this factor.
+pub const ROOM_TAIL_SHARE: f64 = 0.03;
+pub const ROOM_TAIL_DELAY_S: f64 = 35.0;
+pub const ROOM_TAIL_EXPONENT: f64 = 1.2;
+pub const MAX_ROOM_PRICE_FACTOR: f64 = 16.0;
+/// A server that had this delay before the overload is not counted in that, until its delay has fallen below the reference.
+pub const CHRONIC_DELAY_S: f64 = 220.0;
+/// A net's queue is a delay beyond this many cycles, or this many during a general overload, which lengthens the cycles.
 pub const NET_WAIT_CYCLES: f64 = 1.5;
+pub const OVERLOAD_NET_WAIT_CYCLES: f64 = 0.75;
+/// The children on a net pay this power of the factor that a typical room of their parent pays.
+pub const NET_TAIL_EXPONENT: f64 = 0.5;
 
 // Debts and quotas
 
@@ -120,10 +153,20 @@ pub const MAX_DEBT_S: f64 = 30.0;
 pub const MAX_HALVING_COUNT: usize = 6;
 pub const RECENT_SEND_COUNT: usize = 64;
 pub const RECENT_SEND_TIMEOUT_S: f64 = 600.0;
-/// When a price rises, the sends of this period are charged as if it had applied to them.
-pub const RETROACTIVE_S: f64 = 90.0;
-/// The interval of a server's urgent quota is at least this share of the price.
-pub const URGENT_PRICE_SHARE: f64 = 0.05;
+/// At a low price the limit on the debt is the cost of this many messages.
+pub const MAX_DEBT_WEIGHT: f64 = 16.0;
+/// Debts are computed from this many sends.
+pub const HISTORY_LENGTH: usize = 512;
+/// A message is refused if it would cost more than this, and more than this many typical messages.
+pub const MAX_COST_S: f64 = 300.0;
+pub const SHORT_MESSAGE_WEIGHT: f64 = 4.0;
+/// Any price refuses a longer message. It would cross a full link slowly, and hold all later messages of its server meanwhile.
+pub const LONG_MESSAGE_WEIGHT: f64 = 36.0;
+/// Urgent messages are exempt from the price at these intervals, with a burst of the quota of this time.
+pub const USER_QUOTA_INTERVAL_S: f64 = 30.0;
+pub const USER_QUOTA_BURST_S: f64 = 360.0;
+pub const SERVER_QUOTA_INTERVAL_S: f64 = 8.0;
+pub const SERVER_QUOTA_BURST_S: f64 = 320.0;
 
 // Slow start
 

@@ -11,8 +11,10 @@ use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::congestion::LEVEL_COUNT;
 use crate::wire::net_item::NetItem;
 
-/// The kind of the [`NetItem::Optional`] that holds the level of the price of large rooms, as `bounded(13)`.
+/// The kind of the [`NetItem::Optional`] that holds the levels of the price and of the urgent interval. They are the digits of
+/// one number in base [`LEVEL_COUNT`], the price last.
 pub(super) const PRICE_KIND: u32 = 0;
+const LEVEL_PAIR_COUNT: u8 = LEVEL_COUNT * LEVEL_COUNT;
 
 #[derive(Default)]
 pub struct NetCongestion {
@@ -20,12 +22,12 @@ pub struct NetCongestion {
     pub attached_delays_s: Vec<(ServerId, f64)>,
     /// The longest delay of a stream to a parent.
     pub upward_delay_s: f64,
-    /// The highest price that a parent has announced.
-    pub price_level: u8,
+    /// The highest price and the longest urgent interval that a parent has announced.
+    pub price_levels: [u8; 2],
 }
 
 pub(super) fn decode_price_level(bits: &Payload) -> u8 {
-    BitReader::new(bits).read_bounded(LEVEL_COUNT.into()).map_or(0, |level| level as u8)
+    BitReader::new(bits).read_bounded(LEVEL_PAIR_COUNT.into()).map_or(0, |level| level as u8)
 }
 
 /// The length of a queue shows an overload sooner than its age does.
@@ -56,7 +58,8 @@ impl Broadcaster {
             };
             if let Some(upstream) = net.upstream.as_ref().filter(|upstream| upstream.is_subscribed()) {
                 congestion.upward_delay_s = congestion.upward_delay_s.max(get_delay_s(&upstream.outgoing));
-                congestion.price_level = congestion.price_level.max(upstream.price_level);
+                let levels = [upstream.price_level % LEVEL_COUNT, upstream.price_level / LEVEL_COUNT];
+                congestion.price_levels = [0, 1].map(|index| congestion.price_levels[index].max(levels[index]));
             }
             if let Some(downstream) = &net.downstream {
                 let servers = downstream.children.by_station.values().flat_map(|child| child.interest.list_servers());
@@ -67,12 +70,13 @@ impl Broadcaster {
         congestion
     }
 
-    /// Tells the children that do not know it yet of price `level`.
-    pub fn announce_price(&mut self, level: u8) {
+    /// Tells the children that do not know it yet of the levels of the price and of the urgent interval.
+    pub fn announce_prices(&mut self, [price_level, urgent_level]: [u8; 2]) {
+        let level = urgent_level * LEVEL_COUNT + price_level;
         for downstream in self.nets.iter_mut().filter_map(|net| net.downstream.as_mut()) {
             if downstream.price_level.replace(level) != Some(level) {
                 let mut writer = BitWriter::default();
-                writer.write_bounded(level.into(), LEVEL_COUNT.into());
+                writer.write_bounded(level.into(), LEVEL_PAIR_COUNT.into());
                 let control = &mut downstream.outgoing.control;
                 control.retain(|item| !matches!(item, Control::Item(NetItem::Optional { kind: PRICE_KIND, .. })));
                 control.push_back(Control::Item(NetItem::Optional { kind: PRICE_KIND, bits: writer.into_payload() }));

@@ -82,7 +82,7 @@ impl Engine {
                     let mut new_message = None;
                     if let Some(message) = message {
                         arrivals.extend((message.kind == MessageKind::Text).then_some(message.id));
-                        new_message = self.store_message(store, log, &message).then_some(message);
+                        new_message = self.store_message(store, log, &message, is_live).then_some(message);
                     }
                     rooms.iter().for_each(|rooms| self.logs.add_coverage(log, sequences.clone(), rooms));
                     self.logs.mark_changed(log);

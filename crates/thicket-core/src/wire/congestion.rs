@@ -5,8 +5,8 @@ use crate::federation::MAX_TREE_COUNT;
 
 /// Levels are below this.
 pub const LEVEL_COUNT: u8 = 13;
-/// The table has two keys for each tree, two for the federation and one for each server.
-const KEY_COUNT: usize = 2 * MAX_TREE_COUNT + 2 + (1 << 16);
+/// The table has two keys for each tree, three for the federation and one for each server.
+const KEY_COUNT: usize = 2 * MAX_TREE_COUNT + 3 + (1 << 16);
 const KEY_DISTANCE_ORDER: u32 = 3;
 
 /// Keys in ascending order, each with its new level.

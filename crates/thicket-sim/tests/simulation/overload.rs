@@ -116,6 +116,56 @@ fn congestion_spares_roster_updates_and_rooms_elsewhere() {
 }
 
 #[test]
+fn pasted_report_is_refused_under_congestion_and_delays_no_order() {
+    let mut scenario = build_bottleneck();
+    (1..6).for_each(|node| drop(add_user_load(&mut scenario, BURST_S, 1.2, node, "amina", Priority::Normal)));
+    let (report_s, report) = (START_S + 900.0, "x".repeat(8192));
+    for (index, priority) in [Priority::Normal, Priority::Urgent].into_iter().enumerate() {
+        let kind = ActionKind::Message { room: ALL_NODES_ROOM, priority, body: report.clone() };
+        scenario.add_action(report_s + index as f64, 0, "reporter", kind);
+    }
+    scenario.add_room_message(report_s + 10.0, 0, ALL_NODES_ROOM, Priority::Urgent, "evacuate");
+    scenario.add_message(report_s + 20.0, 0, "roads are open");
+    let (_, events) = run_scenario(&scenario);
+
+    assert_eq!(events.find_shown_time_s(0, &report), None);
+    assert_at_most(events.find_shown_time_s(11, "evacuate"), report_s + 40.0);
+    assert_at_most(events.find_shown_time_s(11, "roads are open"), report_s + 200.0);
+
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, report_s);
+    assert_eq!(find_busy_reason(&mut simulator, 0, build_draft("reporter", 8192)), Some(BusyReason::MessageLength));
+    run_until_second(&mut simulator, BURST_S.end + 600.0);
+    assert_eq!(find_busy_reason(&mut simulator, 0, build_draft("reporter", 8192)), None);
+}
+
+#[test]
+fn surge_from_all_servers_is_refused_before_queues_form_at_either_priority() {
+    const SERVER_COUNT: usize = 160;
+    let (surge_s, end_s) = (START_S + 600.0, START_S + 1200.0);
+    for priority in [Priority::Normal, Priority::Urgent] {
+        // Eight hubs form a ring with chords, and each other server has one link to a hub.
+        let hub_edges = [1, 3].into_iter().flat_map(|step| (0..8).map(move |hub| (hub, (hub + step) % 8)));
+        let mut scenario = build_network(2000, hub_edges.chain((8..SERVER_COUNT).map(|leaf| (leaf % 8, leaf))));
+        scenario.links.iter_mut().filter(|link| link.b >= 8).for_each(|link| link.bps = 1200);
+        for (period_s, rate, priority) in [(START_S..surge_s, 2.0, Priority::Normal), (surge_s..end_s, 16.0, priority)]
+        {
+            for index in 0..((period_s.end - period_s.start) * rate) as usize {
+                let (at_s, node) = (period_s.start + index as f64 / rate, index * 7 % SERVER_COUNT);
+                let kind = ActionKind::Message { room: ALL_NODES_ROOM, priority, body: format!("at {at_s:.2}") };
+                scenario.add_action(at_s, node, &format!("user{}", index % 13), kind);
+            }
+        }
+        let (result, _) = run_scenario(&scenario);
+
+        let replies = Vec::from_iter(result.windows.iter().map(|window| (window.replies.ack, window.replies.busy)));
+        assert_eq!(replies[..2], [(600, 0); 2], "{priority:?}");
+        assert!(replies[2..4].iter().all(|&(ack_count, _)| ack_count >= 150), "{priority:?}: replies={replies:?}");
+        assert_at_most(result.latency.all.p99, 180.0);
+    }
+}
+
+#[test]
 fn slow_member_falls_behind_without_making_room_busy() {
     let mut scenario = build_network(2000, (1..12).map(|leaf| (0, leaf)));
     scenario.links[10].bps = 100;

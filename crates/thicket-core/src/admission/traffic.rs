@@ -1,0 +1,66 @@
+//! Measures the rate of new messages that reach this server. A surge shows an overload a minute before most queues do.
+
+use std::collections::VecDeque;
+
+use super::tuning::*;
+use crate::message::{Priority, ServerId};
+
+/// All rates are in messages a second.
+#[derive(Default)]
+pub struct Traffic {
+    /// Since the last update: the messages, the urgent ones, and the sequence numbers that they advanced their logs by.
+    message_count: f64,
+    urgent_count: f64,
+    sequence_count: f64,
+    /// The origins of the last messages that were counted, newest first.
+    recent_origins: VecDeque<ServerId>,
+    pub recent_rate: f64,
+    pub recent_urgent_rate: f64,
+    pub mean_rate: f64,
+    /// The mean rate of the whole federation, of which this server receives only a part.
+    pub total_mean_rate: f64,
+    /// The time since the first message, up to [`MEAN_RATE_MEMORY_S`].
+    observed_s: f64,
+}
+
+impl Traffic {
+    /// Counts a live message that advanced its log by `sequence_count`.
+    ///
+    /// A run from a few origins is not counted, since slow start and the price of their room limit those without refusing
+    /// everybody.
+    pub fn record_message(&mut self, origin: ServerId, priority: Priority, sequence_count: u32) {
+        if !self.recent_origins.contains(&origin) {
+            self.recent_origins.truncate(DISTINCT_ORIGIN_COUNT - 1);
+            self.recent_origins.push_front(origin);
+            self.message_count += 1.0;
+            self.urgent_count += f64::from(priority == Priority::Urgent);
+            self.sequence_count += f64::from(sequence_count.clamp(1, MAX_SEQUENCE_STEP));
+        }
+    }
+
+    pub fn update_rates(&mut self, elapsed_s: f64) {
+        if elapsed_s > 0.0 && (self.observed_s > 0.0 || self.message_count > 0.0) {
+            self.observed_s = (self.observed_s + elapsed_s).min(MEAN_RATE_MEMORY_S);
+            let [message_count, urgent_count, sequence_count] =
+                [&mut self.message_count, &mut self.urgent_count, &mut self.sequence_count].map(std::mem::take);
+            for (rate, count, memory_s) in [
+                (&mut self.recent_rate, message_count, RECENT_RATE_MEMORY_S),
+                (&mut self.recent_urgent_rate, urgent_count, RECENT_RATE_MEMORY_S),
+                (&mut self.mean_rate, message_count, self.observed_s),
+                (&mut self.total_mean_rate, sequence_count, self.observed_s),
+            ] {
+                *rate += (count / elapsed_s - *rate) * (elapsed_s / memory_s).min(1.0);
+            }
+        }
+    }
+
+    /// Returns the recent rate of the whole federation.
+    pub fn estimate_total_rate(&self) -> f64 {
+        self.recent_rate * (self.total_mean_rate / self.mean_rate).max(1.0)
+    }
+
+    pub fn is_surging(&self) -> bool {
+        self.observed_s >= MEAN_RATE_MEMORY_S / 2.0
+            && self.recent_rate >= (SURGE_FACTOR * self.mean_rate).max(MIN_SURGE_RATE)
+    }
+}
