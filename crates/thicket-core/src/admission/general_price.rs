@@ -28,8 +28,9 @@ pub struct GeneralPrice {
     prices_s: [f64; 2],
     smoothed_delay_s: f64,
     smoothed_rate: f64,
-    /// The mean share of the servers that are delayed, outside surges and overloads.
+    /// The mean share of the servers that are delayed, and the mean rate, outside surges and overloads.
     mean_share: f64,
+    steady_rate: f64,
     updated_at: Instant,
     general_until: Instant,
 }
@@ -85,15 +86,18 @@ impl GeneralPrice {
             self.base_rate = traffic.total_mean_rate.max(MIN_BASE_RATE_SHARE * rate);
             self.received_base_rate = traffic.mean_rate.max(MIN_BASE_RATE_SHARE * traffic.recent_rate);
             if !traffic.is_surging() {
+                self.steady_rate = traffic.mean_rate;
                 self.mean_share += (share - self.mean_share) * get_weight(MEAN_RATE_MEMORY_S);
             }
         }
-        let exceeds_capacity =
-            self.mean_share >= SURGE_MEAN_SHARE || rate * PRICED_MESSAGE_BITS >= SURGE_LINK_SHARE * link_bps;
+        let had_no_spare_capacity = self.mean_share >= SURGE_MEAN_SHARE
+            && SURGE_RATIO_RANGE.contains(&(traffic.recent_rate / self.steady_rate));
+        let exceeds_capacity = had_no_spare_capacity || rate * PRICED_MESSAGE_BITS >= SURGE_LINK_SHARE * link_bps;
         let is_surge = traffic.is_surging() && exceeds_capacity && server_count >= MIN_SURGE_SERVER_COUNT;
+        let is_widespread = share >= GENERAL_ONSET_SHARE && self.smoothed_delay_s >= GENERAL_ONSET_DELAY_S;
         let is_lasting =
             self.smoothed_rate > LASTING_RATE_FACTOR * self.base_rate || share >= self.mean_share + LASTING_SHARE;
-        if is_surge || share >= GENERAL_ONSET_SHARE || is_overloaded && is_lasting {
+        if is_surge || is_widespread || is_overloaded && is_lasting {
             self.general_until = now.add_seconds(GENERAL_TIMEOUT_S);
         }
         is_surge
@@ -164,10 +168,11 @@ mod tests {
     }
 
     #[test]
-    fn price_leads_rising_delay_settles_and_ends() {
+    fn price_starts_at_long_widespread_delay_settles_and_ends() {
         let mut price = GeneralPrice::default();
+        assert_eq!(run_period(&mut price, 60, 5, 150, GENERAL_ONSET_DELAY_S / 2.0), 0.0);
         let steady_price_s = REFERENCE_PRICE_FACTOR * 300.0 / 5.0;
-        assert!(run_period(&mut price, 1, 5, 150, REFERENCE_DELAY_S) > 1.2 * steady_price_s);
+        assert!(run_period(&mut price, 60, 5, 150, 2.0 * GENERAL_ONSET_DELAY_S) > steady_price_s);
         assert!((run_period(&mut price, 900, 5, 150, REFERENCE_DELAY_S) - steady_price_s).abs() < 1.0);
         assert_eq!(encode_price(7, run_period(&mut price, 1800, 5, 0, 0.0)), 0);
     }

@@ -16,16 +16,16 @@ use backlog::Backlog;
 use general_price::{decode_price_s, encode_price};
 use pricing::Prices;
 use rate_limit::{RateLimiter, is_too_long};
-use signal::Signal;
+use signal::{Signal, get_restart_backlog_s};
 use slow_start::SlowStart;
 use tuning::*;
 
-use crate::broadcast::Broadcaster;
+use crate::broadcast::{Broadcaster, NetCongestion};
 use crate::config::Config;
 use crate::event::{BusyReason, SendError};
 use crate::federation::Federation;
 use crate::log::Logs;
-use crate::message::{Draft, LinkId, Message, NetId, Priority};
+use crate::message::{Draft, LinkId, Message, NetId, Priority, ServerId};
 use crate::replication::Replicator;
 use crate::replication::View;
 use crate::storage::Store;
@@ -46,6 +46,9 @@ pub struct Admission {
     slow_start: SlowStart,
     /// The price and the urgent interval that the children on nets are told.
     net_price_levels: [u8; 2],
+    /// This server's parents and children on the nets, and when one was last added.
+    net_neighbors: Vec<(NetId, ServerId)>,
+    nets_changed_at: Option<Instant>,
     updated_at: Instant,
     has_new_levels: bool,
     /// Keeps hints shed until the last refusal has been reported to its client.
@@ -62,6 +65,8 @@ impl Admission {
             limiter: RateLimiter::default(),
             slow_start: SlowStart::new(config),
             net_price_levels: [0; 2],
+            net_neighbors: Vec::new(),
+            nets_changed_at: None,
             updated_at: now,
             has_new_levels: false,
             overloaded_until: now,
@@ -96,8 +101,7 @@ impl Admission {
         let interval_s = if self.has_new_levels { FORWARDING_INTERVAL_S } else { UPDATE_INTERVAL_S };
         if now.get_seconds_since(self.updated_at) >= interval_s {
             (self.updated_at, self.has_new_levels) = (now, false);
-            let cycle_count = if self.prices.has_general_price() { OVERLOAD_NET_WAIT_CYCLES } else { NET_WAIT_CYCLES };
-            let nets = broadcaster.measure_congestion(view, |net| cycle_count * get_cycle_s(net));
+            let nets = self.measure_nets(view, broadcaster, get_cycle_s);
             records = self.signal.update_levels(view, replicator, &nets.attached_delays_s);
             let [general_price_s, urgent_interval_s] =
                 [0, 1].map(|index| decode_price_s(self.signal.price_levels[index].max(nets.price_levels[index])));
@@ -114,6 +118,25 @@ impl Admission {
             }
         }
         records
+    }
+
+    /// Returns the delays on the nets, without the wait for a turn and the backlog that a new parent or child can explain.
+    fn measure_nets(
+        &mut self,
+        view: &View,
+        broadcaster: &Broadcaster,
+        get_cycle_s: impl Fn(NetId) -> f64,
+    ) -> NetCongestion {
+        let neighbors = broadcaster.list_neighbors(view);
+        if neighbors.iter().any(|neighbor| !self.net_neighbors.contains(neighbor)) {
+            self.nets_changed_at = Some(view.now);
+        }
+        self.net_neighbors = neighbors;
+        let (cycle_count, backlog_s) = match self.prices.has_general_price() {
+            true => (OVERLOAD_NET_WAIT_CYCLES, 0.0),
+            false => (NET_WAIT_CYCLES, get_restart_backlog_s(view.now, self.nets_changed_at)),
+        };
+        broadcaster.measure_congestion(view, |net| cycle_count * get_cycle_s(net) + backlog_s)
     }
 
     /// Returns whether any send could be refused.

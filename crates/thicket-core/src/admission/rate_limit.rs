@@ -43,12 +43,12 @@ struct Send {
 struct SendHistory(VecDeque<Send>);
 
 impl SendHistory {
-    fn record_send(&mut self, now: Instant, draft: &Draft) {
+    fn record_send(&mut self, now: Instant, draft: &Draft, max_weight: f64) {
         if self.0.len() == HISTORY_LENGTH {
             self.0.pop_front();
         }
         let (user, room) = (draft.user.clone(), draft.room);
-        self.0.push_back(Send { sent_at: now, user, room, weight: compute_weight(draft) });
+        self.0.push_back(Send { sent_at: now, user, room, weight: compute_weight(draft).min(max_weight) });
     }
 
     /// Returns the debt for a room at `price_s`. Sends that `max_debt_s` would have refused at that price add nothing.
@@ -91,7 +91,8 @@ impl RateLimiter {
                 return Err(wait_s);
             }
         }
-        self.priced_sends.record_send(now, draft);
+        let max_weight = if price_s >= MIN_PRICE_S { f64::INFINITY } else { MAX_UNPRICED_WEIGHT };
+        self.priced_sends.record_send(now, draft, max_weight);
         Ok(())
     }
 
@@ -117,7 +118,7 @@ impl RateLimiter {
             return Err(wait_s);
         }
         user_debt.spend_seconds(now, (compute_weight(draft) * USER_QUOTA_INTERVAL_S).min(USER_QUOTA_BURST_S));
-        self.quota_sends.record_send(now, draft);
+        self.quota_sends.record_send(now, draft, f64::INFINITY);
         Ok(())
     }
 }
@@ -155,11 +156,14 @@ mod tests {
     }
 
     #[test]
-    fn new_price_applies_at_once_and_long_message_costs_at_most_limit() {
+    fn new_price_applies_at_once_and_earlier_long_message_costs_little() {
         let mut limiter = RateLimiter::default();
         limiter.charge_draft(get_time(0), &build_draft(CHEAP_ROOM, "reporter", 8192), |_| 0.0).unwrap();
         let draft = build_draft(CHEAP_ROOM, "amina", TYPICAL_BYTES);
-        assert_eq!(limiter.charge_draft(get_time(10), &draft, |_| 50.0), Err(MAX_COST_S - 10.0 - MAX_DEBT_S));
+        assert_eq!(
+            limiter.charge_draft(get_time(10), &draft, |_| 50.0),
+            Err(MAX_UNPRICED_WEIGHT * 50.0 - 10.0 - MAX_DEBT_S)
+        );
         assert_eq!(limiter.charge_draft(get_time(10), &draft, |_| 0.0), Ok(()));
     }
 

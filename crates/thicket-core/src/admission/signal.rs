@@ -26,6 +26,12 @@ const fn get_delay_s(level: u8) -> f64 {
     if level == 0 { 0.0 } else { FIRST_LEVEL_S * factor * (1 << (level / 2)) as f64 }
 }
 
+/// Returns the queueing delay that a restart at `restarted_at` can still explain.
+pub fn get_restart_backlog_s(now: Instant, restarted_at: Option<Instant>) -> f64 {
+    let age_s = restarted_at.map_or(RESTART_RECOVERY_S, |restarted_at| now.get_seconds_since(restarted_at));
+    (RESTART_BACKLOG_S * (1.0 - age_s / RESTART_RECOVERY_S)).max(0.0)
+}
+
 /// Moves `level` only when `delay_s` reaches a neighbouring level, so that a steady queue causes no records.
 fn update_level(mut level: u8, delay_s: f64) -> u8 {
     while level < BEHIND_LEVEL && delay_s >= get_delay_s(level + 1) {
@@ -152,8 +158,7 @@ impl Signal {
 
     /// Returns the queueing delay that a recent outage or restart can explain.
     fn get_transient_backlog_s(&self, view: &View) -> f64 {
-        let age_s = self.resumed_at.map_or(RESTART_RECOVERY_S, |resumed_at| view.now.get_seconds_since(resumed_at));
-        view.forest.get_outage_backlog_s(view.now).max(RESTART_BACKLOG_S * (1.0 - age_s / RESTART_RECOVERY_S))
+        view.forest.get_outage_backlog_s(view.now).max(get_restart_backlog_s(view.now, self.resumed_at))
     }
 
     fn get_outbound_delay_s(&self, view: &View, replicator: &Replicator, tree: usize) -> f64 {

@@ -24,7 +24,7 @@ pub const READ_BATCH: usize = 256;
 pub const SIGNAL_TREE: usize = 0;
 /// The delay of level 1. Each further level multiplies it by the square root of 2.
 pub const FIRST_LEVEL_S: f64 = 14.0;
-/// After a restart this much delay is no sign of an overload. The amount falls to 0 within this time.
+/// After a restart, or a change of the stations on a net, this much delay is no sign of an overload. The amount falls to 0 within this time.
 pub const RESTART_BACKLOG_S: f64 = 450.0;
 pub const RESTART_RECOVERY_S: f64 = 1200.0;
 /// The share of all servers that one level of the federation's key stands for.
@@ -76,11 +76,16 @@ pub const OUTBOUND_DELAY_RANGE_S: Range<f64> = 180.0..900.0;
 /// The price of level 1, and the ratio of successive levels.
 pub const FIRST_PRICE_S: f64 = 10.0;
 pub const PRICE_LEVEL_RATIO: f64 = 1.6;
-/// An overload is general once this share of all servers is delayed, and ends this long after its last sign.
+/// An overload is general once this share of all servers is delayed, and the slowest by this much. It ends this long after its
+/// last sign.
 pub const GENERAL_ONSET_SHARE: f64 = 0.4;
+pub const GENERAL_ONSET_DELAY_S: f64 = 80.0;
 pub const GENERAL_TIMEOUT_S: f64 = 300.0;
 /// A surge starts it too if this share was delayed on average before, which shows that there was no spare capacity.
 pub const SURGE_MEAN_SHARE: f64 = 0.003;
+/// That holds only for a surge of this size. A smaller one may be the end of an earlier rise, and a larger one follows a quiet
+/// time, whose delays say nothing of the capacity.
+pub const SURGE_RATIO_RANGE: Range<f64> = 2.4..6.0;
 /// In a surge the price is at least this multiple of the base interval.
 pub const SURGE_PRICE_FACTOR: f64 = 5.0;
 /// So does a surge if it would fill this share of the root's fastest link.
@@ -155,6 +160,8 @@ pub const RECENT_SEND_COUNT: usize = 64;
 pub const RECENT_SEND_TIMEOUT_S: f64 = 600.0;
 /// At a low price the limit on the debt is the cost of this many messages.
 pub const MAX_DEBT_WEIGHT: f64 = 16.0;
+/// A message that was accepted without a price counts as at most this many when one appears, or it could close the room for minutes.
+pub const MAX_UNPRICED_WEIGHT: f64 = 2.0;
 /// Debts are computed from this many sends.
 pub const HISTORY_LENGTH: usize = 512;
 /// A message is refused if it would cost more than this, and more than this many typical messages.

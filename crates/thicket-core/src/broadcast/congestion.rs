@@ -32,7 +32,9 @@ pub(super) fn decode_price_level(bits: &Payload) -> u8 {
 
 /// The length of a queue shows an overload sooner than its age does.
 fn estimate_wait_s(outgoing: &Outgoing, now: Instant, net_bps: f64) -> f64 {
-    (outgoing.count_queued_bits() as f64 / (LIVE_RATE_SHARE * net_bps)).max(outgoing.get_queue_delay_s(now))
+    let get_drain_s = |bit_count: usize| bit_count as f64 / (LIVE_RATE_SHARE * net_bps);
+    get_drain_s(outgoing.count_queued_bits()).max(outgoing.get_queue_delay_s(now))
+        + get_drain_s(outgoing.count_live_transfer_bits())
 }
 
 impl Broadcaster {
@@ -40,7 +42,6 @@ impl Broadcaster {
     pub fn estimate_downstream_wait_s(&self, now: Instant, net: NetId, net_bps: f64) -> f64 {
         let Some(Downstream { outgoing, .. }) = &self.nets[net.0].downstream else { return 0.0 };
         estimate_wait_s(outgoing, now, net_bps)
-            + outgoing.count_live_transfer_bits() as f64 / (LIVE_RATE_SHARE * net_bps)
     }
 
     /// Returns how many live messages wait in the stream to the children on `net`.
@@ -48,7 +49,20 @@ impl Broadcaster {
         self.nets[net.0].downstream.as_ref().map_or(0, |downstream| downstream.outgoing.count_live_messages())
     }
 
-    /// `get_ordinary_wait_s` returns the wait for a turn on a net, which is no congestion.
+    /// Returns this server's parent and children on each net.
+    pub fn list_neighbors(&self, view: &View) -> Vec<(NetId, ServerId)> {
+        let mut neighbors = Vec::new();
+        for (index, net) in self.nets.iter().enumerate() {
+            let stations = net.downstream.iter().flat_map(|downstream| downstream.children.by_station.keys());
+            let children = stations.map(|&station| view.config.nets[index].stations[station].server);
+            let parent =
+                net.upstream.iter().filter(|upstream| upstream.is_subscribed()).map(|upstream| upstream.parent);
+            neighbors.extend(parent.chain(children).map(|server| (NetId(index), server)));
+        }
+        neighbors
+    }
+
+    /// `get_ordinary_wait_s` returns the wait on a net that is no congestion.
     pub fn measure_congestion(&self, view: &View, get_ordinary_wait_s: impl Fn(NetId) -> f64) -> NetCongestion {
         let mut congestion = NetCongestion::default();
         for (index, net) in self.nets.iter().enumerate() {

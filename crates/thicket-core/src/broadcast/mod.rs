@@ -17,6 +17,7 @@ mod source;
 mod tuning;
 mod upstream;
 
+pub use congestion::NetCongestion;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
