@@ -53,7 +53,8 @@ impl Message {
     /// Returns the coded text of this plaintext, or `None` if its kind has no text or its payload is malformed.
     pub fn get_text(&self) -> Option<Cow<'_, Payload>> {
         if !self.kind.has_target() {
-            return self.kind.has_text().then_some(Cow::Borrowed(&self.payload));
+            let has_text = self.kind.has_text() || self.kind == MessageKind::USER_LIST;
+            return has_text.then_some(Cow::Borrowed(&self.payload));
         }
         let (_, mut reader) = read_target(self).ok().filter(|_| self.kind.has_text())?;
         reader.read_payload(reader.get_remaining_bits()).ok().map(Cow::Owned)
