@@ -53,7 +53,7 @@ struct MessagePage {
     previews: Vec<MessageView>,
     /// Withdrawals that arrived among `messages`. Their targets may be on earlier pages.
     withdrawals: Vec<WithdrawalView>,
-    /// Likewise for acknowledgements.
+    /// Likewise for acknowledgements, only in order of arrival.
     acknowledgements: Vec<AcknowledgementBatch>,
     gaps: Vec<GapView>,
     /// The room's servers that lost their stored data, and with it any message that had not left them.

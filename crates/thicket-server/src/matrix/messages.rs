@@ -123,7 +123,13 @@ async fn list_messages(
     let (from, to) = (parse_token(parameters.from)?, parse_token(parameters.to)?);
     let is_backward = parameters.direction == Direction::Backward;
     let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_LIMIT).clamp(1, MAX_PAGE_LIMIT);
-    let page = read_messages(&service, &session, room.id, HistoryRequest { from, to, is_backward, limit }).await?;
+    let page = read_messages(
+        &service,
+        &session,
+        room.id,
+        HistoryRequest { from, to, is_backward, limit, has_acknowledgements: true },
+    )
+    .await?;
     let mut reply = json!({"start": page.start.to_string()});
     reply["chunk"] =
         json!(Vec::from_iter(page.entries.iter().flat_map(|entry| format_entry(&session, room.id, entry, 0))));

@@ -114,7 +114,8 @@ pub fn format_corrections(message: &MessageView) -> Vec<Event> {
         let event = super::events::format_text(&view, false);
         Event { content: format_edit(&event.content, &message.message_id), ..event }
     };
-    message.corrections.iter().map(format_correction).collect()
+    // Matrix has no edit of an edit.
+    message.corrections.iter().filter(|_| message.corrects.is_none()).map(format_correction).collect()
 }
 
 /// Returns the redaction of the target, and then one for each other event that has shown its text.

@@ -31,7 +31,8 @@ pub async fn read_initial_timeline(
     end: Cursor,
     limit: usize,
 ) -> Result<SyncTimeline> {
-    let request = HistoryRequest::new(Some(convert_cursor(end)), true, limit);
+    let request =
+        HistoryRequest { has_acknowledgements: true, ..HistoryRequest::new(Some(convert_cursor(end)), true, limit) };
     let page = service.room_history.read_page(session, room, request).await?;
     Ok(SyncTimeline { entries: page.entries.into_iter().rev().collect(), is_limited: true, previous: page.end })
 }
@@ -71,7 +72,8 @@ pub async fn read_messages(
     room: RoomId,
     request: HistoryRequest,
 ) -> Result<HistoryPage> {
-    let HistoryRequest { from: Some(start @ HistoryCursor { key: None, .. }), to, is_backward: false, limit } = request
+    let HistoryRequest { from: Some(start @ HistoryCursor { key: None, .. }), to, is_backward: false, limit, .. } =
+        request
     else {
         return service.room_history.read_page(session, room, request).await;
     };

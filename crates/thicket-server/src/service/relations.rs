@@ -58,7 +58,7 @@ impl History {
         message: &Message,
         view: &mut MessageView,
     ) -> rusqlite::Result<()> {
-        let (id, room, relations) = (message.id, message.room, list_relations(connection, message.id)?);
+        let (id, room) = (message.id, message.room);
         let target = match message.kind {
             MessageKind::TOMBSTONE => thicket_store::relations::find_target(connection, id)?,
             _ => message.get_target(),
@@ -68,7 +68,15 @@ impl History {
         } else {
             view.corrects = target.filter(|target| target.log.origin == id.log.origin).map(|target| target.to_string());
         }
+        // A reply is an original, so the relations of its target do not concern it.
+        let original = target.filter(|_| view.corrects.is_some());
+        let original_relations = original.map_or(Ok(Vec::new()), |original| list_relations(connection, original))?;
+        let relations = [list_relations(connection, id)?, original_relations].concat();
         let mut corrections = list_related_rows(connection, &relations, MessageKind::CORRECTION, room)?;
+        if original.is_some() {
+            let index = corrections.iter().position(|(_, correction)| correction.id == id);
+            corrections.drain(..index.map_or(corrections.len(), |index| index + 1));
+        }
         corrections.retain(|(_, correction)| correction.kind.has_text() && correction.user == message.user);
         for (row, correction) in &corrections[corrections.len().saturating_sub(MAX_LISTED_CORRECTIONS)..] {
             let body = self.read_body(correction, messages::find_decoded_body(connection, row.position)?);
@@ -80,9 +88,7 @@ impl History {
             });
         }
         if view.withdrawn {
-            let target_relations = target.map_or(Ok(Vec::new()), |target| list_relations(connection, target))?;
-            let rows =
-                list_related_rows(connection, &[relations, target_relations].concat(), MessageKind::WITHDRAWAL, room)?;
+            let rows = list_related_rows(connection, &relations, MessageKind::WITHDRAWAL, room)?;
             if let Some((row, withdrawal)) = rows.first() {
                 view.withdrawal = self.build_withdrawal_view(connection, withdrawal, row.shown_at_ms)?;
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use thicket_core::RoomId;
 use thicket_store::history::{self, HistoryCursor, HistoryQuery, OrderKey};
 use thicket_store::rusqlite::{self, Connection};
-use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineQuery};
+use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineItem, TimelineQuery};
 
 use super::history::{MAX_PAGE_BYTES, describe_absent_message, find_row, get_end_cursor, parse_message_id};
 use super::{Database, Entry, Error, History, Item, Result, Rooms, Session};
@@ -22,11 +22,13 @@ pub struct HistoryRequest {
     pub is_backward: bool,
     /// The most messages. Previews and gaps do not count.
     pub limit: usize,
+    /// Whether to have entries for acknowledgements, which a message's own view only counts.
+    pub has_acknowledgements: bool,
 }
 
 impl HistoryRequest {
     pub fn new(from: Option<HistoryCursor>, is_backward: bool, limit: usize) -> Self {
-        Self { from, to: None, is_backward, limit }
+        Self { from, to: None, is_backward, limit, has_acknowledgements: false }
     }
 }
 
@@ -122,7 +124,7 @@ impl RoomHistory {
         room: RoomId,
         request: HistoryRequest,
     ) -> rusqlite::Result<HistoryPage> {
-        let HistoryRequest { from, to, is_backward, limit } = request;
+        let HistoryRequest { from, to, is_backward, limit, has_acknowledgements } = request;
         let default_key = (!is_backward).then(OrderKey::default);
         let start = from.unwrap_or(HistoryCursor { arrival: get_end_cursor(connection)?, key: default_key });
         let mut query = build_query(room, start, to, is_backward);
@@ -132,8 +134,9 @@ impl RoomHistory {
             && let keys @ [_, ..] = &history::list_keys(connection, &query, KEY_BATCH_COUNT.min(limit + 1))?[..]
         {
             for &key in keys {
-                let entry =
-                    self.history.build_entry(connection, timeline::read_row(connection, key.position)?, None)?;
+                let row = timeline::read_row(connection, key.position)?;
+                let is_skipped = matches!(&row.item, TimelineItem::Message(message, _) if message.kind.is_acknowledgement() && !has_acknowledgements);
+                let entry = if is_skipped { None } else { self.history.build_entry(connection, row, None)? };
                 if let Some(Entry { item: Item::Message(_), .. }) = &entry {
                     has_more = message_count == limit || byte_count > MAX_PAGE_BYTES;
                     message_count += 1;

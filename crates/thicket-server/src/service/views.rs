@@ -84,7 +84,7 @@ pub struct MessageView {
     /// The ID of the message of the same user whose text `body` replaces. That message may arrive later, or never.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub corrects: Option<String>,
-    /// The last 20 corrections of this message, oldest first. `body` remains the first text.
+    /// The last 20 corrections that replace `body`, oldest first. For a correction, they are the later ones of its target.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub corrections: Vec<CorrectionView>,
     /// The text is erased, and `body` is `[withdrawn]`.

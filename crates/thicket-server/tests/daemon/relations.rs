@@ -39,6 +39,12 @@ async fn reply_and_correction_are_messages_and_the_earlier_text_stays() {
     assert_eq!(messages[2]["reply_to"], original);
     assert_eq!(jean.count_unread().await, json!([2, 2]));
 
+    let last = post_relation(&amina, "operations", &correction, "corrections", json!({"body": "22 injured"})).await;
+    let messages = &amina.fetch_json("/v1/rooms/operations/messages").await["messages"];
+    assert_eq!(list_strings(&messages[0]["corrections"], "/body"), ["21 injured", "22 injured"]);
+    assert_eq!(list_strings(&messages[1]["corrections"], "/message_id"), [&last]);
+    assert_eq!(json!([messages[3]["corrects"], messages[3]["corrections"]]), json!([original, null]));
+
     let path = format!("POST /v1/rooms/operations/messages/{original}");
     for (client, request_line, body, expected) in [
         (&jean, format!("{path}/corrections"), json!({"body": "0 injured"}), json!([403, "not_author"])),

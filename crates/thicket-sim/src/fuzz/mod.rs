@@ -6,6 +6,8 @@ mod conditions;
 mod convergence;
 mod faults;
 mod random;
+mod relation_checks;
+mod relations;
 mod room_checks;
 mod rooms;
 mod shrink;

@@ -19,6 +19,7 @@ const MAX_ADDRESSED_SERVERS: usize = 12;
 struct SentText {
     room: RoomId,
     is_private: bool,
+    is_signed: bool,
     servers: BTreeSet<ServerId>,
     /// The users who had left or were removed, each with the revision of that state.
     former_users: Vec<(UserId, u32)>,
@@ -35,15 +36,15 @@ pub(super) struct RoomChecker {
     exited_servers: BTreeSet<(RoomId, ServerId)>,
 }
 
-fn find_room<'a>(simulator: &'a Simulator, server: ServerId, room: RoomId) -> Option<&'a Arc<Room>> {
+pub(super) fn find_room<'a>(simulator: &'a Simulator, server: ServerId, room: RoomId) -> Option<&'a Arc<Room>> {
     simulator.get_node(server.0.into())?.get_room_table()?.get_room(room)
 }
 
-fn list_servers(simulator: &Simulator) -> impl Iterator<Item = ServerId> + use<> {
+pub(super) fn list_servers(simulator: &Simulator) -> impl Iterator<Item = ServerId> + use<> {
     (0..simulator.get_scenario().nodes.len() as u16).map(ServerId)
 }
 
-fn list_shown_messages<'a>(
+pub(super) fn list_shown_messages<'a>(
     simulator: &'a Simulator,
     server: ServerId,
 ) -> impl Iterator<Item = (MessageId, Delivery)> + use<'a> {
@@ -54,7 +55,7 @@ fn list_shown_messages<'a>(
 }
 
 /// Returns whether every copy of `id` was on a disk that is lost.
-fn is_destroyed(simulator: &Simulator, id: MessageId) -> bool {
+pub(super) fn is_destroyed(simulator: &Simulator, id: MessageId) -> bool {
     count_disk_losses(simulator.get_scenario(), id.log.origin.0.into()) > 0
         && !list_servers(simulator).any(|holder| simulator.get_disk(holder.0.into()).contents.has_message(id))
 }
@@ -97,12 +98,22 @@ impl RoomChecker {
         if let Some(peer) = room.find_peer(author.server, Some(&author.name)) {
             self.record_entry(room.get_id(), peer);
         }
+        self.record_message(room, id);
+    }
+
+    /// Records a message that is due at all servers of `room`.
+    pub fn record_message(&mut self, room: &Room, id: MessageId) {
         let former_members = room.list_members().into_iter().filter(|member| {
             room.is_private() && matches!(member.membership, Some(Membership::Left | Membership::Removed))
         });
         let former_users = former_members.map(|member| (member.user, member.revision)).collect();
-        let text =
-            SentText { room: room.get_id(), is_private: room.is_private(), servers: room.list_servers(), former_users };
+        let text = SentText {
+            room: room.get_id(),
+            is_private: room.is_private(),
+            is_signed: room.is_signed(),
+            servers: room.list_servers(),
+            former_users,
+        };
         self.texts.insert(id, text);
     }
 
@@ -126,8 +137,8 @@ impl RoomChecker {
         Ok(())
     }
 
-    /// Checks what must hold once the faults are over and everything has arrived.
-    pub fn check_convergence(&self, simulator: &Simulator) -> Result<(), String> {
+    /// Checks what must hold once the faults are over and everything has arrived. A signed room need not show `erasable_ids`.
+    pub fn check_convergence(&self, simulator: &Simulator, erasable_ids: &BTreeSet<MessageId>) -> Result<(), String> {
         let gap_origins = list_origins_with_gaps(simulator);
         for server in list_servers(simulator) {
             let table = simulator.get_node(server.0.into()).and_then(|node| node.get_room_table());
@@ -144,9 +155,11 @@ impl RoomChecker {
                 let may_be_unsubscribed =
                     is_large && (self.exited_servers.contains(&(text.room, server)) || !gap_origins.is_empty());
                 let may_lack_key = text.is_private && Self::may_key_be_destroyed(simulator, **id, &gap_origins);
+                let may_be_erased = text.is_signed && erasable_ids.contains(id);
                 text.servers.contains(&server)
                     && !may_be_unsubscribed
                     && !may_lack_key
+                    && !may_be_erased
                     && !is_destroyed(simulator, **id)
             };
             if let Some((id, text)) = self.texts.iter().filter(|(id, _)| !shown_ids.contains(id)).find(is_due) {

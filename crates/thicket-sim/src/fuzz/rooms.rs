@@ -5,11 +5,14 @@ use std::sync::Arc;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use thicket_core::directory::{Access, Change, Description, Role, Room, UserId};
-use thicket_core::{Draft, Instant, MessageId, MessageKind, Node, Priority, RoomId, SendError, ServerId};
+use thicket_core::{
+    Draft, Instant, MessageId, MessageKind, Node, Order, Payload, Priority, RoomId, SendError, ServerId,
+};
 
 use super::FuzzFailure;
 use super::convergence::{POLL_INTERVAL_US, PROGRESS_TIMEOUT_US, has_permanent_outage};
 use super::random::{FuzzRng, choose_value};
+use super::relation_checks::RelationChecker;
 use super::room_checks::{PRIVATE_TEXT_BYTE, RoomChecker};
 use crate::scenario::MICROSECONDS_PER_SECOND;
 use crate::simulator::{Disk, SimulationError, Simulator};
@@ -21,23 +24,40 @@ const MAX_ROOM_COUNT: usize = 4;
 const ACTOR_COUNT: usize = 4;
 /// A large room starts with this many servers, which makes them subscribe to it.
 const LARGE_ROOM_SERVER_COUNT: usize = 14;
-const USER_NAMES: [&str; 2] = ["amina", "jean"];
+pub(super) const USER_NAMES: [&str; 2] = ["amina", "jean"];
 
-struct RoomDriver<'a, 'b> {
-    simulator: &'a mut Simulator<'b>,
+pub(super) struct RoomDriver<'a, 'b> {
+    pub simulator: &'a mut Simulator<'b>,
     rng: FuzzRng,
-    actors: [usize; ACTOR_COUNT],
-    checker: RoomChecker,
+    pub actors: [usize; ACTOR_COUNT],
+    pub checker: RoomChecker,
+    pub relation_rng: FuzzRng,
+    /// Each message that had text, with its room and its author, oldest first.
+    pub sent_texts: Vec<(Order, UserId)>,
+    pub relations: RelationChecker,
+}
+
+pub(super) fn build_text(room: &Room, rng: &mut FuzzRng) -> Payload {
+    vec![if room.is_private() { PRIVATE_TEXT_BYTE } else { b'x' }; rng.random_range(8..80)].into()
 }
 
 /// Runs `simulator` until the room changes drawn from `seed` have converged.
 pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(), FuzzFailure> {
     let (scenario, mut rng) = (simulator.get_scenario(), FuzzRng::seed_from_u64(!seed));
     let actors = [(); ACTOR_COUNT].map(|()| rng.random_range(0..scenario.nodes.len()));
-    let mut driver = RoomDriver { simulator, rng, actors, checker: RoomChecker::default() };
+    let mut driver = RoomDriver {
+        simulator,
+        rng,
+        actors,
+        checker: RoomChecker::default(),
+        relation_rng: FuzzRng::seed_from_u64(!seed.rotate_left(32)),
+        sent_texts: Vec::new(),
+        relations: RelationChecker::default(),
+    };
     for _ in 0..ACTION_COUNT {
         driver.advance_time(MIN_ACTION_INTERVAL_US.max(scenario.get_duration_us() / ACTION_COUNT))?;
         driver.perform_action()?;
+        driver.perform_relation()?;
     }
     let faults_end_us = scenario.faults.iter().filter_map(|fault| fault.get_end_us()).max().unwrap_or(0);
     let (mut last_progress_us, mut shown_count) = (faults_end_us, 0);
@@ -48,12 +68,14 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(
         if std::mem::replace(&mut shown_count, timelines.map(<[_]>::len).sum()) != shown_count {
             last_progress_us = last_progress_us.max(now_us);
         }
-        match driver.checker.check_convergence(driver.simulator) {
+        match driver.check_convergence() {
             Ok(()) if now_us > faults_end_us => break,
             Err(cause) if now_us > last_progress_us + PROGRESS_TIMEOUT_US => return Err(FuzzFailure::Rooms(cause)),
             _ => {}
         }
     }
+    let text_ids = Vec::from_iter(driver.sent_texts.iter().map(|(order, _)| order.id));
+    driver.relations.check_disks(driver.simulator, &text_ids).map_err(FuzzFailure::Rooms)?;
     driver.checker.check_history(driver.simulator).map_err(FuzzFailure::Rooms)
 }
 
@@ -63,8 +85,16 @@ impl RoomDriver<'_, '_> {
         self.checker.check_readers(self.simulator).map_err(FuzzFailure::Rooms)
     }
 
+    fn check_convergence(&self) -> Result<(), String> {
+        let (mut erasable_ids, has_new_keys) = (self.relations.list_withdrawn_ids(), false);
+        // A signed room ignores a withdrawal whose key has been replaced.
+        erasable_ids.extend(self.relations.withdrawals.keys().filter(|_| has_new_keys));
+        self.checker.check_convergence(self.simulator, &erasable_ids)?;
+        self.relations.check_convergence(self.simulator, has_new_keys)
+    }
+
     /// Returns the result of `operation` and the last message that it stored, if it succeeded and was committed.
-    fn commit_operation<T>(
+    pub(super) fn commit_operation<T>(
         &mut self,
         node: usize,
         operation: impl FnOnce(&mut Node<Disk>, Instant) -> Result<T, SendError>,
@@ -86,7 +116,7 @@ impl RoomDriver<'_, '_> {
         UserId { server, name: choose_value(&mut self.rng, &USER_NAMES).into() }
     }
 
-    fn find_room(&self, node: usize, room: RoomId) -> Option<Arc<Room>> {
+    pub(super) fn find_room(&self, node: usize, room: RoomId) -> Option<Arc<Room>> {
         self.simulator.get_node(node)?.get_room_table()?.get_room(room).cloned()
     }
 
@@ -159,20 +189,24 @@ impl RoomDriver<'_, '_> {
     }
 
     fn send_text(&mut self, room: &Room, author: UserId) -> Result<(), SimulationError> {
-        let byte = if room.is_private() { PRIVATE_TEXT_BYTE } else { b'x' };
         let draft = Draft {
             room: room.get_id(),
             kind: MessageKind::Text,
             priority: Priority::Normal,
             user: author.name.clone(),
-            payload: vec![byte; self.rng.random_range(8..80)].into(),
+            payload: build_text(room, &mut self.rng),
         };
         let node = usize::from(author.server.0);
-        if let Some((id, _)) = self.commit_operation(node, |core, now| core.send_message(now, draft))?
-            && let Some(room) = self.find_room(node, room.get_id())
-        {
-            self.checker.record_text(&room, &author, id);
+        if let Some((id, _)) = self.commit_operation(node, |core, now| core.send_message(now, draft))? {
+            self.record_text(author, room.get_id(), id);
         }
         Ok(())
+    }
+
+    pub(super) fn record_text(&mut self, author: UserId, room: RoomId, id: MessageId) {
+        if let Some(view) = self.find_room(author.server.0.into(), room) {
+            self.checker.record_text(&view, &author, id);
+        }
+        self.sent_texts.push((Order { id, room }, author));
     }
 }

@@ -49,6 +49,17 @@ pub struct Fixture {
 impl Fixture {
     /// The history repeats `bodies`.
     pub fn start(user_count: usize, message_count: usize, bodies: &[String], has_body_cache: bool) -> Result<Self> {
+        Self::start_with_rows(user_count, message_count, bodies, has_body_cache, |_| Ok(()))
+    }
+
+    /// Like [`Self::start`]. `add_rows` continues the history.
+    pub fn start_with_rows(
+        user_count: usize,
+        message_count: usize,
+        bodies: &[String],
+        has_body_cache: bool,
+        add_rows: impl FnOnce(&mut SqliteStorage) -> Result<()>,
+    ) -> Result<Self> {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
         let (root, address) = (directory.path(), TcpListener::bind("127.0.0.1:0")?.local_addr()?);
         let mut text = format!("camps = [{{ name = 'hq', listen = '{address}' }}]\n");
@@ -57,7 +68,7 @@ impl Fixture {
         provision_federation(&FederationFile::load(&root.join("federation.toml"))?, root, &root.join("coalition.key"))?;
         let config_path = root.join("camps/hq/thicket.toml");
         let config = ServerConfig::load(&config_path)?;
-        let cursors = write_history(&config.data_directory, message_count, bodies, has_body_cache)?;
+        let cursors = write_history(&config.data_directory, message_count, bodies, has_body_cache, add_rows)?;
 
         let mut accounts = Accounts::open(&config)?;
         let add_user = |user| {
@@ -92,6 +103,7 @@ fn write_history(
     message_count: usize,
     bodies: &[String],
     has_body_cache: bool,
+    add_rows: impl FnOnce(&mut SqliteStorage) -> Result<()>,
 ) -> Result<Vec<String>> {
     let (mut storage, codec) = (SqliteStorage::open(data_directory)?, TextCodec::default());
     let payloads = bodies.iter().map(|body| codec.encode_text(body)).collect::<Result<Vec<_>, _>>()?;
@@ -116,6 +128,7 @@ fn write_history(
                 .write(|connection| insert_decoded_body(connection, index as u64 + 1, &bodies[index % bodies.len()]))?;
         }
     }
+    add_rows(&mut storage)?;
     storage.commit()?;
     let positions = (0..1000).map(|index| (message_count / 2 + index * 7919 % (message_count / 2)) as u64);
     Ok(storage

@@ -74,7 +74,15 @@ export async function applyRelations(timeline, page) {
   const corrected = [...page.messages, ...page.previews].map((message) => message.corrects);
   const uncorrected = page.withdrawals.map(({ withdraws }) => findLoadedMessage(timeline, withdraws)?.corrects);
   const acknowledged = page.acknowledgements.map((batch) => batch.acknowledges);
-  const ids = [...new Set([...corrected, ...uncorrected, ...acknowledged])];
+  const originals = new Set([...corrected, ...uncorrected].filter(Boolean));
+  const loaded = /** @type {(Message | null | undefined)[]} */ ([
+    ...timeline.entries.values(),
+    ...timeline.targets.values(),
+  ]);
+  const corrections = loaded
+    .filter((message) => originals.has(message?.corrects))
+    .map((message) => message?.message_id);
+  const ids = [...new Set([...originals, ...corrections, ...acknowledged])];
   await Promise.all(ids.map((id) => id && refreshMessage(timeline, id)));
 }
 

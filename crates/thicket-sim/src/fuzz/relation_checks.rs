@@ -1,0 +1,109 @@
+//! Checks the promises about withdrawals and acknowledgements: withdrawn text is erased wherever the withdrawal is readable
+//! and no other text is, and each acknowledgement reaches its order's origin and is never made up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use thicket_core::directory::UserId;
+use thicket_core::{MemoryStorage, MessageId, MessageKind, Order, Storage};
+
+use super::convergence::count_disk_losses;
+use super::room_checks::{find_room, is_destroyed, list_servers, list_shown_messages};
+use crate::simulator::Simulator;
+
+pub(super) struct SentWithdrawal {
+    pub target: MessageId,
+    /// Whether a relay can read and verify it, whatever it knows of the room.
+    pub is_public: bool,
+}
+
+pub(super) struct SentAcknowledgement {
+    pub order: Order,
+    pub user: UserId,
+    /// Whether its origin needs a key for it, which a lost disk or a replaced key may take away.
+    pub needs_key: bool,
+}
+
+#[derive(Default)]
+pub(super) struct RelationChecker {
+    /// The target of each correction.
+    pub corrections: BTreeMap<MessageId, MessageId>,
+    pub withdrawals: BTreeMap<MessageId, SentWithdrawal>,
+    pub acknowledgements: BTreeMap<MessageId, SentAcknowledgement>,
+}
+
+fn find_stored_kind(disk: &mut MemoryStorage, id: MessageId) -> Option<MessageKind> {
+    Some(disk.read_messages(id.log, id.sequence..id.sequence + 1, 1).ok()?.pop()?.kind)
+}
+
+fn list_acknowledging_users(disk: &mut MemoryStorage, order: Order) -> Vec<UserId> {
+    let stored = disk.list_acknowledgements(order).unwrap_or_default().into_iter();
+    stored.map(|stored| UserId { server: stored.entry.server, name: stored.entry.user }).collect()
+}
+
+impl RelationChecker {
+    /// Returns `target` and its corrections.
+    pub fn list_erased_ids(&self, target: MessageId) -> impl Iterator<Item = MessageId> {
+        let corrections = self.corrections.iter().filter(move |(_, other)| **other == target);
+        corrections.map(|(&id, _)| id).chain([target])
+    }
+
+    pub fn list_withdrawn_ids(&self) -> BTreeSet<MessageId> {
+        self.withdrawals.values().flat_map(|withdrawal| self.list_erased_ids(withdrawal.target)).collect()
+    }
+
+    /// Checks what must hold at any time. `text_ids` are all messages that had text.
+    pub fn check_disks(&self, simulator: &Simulator, text_ids: &[MessageId]) -> Result<(), String> {
+        let (withdrawn_ids, orders) =
+            (self.list_withdrawn_ids(), BTreeSet::from_iter(self.acknowledgements.values().map(|sent| sent.order)));
+        for server in list_servers(simulator) {
+            let mut disk = simulator.get_disk(server.0.into()).contents.clone();
+            let shown_ids = BTreeSet::from_iter(list_shown_messages(simulator, server).map(|(id, _)| id));
+            for &id in text_ids.iter().filter(|id| !withdrawn_ids.contains(id)) {
+                if find_stored_kind(&mut disk, id) == Some(MessageKind::TOMBSTONE) {
+                    return Err(format!("{server:?} has erased message {id}, which nobody withdrew"));
+                }
+            }
+            for (id, &SentWithdrawal { target, is_public }) in &self.withdrawals {
+                let can_read = |disk: &MemoryStorage, id| shown_ids.contains(&id) || is_public && disk.has_message(id);
+                let has_text = |&erased: &MessageId| {
+                    can_read(&disk, erased) && find_stored_kind(&mut disk, erased).is_some_and(MessageKind::has_text)
+                };
+                let remaining = self.list_erased_ids(target).find(has_text);
+                if let Some(remaining) = remaining.filter(|_| can_read(&disk, *id)) {
+                    return Err(format!("{server:?} has withdrawal {id}, and still the text of message {remaining}"));
+                }
+            }
+            for &order in &orders {
+                let was_sent = |user: &UserId| {
+                    self.acknowledgements.values().any(|sent| (sent.order, &sent.user) == (order, user))
+                };
+                if let Some(user) = list_acknowledging_users(&mut disk, order).into_iter().find(|user| !was_sent(user))
+                {
+                    return Err(format!("{server:?} lists {user:?}, who has not acknowledged message {}", order.id));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks what must hold once the faults are over and everything has arrived.
+    pub fn check_convergence(&self, simulator: &Simulator, has_new_keys: bool) -> Result<(), String> {
+        let has_lost_disk = |node: u16| count_disk_losses(simulator.get_scenario(), node.into()) > 0;
+        let may_lose_keys = has_new_keys || list_servers(simulator).any(|server| has_lost_disk(server.0));
+        for origin in list_servers(simulator) {
+            let mut disk = simulator.get_disk(origin.0.into()).contents.clone();
+            for (&id, sent) in self.acknowledgements.iter().filter(|(_, sent)| sent.order.get_origin() == origin) {
+                // A server that is no longer in a private room gets no new key.
+                let room = find_room(simulator, sent.user.server, sent.order.room).filter(|room| room.is_private());
+                let may_lack_key = sent.needs_key && may_lose_keys || room.is_some_and(|room| !room.has_server(origin));
+                if !may_lack_key
+                    && !is_destroyed(simulator, id)
+                    && !list_acknowledging_users(&mut disk, sent.order).contains(&sent.user)
+                {
+                    return Err(format!("{origin:?} lacks acknowledgement {id} of message {}", sent.order.id));
+                }
+            }
+        }
+        Ok(())
+    }
+}
