@@ -32,6 +32,11 @@ class RecordAnalysis:
             if history["is_backward"] == is_backward
         }
 
+    def is_due(self, server, message):
+        """A server that had left at the time of a send gets that message from its inviter, unless that lost a disk."""
+        inviter = self.record["rooms"][message["room"]][0]
+        return server in self.record["due_servers"].get(message["body"], server) or not self.list_disk_losses(inviter)
+
     def list_private_rooms(self):
         return [room for room in self.record["rooms"] if room not in (*CONFIGURED_ROOMS, self.record["open_room"])]
 

@@ -7,11 +7,11 @@ from itertools import pairwise
 from access_checks import AccessChecks
 from federation import USER
 from links import BUDGET_WINDOW_S
+from revision_checks import RevisionChecks
 
 
-class Audit(AccessChecks):
+class Audit(AccessChecks, RevisionChecks):
     def check_delivery(self):
-        """A server that had left at the time of a send gets that message from its inviter, unless that lost a disk."""
         surviving = self.find_surviving_messages()
         for history in self.record["histories"]:
             server, room = history["server"], history["room"]
@@ -20,10 +20,7 @@ class Audit(AccessChecks):
             if history["status"] != 200:
                 yield f"server {server} answers status {history['status']} for room {room}"
             for message_id in surviving.keys() - {message["message_id"] for message in history["messages"]}:
-                is_due = server in self.record["due_servers"].get(surviving[message_id]["body"], server)
-                if surviving[message_id]["room"] == room and (
-                    is_due or not self.list_disk_losses(self.record["rooms"][room][0])
-                ):
+                if surviving[message_id]["room"] == room and self.is_due(server, surviving[message_id]):
                     yield f"server {server} lacks {message_id} of room {room}"
 
     def check_idempotency(self):
@@ -97,7 +94,8 @@ class Audit(AccessChecks):
                     yield f"server {history['server']} shows {gap}, but its origin lost no disk"
             for message_id, attempt in self.acknowledgements.items():
                 log, sequence = split_id(message_id)
-                if attempt["room"] == history["room"] and sequence < ends.get(log, 0) and (log, sequence) not in shown:
+                is_due = attempt["room"] == history["room"] and self.is_due(history["server"], attempt)
+                if is_due and sequence < ends.get(log, 0) and (log, sequence) not in shown:
                     yield f"server {history['server']} skips {message_id} without a gap"
 
     def check_isolation(self):

@@ -6,6 +6,22 @@ from federation import USER
 READ = dict(start=9, interface="/events")
 
 
+def build_correct_revisions():
+    """Message 0 is corrected and acknowledged, and message 1 is withdrawn."""
+    steps = [("send", None), ("send", None), ("corrections", "0"), ("withdrawal", "1"), ("acknowledgements", "0")]
+    common = dict(server="a", room="orders", start=30, end=31, status=201)
+    revisions = [
+        dict(common, action=action, target=target, message_id=str(index), body=f"x{index}x")
+        for index, (action, target) in enumerate(steps)
+    ]
+    messages = [
+        dict(message_id="0", body="x0x", withdrawn=False, corrections=[dict(body="x2x")]),
+        dict(message_id="1", body="[withdrawn]", withdrawn=True),
+    ]
+    view = dict(server="a", room="orders", messages=messages, text="x0x", acknowledgers={"0": ["a"]})
+    return dict(revisions=revisions, revised_views=[view])
+
+
 def build_correct_record():
     attempts, messages = [], []
     for index, room in enumerate(["first", "second", "first"]):
@@ -35,6 +51,7 @@ def build_correct_record():
         final_access={"kofi@b": 404},
         revocations=[dict(server="a", start=11, end=11.1, accepted_times=[])],
         token_renewals=[],
+        **build_correct_revisions(),
         polls=[dict(server="b", room="first", time=7, end=7.1, last_id="0-1-0", catching_up=False)],
         disk_losses=[],
         start_times={"a": [1.6, 1.7]},
@@ -140,6 +157,14 @@ MUTATIONS = [
     ("check_privacy", lambda record: record["disk_losses"].append(build_loss(0, 6, "b")[1])),
     ("check_removals", lambda record: record["access"]["kofi@b"].reverse()),
     ("check_final_access", lambda record: record["final_access"].update({"kofi@b": 200})),
+    ("check_revised_delivery", lambda record: record["revised_views"][0]["messages"].pop()),
+    ("check_revised_delivery", lambda record: record["revised_views"][0].update(text="")),
+    ("check_corrections", lambda record: record["revised_views"][0]["messages"][0]["corrections"].clear()),
+    ("check_corrections", lambda record: record["revisions"][2].update(status=403)),
+    ("check_withdrawals", lambda record: record["revised_views"][0].update(text="x0x x1x")),
+    ("check_withdrawals", lambda record: record["revisions"][3].update(status=403)),
+    ("check_acknowledgements", lambda record: record["revised_views"][0]["acknowledgers"]["0"].clear()),
+    ("check_acknowledgements", lambda record: record["revised_views"][0]["acknowledgers"]["0"].append("b")),
     ("check_revocations", accept_token_after_restore),
     ("check_full_disks", lambda record: record["full_disks"][0].update(end=1)),
     ("check_catch_up", lambda record: record["disk_losses"].append(build_loss(0, 6, "b")[1])),

@@ -114,6 +114,7 @@ def poll_as_readers(server, record, generator, stop):
             prefix, path = generator.choice(
                 [
                     ("/v1", "/held"),
+                    ("/v1", "/search?query=staff"),
                     ("/v1", f"/rooms/{room}/messages/{generator.choice(record['attempts'] or [{}]).get('message_id')}"),
                     (MATRIX_PREFIX, "/sync"),
                     (MATRIX_PREFIX, f"/rooms/{record['matrix_room_ids'][room]}/messages?dir=b"),

@@ -39,8 +39,11 @@ from removals import (
     stream_as_reader,
     try_revoked_tokens,
 )
+from revisions import EDITOR, create_revised_rooms, record_final_revisions, revise_messages
 
 CONVERGENCE_TIMEOUT_S = 1800  # On the protocol's clock.
+CONVERGENCE_CHECKS = ["check_delivery", "check_final_access", "check_revised_delivery", "check_corrections"]
+CONVERGENCE_CHECKS += ["check_withdrawals", "check_acknowledgements"]
 FAULT_REQUEST_TIMEOUT_S = 3  # Shorter than a pause, so that some outcomes are unknown.
 BACKLOG_TIMEOUT_S = 9000  # A full backlog of 320 KiB takes 4,400 s at 600 bps, without headers or loss.
 
@@ -73,7 +76,8 @@ def wait_for_convergence(servers, record, timeout_s):
         is_correct = not any(Audit(record).check_status())
         if is_correct:
             record_histories(servers, record)
-            is_correct = not any((audit := Audit(record)).check_delivery()) and not any(audit.check_final_access())
+            audit = Audit(record)
+            is_correct = not any(any(getattr(audit, name)()) for name in CONVERGENCE_CHECKS)
         correct_count = correct_count + 1 if is_correct else 0
 
 
@@ -81,6 +85,7 @@ def record_histories(servers, record):
     queries = product(servers.values(), record["rooms"], (False, True))
     record["histories"] = [read_history(server, room, is_backward) for server, room, is_backward in queries]
     record_final_access(servers, record)
+    record_final_revisions(servers, record)
 
 
 def create_generator(options, purpose):
@@ -94,6 +99,8 @@ def run_load_with_faults(options, servers, links, record, pool, stop):
             for api in ("http", "matrix"):
                 generator = create_generator(options, f"{name} {api}")
                 tasks.append(pool.submit(send_messages, server, record, api, generator, stop, burst))
+            generator = create_generator(options, f"{name} revisions")
+            tasks.append(pool.submit(revise_messages, server.create_client(EDITOR), record, generator, stop))
         for name in STAFF_ROOM_MEMBERS:
             generator = create_generator(options, f"{name} staff")
             tasks.append(pool.submit(send_staff_messages, servers[name], record, generator, stop))
@@ -149,11 +156,12 @@ def run_workload(options, servers, links, record):
 def record_run(options, directory):
     record = dict(attempts=[], feeds={}, histories=[], polls=[], faults=[], disk_losses=[], statuses={})
     record.update(changes=[], due_servers={}, timelines={}, full_disks=[], time_scale=options.time_scale)
-    record.update(scheduling_tolerance_s=options.scheduling_tolerance_s)
+    record.update(revisions=[], revised_views=[], scheduling_tolerance_s=options.scheduling_tolerance_s)
     record.update(removals=[], revocations=[], token_renewals=[], reads={}, access={}, final_access={})
     with run_federation(options, directory, record) as (servers, links):
         record["rooms"] = create_rooms(servers)
         create_staff_room(servers, record)
+        create_revised_rooms(servers, record)
         record["open_room"] = servers["a"].send_request("GET", "/rooms/open")[1]["room"]
         record["changing_room"] = servers["a"].send_request("GET", f"/rooms/{CHANGING_ROOM_MEMBERS}")[1]["room"]
         rooms = record["rooms"].items()
@@ -181,6 +189,10 @@ def print_report(record):
     guarded_count = sum(len(attempt.get("removed_users", [])) for attempt in audit.acknowledgements.values())
     print(f"Removed users: {len(record['final_access'])}; messages that one of them must not read: {guarded_count}")
     print(f"Revoked tokens: {len(record['revocations'])}; receptions that collided: {record['collision_count']}")
+    print(
+        "Saved by the editors:",
+        dict(Counter(entry["action"] for entry in record["revisions"] if entry["status"] == 201)),
+    )
     results = audit.run_checks()
     for name, violations in results.items():
         print(f"{name}: {len(violations)} violations", *violations[:4], sep="\n    ")
