@@ -139,6 +139,8 @@ impl Follower {
         let is_catching_up = self.service.status.fetch_status().await?.catching_up;
         if self.service.feed.is_catching_up() && !is_catching_up && self.service.database.read(is_recovering).await? {
             self.service.database.write(finish_recovery).await?;
+            // A restore keeps the flags of messages that have only now returned from a neighbour.
+            self.scan_start = Some(MIN_MESSAGE_ID);
         }
         self.service.feed.set_catching_up(is_catching_up);
         self.service.deliveries.store_answers().await?;
