@@ -135,9 +135,10 @@ impl FrameChecker {
                 // A frame that arrived within the link's nominal delay should not have been declared lost.
                 let max_delay_s = f64::from(link.latency_ms) / 1000.0 * (1.0 + link.jitter)
                     + 8.0 * link.get_wire_bytes(0) as f64 / f64::from(link.bps);
+                let time_s = convert_us_to_seconds(time_us);
                 let is_excused = is_late
                     && (convert_us_to_seconds(time_us.saturating_sub(offered_us)) > max_delay_s
-                        || context.faults.count_faults_during(link_index, &[from, to], &(0.0..f64::INFINITY)) > 0);
+                        || context.faults.count_faults_during(link_index, &[from, to], &(0.0..time_s)) > 0);
                 for message_id in messages.iter().filter(|_| !is_excused) {
                     let message = context.messages.intern_id(message_id);
                     get_or_insert_entry(&mut self.traces, message).receivers.grow_and_insert(to);

@@ -4,6 +4,7 @@ use thicket_core::{BitClass, TimelineEntry};
 
 use super::FuzzFailure;
 use super::conditions::has_allowance;
+use crate::analysis::Network;
 use crate::checker::CheckResult;
 use crate::scenario::{FaultKind, MICROSECONDS_PER_SECOND, NodeFault, NodeSelector, Scenario};
 use crate::simulator::{SimulationError, Simulator};
@@ -155,8 +156,7 @@ fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
         return Ok(());
     }
     for (index, tree) in simulator.list_trees().iter().enumerate() {
-        // A station that a net feeds has no parent link.
-        if tree.roots.len() != 1 && simulator.get_scenario().nets.is_empty() {
+        if tree.roots.len() != count_backbones(simulator.get_scenario()) {
             return Err(FuzzFailure::NotSettled(format!("tree={index} roots={:?}", tree.roots)));
         }
     }
@@ -175,6 +175,16 @@ fn check_settled(simulator: &Simulator) -> Result<(), FuzzFailure> {
         }
     }
     Ok(())
+}
+
+/// Counts the groups of nodes that links outside nets connect. A tree has one root in each.
+fn count_backbones(scenario: &Scenario) -> usize {
+    let mut network = Network::new(scenario);
+    for (bps, link) in network.link_bps.iter_mut().zip(&scenario.links) {
+        *bps = bps.filter(|_| link.net.is_none());
+    }
+    let components = network.find_components();
+    (0..scenario.nodes.len()).filter(|&node| !(0..node).any(|other| components.are_connected(node, other))).count()
 }
 
 /// Checks that no timeline has a gap in the log of an origin that never lost its disk.
