@@ -214,6 +214,12 @@ class Audit(AccessChecks, RevisionChecks):
             if status["exit_codes"]:
                 yield f"server {server} exited by itself with the codes {status['exit_codes']}"
 
+    def check_forwarding(self):
+        """Once no message is unsent, each that a server has written is marked as forwarded."""
+        for history in self.record["histories"]:
+            for message in (message for message in history["messages"] if message.get("forwarded") is False):
+                yield f"server {history['server']} has {message['message_id']} with forwarded=false"
+
     def run_checks(self):
         return {name: list(getattr(self, name)()) for name in dir(self) if name.startswith("check_")}
 

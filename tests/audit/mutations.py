@@ -165,6 +165,7 @@ MUTATIONS = [
     ("check_withdrawals", lambda record: record["revisions"][3].update(status=403)),
     ("check_acknowledgements", lambda record: record["revised_views"][0]["acknowledgers"]["0"].clear()),
     ("check_acknowledgements", lambda record: record["revised_views"][0]["acknowledgers"]["0"].append("b")),
+    ("check_forwarding", lambda record: record["histories"][0]["messages"][0].update(forwarded=False)),
     ("check_revocations", accept_token_after_restore),
     ("check_full_disks", lambda record: record["full_disks"][0].update(end=1)),
     ("check_catch_up", lambda record: record["disk_losses"].append(build_loss(0, 6, "b")[1])),

@@ -1,6 +1,7 @@
 """Provokes both reasons for `busy` and asserts on the replies. `checks.py` then checks what the servers show."""
 
 import math
+import string
 import time
 
 from clients import post_message
@@ -18,8 +19,9 @@ class OverloadClient:
         self.room = next(room for room, members in record["rooms"].items() if members == SERVER_NAMES)
 
     def build_request(self, priority, body_bytes):
-        body = self.random.randbytes(body_bytes // 2).hex()
-        return {"key": body[:32], "room": self.room, "body": body, "priority": priority}
+        """The text model cannot shorten the body, so servers store it as it is and need no time to decode it."""
+        body = "".join(self.random.choices(string.ascii_letters + string.digits + string.punctuation, k=body_bytes))
+        return {"key": self.random.randbytes(16).hex(), "room": self.room, "body": body, "priority": priority}
 
     def post_request(self, request):
         return post_message(self.server, self.record, request)
@@ -40,7 +42,7 @@ class OverloadClient:
             time.sleep(interval_s / self.record["time_scale"])
         self.assert_busy(reason)
         assert accepted, f"the first {priority} send was refused with reason={reason}"
-        assert self.server.send_request("GET", "/status")[1]["shedding"], f"shedding=false after reason={reason}"
+        assert is_shedding(self.server), f"shedding=false after reason={reason}"
         print(f"Refused with reason={reason} after {len(accepted)} {priority} sends.", flush=True)
         return accepted[-1], request
 
@@ -53,7 +55,7 @@ class OverloadClient:
 
 
 def provoke_congestion(client):
-    """Offers several times the line rate."""
+    """Offers several times the line rate at a time scale of 2. Coding the text limits the offer to about 10 kbit/s."""
     _, refused = client.send_until_busy("normal", 400, 0.5, "congestion")
     assert client.post_request(client.build_request("urgent", 40)) == 201, "an urgent send within the quota was refused"
     client.reuse_refused_key(refused)
@@ -85,11 +87,14 @@ def provoke_origin_backlog(client, links):
     client.reuse_refused_key(refused_urgent)
 
 
-def run_overload(servers, links, record, generator):
-    def is_shedding(server):
-        return server.send_request("GET", "/status")[1]["shedding"]
+def is_shedding(server):
+    return server.send_request("GET", "/status")[1]["shedding"]
 
-    provoke_congestion(OverloadClient(servers["a"], record, generator))
+
+def run_overload(reason, servers, links, record, generator):
+    if reason == "congestion":
+        provoke_congestion(OverloadClient(servers["a"], record, generator))
+    else:
+        client = OverloadClient(servers["b"], record, generator)
+        provoke_origin_backlog(client, [link for link in links if "b" in link.ends])
     wait_until(lambda: not any(map(is_shedding, servers.values())), "shedding=false", 600)
-    client = OverloadClient(servers["b"], record, generator)
-    provoke_origin_backlog(client, [link for link in links if "b" in link.ends])

@@ -69,7 +69,8 @@ def record_final_revisions(servers, record):
         paths = {message_id: f"/rooms/{room}/messages/{message_id}/acknowledgements" for message_id in own_ids}
         reports = {message_id: client.send_request("GET", path)[1] for message_id, path in paths.items()}
         view["acknowledgers"] = {
-            message_id: [user["server"] for user in report.get("acknowledged", [])] for message_id, report in reports.items()
+            message_id: [user["server"] for user in report.get("acknowledged", [])]
+            for message_id, report in reports.items()
         }
         matrix_path = f"/rooms/%23{room}:thicket/messages?dir=b&limit=1000"
         view["text"] = read_text(client, f"/export?room={room}") + read_text(client, matrix_path, MATRIX_PREFIX)

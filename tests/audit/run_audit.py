@@ -43,7 +43,7 @@ from revisions import EDITOR, create_revised_rooms, record_final_revisions, revi
 
 CONVERGENCE_TIMEOUT_S = 1800  # On the protocol's clock.
 CONVERGENCE_CHECKS = ["check_delivery", "check_final_access", "check_revised_delivery", "check_corrections"]
-CONVERGENCE_CHECKS += ["check_withdrawals", "check_acknowledgements"]
+CONVERGENCE_CHECKS += ["check_withdrawals", "check_acknowledgements", "check_forwarding"]
 FAULT_REQUEST_TIMEOUT_S = 3  # Shorter than a pause, so that some outcomes are unknown.
 BACKLOG_TIMEOUT_S = 9000  # A full backlog of 320 KiB takes 4,400 s at 600 bps, without headers or loss.
 
@@ -53,7 +53,7 @@ def parse_options():
     parser.add_argument("--load-seconds", type=float, default=240, help="real duration of the load and the faults")
     parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS, help="the kinds to inject")
     parser.add_argument("--nets", action="store_true", help="put half of the servers on radio nets")
-    parser.add_argument("--overload", action="store_true", help="provoke `busy` instead of injecting random faults")
+    parser.add_argument("--overload", choices=["congestion", "origin_backlog"], help="provoke `busy`, without faults")
     parser.add_argument(
         "--scheduling-tolerance-s",
         type=float,
@@ -134,7 +134,7 @@ def run_workload(options, servers, links, record):
                 client_tasks.append(pool.submit(poll_as_readers, server, record, create_generator(options, name), stop))
                 client_tasks.append(pool.submit(stream_as_reader, server.create_client(GUESTS[0]), record, stop))
             if options.overload:
-                run_overload(servers, links, record, create_generator(options, "overload"))
+                run_overload(options.overload, servers, links, record, create_generator(options, "overload"))
             else:
                 client_tasks.append(pool.submit(invite_former_members, servers[CHANGING_ROOM_MEMBERS[0]], record, stop))
                 for name in CHANGING_ROOM_MEMBERS:
