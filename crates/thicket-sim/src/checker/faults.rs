@@ -4,12 +4,14 @@ use std::ops::Range;
 
 use super::messages::SentMessage;
 use crate::analysis::{Components, Demand, Network, find_thin_cuts};
-use crate::scenario::{Fault, FaultKind, NodeFault, NodeSelector, Scenario};
+use crate::scenario::{Fault, FaultKind, Link, NodeFault, NodeSelector, Scenario};
 
 /// A request or a frame that reaches a node this long before its fault may be lost in the fault.
 pub(super) const FAULT_LEAD_S: f64 = 5.0;
 /// A send this long before a snapshot may not be in it.
 const SNAPSHOT_TOLERANCE_S: f64 = 1.0;
+/// The lowest rate at which delivery is promised.
+const MIN_SEARCH_BPS: f64 = 75.0;
 /// A node has an outage while its rooms need more than this share of a cut that it is behind.
 const OUTAGE_UTILIZATION: f64 = 0.8;
 
@@ -104,15 +106,27 @@ impl<'a> FaultTimeline<'a> {
         self.build_network(f64::MAX).find_components()
     }
 
-    /// Returns the components of the links that have no fades, and no fault in `period_s`.
+    /// Returns the components of the links that have no fades, and no fault in `period_s`. Nets are left out, and so are links
+    /// whose share of a modem is below [`MIN_SEARCH_BPS`]: a search over those can take longer than an origin may wait.
     pub(super) fn find_fault_free_components(&self, period_s: &Range<f64>) -> Components {
         let mut network = Network::new(self.scenario);
         for (index, link) in self.scenario.links.iter().enumerate() {
-            if link.fade.is_some() || self.count_faults_during(index, &link.get_ends(), period_s) > 0 {
+            let is_slow = link.net.is_some()
+                || link.get_ends().iter().any(|&node| self.get_modem_share_bps(link, node) < MIN_SEARCH_BPS);
+            if is_slow || link.fade.is_some() || self.count_faults_during(index, &link.get_ends(), period_s) > 0 {
                 network.link_bps[index] = None;
             }
         }
         network.find_components()
+    }
+
+    /// Returns the rate of the modem of `link` at `node`, divided by its number of links.
+    fn get_modem_share_bps(&self, link: &Link, node: usize) -> f64 {
+        let mut modems = self.scenario.nodes[node].modems.iter();
+        modems.find(|modem| Some(&modem.name) == link.modem.as_ref()).map_or(f64::INFINITY, |modem| {
+            let is_shared = |other: &&Link| other.modem == link.modem && other.get_ends().contains(&node);
+            f64::from(modem.bps) / self.scenario.links.iter().filter(is_shared).count() as f64
+        })
     }
 
     /// Returns, for each node, the intervals in seconds in which faults stop it, cut it off or leave it without
