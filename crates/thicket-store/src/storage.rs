@@ -4,7 +4,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rusqlite::{Connection, params};
 use thicket_core::directory::Account;
@@ -27,7 +27,9 @@ use crate::timeline::{GAP_ROOM, PREVIEW_DELIVERY, find_preview_position};
 use crate::{DATABASE_FILE_NAME, OpenError, ReaderPool, ServerIdentity, relations, tombstones};
 
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
-const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(50);
+/// The node's thread waits this long for readers to finish, and otherwise tries again after the interval.
+const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(3);
+const TRUNCATION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The node's store: SQLite in WAL mode with an fsync at every commit.
 pub struct SqliteStorage {
@@ -39,7 +41,8 @@ pub struct SqliteStorage {
     connection: Connection,
     has_found_damage: bool,
     rollback_count: u64,
-    is_truncation_requested: bool,
+    /// From when a commit tries to truncate the write-ahead log, if that is requested.
+    truncate_at: Option<Instant>,
     unix_time_ms: u64,
     epoch_tag: i64,
     origin_ranks: OriginRanks,
@@ -62,7 +65,7 @@ impl SqliteStorage {
             readers: ReaderPool::new(data_directory),
             has_found_damage: false,
             rollback_count: 0,
-            is_truncation_requested: false,
+            truncate_at: None,
             unix_time_ms: 0,
             epoch_tag,
             origin_ranks: OriginRanks::default(),
@@ -84,9 +87,9 @@ impl SqliteStorage {
         self.truncate_log(CLOSING_TIMEOUT)
     }
 
-    /// Has the write-ahead log truncated after the next commit, so that it no longer holds deleted text.
+    /// Has the write-ahead log truncated after the next commit that no reader outlasts, so that it no longer holds deleted text.
     pub fn request_log_truncation(&mut self) {
-        self.is_truncation_requested = true;
+        self.truncate_at = Some(Instant::now());
     }
 
     /// Waits for at most `timeout` for the other connections.
@@ -426,9 +429,9 @@ impl Storage for SqliteStorage {
         if self.write_error.is_none() && !self.connection.is_autocommit() {
             self.write_error = self.execute_cached("COMMIT").err().map(|cause| self.convert_error(cause));
         }
-        if self.write_error.is_none() && std::mem::take(&mut self.is_truncation_requested) {
-            // A reader may block it. The next request or the next full log then truncates.
-            self.truncate_log(TRUNCATION_TIMEOUT).ok();
+        if self.write_error.is_none() && self.truncate_at.is_some_and(|time| time <= Instant::now()) {
+            self.truncate_at =
+                self.truncate_log(TRUNCATION_TIMEOUT).err().map(|_| Instant::now() + TRUNCATION_RETRY_INTERVAL);
         }
         self.write_error.clone().map_or(Ok(()), Err)
     }

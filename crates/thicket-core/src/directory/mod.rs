@@ -68,6 +68,8 @@ pub(crate) enum Action {
     Report(Arc<Message>),
     /// Store this message of another origin as if a neighbour had sent it.
     Store(Arc<Message>),
+    /// The stored [history](crate::MessageKind::ROOM_HISTORY) `enclosure` has a copy of the text of these messages.
+    Enclose { enclosure: MessageId, room: RoomId, text_ids: Vec<MessageId> },
     /// Add a room to the server's interests, or remove it.
     SetSubscription { room: RoomId, is_subscribed: bool },
     /// Examine the last `depth` sequence numbers of each log of `origin` again, for the rooms subscribed to since.

@@ -276,6 +276,7 @@ impl Directory {
     /// Stores and shows those messages in `history` that belong to its room and are not on their way anyway.
     fn accept_history(&mut self, history: &Message) {
         let messages: Vec<Arc<Message>> = decode_value(&history.payload.bytes).unwrap_or_default();
+        let text_ids = messages.iter().filter(|message| message.kind.has_text()).map(|message| message.id).collect();
         for message in messages.into_iter().filter(|_| history.id.log.origin != self.server) {
             let is_due = message.id.log.origin == self.server || message.addressing.recipients.contains(&self.server);
             let plaintext = match message.addressing.is_encrypted() {
@@ -291,6 +292,7 @@ impl Directory {
                 self.actions.extend([Action::Store(message), Action::Show(plaintext, Delivery::History)]);
             }
         }
+        self.actions.push_back(Action::Enclose { enclosure: history.id, room: history.room, text_ids });
     }
 
     /// Undoes [`Self::address_hint`] for a hint without a user. Returns `None` if this server cannot identify its room.

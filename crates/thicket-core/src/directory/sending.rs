@@ -7,9 +7,9 @@ use std::sync::Arc;
 use rand::RngExt;
 use rustc_hash::FxBuildHasher;
 
-use super::keys::{Encryption, RoomKey, Secret, derive_epoch};
+use super::keys::{Encryption, Envelope, RoomKey, Secret, derive_epoch};
 use super::marks::MarkKind;
-use super::record::{KeyGrant, Record, encode_value};
+use super::record::{KeyGrant, Record, decode_value, encode_value};
 use super::state::RoomState;
 use super::{Access, Action, Directory, Plan, Room, RoomError};
 use crate::message::{Draft, Hint, HintKind, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
@@ -325,6 +325,29 @@ impl Directory {
             servers.iter().for_each(|&server| room.keys[key_indexes[0]].add_holder(server));
         }
         self.send_enclosed_messages(room, &servers, std::slice::from_ref(message));
+    }
+
+    /// Sends the recipients of this server's `enclosure` its messages again, as they are stored now.
+    pub fn resend_enclosure(&mut self, now: Instant, store: &mut Store, enclosure: &Message) {
+        let decrypted = Envelope::parse(enclosure).and_then(|envelope| self.decrypt_message(enclosure, &envelope));
+        let Some((plaintext, _)) = decrypted.filter(|_| !self.is_recovering()) else { return };
+        let (mut room, mut servers) = (self.copy_room(plaintext.room), enclosure.addressing.recipients.clone());
+        servers.retain(|&server| room.has_server(server) && room.has_server(self.server));
+        if servers.is_empty() {
+            return;
+        }
+        let key_index = self.choose_key(&mut room).0;
+        if servers.iter().any(|&server| !room.keys[key_index].has_holder(server)) {
+            self.send_whole_state(&mut room, &servers, Priority::Normal);
+        }
+        let enclosed: Vec<Message> = decode_value(&plaintext.payload.bytes).unwrap_or_default();
+        let mut messages = Vec::from_iter(enclosed.iter().filter_map(|message| store.read_message(message.id)));
+        // A tombstone names its author, so it can be longer than the text was.
+        messages.retain(|message| message.kind != MessageKind::TOMBSTONE);
+        if !messages.is_empty() {
+            self.send_enclosed_messages(&mut room, &servers, &messages);
+        }
+        self.save_room(now, store, room);
     }
 
     /// Sends `server`, which has the key `secret` and takes itself for a member, the marks that have ended its membership.

@@ -109,7 +109,7 @@ impl Cluster {
                 Action::Store(message) => drop(server.store.storage.insert_message(&message)),
                 Action::SetSubscription { room, is_subscribed: true } => drop(server.subscriptions.insert(room)),
                 Action::SetSubscription { room, .. } => drop(server.subscriptions.remove(&room)),
-                Action::Show(..) | Action::Report(_) | Action::Backfill { .. } => {}
+                Action::Show(..) | Action::Report(_) | Action::Enclose { .. } | Action::Backfill { .. } => {}
             }
         }
         output

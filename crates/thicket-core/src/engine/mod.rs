@@ -35,6 +35,7 @@ mod timeline;
 mod timers;
 mod trees;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use answers::Answers;
@@ -56,7 +57,7 @@ use crate::health::{LagReports, Neighbor, Reachability, ReportPeer, Survey};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
-use crate::message::{LinkId, MessageId};
+use crate::message::{LinkId, MessageId, RoomId};
 use crate::net::Nets;
 use crate::receipts::ReceiptQueries;
 use crate::replication::Replicator;
@@ -94,6 +95,8 @@ pub(crate) struct Engine {
     catch_up: CatchUp,
     collection: Collection,
     answers: Answers,
+    /// The histories for invitees that have withdrawn text, until the timeline is next written.
+    outdated_enclosures: BTreeMap<MessageId, RoomId>,
     spreading: Spreading,
     start_recovery: StartRecovery,
     pub receipts: ReceiptQueries,
@@ -136,6 +139,7 @@ impl Engine {
             catch_up: CatchUp::default(),
             collection: Collection::new(now),
             answers: Answers::default(),
+            outdated_enclosures: BTreeMap::new(),
             spreading: Spreading::default(),
             hints: Hints::new(&config),
             receipts: ReceiptQueries::default(),

@@ -49,6 +49,10 @@ impl Engine {
         store: &mut Store,
         plaintext: Arc<Message>,
     ) -> Option<Arc<Message>> {
+        // This one has replaced an enclosure.
+        if plaintext.kind == MessageKind::TOMBSTONE && plaintext.user.is_empty() {
+            return None;
+        }
         // Any server can make up a tombstone.
         if plaintext.kind == MessageKind::TOMBSTONE && self.directory.is_signed(plaintext.room) {
             let withdrawals = list_relations(store, plaintext.id, MessageKind::WITHDRAWAL);
@@ -95,13 +99,53 @@ impl Engine {
 
     /// Returns the tombstone of message `id`, or `None` unless that message is stored and is text of `room`.
     fn erase_message(&mut self, store: &mut Store, id: MessageId, room: RoomId) -> Option<Arc<Message>> {
+        let enclosures = list_relations(store, id, MessageKind::ROOM_HISTORY).into_iter();
+        self.outdated_enclosures
+            .extend(enclosures.filter(|other| other.room == room).map(|other| (other.message, room)));
         let stored = store.read_message(id)?;
         if !stored.kind.has_text() {
             return (stored.kind == MessageKind::TOMBSTONE).then_some(stored);
         }
-        let tombstone = Arc::new(self.directory.build_tombstone(&stored, room)?);
+        self.replace_with_tombstone(store, &stored, room)
+    }
+
+    fn replace_with_tombstone(&mut self, store: &mut Store, stored: &Message, room: RoomId) -> Option<Arc<Message>> {
+        let tombstone = Arc::new(self.directory.build_tombstone(stored, room)?);
         store.run_operation(|storage| storage.replace_with_tombstone(&tombstone));
         Some(tombstone)
+    }
+
+    /// Records that the history `enclosure`, which an inviter has sent, has copies of the messages `text_ids`.
+    pub(super) fn index_enclosure(
+        &mut self,
+        store: &mut Store,
+        enclosure: MessageId,
+        room: RoomId,
+        text_ids: Vec<MessageId>,
+    ) {
+        let relation = Relation { message: enclosure, kind: MessageKind::ROOM_HISTORY, room };
+        for id in text_ids {
+            store.run_operation(|storage| storage.put_relation(id, relation));
+            if store.read_message(id).is_some_and(|message| message.kind == MessageKind::TOMBSTONE)
+                || list_relations(store, id, MessageKind::WITHDRAWAL).iter().any(|withdrawal| withdrawal.room == room)
+            {
+                self.outdated_enclosures.insert(enclosure, room);
+            }
+        }
+    }
+
+    /// An enclosure may not have reached its invitees yet, so its origin sends them its other messages again.
+    pub(super) fn erase_enclosures(&mut self, now: Instant, store: &mut Store) {
+        while let Some((id, room)) = self.outdated_enclosures.pop_first() {
+            let Some(stored) = store.read_message(id).filter(|stored| stored.kind == MessageKind::ROOM_HISTORY) else {
+                continue;
+            };
+            if id.log.origin == self.config.server {
+                self.directory.resend_enclosure(now, store, &stored);
+            }
+            self.replace_with_tombstone(store, &stored, room);
+            self.run_directory_actions(now, store);
+        }
     }
 }
 

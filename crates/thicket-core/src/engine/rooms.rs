@@ -102,6 +102,7 @@ impl Engine {
                 Action::Show(message, delivery) => self.show_message(now, store, message, delivery),
                 Action::Report(message) => self.events.push(Event::ServerMessage(message)),
                 Action::Store(message) => self.store_forwarded_message(now, store, &message),
+                Action::Enclose { enclosure, room, text_ids } => self.index_enclosure(store, enclosure, room, text_ids),
                 Action::SetSubscription { room, is_subscribed } => {
                     let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);
                     self.logs.set_membership(store, room, is_subscribed);

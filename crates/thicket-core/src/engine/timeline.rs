@@ -28,6 +28,7 @@ impl Engine {
                 Release::Gap(gap) => self.show_gap(store, gap),
             }
         }
+        self.erase_enclosures(now, store);
     }
 
     /// Shows what the newly stored `message` of `log` releases, or reports it as held.

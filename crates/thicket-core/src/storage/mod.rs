@@ -71,7 +71,7 @@ pub trait Storage {
     /// Replaces the stored message that has the ID of `tombstone`, and every copy of its text. It stays in the timeline.
     fn replace_with_tombstone(&mut self, tombstone: &Arc<Message>) -> Result<(), StorageError>;
 
-    /// Indexes a stored message by its `target`, unless it is indexed already. Deleting the message deletes the entry.
+    /// Indexes a stored message by its `target`, unless it is indexed so already. Deleting the message deletes the entry.
     fn put_relation(&mut self, target: MessageId, relation: Relation) -> Result<(), StorageError>;
 
     /// Returns the entries of [`Self::put_relation`], in any order.

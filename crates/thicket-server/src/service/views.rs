@@ -43,7 +43,7 @@ impl Item {
                 message.body.len() + message.corrections.iter().map(|correction| correction.body.len()).sum::<usize>()
             }
             Self::Withdrawal(_) => 128,
-            Self::Acknowledgements(batch) => 64 * batch.users.len(),
+            Self::Acknowledgements(batch) => 256 * batch.users.len(),
             Self::Preview(_) | Self::Gap(_) => 0,
         }
     }

@@ -354,3 +354,28 @@ fn acknowledgements_survive_restart_disk_loss_and_death_of_their_collector() {
         assert_eq!(clients.list_acknowledging_nodes(0, order), Vec::from_iter(1..40), "{fault:?} {duration_s:?}");
     }
 }
+
+#[test]
+fn withdrawal_erases_history_that_was_sent_to_invitee_who_still_gets_the_rest() {
+    for (is_signed, is_cut) in [(false, false), (false, true), (true, true)] {
+        let mut scenario = build_chain(3, 1200);
+        if is_cut {
+            scenario.add_cut(START_S, 2400.0, 0);
+        }
+        let mut clients = Clients::start(&scenario, (Access::InviteOnly, is_signed), &[]);
+        let [withdrawn, other] = ["12 injured", "road closed"].map(|text| clients.send_text(0, text));
+        clients.advance_time(1200.0);
+        let (room, invitation) = (clients.room, Change::Invite(UserId { server: ServerId(2), name: USER.into() }));
+        let invited = clients.simulator.call_node(0, |core, now| core.change_room(now, room, &USER.into(), invitation));
+        invited.unwrap().unwrap().unwrap();
+        clients.advance_time(200.0);
+        let is_enclosure = |&id: &MessageId| clients.find_stored_kind(0, id) == Some(MessageKind::ROOM_HISTORY);
+        let enclosure = (1..20).map(|sequence| MessageId { sequence, ..other }).find(is_enclosure).unwrap();
+        clients.send_relation(0, MessageKind::WITHDRAWAL, "", withdrawn);
+        clients.advance_time(3000.0);
+
+        assert_eq!([0, 2].map(|node| clients.find_stored_kind(node, enclosure)), [Some(MessageKind::TOMBSTONE); 2]);
+        assert_ne!(clients.find_stored_kind(2, withdrawn), Some(MessageKind::Text));
+        assert!(clients.has_shown_message(2, |message| message.id == other) && !clients.is_shown(2, enclosure));
+    }
+}

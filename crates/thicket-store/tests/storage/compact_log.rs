@@ -157,8 +157,15 @@ fn other_sqlite_program_opens_database_only_while_log_is_empty() {
 fn truncation_leaves_no_deleted_text_in_any_file() {
     let (directory, mut storage) = create_compact_storage();
     (0..500).for_each(|sequence| commit_messages(&mut storage, sequence..sequence + 1));
+    let readers = storage.get_reader_pool();
     storage.delete_text(LOG, 500).unwrap();
     storage.request_log_truncation();
+    // A reader of the earlier snapshot blocks the first attempt.
+    let commit_during_read = |connection: &thicket_store::rusqlite::Connection| {
+        thicket_store::timeline::get_last_position(connection).map(|_| storage.commit().unwrap())
+    };
+    readers.read(commit_during_read).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(1100));
     storage.commit().unwrap();
     for entry in fs::read_dir(directory.path()).unwrap() {
         let path = entry.unwrap().path();

@@ -1,14 +1,16 @@
 -- Text, a reply or a correction: `MessageKind::has_text`. A withdrawal changes the kind to 10, a tombstone.
 ALTER TABLE messages ADD COLUMN has_text INTEGER GENERATED ALWAYS AS (kind IN (0, 6, 7)) VIRTUAL;
 
--- The corrections, withdrawals, acknowledgement queries and answers that refer to a message. The target may be missing.
+-- The corrections, withdrawals, acknowledgement queries and answers that refer to a message, and the histories for
+-- invitees that have a copy of it. The target may be missing.
 CREATE TABLE relations (
-    message INTEGER PRIMARY KEY, -- messages.id
+    message INTEGER NOT NULL, -- messages.id
     kind INTEGER NOT NULL, -- messages.kind before any withdrawal
     room INTEGER NOT NULL,
     target_log INTEGER NOT NULL,
     target_sequence INTEGER NOT NULL
 ) STRICT;
+CREATE UNIQUE INDEX relations_by_message ON relations (message, target_log, target_sequence);
 CREATE INDEX relations_by_target ON relations (target_log, target_sequence);
 
 -- The acknowledgements that this server has sent, received or been told of, in order of arrival.
