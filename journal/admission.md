@@ -152,7 +152,54 @@ from 8.3 to over 10 a second in the worst window although the delay fell, becaus
 - **Charging a long message by its bits is enough.** It was accepted on a debt of zero, and then closed its camp for hours. Limiting its cost to 300 s was not enough either:
   a quiet server on a full 300 bps link had a price under 0.7 s, and accepted 8 kB. Any price now refuses it.
 
+### When to start and to stop
+
+Starting too late costs delay, and starting without cause refuses thousands of sends. These were decided on traffic of our own: copies of
+a preset's messages added to it, or most of them removed.
+
+| Question | Tried | Result |
+|---|---|---|
+| How much earlier delay shows that a surge will not fit? | 1.5% of the servers on average | Missed `radio-overload` seeds 24 and 25, which have 0.9%: 742, 886 |
+| | 0.3% | 237, 289, but the peak after a quiet time refused 2,904 again |
+| | 0.3%, for a surge of 2.4 to 6 times | Still 2,917: the rate fell below twice its mean for seconds, and that counted as steady |
+| | **0.3%, up to 6 times, and steady only after 5 minutes without a surge** | 3, 0 and 0 refused on seeds 21 to 23, with a p99 of 126 to 148 s while the trees adapt |
+| When is a delay without a surge general? | At 40% of the servers | `peak` at 10 messages/s refused 1,700 to 2,000 sends with a p99 of 80 to 150 s |
+| | **And the slowest at 80 s** | 185, 0 and 0 on seeds 21, 23 and 24. It costs a slow rise to five times the rate: 218 s instead of 85 |
+| Which federations heed surges? | From 150 servers | With 100: `overload` 466, `radio-overload` 1,432, `nets-overload` 2,112 |
+| | **From 30, since the price now scales** | 99, 376, 1,632 |
+| How is one camp's flood kept from counting? | Skip an origin that is among the last 4 | Nets deliver in runs, so the root saw 9 of 25 messages/s |
+| | **Count at most 1 message/s of an origin** | With 100 servers 97, 283, 390. With 40: 174, 389, 1,243 |
+| How much of a net's wait is a delay during an overload? | Beyond 1.5 cycles | `nets-overload` previews of 257, 215, 252 |
+| | **Beyond 0.75** | 226, 211, 232. With 0.45 and 0.75 on later code: 178, 180, 194 and 188, 184, 187 |
+| | All of it | 216, 193, 213, but the refusals never ended |
+| When does it end? | When the 10-minute mean is back at 0.9 of the base rate, and 10 minutes more | On nets, over 20 minutes after the burst |
+| | **When the 1-minute rate is under 1.15 of it and few servers are delayed, and 5 minutes more** | Within 10 minutes |
+| Do long messages count toward a net's delay? (20 reports of 8 kB in 17 minutes on `nets`) | With a quarter of their bits | 20 refused, but orders were shown after 1,002 s at p99 |
+| | **In full** | 1,822 refused, 256 s |
+
+A new parent's backlog refused 7 to 140 sends on `nets-relay-death`, and catch-up 3 to 20 on `nets-rejoin`. Both now count as a restart's backlog, and refused none on four seeds each.
+
+A stronger price did not shorten the preview on `radio-overload` (247 s against 237 s with a third more). It stays between 200 and 265 s, and `radio` without
+any overload has 217 to 277 s, so the remainder is in the links.
+
+Other traffic on seed 21 or 22, each on the version of its time:
+
+| Traffic | p99 | Preview | Refused |
+|---|---|---|---|
+| `overload` on links ten times as fast | 31 | 20 | 0 |
+| `peak` with five times the rate for 2 minutes in every 10 | 96 | 44 | 6,740 |
+| `peak` with four times the rate for 30 s | 46 | 36 | 600, which is more than the spike's 450 |
+| `uplink` at five times the rate | 202 | 78 | 15,788 |
+| `nets` rising to five times the rate over 25 minutes | 568 | 183 | 23,439 |
+| `overload` with 20 reports of 8 kB, each followed by an order | 111 | 57 | 24,365, none urgent |
+| One coordination room at 15 times its rate | 480 | 72 | 11,298, also in other rooms |
+| One region's room at 20 times its rate | 257 | 50 | 8. Under a quarter of its members were late, by up to 1,900 s |
+
+The last two are the weak cases. A surge is detected for the federation and not for a room, so the first refuses too widely and the second too little.
+
 ## Not tried
+
+A surge test for each room at its origins, which see all of its traffic.
 
 Shortest-first order. Queueing
 is 2.7 s of the slowest 1%'s 45.6 s on peak, which bounds what any order of the live queue can gain.

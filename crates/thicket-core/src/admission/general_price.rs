@@ -31,6 +31,7 @@ pub struct GeneralPrice {
     /// The mean share of the servers that are delayed, and the mean rate, outside surges and overloads.
     mean_share: f64,
     steady_rate: f64,
+    steady_from: Instant,
     updated_at: Instant,
     general_until: Instant,
 }
@@ -47,9 +48,10 @@ impl GeneralPrice {
     pub fn update_prices(&mut self, now: Instant, delays_s: Vec<f64>, server_count: usize, link_bps: f64) -> [f64; 2] {
         let elapsed_s = now.get_seconds_since(std::mem::replace(&mut self.updated_at, now));
         self.traffic.update_rates(elapsed_s);
-        let share = delays_s.len() as f64 / server_count as f64;
+        let share = delays_s.len() as f64 / server_count.max(MIN_SERVER_COUNT) as f64;
         let is_surge = self.update_overload(now, elapsed_s, share, link_bps, server_count);
-        let delay_ratio = self.predict_delay_s(elapsed_s, delays_s, server_count) / REFERENCE_DELAY_S;
+        let delay_ratio =
+            self.predict_delay_s(elapsed_s, delays_s, server_count.max(MIN_SERVER_COUNT)) / REFERENCE_DELAY_S;
         let price_factor = REFERENCE_PRICE_FACTOR * delay_ratio.powf(PRICE_EXPONENT).max(delay_ratio);
         let price_factor = price_factor.max(if is_surge { SURGE_PRICE_FACTOR } else { 0.0 });
         let urgent_ratio = self.traffic.recent_urgent_rate / self.received_base_rate.max(MIN_URGENT_BASE_RATE);
@@ -85,13 +87,15 @@ impl GeneralPrice {
         } else {
             self.base_rate = traffic.total_mean_rate.max(MIN_BASE_RATE_SHARE * rate);
             self.received_base_rate = traffic.mean_rate.max(MIN_BASE_RATE_SHARE * traffic.recent_rate);
-            if !traffic.is_surging() {
+            if traffic.is_surging() {
+                self.steady_from = now.add_seconds(GENERAL_TIMEOUT_S);
+            } else if now >= self.steady_from {
                 self.steady_rate = traffic.mean_rate;
                 self.mean_share += (share - self.mean_share) * get_weight(MEAN_RATE_MEMORY_S);
             }
         }
-        let had_no_spare_capacity = self.mean_share >= SURGE_MEAN_SHARE
-            && SURGE_RATIO_RANGE.contains(&(traffic.recent_rate / self.steady_rate));
+        let had_no_spare_capacity =
+            self.mean_share >= SURGE_MEAN_SHARE && traffic.recent_rate <= MAX_SURGE_RATIO * self.steady_rate;
         let exceeds_capacity = had_no_spare_capacity || rate * PRICED_MESSAGE_BITS >= SURGE_LINK_SHARE * link_bps;
         let is_surge = traffic.is_surging() && exceeds_capacity && server_count >= MIN_SURGE_SERVER_COUNT;
         let is_widespread = share >= GENERAL_ONSET_SHARE && self.smoothed_delay_s >= GENERAL_ONSET_DELAY_S;

@@ -46,7 +46,7 @@ pub struct Admission {
     slow_start: SlowStart,
     /// The price and the urgent interval that the children on nets are told.
     net_price_levels: [u8; 2],
-    /// This server's parents and children on the nets, and when one was last added.
+    /// This server's parents and children on the nets, and when one was last added or was catching up.
     net_neighbors: Vec<(NetId, ServerId)>,
     nets_changed_at: Option<Instant>,
     updated_at: Instant,
@@ -128,7 +128,9 @@ impl Admission {
         get_cycle_s: impl Fn(NetId) -> f64,
     ) -> NetCongestion {
         let neighbors = broadcaster.list_neighbors(view);
-        if neighbors.iter().any(|neighbor| !self.net_neighbors.contains(neighbor)) {
+        if neighbors.iter().any(|neighbor| !self.net_neighbors.contains(neighbor))
+            || broadcaster.estimate_catch_up_s(view) >= NET_CATCH_UP_S
+        {
             self.nets_changed_at = Some(view.now);
         }
         self.net_neighbors = neighbors;

@@ -148,7 +148,8 @@ impl Prices {
     }
 
     pub fn get_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
-        let size_share = (self.count_members(federation, room) as f64 / FULL_PRICE_ROOM_SIZE).min(1.0);
+        let full_size = (FULL_PRICE_ROOM_SHARE * federation.get_founder_count() as f64).min(FULL_PRICE_ROOM_SIZE);
+        let size_share = (self.count_members(federation, room) as f64 / full_size).min(1.0);
         let factor = (size_share.powf(ROOM_SIZE_EXPONENT) * self.get_tail_factor(room)).min(MAX_ROOM_PRICE_FACTOR);
         let room_price_s = self.congested_rooms.get(&room).map_or(0.0, |state| state.price_s);
         room_price_s.max(self.outbound_price_s).max(factor * self.general_price_s)

@@ -184,8 +184,8 @@ impl Signal {
         self.server_levels.0.clear();
         reports.iter().for_each(|&(index, level, _)| self.server_levels.set_level(index, level));
         let levels = reports.iter().map(|&(_, level, _)| level).filter(|&level| level < BEHIND_LEVEL);
-        let server_count = view.config.federation.get_founder_count().max(MIN_SERVER_COUNT);
-        let share = levels.clone().count() as f64 / server_count as f64;
+        let founder_count = view.config.federation.get_founder_count();
+        let share = levels.clone().count() as f64 / founder_count.max(MIN_SERVER_COUNT) as f64;
         // The root of a small partition takes the backlog of its healing for a surge.
         let is_root =
             view.forest.get_parent(SIGNAL_TREE).is_none() && !view.forest.has_uplink() && !view.forest.is_in_minority();
@@ -193,7 +193,7 @@ impl Signal {
             let (delays_s, link_bps) =
                 (levels.map(get_delay_s).collect(), list_rates_bps(view.config).fold(0.0, f64::max));
             let general_price = self.general_price.get_or_insert_with(|| GeneralPrice::new(view.now).into());
-            let prices_s = general_price.update_prices(view.now, delays_s, server_count, link_bps);
+            let prices_s = general_price.update_prices(view.now, delays_s, founder_count, link_bps);
             [0, 1].map(|index| encode_price(self.price_levels[index], prices_s[index]))
         } else {
             self.general_price = None;

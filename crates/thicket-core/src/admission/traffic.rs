@@ -1,6 +1,6 @@
 //! Measures the rate of new messages that reach this server. A surge shows an overload a minute before most queues do.
 
-use std::collections::VecDeque;
+use rustc_hash::FxHashMap;
 
 use super::tuning::*;
 use crate::message::{Priority, ServerId};
@@ -12,8 +12,8 @@ pub struct Traffic {
     message_count: f64,
     urgent_count: f64,
     sequence_count: f64,
-    /// The origins of the last messages that were counted, newest first.
-    recent_origins: VecDeque<ServerId>,
+    /// The messages of each origin that were counted, less [`MAX_ORIGIN_RATE`] a second.
+    origin_counts: FxHashMap<ServerId, f64>,
     pub recent_rate: f64,
     pub recent_urgent_rate: f64,
     pub mean_rate: f64,
@@ -26,12 +26,11 @@ pub struct Traffic {
 impl Traffic {
     /// Counts a live message that advanced its log by `sequence_count`.
     ///
-    /// A run from a few origins is not counted, since slow start and the price of their room limit those without refusing
-    /// everybody.
+    /// One origin counts only up to a rate, since slow start and the price of its room limit a flood without refusing everybody.
     pub fn record_message(&mut self, origin: ServerId, priority: Priority, sequence_count: u32) {
-        if !self.recent_origins.contains(&origin) {
-            self.recent_origins.truncate(DISTINCT_ORIGIN_COUNT - 1);
-            self.recent_origins.push_front(origin);
+        let origin_count = self.origin_counts.entry(origin).or_default();
+        if *origin_count < MAX_ORIGIN_BURST {
+            *origin_count += 1.0;
             self.message_count += 1.0;
             self.urgent_count += f64::from(priority == Priority::Urgent);
             self.sequence_count += f64::from(sequence_count.clamp(1, MAX_SEQUENCE_STEP));
@@ -39,6 +38,10 @@ impl Traffic {
     }
 
     pub fn update_rates(&mut self, elapsed_s: f64) {
+        self.origin_counts.retain(|_, count| {
+            *count -= MAX_ORIGIN_RATE * elapsed_s;
+            *count > 0.0
+        });
         if elapsed_s > 0.0 && (self.observed_s > 0.0 || self.message_count > 0.0) {
             self.observed_s = (self.observed_s + elapsed_s).min(MEAN_RATE_MEMORY_S);
             let [message_count, urgent_count, sequence_count] =

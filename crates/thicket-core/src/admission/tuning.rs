@@ -24,7 +24,8 @@ pub const READ_BATCH: usize = 256;
 pub const SIGNAL_TREE: usize = 0;
 /// The delay of level 1. Each further level multiplies it by the square root of 2.
 pub const FIRST_LEVEL_S: f64 = 14.0;
-/// After a restart, or a change of the stations on a net, this much delay is no sign of an overload. The amount falls to 0 within this time.
+/// After a restart, or a change of the stations on a net, this much delay is no sign of an overload. The amount
+/// falls to 0 within this time.
 pub const RESTART_BACKLOG_S: f64 = 450.0;
 pub const RESTART_RECOVERY_S: f64 = 1200.0;
 /// The share of all servers that one level of the federation's key stands for.
@@ -83,19 +84,19 @@ pub const GENERAL_ONSET_DELAY_S: f64 = 80.0;
 pub const GENERAL_TIMEOUT_S: f64 = 300.0;
 /// A surge starts it too if this share was delayed on average before, which shows that there was no spare capacity.
 pub const SURGE_MEAN_SHARE: f64 = 0.003;
-/// That holds only for a surge of this size. A smaller one may be the end of an earlier rise, and a larger one follows a quiet
-/// time, whose delays say nothing of the capacity.
-pub const SURGE_RATIO_RANGE: Range<f64> = 2.4..6.0;
+/// That holds only up to this multiple of the earlier rate. The delays of a quiet time say nothing of the capacity.
+pub const MAX_SURGE_RATIO: f64 = 6.0;
+/// A surge also starts it if it would fill this share of the root's fastest link.
+pub const SURGE_LINK_SHARE: f64 = 0.75;
 /// In a surge the price is at least this multiple of the base interval.
 pub const SURGE_PRICE_FACTOR: f64 = 5.0;
-/// So does a surge if it would fill this share of the root's fastest link.
-pub const SURGE_LINK_SHARE: f64 = 0.75;
-/// A message counts toward a surge if its origin is not among this many that were last counted.
-pub const DISTINCT_ORIGIN_COUNT: usize = 4;
+/// One origin counts toward a surge with at most this many messages a second, after a burst of this many.
+pub const MAX_ORIGIN_RATE: f64 = 1.0;
+pub const MAX_ORIGIN_BURST: f64 = 10.0;
 /// A message stands for at most this many of its log that this server does not receive.
 pub const MAX_SEQUENCE_STEP: u32 = 32;
-/// A smaller federation ignores surges, since the price of a surge would leave its links idle.
-pub const MIN_SURGE_SERVER_COUNT: usize = 150;
+/// A smaller federation ignores surges, since its few origins are limited by slow start and learn of delays soon.
+pub const MIN_SURGE_SERVER_COUNT: usize = 30;
 /// In a surge the recent rate of messages is at least this multiple of the mean, and at least this many a second.
 pub const SURGE_FACTOR: f64 = 2.0;
 pub const MIN_SURGE_RATE: f64 = 2.5;
@@ -132,7 +133,9 @@ pub const PREDICTION_S: f64 = 30.0;
 pub const TREND_MEMORY_S: f64 = 20.0;
 /// The price falls with at least this time constant.
 pub const RELEASE_S: f64 = 120.0;
-/// A room of this many servers pays the general price. A smaller one pays less, by this power of its size.
+/// A room with this share of all servers, or with this many, pays the general price. A smaller one pays less, by this power of its
+/// size.
+pub const FULL_PRICE_ROOM_SHARE: f64 = 1.0 / 3.0;
 pub const FULL_PRICE_ROOM_SIZE: f64 = 100.0;
 pub const ROOM_SIZE_EXPONENT: f64 = 0.75;
 /// A room pays more if the mean delay of this share of its members, the slowest, exceeds this: by this power of the ratio, up
@@ -141,11 +144,13 @@ pub const ROOM_TAIL_SHARE: f64 = 0.03;
 pub const ROOM_TAIL_DELAY_S: f64 = 35.0;
 pub const ROOM_TAIL_EXPONENT: f64 = 1.2;
 pub const MAX_ROOM_PRICE_FACTOR: f64 = 16.0;
-/// A server that had this delay before the overload is not counted in that, until its delay has fallen below the reference.
+/// A server that had this delay before the overload is not counted in that, until its delay has fallen below [`ROOM_TAIL_DELAY_S`].
 pub const CHRONIC_DELAY_S: f64 = 220.0;
 /// A net's queue is a delay beyond this many cycles, or this many during a general overload, which lengthens the cycles.
 pub const NET_WAIT_CYCLES: f64 = 1.5;
 pub const OVERLOAD_NET_WAIT_CYCLES: f64 = 0.75;
+/// Catch-up that needs a net for this long explains a backlog as a restart does.
+pub const NET_CATCH_UP_S: f64 = 60.0;
 /// The children on a net pay this power of the factor that a typical room of their parent pays.
 pub const NET_TAIL_EXPONENT: f64 = 0.5;
 

@@ -49,6 +49,14 @@ impl Broadcaster {
         self.nets[net.0].downstream.as_ref().map_or(0, |downstream| downstream.outgoing.count_live_messages())
     }
 
+    /// Returns the longest airtime that the children on one net need for their catch-up.
+    pub fn estimate_catch_up_s(&self, view: &View) -> f64 {
+        let times_s = self.nets.iter().zip(&view.config.nets).filter_map(|(net, config)| {
+            Some(net.downstream.as_ref()?.outgoing.get_backlog(view).catch_up_bits as f64 / config.bps)
+        });
+        times_s.fold(0.0, f64::max)
+    }
+
     /// Returns this server's parent and children on each net.
     pub fn list_neighbors(&self, view: &View) -> Vec<(NetId, ServerId)> {
         let mut neighbors = Vec::new();

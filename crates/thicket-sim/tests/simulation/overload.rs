@@ -107,7 +107,8 @@ fn congestion_spares_roster_updates_and_rooms_elsewhere() {
     let mut simulator = start_simulator(&scenario);
     run_until_second(&mut simulator, START_S + 300.0);
 
-    let draft = build_draft("noisy", 200);
+    // No price makes a message of this length too long.
+    let draft = build_draft("noisy", 60);
     assert_eq!((0..2).find_map(|_| find_busy_reason(&mut simulator, 1, draft.clone())), Some(BusyReason::Congestion));
     for (kind, expected) in [(MessageKind::Directory, Some(BusyReason::Congestion)), (MessageKind::Roster, None)] {
         assert_eq!(find_busy_reason(&mut simulator, 1, Draft { kind, ..draft.clone() }), expected);
