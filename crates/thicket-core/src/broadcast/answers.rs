@@ -80,6 +80,11 @@ impl LiveRange {
         found
     }
 
+    /// Keeps the header and the filtered numbers among `requested` from waiting for a message.
+    pub fn flush_requested(&mut self, requested: &RangeSet) {
+        self.flush_end = self.flush_end.max(requested.get_span().end).min(OPEN_END - 1);
+    }
+
     /// Makes the filtered numbers unresolved again, since a receiver may now need some of them.
     pub fn reconsider_filtered(&mut self) {
         self.unresolved.union_with(&std::mem::take(&mut self.filtered));

@@ -13,6 +13,8 @@ use crate::wire::net_item::LogReference;
 #[derive(Default)]
 struct Expected {
     is_named: bool,
+    /// The highest length that an item has implied.
+    known_end: u32,
     /// The end of the highest live answer, or the announced start.
     live_end: Option<u32>,
     /// The numbers below `live_end` that later ones have overtaken.
@@ -24,20 +26,33 @@ struct Expected {
 pub struct Incoming {
     pub reader: ItemReader,
     logs: FxHashMap<LogId, Expected>,
+    /// Set when the sender announces a log with messages, as it does for all of them when a stream starts.
+    has_announced: bool,
 }
 
 impl Incoming {
-    pub fn record_name(&mut self, log: LogId, live_start: Option<u32>) {
+    pub fn record_name(&mut self, log: LogId, end: u32, is_live: bool) {
         let expected = self.logs.entry(log).or_default();
-        expected.is_named = true;
-        if live_start.is_some() {
-            (expected.live_end, expected.overtaken) = (live_start, RangeSet::default());
+        (expected.is_named, expected.known_end) = (true, expected.known_end.max(end));
+        if is_live {
+            (expected.live_end, expected.overtaken) = (Some(end), RangeSet::default());
+            self.has_announced |= end > 1;
         }
+    }
+
+    pub fn take_announcement_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_announced)
+    }
+
+    /// Returns the length that the sender has shown to know of `log`.
+    pub fn get_known_end(&self, log: LogId) -> u32 {
+        self.logs.get(&log).map_or(0, |expected| expected.known_end)
     }
 
     /// `is_own_request` says that a requested answer is for this station.
     pub fn record_answer(&mut self, log: LogId, sequences: Range<u32>, is_live: bool, is_own_request: bool) {
         let expected = self.logs.entry(log).or_default();
+        expected.known_end = expected.known_end.max(sequences.end);
         if let Some(live_end) = expected.live_end.as_mut().filter(|_| is_live) {
             expected.overtaken.insert(*live_end..sequences.start.max(*live_end));
             expected.overtaken.remove(sequences.clone());

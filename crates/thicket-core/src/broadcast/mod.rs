@@ -280,6 +280,11 @@ impl Broadcaster {
             .for_each(|downstream| downstream.update_queries(view, &missing));
     }
 
+    /// Call it periodically.
+    pub fn audit_logs(&mut self, view: &View) {
+        self.nets.iter_mut().filter_map(|net| net.upstream.as_mut()).for_each(|upstream| upstream.audit_logs(view));
+    }
+
     /// Returns the logs whose messages had to wait for space in a queue.
     pub fn take_postponed_logs(&mut self) -> Vec<LogIndex> {
         let outgoing = self.nets.iter_mut().flat_map(|NetState { upstream, downstream, .. }| {

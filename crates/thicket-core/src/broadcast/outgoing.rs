@@ -13,7 +13,7 @@ use super::tuning::*;
 use crate::log::LogIndex;
 use crate::message::{LogId, Message, MessageId, MessageKind, Payload, Priority};
 use crate::net::Backlog;
-use crate::range_set::{OPEN_END, RangeSet};
+use crate::range_set::RangeSet;
 use crate::replication::View;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
@@ -91,11 +91,14 @@ pub struct Outgoing {
 impl Outgoing {
     /// Starts to send log `log` from `start` on. `is_prompt` announces that before other messages.
     pub fn start_live(&mut self, view: &View, log: LogIndex, start: u32, is_prompt: bool) {
-        let previous = self.live.insert(log, LiveRange::new(start));
-        self.writer.forget_announcement(view.logs[log].id);
-        if let Some(previous) = previous {
-            self.live.entry(log).or_default().queued = previous.queued;
+        let mut live = LiveRange::new(start);
+        if let Some(previous) = self.live.remove(&log) {
+            live.queued = previous.queued;
+            live.queued.remove(0..previous.deferred_header.is_some().into());
         }
+        self.requests.get(&log).into_iter().for_each(|request| live.flush_requested(&request.sequences));
+        self.live.insert(log, live);
+        self.writer.forget_announcement(view.logs[log].id);
         if is_prompt {
             self.due_logs.insert(log);
         } else if start > 0 {
@@ -151,7 +154,7 @@ impl Outgoing {
         request.sequences.union_with(sequences);
         request.audience |= audience;
         if let Some(live) = self.live.get_mut(&log) {
-            live.flush_end = live.flush_end.max(sequences.get_span().end).min(OPEN_END - 1);
+            live.flush_requested(sequences);
             self.due_logs.insert(log);
         }
         self.schedule_request(log);

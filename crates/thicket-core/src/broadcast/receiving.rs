@@ -125,7 +125,7 @@ impl Broadcaster {
             Statement::Item(NetItem::Name { log, descriptor, end, is_live }) => {
                 self.get_incoming(stream, station)
                     .into_iter()
-                    .for_each(|incoming| incoming.record_name(log, is_live.then_some(end)));
+                    .for_each(|incoming| incoming.record_name(log, end, is_live));
                 self.actions.push(Action::AddLog(log, descriptor, end));
             }
             Statement::Item(NetItem::Want { station: target, log, sequences })

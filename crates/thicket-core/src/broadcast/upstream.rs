@@ -34,8 +34,9 @@ pub struct Upstream {
     pub price_level: u8,
     /// The parent's queries, each with the time from which this station answers it.
     pub queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
-    /// The lengths that this station has reported of logs that do not go up.
-    reported_ends: BTreeMap<LogIndex, u32>,
+    /// For each log of which this station knows more than the parent has said: its length at the last audit, and whether the
+    /// parent has been told.
+    unconfirmed_ends: BTreeMap<LogIndex, (u32, bool)>,
 }
 
 impl Upstream {
@@ -50,7 +51,7 @@ impl Upstream {
             dropped_count: 0,
             is_confirmed: false,
             queries: BTreeMap::new(),
-            reported_ends: BTreeMap::new(),
+            unconfirmed_ends: BTreeMap::new(),
         }
     }
 
@@ -107,13 +108,6 @@ impl Upstream {
         let (state, is_own) = (&view.logs[log].state, view.logs[log].is_own);
         if !self.supplies_origin(view.logs[log].id.origin) {
             self.outgoing.stop_live(log);
-            // The origin has declared the log shorter than it is, so it has lost messages of which the parent may not know.
-            if self.is_subscribed()
-                && state.declared_end.is_some_and(|end| end < state.known_end)
-                && self.reported_ends.insert(log, state.known_end) != Some(state.known_end)
-            {
-                self.outgoing.control.push_back(Control::Extent(log));
-            }
         } else if !self.outgoing.live.contains_key(&log)
             && (view.logs[log].needs_announcement() || is_own && state.forwarded_end < state.known_end)
         {
@@ -131,6 +125,27 @@ impl Upstream {
         }
         self.outgoing.update_live(view, log, RoomSet::get_universal(), true);
         self.outgoing.schedule_request(log);
+    }
+
+    /// Tells the parent of messages that it has not mentioned in two audits. Their origin may be gone or have lost them, and the
+    /// parent then has to search for them.
+    pub fn audit_logs(&mut self, view: &View) {
+        let previous_ends = std::mem::take(&mut self.unconfirmed_ends);
+        let is_announcing = self.incoming.take_announcement_flag();
+        for log in (0..view.logs.count_logs()).filter(|_| self.is_confirmed && self.interest.count_servers() > 0) {
+            let (id, end) = (view.logs[log].id, view.logs[log].state.known_end);
+            // A parent leaves out a log that has only its header.
+            if view.logs[log].is_settled()
+                || self.supplies_origin(id.origin)
+                || end <= self.incoming.get_known_end(id).max(1)
+            {
+                continue;
+            }
+            let previous = previous_ends.get(&log).filter(|(previous_end, _)| *previous_end == end);
+            let is_due = !is_announcing && previous == Some(&(end, false));
+            self.outgoing.control.extend(is_due.then_some(Control::Extent(log)));
+            self.unconfirmed_ends.insert(log, (end, is_due || previous == Some(&(end, true))));
+        }
     }
 
     /// Sends what this station has stored, now or later, of each query whose time has come.

@@ -52,7 +52,10 @@ impl Engine {
                     self.logs.change_placement(store, Placement { last_stripe, ..placement }, || self.rng.random());
                 }
             }
-            Timer::Audit => self.call_replicator(now, store, Replicator::audit_requests),
+            Timer::Audit => {
+                self.broadcaster.audit_logs(&build_view!(self, now, store));
+                self.call_replicator(now, store, Replicator::audit_requests);
+            }
             Timer::Compact => {
                 let unused_logs = self.call_replicator(now, store, Replicator::compact_channels);
                 unused_logs.into_iter().for_each(|log| self.logs.release_coverage(log));

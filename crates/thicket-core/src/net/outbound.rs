@@ -79,7 +79,6 @@ impl Outbound {
             Direction::Up => (UP_PARITY_SHARE, 0.0),
             Direction::Down => (DOWN_PARITY_SHARE, DOWN_PARITY_FRAMES),
         };
-        let frame_count = frame_count * (medium.count_stations() as f64 / 12.0).powf(PARITY_STATION_POWER);
         share * source_count as f64 + frame_count * source_count.min(medium.count_frame_symbols()) as f64
     }
 

@@ -123,11 +123,8 @@ impl Router {
         events: &mut Vec<NetEvent>,
     ) {
         for (index, station) in stations.iter_mut().enumerate() {
-            if let Some(parent) = station
-                .parent
-                .as_ref()
-                .filter(|session| session.join_count > MAX_JOIN_ATTEMPTS && !session.is_joined())
-                .map(|session| session.parent)
+            if let Some(parent) =
+                station.parent.as_ref().filter(|session| session.has_failed(now)).map(|session| session.parent)
             {
                 let (count, until) =
                     self.failed_joins.entry(Parent { net: NetId(index), station: parent }).or_default();

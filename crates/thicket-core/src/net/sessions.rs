@@ -25,8 +25,9 @@ pub struct ParentSession {
     inbound: Option<StreamReceiver>,
     /// The parent's last segments before that, with their timestamps. The stream may start among them.
     early_segments: VecDeque<(u16, Segment)>,
-    /// The number of turns in which this station has asked to join.
-    pub join_count: u32,
+    /// When the parent last answered this station, and in how many turns this one has transmitted since.
+    answered_at: Instant,
+    pub unanswered_count: u32,
     reported: Option<(Instant, Acknowledgement)>,
 }
 
@@ -34,11 +35,30 @@ impl ParentSession {
     pub fn new(now: Instant, net: NetId, parent: usize, start: u32) -> Self {
         let mut outbound = Outbound::new(now, StreamId { net, direction: Direction::Up }, start);
         outbound.sender.add_receiver(parent);
-        Self { parent, start, outbound, inbound: None, early_segments: VecDeque::new(), join_count: 0, reported: None }
+        Self {
+            parent,
+            start,
+            outbound,
+            inbound: None,
+            early_segments: VecDeque::new(),
+            answered_at: now,
+            unanswered_count: 0,
+            reported: None,
+        }
     }
 
     pub fn is_joined(&self) -> bool {
         self.inbound.is_some()
+    }
+
+    /// Returns whether the parent seems unable to hear this station, which may still hear it.
+    pub fn has_failed(&self, now: Instant) -> bool {
+        let is_answer_due = self.outbound.sender.count_unacknowledged() > 0
+            || now.get_seconds_since(self.answered_at) > CHILD_TIMEOUT_COUNT * REPLY_INTERVAL_S;
+        match self.is_joined() {
+            true => is_answer_due && self.unanswered_count > MAX_UNANSWERED_TURNS,
+            false => self.unanswered_count > MAX_JOIN_ATTEMPTS,
+        }
     }
 
     pub fn get_state(&self) -> SessionState {
@@ -67,7 +87,7 @@ impl ParentSession {
         &mut self,
         own: usize,
         frame: &NetFrame,
-        settled_at: Instant,
+        (now, settled_at): (Instant, Instant),
         events: &mut Vec<NetEvent>,
     ) -> bool {
         let Some(&(_, reply)) = frame.replies.iter().find(|(station, _)| *station == own) else { return true };
@@ -78,6 +98,9 @@ impl ParentSession {
         };
         if let Some(symbols) = self.outbound.sender.handle_acknowledgement(self.parent, acknowledgement, settled_at) {
             events.push(NetEvent::Acknowledged { stream: self.outbound.id, symbols });
+            if self.is_joined() || start.is_some() {
+                (self.answered_at, self.unanswered_count) = (now, 0);
+            }
             match start {
                 Some(start) if self.inbound.is_none() => self.inbound = Some(StreamReceiver::new(start)),
                 // The parent has not heard that its answer arrived.
@@ -115,6 +138,7 @@ struct Child {
     has_confirmed: bool,
     /// In how many more frames the child is answered.
     reply_count: u8,
+    replied_at: Instant,
     heard_at: Instant,
     /// Since when the child has had symbols to acknowledge without being heard.
     awaited_since: Instant,
@@ -169,6 +193,7 @@ impl ChildSessions {
                 entry: None,
                 has_confirmed: false,
                 reply_count: 0,
+                replied_at: now,
                 heard_at: now,
                 awaited_since: now,
             };
@@ -183,6 +208,10 @@ impl ChildSessions {
         match state {
             SessionState::Joining(_) => child.reply_count = REPLY_REPEAT_COUNT,
             SessionState::Joined(acknowledgement) => {
+                // This answer waits for a frame that is sent anyway.
+                if now.get_seconds_since(child.replied_at) >= REPLY_INTERVAL_S {
+                    child.reply_count = child.reply_count.max(REPLY_REPEAT_COUNT - 1);
+                }
                 if let Some(symbols) = outbound.sender.handle_acknowledgement(station, acknowledgement, settled_at) {
                     child.has_confirmed = true;
                     events.push(NetEvent::Acknowledged { stream: outbound.id, symbols });
@@ -237,13 +266,12 @@ impl ChildSessions {
         rejections.chain(waiting.into_iter().map(build_reply)).take(limit).collect()
     }
 
-    pub fn record_replies(&mut self, replies: &[(usize, Reply)]) {
+    pub fn record_replies(&mut self, now: Instant, replies: &[(usize, Reply)]) {
         for (station, _) in replies {
             self.rejected.remove(station);
-            self.children
-                .get_mut(station)
-                .into_iter()
-                .for_each(|child| child.reply_count = child.reply_count.saturating_sub(1));
+            if let Some(child) = self.children.get_mut(station) {
+                (child.reply_count, child.replied_at) = (child.reply_count.saturating_sub(1), now);
+            }
         }
     }
 
@@ -258,7 +286,7 @@ impl ChildSessions {
             child.awaited_since = if outstanding > 0 { child.awaited_since.min(now) } else { Instant::NEVER };
             if now.get_seconds_since(child.awaited_since) > CHILD_TIMEOUT_COUNT * (REPORT_INTERVAL_S + cycle_s)
                 || now.get_seconds_since(child.heard_at)
-                    > HEARTBEAT_TIMEOUT_COUNT * (medium.get_heartbeat_interval_s() + cycle_s)
+                    > CHILD_TIMEOUT_COUNT * (medium.get_heartbeat_interval_s() + cycle_s)
                 || outstanding - least_outstanding > MAX_WINDOW_SYMBOLS * 3 / 4
             {
                 absent.push(station);

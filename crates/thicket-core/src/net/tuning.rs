@@ -1,7 +1,8 @@
 //! The constants of a net's policy. `journal/radio-nets.md` has the measurements behind them.
 
-/// The rate for which the sizes below are given. They scale with the fourth root of a net's rate.
+/// The rate for which the sizes below are given. They scale with this power of a net's rate.
 pub const REFERENCE_BPS: f64 = 1200.0;
+pub const SIZE_POWER: f64 = 0.25;
 /// A longer frame spends less on headers, but is lost to bit errors more often and delays urgent messages.
 pub const MAX_FRAME_BITS: f64 = 1968.0;
 /// What a slot holds besides a header when its station has reported no demand.
@@ -20,6 +21,8 @@ pub const HEARTBEAT_SHARE: f64 = 0.03;
 pub const HEARTBEAT_TIMEOUT_COUNT: f64 = 3.5;
 /// A child acknowledges what it has received at least this often.
 pub const REPORT_INTERVAL_S: f64 = 60.0;
+/// A parent answers a child that sends no data this often, so that the child notices when it is no longer heard.
+pub const REPLY_INTERVAL_S: f64 = 300.0;
 /// A parent repeats each acknowledgement in this many frames.
 pub const REPLY_REPEAT_COUNT: u8 = 3;
 
@@ -50,6 +53,8 @@ pub const PARENT_CHANGE_DELAY_S: f64 = 60.0;
 pub const LINKED_ATTACH_DELAY_S: f64 = 120.0;
 /// A join that is unanswered in this many turns makes the station prefer other parents for the time below.
 pub const MAX_JOIN_ATTEMPTS: u32 = 8;
+/// The same for a session that has started.
+pub const MAX_UNANSWERED_TURNS: u32 = 20;
 pub const FAILED_JOIN_PENALTY_S: f64 = 900.0;
 
 /// The share of an empty slot by which the next one may start early. It falls to 0 as the burst's length times the number
@@ -58,7 +63,7 @@ pub const OVERLAP_SHARE: f64 = 0.55;
 pub const OVERLAP_LIMIT_S: f64 = 550.0;
 /// No slot starts early in this many first cycles of a term, in which all stations transmit.
 pub const OVERLAP_START_CYCLES: u32 = 5;
-/// A parent drops a child that has had something to acknowledge for this many report intervals.
+/// A parent drops a child that has missed this many of its reports or heartbeats. Joining again costs minutes.
 pub const CHILD_TIMEOUT_COUNT: f64 = 8.0;
 /// On a slow net the longest burst has this many frames.
 pub const MAX_BURST_FRAMES: f64 = 5.0;
@@ -68,8 +73,6 @@ pub const PLAN_MARGIN_S: f64 = 0.5;
 /// A parent's turn ends with parity for this share of its data, and for this many frames more.
 pub const DOWN_PARITY_SHARE: f64 = 0.2;
 pub const DOWN_PARITY_FRAMES: f64 = 1.0;
-/// Those frames are for a net of 12 stations, and scale with this power of their number.
-pub const PARITY_STATION_POWER: f64 = 1.0;
 /// The same for a child's turn.
 pub const UP_PARITY_SHARE: f64 = 0.1;
 /// Spare time in a turn is filled with parity, up to this multiple of its data.
@@ -83,12 +86,8 @@ pub const BURST_HORIZON: f64 = 0.8;
 pub const SLOT_HORIZON_CYCLES: f64 = 2.0;
 /// A frame is taken to have arrived or been lost after the latency and this share of the jitter.
 pub const SETTLING_JITTER_SHARE: f64 = 0.5;
-pub const SIZE_POWER: f64 = 0.25;
-/// The share of the repair symbols that a receiver is assumed to get, and of those that were on their way when it reported.
-pub const DELIVERY_SHARE: f64 = 0.85;
+/// The share that a receiver is assumed to get of the repair symbols that were on their way when it reported.
 pub const IN_FLIGHT_SHARE: f64 = 0.3;
-/// A repair is longer by this many frames, since each further attempt costs a cycle.
-pub const REPAIR_SPARE_FRAMES: f64 = 0.0;
 /// An idle relay sends at this multiple of the coordinator's interval.
 pub const RELAY_INTERVAL_COUNT: f64 = 3.0;
 /// A new stream to children waits for at most this many cycles for the stations that had another parent.

@@ -100,7 +100,7 @@ impl NetStation {
         let settled_s = now.as_seconds() - age_s - self.medium.latency_s - SETTLING_JITTER_SHARE * self.medium.jitter_s;
         let (own, settled_at) = (self.neighbors.own, Instant::default().add_seconds(settled_s.max(0.0)));
         if let Some(session) = self.parent.as_mut().filter(|session| session.parent == frame.sender) {
-            let is_accepted = !is_newest || session.handle_replies(own, frame, settled_at, events);
+            let is_accepted = !is_newest || session.handle_replies(own, frame, (now, settled_at), events);
             let is_same_stream = session.handle_segment(frame, events);
             if is_newest && !(is_accepted && is_same_stream) {
                 self.restart_session(now, Some(frame.sender), rng, events);

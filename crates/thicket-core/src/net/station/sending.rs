@@ -364,7 +364,7 @@ impl NetStation {
         if self.turn_frame_count == 0 {
             self.owed_report_count = self.owed_report_count.saturating_sub(1);
             self.owed_plan_count = self.owed_plan_count.saturating_sub(1);
-            self.parent.iter_mut().for_each(|session| session.join_count += u32::from(!session.is_joined()));
+            self.parent.iter_mut().for_each(|session| session.unanswered_count += 1);
         }
         self.turn_frame_count += 1;
         if self.announced.as_ref().is_none_or(|announced| announced.path != announcement.path) {
@@ -374,7 +374,7 @@ impl NetStation {
         if frame.plan.is_some() {
             self.plan_sent_at = now;
         }
-        self.children.record_replies(&frame.replies);
+        self.children.record_replies(now, &frame.replies);
         self.parent.iter_mut().for_each(|session| session.record_report(now));
         if let Some((_, segment)) = &frame.segment {
             self.counters.source_symbols += segment.source.len() as u64;

@@ -49,8 +49,6 @@ pub struct StreamSender {
     sent_end: u64,
     receivers: BTreeMap<usize, ReceiverState>,
     frames: VecDeque<FrameRecord>,
-    /// The most symbols that a frame has held, which one loss can cost.
-    frame_symbols: usize,
 }
 
 impl StreamSender {
@@ -65,7 +63,6 @@ impl StreamSender {
             sent_end: start,
             receivers: BTreeMap::new(),
             frames: VecDeque::new(),
-            frame_symbols: 0,
         }
     }
 
@@ -144,9 +141,7 @@ impl StreamSender {
         let in_flight_count: usize = self.frames.range(settled_count..).map(|frame| frame.redundant_count).sum();
         let lacking_count =
             (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
-        let spare_count = REPAIR_SPARE_FRAMES * lacking_count.min(self.frame_symbols) as f64;
-        receiver.owed_count =
-            if deficit == 0 { 0 } else { (lacking_count as f64 / DELIVERY_SHARE + spare_count) as usize };
+        receiver.owed_count = if deficit == 0 { 0 } else { lacking_count };
         receiver.reported_end = seen_end.max(settled_end);
         let acknowledged = std::mem::replace(&mut receiver.next, next) - self.start..next - self.start;
         self.release_symbols();
@@ -184,7 +179,6 @@ impl StreamSender {
         }
         if counts.source + counts.repair > 0 {
             self.frames.drain(..self.frames.len().saturating_sub(MAX_FRAME_RECORDS));
-            self.frame_symbols = self.frame_symbols.max(counts.source + counts.repair);
             let redundant_count = repeated_count + counts.repair;
             self.frames.push_back(FrameRecord { sent_at, end: self.sent_end, redundant_count });
         }
