@@ -29,7 +29,7 @@ pub const REPLY_REPEAT_COUNT: u8 = 3;
 /// The longest burst, and the longest time that all slots together are extended by.
 pub const MAX_BURST_S: f64 = 45.0;
 /// The longest that catch-up extends a burst by.
-pub const MAX_CATCH_UP_S: f64 = 25.0;
+pub const MAX_CATCH_UP_S: f64 = 18.0;
 /// The time constant of the average traffic of a stream.
 pub const TRAFFIC_MEMORY_S: f64 = 200.0;
 /// While a station takes its plans from another one than the coordinator, turns shrink only after this many cycles, and
@@ -83,11 +83,9 @@ pub const CARRIED_PARITY_SHARE: f64 = 1.0;
 /// A burst is planned for the data that arrives during this share of the previous one.
 pub const BURST_HORIZON: f64 = 0.8;
 /// A slot is requested for the data that arrives in this many cycles.
-pub const SLOT_HORIZON_CYCLES: f64 = 2.0;
-/// A frame is taken to have arrived or been lost after the latency and this share of the jitter.
-pub const SETTLING_JITTER_SHARE: f64 = 0.5;
+pub const SLOT_HORIZON_CYCLES: f64 = 1.5;
 /// The share that a receiver is assumed to get of the repair symbols that were on their way when it reported.
-pub const IN_FLIGHT_SHARE: f64 = 0.3;
+pub const IN_FLIGHT_SHARE: f64 = 0.5;
 /// An idle relay sends at this multiple of the coordinator's interval.
 pub const RELAY_INTERVAL_COUNT: f64 = 3.0;
 /// A new stream to children waits for at most this many cycles for the stations that had another parent.

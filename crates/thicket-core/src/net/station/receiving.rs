@@ -6,7 +6,6 @@ use super::NetStation;
 use crate::message::Payload;
 use crate::net::NetEvent;
 use crate::net::keys::{Opened, Term};
-use crate::net::tuning::*;
 use crate::time::Instant;
 use crate::wire::bits::BitReader;
 use crate::wire::net_frame::{NetFrame, Path};
@@ -97,7 +96,7 @@ impl NetStation {
         events: &mut Vec<NetEvent>,
     ) {
         let age_s = self.medium.latency_s + self.medium.preamble_s + self.medium.get_airtime_s(datagram_bytes);
-        let settled_s = now.as_seconds() - age_s - self.medium.latency_s - SETTLING_JITTER_SHARE * self.medium.jitter_s;
+        let settled_s = now.as_seconds() - age_s - self.medium.get_transit_s();
         let (own, settled_at) = (self.neighbors.own, Instant::default().add_seconds(settled_s.max(0.0)));
         if let Some(session) = self.parent.as_mut().filter(|session| session.parent == frame.sender) {
             let is_accepted = !is_newest || session.handle_replies(own, frame, (now, settled_at), events);
