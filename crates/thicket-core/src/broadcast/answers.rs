@@ -82,7 +82,8 @@ impl LiveRange {
 
     /// Keeps the header and the filtered numbers among `requested` from waiting for a message.
     pub fn flush_requested(&mut self, requested: &RangeSet) {
-        self.flush_end = self.flush_end.max(requested.get_span().end).min(OPEN_END - 1);
+        let ends = requested.iter().map(|range| if range.end == OPEN_END { range.start + 1 } else { range.end });
+        self.flush_end = ends.fold(self.flush_end, u32::max);
     }
 
     /// Makes the filtered numbers unresolved again, since a receiver may now need some of them.

@@ -107,6 +107,8 @@ pub struct Downstream {
     sent_queries: BTreeMap<LogIndex, (RangeSet, Instant)>,
     /// The logs whose unsent messages the children have been offered since this server became their only holder.
     offered_logs: BTreeSet<LogIndex>,
+    /// The lengths that the children have been told of the logs that are only announced.
+    announced_ends: FxHashMap<LogIndex, u32>,
 }
 
 impl Downstream {
@@ -124,6 +126,7 @@ impl Downstream {
             overheard_ends,
             sent_queries: BTreeMap::new(),
             offered_logs: BTreeSet::new(),
+            announced_ends: FxHashMap::default(),
         }
     }
 
@@ -175,10 +178,11 @@ impl Downstream {
     pub fn reconsider_filtered(&mut self) {
         self.outgoing.live.values_mut().for_each(|live| live.reconsider_filtered());
         self.offered_logs.clear();
+        self.announced_ends.clear();
     }
 
     /// A log that `goes_up` to a parent on the same net is only announced to the children, since a station transmits a message
-    /// without a request only once.
+    /// without a request only once. They then request all the rest of it.
     pub fn update_log(&mut self, view: &View, log: LogIndex, sent_ends: &SentEnds, goes_up: bool) {
         self.outgoing.schedule_request(log);
         let Some(rooms) = self.children.find_live_rooms(view, log).cloned() else {
@@ -187,10 +191,14 @@ impl Downstream {
         };
         let (state, is_sole_holder) = (&view.logs[log].state, is_sole_holder(view, log));
         if goes_up {
-            let live = self.outgoing.live.get(&log);
-            if live.map_or(view.logs[log].needs_announcement(), |live| live.sent_end < state.known_end) {
-                self.outgoing.stop_live(log);
-                self.outgoing.start_live(view, log, state.known_end, true);
+            self.outgoing.stop_live(log);
+            let request = self.outgoing.requests.get(&log).filter(|request| request.sequences.is_open());
+            let supplier = self.children.find_supplier(view.logs[log].id.origin).map_or(0, |station| 1 << station);
+            let is_requested =
+                request.is_some_and(|request| self.children.get_audience() & !(request.audience | supplier) == 0);
+            let is_new = self.announced_ends.insert(log, state.known_end) != Some(state.known_end);
+            if is_new && !is_requested && view.logs[log].needs_announcement() {
+                self.outgoing.control.push_back(Control::Extent(log));
             }
             return;
         }

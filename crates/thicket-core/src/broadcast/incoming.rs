@@ -13,6 +13,8 @@ use crate::wire::net_item::LogReference;
 #[derive(Default)]
 struct Expected {
     is_named: bool,
+    /// The sender sends nothing of the log without a request, so a request may be open.
+    is_announced_only: bool,
     /// The highest length that an item has implied.
     known_end: u32,
     /// The end of the highest live answer, or the announced start.
@@ -34,6 +36,7 @@ impl Incoming {
     pub fn record_name(&mut self, log: LogId, end: u32, is_live: bool) {
         let expected = self.logs.entry(log).or_default();
         (expected.is_named, expected.known_end) = (true, expected.known_end.max(end));
+        expected.is_announced_only = !is_live && (end > 0 || expected.is_announced_only);
         if is_live {
             (expected.live_end, expected.overtaken) = (Some(end), RangeSet::default());
             self.has_announced |= end > 1;
@@ -67,8 +70,11 @@ impl Incoming {
     /// any that are known to exist there have to be requested too.
     pub fn find_unrequested(&self, log: &Log, needs: &RangeSet) -> RangeSet {
         let mut unrequested = needs.clone();
-        unrequested.remove(log.state.known_end..OPEN_END);
-        if let Some(expected) = self.logs.get(&log.id) {
+        let expected = self.logs.get(&log.id);
+        if !expected.is_some_and(|expected| expected.is_announced_only) {
+            unrequested.remove(log.state.known_end..OPEN_END);
+        }
+        if let Some(expected) = expected {
             unrequested.subtract(&expected.overtaken);
             unrequested.subtract(&expected.requested);
         }

@@ -1,5 +1,7 @@
 //! Decides whose clock and plans this station follows, and when it becomes the coordinator itself.
 
+use std::cmp::Reverse;
+
 use super::clock::NetClock;
 use super::keys::Term;
 use super::medium::Medium;
@@ -7,7 +9,7 @@ use super::neighbors::Neighbors;
 use super::schedule::{Schedule, Turn};
 use super::tuning::*;
 use crate::time::Instant;
-use crate::wire::net_frame::{NetFrame, Plan, PlanRelay};
+use crate::wire::net_frame::{NetFrame, Plan, PlanRelay, Successor};
 
 /// The classes above this one start equally early.
 const MAX_CLASS: u8 = 12;
@@ -25,6 +27,8 @@ struct Source {
     /// When the coordinator sent the newest plan that has arrived.
     planned_at: Instant,
     heard_at: Instant,
+    /// When that station reported that its own plans had stopped.
+    orphaned_at: Instant,
 }
 
 pub struct Election {
@@ -67,6 +71,18 @@ impl Election {
         self.source.filter(|source| source.hop_count > 0).map(|source| source.station)
     }
 
+    pub fn is_successor(&self) -> bool {
+        self.schedule
+            .as_ref()
+            .and_then(|schedule| schedule.successor)
+            .is_some_and(|successor| successor.station == self.own)
+    }
+
+    /// Returns the bit set of the stations that the coordinator does not hear.
+    pub fn get_hidden_stations(&self) -> u32 {
+        self.schedule.as_ref().map_or(0, |schedule| schedule.layout.hidden_stations)
+    }
+
     pub fn get_cycle_s(&self) -> f64 {
         self.schedule.as_ref().map_or(0.0, |schedule| schedule.cycle_s)
     }
@@ -96,9 +112,12 @@ impl Election {
     /// Returns when this station stops waiting for plans.
     fn get_orphan_time(&self, medium: &Medium) -> Instant {
         self.source.map_or(Instant::NEVER, |source| {
-            source.planned_at.add_seconds(
-                self.get_silence_timeout_s(medium) + self.get_relay_timeout_s(medium) * f64::from(source.hop_count),
-            )
+            source
+                .planned_at
+                .add_seconds(
+                    self.get_silence_timeout_s(medium) + self.get_relay_timeout_s(medium) * f64::from(source.hop_count),
+                )
+                .min(source.orphaned_at)
         })
     }
 
@@ -120,7 +139,7 @@ impl Election {
 
     /// Returns whether this station has followed its term for long enough to have heard the coordinator, if it can.
     pub fn has_listened(&self, now: Instant, medium: &Medium) -> bool {
-        now.get_seconds_since(self.followed_since) >= self.get_silence_timeout_s(medium)
+        now.get_seconds_since(self.followed_since) >= self.get_silence_timeout_s(medium) / 2.0
     }
 
     /// Returns the first turn that ends after `time_s`, unless only the next plan can tell it.
@@ -130,8 +149,7 @@ impl Election {
             return None;
         }
         let turn = schedule.find_turn(self.own, time_s);
-        let may_repeat = self.source.is_some()
-            && (schedule.is_repeating || self.get_relay().is_some() || self.is_orphan(now, medium));
+        let may_repeat = self.source.is_some() && (schedule.is_repeating || self.is_orphan(now, medium));
         (may_repeat || turn.cycle_start_s == schedule.start_s).then_some(turn)
     }
 
@@ -156,7 +174,11 @@ impl Election {
         let PlanRelay { hop_count, age_s } = plan.relay.unwrap_or(PlanRelay { hop_count: 0, age_s: 0 });
         let age_s = f64::from(age_s) + if hop_count == 0 { 0.0 } else { medium.get_transit_s() };
         let planned_at = Instant::default().add_seconds((now.as_seconds() - age_s).max(0.0));
-        let is_fresher = self.source.is_some_and(|source| planned_at > source.planned_at);
+        // Another station may have heard a later frame of the same burst, which says nothing new about the coordinator.
+        let is_fresher = self.source.is_some_and(|source| {
+            let burst_s = self.schedule.as_ref().map_or(0.0, |schedule| schedule.layout.burst_s);
+            planned_at > source.planned_at.add_seconds(if frame.sender == source.station { 0.0 } else { burst_s })
+        });
         let is_new_term = self.term != Some(term);
         let is_followed = match (self.term, self.source) {
             _ if term.coordinator == self.own => false,
@@ -186,11 +208,18 @@ impl Election {
         self.clock.add_sample(now, frame.time, medium.latency_s, medium.jitter_s, is_new_source);
         let frame_time_s = self.clock.expand_timestamp(now, frame.time);
         self.schedule = Some(Schedule::from_plan(medium, term.coordinator, plan, frame_time_s));
-        self.source = Some(Source { station: frame.sender, hop_count, planned_at, heard_at: now });
+        self.source =
+            Some(Source { station: frame.sender, hop_count, planned_at, heard_at: now, orphaned_at: Instant::NEVER });
         if is_new_term {
             (self.term, self.followed_since) = (Some(term), now);
         }
         true
+    }
+
+    /// Makes this station an orphan if it takes its plans from `station`, which has become one.
+    pub fn handle_orphan(&mut self, now: Instant, station: usize) {
+        let source = self.source.iter_mut().filter(|source| source.station == station);
+        source.for_each(|source| source.orphaned_at = source.orphaned_at.min(now));
     }
 
     /// Uses the timestamp of a frame that a later one has overtaken.
@@ -208,7 +237,8 @@ impl Election {
         let beacon_s = medium.get_beacon_interval_s();
         let Some(term) = self.term else {
             let class_deficit = f64::from(MAX_CLASS.saturating_sub(self.capacity_class)) / f64::from(MAX_CLASS);
-            let stagger_count = if medium.config.has_carrier_sense { 3.0 * position } else { 2.0 * self.own as f64 };
+            let has_few_rivals = medium.config.has_carrier_sense && self.capacity_class > 0;
+            let stagger_count = if has_few_rivals { 3.0 * position } else { 2.0 * self.own as f64 };
             let listen_s = 1.5 * beacon_s
                 + 2.0 * class_deficit * beacon_s.min(MAX_CLASS_WAIT_S)
                 + stagger_s * (1.0 + stagger_count);
@@ -221,31 +251,43 @@ impl Election {
         if self.capacity_class >= term.capacity_class + PREEMPTION_CLASS_COUNT {
             return self.followed_since.add_seconds(stagger_s * (1.0 + 3.0 * position));
         }
-        if let Some(unheard_count) = self.compare_coverage(now, medium, neighbors).filter(|_| now < orphaned_at) {
-            let order_s =
-                2.0 * stagger_s * (f64::from(unheard_count) * medium.count_stations() as f64 + self.own as f64);
-            let settled_at = self.followed_since.add_seconds(COVERAGE_CYCLES * self.get_cycle_s());
-            return settled_at.max(neighbors.relayed_since).add_seconds(order_s);
+        let successor = self.schedule.as_ref().and_then(|schedule| schedule.successor);
+        let own_turn =
+            successor.filter(|successor| successor.station == self.own && self.capacity_class >= term.capacity_class);
+        if own_turn.is_some_and(|successor| successor.is_due) {
+            return now;
         }
         // Only the other stations can tell a dead coordinator from a fade between it and this station.
         let recent = neighbors.list_present(now, medium).filter(|(_, neighbor)| neighbor.heard_at >= orphaned_at);
-        let reports = Vec::from_iter(recent.filter_map(|(_, neighbor)| neighbor.report.as_ref()));
+        let reports = recent.filter_map(|(_, neighbor)| neighbor.report.as_ref());
+        let reports = Vec::from_iter(reports.filter(|report| report.is_orphan || report.source.is_none()));
         let is_confirmed = !reports.is_empty() && reports.iter().all(|report| report.is_orphan);
-        let has_capacity = self.capacity_class > 0;
         let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
-        let order_s = stagger_s * if has_capacity { 2.0 * position } else { self.own as f64 };
         let wait_s = timeout_s * (f64::from(!is_confirmed) * 1.5 + f64::from(is_weaker) * 2.5);
-        orphaned_at.add_seconds(wait_s).max(self.get_deferral_end(medium)).add_seconds(order_s)
+        let order_s = match self.capacity_class {
+            _ if own_turn.is_some() => 0.0,
+            // By then the stations that do not hear the successor have heard its followers.
+            0 => 1.5 * timeout_s + 2.0 * self.get_cycle_s() + 2.0 * stagger_s * self.own as f64,
+            _ => 2.0 * stagger_s * position,
+        };
+        orphaned_at
+            .add_seconds(wait_s + order_s)
+            .max(self.get_deferral_end(medium).add_seconds(stagger_s * self.own as f64))
     }
 
-    /// Returns how many stations this one does not hear, if it is as well connected as the coordinator and hears more of them,
-    /// among them one that needs a relay. A relay transmits all traffic a second time.
-    fn compare_coverage(&self, now: Instant, medium: &Medium, neighbors: &Neighbors) -> Option<u32> {
-        let (term, schedule) = self.term.zip(self.schedule.as_ref().filter(|schedule| schedule.is_repeating))?;
-        let heard_count = neighbors.list_present(now, medium).count() as u32;
-        let is_better = heard_count > schedule.heard_count && self.capacity_class >= term.capacity_class;
-        (is_better && self.get_relay().is_none() && neighbors.has_relayed_stations(now, medium))
-            .then(|| medium.count_stations() as u32 - 1 - heard_count)
+    /// Returns the coordinator's successor, which is the station that hears the most others. It is due if it hears more than the
+    /// coordinator and a station needs a relay, since a relay transmits all traffic a second time.
+    pub fn choose_successor(&self, now: Instant, medium: &Medium, neighbors: &Neighbors) -> Option<Successor> {
+        let heard_counts =
+            neighbors.list_present(now, medium).map(|(station, neighbor)| (neighbor.count_heard(), Reverse(station)));
+        let (heard_count, Reverse(station)) = heard_counts.max()?;
+        let settled_at =
+            self.followed_since.max(neighbors.relayed_since).add_seconds(COVERAGE_CYCLES * self.get_cycle_s());
+        let is_due = now >= settled_at
+            && neighbors.has_relayed_stations(now, medium)
+            && heard_count > neighbors.get_heard_stations(now, medium).count_ones();
+        // Where stations have other connections, those decide.
+        (is_due || self.capacity_class == 0).then_some(Successor { station, is_due })
     }
 
     /// Returns the capacity class and the priority of a term that starts now.

@@ -15,7 +15,7 @@ pub struct Grants {
     pub owed_stations: u32,
     /// The bit set of the stations that the coordinator has not heard in its term.
     pub unconfirmed_stations: u32,
-    /// The bit set of the stations whose request was left to the coordinator.
+    /// The bit set of the stations whose request was left to another station.
     requesting_stations: u32,
     unreadable_count: u32,
     request_count: u32,
@@ -35,9 +35,9 @@ impl Grants {
         }
     }
 
-    /// Returns whether this station answers. Any but the coordinator answers only a repeated request.
-    pub fn handle_request(&mut self, station: usize, is_coordinator: bool) -> bool {
-        let is_answered = is_coordinator || self.requesting_stations >> station & 1 == 1;
+    /// Returns whether this station answers. Unless it `is_responsible`, it answers only a repeated request.
+    pub fn handle_request(&mut self, station: usize, is_responsible: bool) -> bool {
+        let is_answered = is_responsible || self.requesting_stations >> station & 1 == 1;
         self.requesting_stations ^= 1 << station;
         self.owed_stations |= u32::from(is_answered) << station;
         is_answered

@@ -1,6 +1,7 @@
 //! What this station has heard from each other station of a net.
 
 use super::clock::TICKS_PER_S;
+use super::keys::Term;
 use super::medium::Medium;
 use super::tuning::*;
 use crate::time::Instant;
@@ -10,15 +11,23 @@ use crate::wire::net_frame::{NetFrame, Path, Report};
 const MAX_RELAYED_DEMANDS: usize = 3;
 
 /// The newest frame from a station.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Neighbor {
     pub heard_at: Instant,
     time: u16,
+    pub term: Term,
     pub path: Path,
     pub is_feeding: bool,
     /// The station's parent on this net.
     pub parent: Option<usize>,
     pub report: Option<Report>,
+}
+
+impl Neighbor {
+    /// Returns how many stations it has reported to hear.
+    pub fn count_heard(&self) -> u32 {
+        self.report.as_ref().map_or(0, |report| report.heard_stations.count_ones())
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -61,7 +70,7 @@ impl Neighbors {
     }
 
     /// Returns `false`, and records nothing, if a later frame of the same station has overtaken `frame`.
-    pub fn record_frame(&mut self, now: Instant, medium: &Medium, frame: &NetFrame) -> bool {
+    pub fn record_frame(&mut self, now: Instant, medium: &Medium, term: Term, frame: &NetFrame) -> bool {
         let reordering_s = 2.0 * medium.jitter_s + 1.0;
         let is_overtaken = self.get(frame.sender).is_some_and(|neighbor| {
             let lead_s = f64::from(neighbor.time.wrapping_sub(frame.time)) / TICKS_PER_S;
@@ -73,6 +82,7 @@ impl Neighbors {
         self.neighbors[frame.sender] = Some(Neighbor {
             heard_at: now,
             time: frame.time,
+            term,
             path: frame.path,
             is_feeding: frame.is_feeding,
             parent: frame.session.map(|(parent, _)| parent),
@@ -131,6 +141,26 @@ impl Neighbors {
     /// Returns the bit set of the stations that this one hears.
     pub fn get_heard_stations(&self, now: Instant, medium: &Medium) -> u32 {
         self.list_present(now, medium).fold(0, |stations, (station, _)| stations | 1 << station)
+    }
+
+    /// Returns the bit set of the other stations that this one does not hear, or that take their plans from a relay.
+    pub fn get_hidden_stations(&self, now: Instant, medium: &Medium) -> u32 {
+        let is_direct =
+            |(_, neighbor): &(usize, &Neighbor)| neighbor.report.as_ref().is_none_or(|report| report.source.is_none());
+        let all = u32::MAX >> (32 - self.neighbors.len()) & !(1 << self.own);
+        self.list_present(now, medium).filter(is_direct).fold(all, |stations, (station, _)| stations & !(1 << station))
+    }
+
+    /// Returns those of `hidden_stations` that this one hears, and that no other station hears that hears more.
+    pub fn choose_followers(&self, now: Instant, medium: &Medium, hidden_stations: u32) -> u32 {
+        let heard_stations = self.get_heard_stations(now, medium);
+        let is_better = |&(station, neighbor): &(usize, &Neighbor)| {
+            hidden_stations >> station & 1 == 0
+                && (neighbor.count_heard(), self.own) > (heard_stations.count_ones(), station)
+        };
+        let reports =
+            self.list_present(now, medium).filter(is_better).filter_map(|(_, neighbor)| neighbor.report.as_ref());
+        reports.fold(heard_stations & hidden_stations, |stations, report| stations & !report.heard_stations)
     }
 
     /// Returns the bit set of the stations that each station has reported to hear.

@@ -6,7 +6,6 @@ use super::schedule::{Layout, Schedule, round_up_to_unit};
 use super::slot_order::{choose_order, list_slot_owners};
 use super::tuning::*;
 use crate::time::Instant;
-use crate::wire::net_frame::MAX_DEMAND_CLASS;
 
 /// What the coordinator has to send in its next burst.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,8 +21,6 @@ pub struct BurstDemand {
 pub struct Planner {
     /// The number of cycles of this term that have started.
     pub cycle_count: u32,
-    /// The number of cycles since the turns of a relayed plan last had the chance to shrink.
-    held_cycle_count: u32,
     /// The seed of the order of the slots, and the bit sets of heard stations for which it was chosen.
     order: u8,
     heard_stations: Vec<u32>,
@@ -42,62 +39,45 @@ impl Planner {
     ) -> Schedule {
         self.cycle_count += 1;
         let cycle_s = previous.map_or(0.0, |schedule| schedule.cycle_s);
-        // A relayed plan arrives a cycle late, so its receiver can only use one that repeats.
-        let is_relayed = neighbors.has_relayed_stations(now, medium);
         let classes = choose_classes(medium, neighbors.list_demand_classes(now, cycle_s));
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
-        let may_overlap =
-            medium.config.has_carrier_sense && !is_relayed && !is_idle && self.cycle_count > OVERLAP_START_CYCLES;
-        let overlaps = if may_overlap { self.choose_overlaps(neighbors, &classes) } else { 0 };
-        let mut layout = Layout { burst_s: choose_burst_s(medium, demand), classes, order: self.order, overlaps };
-        if let Some(previous) = previous.filter(|_| is_relayed) {
-            layout = self.stabilize_layout(medium, &previous.layout, layout);
+        let hidden_stations = neighbors.get_hidden_stations(now, medium);
+        // All but the first of a chain of hidden stations get the plan in time only in some orders.
+        if !is_idle && neighbors.has_relayed_stations(now, medium) && hidden_stations.count_ones() > 1 {
+            (self.order, self.heard_stations) = (self.order.wrapping_add(1), Vec::new());
+        } else if !is_idle {
+            self.update_order(neighbors, hidden_stations);
         }
-        let mut schedule = Schedule::new(medium, neighbors.own, start_s, layout, is_idle || is_relayed);
-        schedule.heard_count = neighbors.list_present(now, medium).count() as u32 * u32::from(schedule.is_repeating);
-        schedule
-    }
-
-    /// Changes `previous` at once if a turn has to grow, and then with some reserve. Turns shrink only after several cycles.
-    fn stabilize_layout(&mut self, medium: &Medium, previous: &Layout, needed: Layout) -> Layout {
-        let pairs = || previous.classes.iter().copied().zip(needed.classes.iter().copied());
-        let has_grown = needed.burst_s > previous.burst_s || pairs().any(|(old, new)| new > old);
-        self.held_cycle_count += 1;
-        let may_shrink = self.held_cycle_count >= RELAYED_PLAN_CYCLES;
-        if !has_grown && !may_shrink {
-            return Layout { overlaps: 0, ..previous.clone() };
-        }
-        self.held_cycle_count *= u32::from(!may_shrink);
-        let choose_class = |(old, new): (u8, u8)| match new > old {
-            true => (new + 1).min(MAX_DEMAND_CLASS),
-            false => old - u8::from(may_shrink) * (old - new).div_ceil(2),
-        };
-        let burst_s = match needed.burst_s > previous.burst_s {
-            true => RELAYED_BURST_RESERVE * needed.burst_s,
-            false if may_shrink => (needed.burst_s + previous.burst_s) / 2.0,
-            false => previous.burst_s,
-        };
-        Layout {
-            burst_s: round_up_to_unit(burst_s),
-            classes: choose_classes(medium, pairs().map(choose_class).collect()),
-            order: previous.order,
+        let mut layout = Layout {
+            burst_s: choose_burst_s(medium, demand),
+            classes,
+            order: self.order,
+            hidden_stations,
             overlaps: 0,
+        };
+        if medium.config.has_carrier_sense && !is_idle && self.cycle_count > OVERLAP_START_CYCLES {
+            layout.overlaps = choose_overlaps(neighbors, &layout);
         }
+        Schedule::new(medium, neighbors.own, start_s, layout, is_idle)
     }
 
-    /// Few slots are filled. One may start early if its station hears the previous one, since the modem then waits.
-    fn choose_overlaps(&mut self, neighbors: &Neighbors, classes: &[u8]) -> u32 {
+    fn update_order(&mut self, neighbors: &Neighbors, hidden_stations: u32) {
         let heard_stations = neighbors.list_reported_stations();
         if heard_stations != self.heard_stations {
-            self.order = choose_order(&heard_stations, neighbors.own, self.order);
+            self.order = choose_order(&heard_stations, neighbors.own, self.order, hidden_stations);
             self.heard_stations = heard_stations;
         }
-        let order = list_slot_owners(classes.len(), neighbors.own, self.order);
-        let may_overlap = |pair: &&[usize]| classes[pair[0]] == 0 && self.heard_stations[pair[1]] >> pair[0] & 1 == 1;
-        order.windows(2).filter(may_overlap).fold(0, |overlaps, pair| overlaps | 1 << pair[1])
     }
+}
+
+/// Few slots are filled. One may start early if its station hears the previous one, since the modem then waits.
+fn choose_overlaps(neighbors: &Neighbors, layout: &Layout) -> u32 {
+    let heard_stations = neighbors.list_reported_stations();
+    let order = list_slot_owners(layout.classes.len(), neighbors.own, layout.order, layout.hidden_stations);
+    let may_overlap = |pair: &&[usize]| layout.classes[pair[0]] == 0 && heard_stations[pair[1]] >> pair[0] & 1 == 1;
+    order.windows(2).filter(may_overlap).fold(0, |overlaps, pair| overlaps | 1 << pair[1])
 }
 
 /// The first slot starts only when its station can have received the plan.

@@ -29,6 +29,9 @@ struct Preference {
     rank: PathRank,
     bps: u64,
     is_coordinator: bool,
+    /// Hidden stations share a relay if they can, since each relay transmits all traffic again.
+    is_feeding: bool,
+    heard_count: u32,
 }
 
 pub struct Router {
@@ -145,8 +148,14 @@ impl Router {
                 let timeout_count = if neighbor.report.is_none() && other != term.coordinator { 0.8 } else { 3.0 };
                 let is_lost = is_expected && is_silent(now, stations, parent, timeout_count);
                 let is_child = neighbor.parent == Some(station.neighbors.own) && neighbor.path.depth > 0;
-                let is_usable =
-                    !is_lost && !is_child && !is_withdrawn(now, station, neighbor.path.backbone, local_path);
+                // The path of a station that has missed a change of term is outdated.
+                let is_outdated = neighbor.term != term
+                    && neighbor.path.backbone != Backbone::Majority
+                    && self.route.is_none_or(|(current, _)| current != parent);
+                let is_usable = !is_outdated
+                    && !is_lost
+                    && !is_child
+                    && !is_withdrawn(now, station, neighbor.path.backbone, local_path);
                 let path = neighbor
                     .path
                     .add_hop()
@@ -154,7 +163,10 @@ impl Router {
                     .filter(|&rank| rank > local_path.get_rank() && is_usable);
                 let has_not_failed = self.failed_joins.get(&parent).is_none_or(|&(_, until)| now >= until);
                 let (bps, is_coordinator) = (station.medium.config.bps as u64, other == term.coordinator);
-                candidates.extend(path.map(|rank| (Preference { has_not_failed, rank, bps, is_coordinator }, parent)));
+                let (is_feeding, heard_count) = (neighbor.is_feeding, neighbor.count_heard());
+                let build_preference =
+                    |rank| Preference { has_not_failed, rank, bps, is_coordinator, is_feeding, heard_count };
+                candidates.extend(path.map(|rank| (build_preference(rank), parent)));
             }
         }
         candidates

@@ -5,7 +5,7 @@
 use super::medium::Medium;
 use super::slot_order::list_slot_owners;
 use super::tuning::*;
-use crate::wire::net_frame::{Plan, PlanRelay};
+use crate::wire::net_frame::{Plan, PlanRelay, Successor};
 
 /// The unit of the times in a plan.
 const UNITS_PER_S: f64 = 8.0;
@@ -20,6 +20,7 @@ pub struct Layout {
     pub burst_s: f64,
     pub classes: Vec<u8>,
     pub order: u8,
+    pub hidden_stations: u32,
     pub overlaps: u32,
 }
 
@@ -29,8 +30,7 @@ pub struct Schedule {
     pub start_s: f64,
     pub layout: Layout,
     pub is_repeating: bool,
-    /// The number of stations that the coordinator hears.
-    pub heard_count: u32,
+    pub successor: Option<Successor>,
     pub cycle_s: f64,
     /// Each station's turn, from the start of the cycle.
     turns: Vec<Turn>,
@@ -45,22 +45,28 @@ impl Schedule {
         let mut turns =
             vec![Turn { cycle_start_s: 0.0, start_s: 0.0, end_s, exclusive_end_s: end_s }; layout.classes.len()];
         let mut previous = coordinator;
-        for station in list_slot_owners(layout.classes.len(), coordinator, layout.order) {
+        for station in list_slot_owners(layout.classes.len(), coordinator, layout.order, layout.hidden_stations) {
             let start_s = end_s - if layout.overlaps >> station & 1 == 1 { overlap_s } else { 0.0 };
             end_s = start_s + medium.get_slot_s(layout.classes[station]);
             turns[previous].exclusive_end_s = start_s;
             turns[station] = Turn { cycle_start_s: 0.0, start_s, end_s, exclusive_end_s: end_s };
             previous = station;
         }
-        Self { start_s, layout, is_repeating, heard_count: 0, cycle_s: round_up_to_unit(end_s), turns }
+        Self { start_s, layout, is_repeating, successor: None, cycle_s: round_up_to_unit(end_s), turns }
     }
 
     /// Reads the plan of a frame that ended at `frame_time_s`.
     pub fn from_plan(medium: &Medium, coordinator: usize, plan: &Plan, frame_time_s: f64) -> Self {
         let start_s = ((frame_time_s * UNITS_PER_S).floor() - f64::from(plan.phase)) / UNITS_PER_S;
         let burst_s = f64::from(plan.burst_length) / UNITS_PER_S;
-        let layout = Layout { burst_s, classes: plan.classes.clone(), order: plan.order, overlaps: plan.overlaps };
-        Self { heard_count: plan.heard_count, ..Self::new(medium, coordinator, start_s, layout, plan.is_repeating) }
+        let layout = Layout {
+            burst_s,
+            classes: plan.classes.clone(),
+            order: plan.order,
+            hidden_stations: plan.hidden_stations,
+            overlaps: plan.overlaps,
+        };
+        Self { successor: plan.successor, ..Self::new(medium, coordinator, start_s, layout, plan.is_repeating) }
     }
 
     /// Returns the plan for a frame that ends at `frame_time_s`, in the turn of the cycle that starts at `cycle_start_s`.
@@ -70,9 +76,10 @@ impl Schedule {
             phase: ((frame_time_s * UNITS_PER_S).floor() - cycle_start_s * UNITS_PER_S).round() as u32,
             burst_length: (self.layout.burst_s * UNITS_PER_S) as u32,
             is_repeating: self.is_repeating,
-            heard_count: self.heard_count,
+            successor: self.successor,
             classes: self.layout.classes.clone(),
             order: self.layout.order,
+            hidden_stations: self.layout.hidden_stations,
             overlaps: self.layout.overlaps,
         }
     }

@@ -32,10 +32,6 @@ pub const MAX_BURST_S: f64 = 45.0;
 pub const MAX_CATCH_UP_S: f64 = 18.0;
 /// The time constant of the average traffic of a stream.
 pub const TRAFFIC_MEMORY_S: f64 = 200.0;
-/// While a station takes its plans from another one than the coordinator, turns shrink only after this many cycles, and
-/// a burst grows by this factor more than it has to.
-pub const RELAYED_PLAN_CYCLES: u32 = 4;
-pub const RELAYED_BURST_RESERVE: f64 = 1.25;
 /// A new coordinator repeats its grants and fills its bursts with short frames, for the clocks, in this many cycles.
 pub const STARTUP_CYCLES: u32 = 3;
 /// Until it hears a station, it also ends each of those bursts with a random pause of up to this many frames.
@@ -43,7 +39,7 @@ pub const CONTENTION_FRAMES: f64 = 4.0;
 
 /// A station stops waiting for plans after this many of their expected intervals, and at least this time.
 pub const ORPHAN_INTERVAL_COUNT: f64 = 2.2;
-pub const MIN_ORPHAN_TIMEOUT_S: f64 = 40.0;
+pub const MIN_ORPHAN_TIMEOUT_S: f64 = 20.0;
 /// A station replaces a working coordinator whose capacity class, a binary logarithm, is lower by this much.
 pub const PREEMPTION_CLASS_COUNT: u8 = 3;
 
@@ -91,4 +87,4 @@ pub const RELAY_INTERVAL_COUNT: f64 = 3.0;
 /// A new stream to children waits for at most this many cycles for the stations that had another parent.
 pub const STREAM_START_CYCLES: f64 = 2.2;
 /// A station that hears more stations than the coordinator replaces it after this many cycles of its term.
-pub const COVERAGE_CYCLES: f64 = 8.0;
+pub const COVERAGE_CYCLES: f64 = 4.0;

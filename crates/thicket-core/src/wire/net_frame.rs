@@ -81,14 +81,23 @@ pub struct Plan {
     pub burst_length: u32,
     /// The later cycles are the same until another plan is heard.
     pub is_repeating: bool,
-    /// The number of stations that the coordinator hears, or 0 unless the plan repeats.
-    pub heard_count: u32,
+    pub successor: Option<Successor>,
     /// The demand class that each station's slot is sized for.
     pub classes: Vec<u8>,
     /// The seed of the order of the slots.
     pub order: u8,
+    /// The stations that the coordinator does not hear. Their slots are the last, so that others can pass the plan on.
+    pub hidden_stations: u32,
     /// The stations whose slot starts before the previous one has ended.
     pub overlaps: u32,
+}
+
+/// The station that starts the next term, among equally connected ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Successor {
+    pub station: usize,
+    /// It starts now, since it hears more stations than the coordinator.
+    pub is_due: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -232,14 +241,18 @@ impl Plan {
         });
         writer.write_golomb(self.phase, 6);
         writer.write_golomb(self.burst_length, 7);
-        if writer.write_flag(self.is_repeating) {
-            writer.write_bounded(self.heard_count, self.classes.len() as u32);
-        }
+        writer.write_flag(self.is_repeating);
+        write_option(self.successor, writer, |successor, writer| {
+            writer.write_bounded(successor.station as u32, self.classes.len() as u32);
+            writer.write_flag(successor.is_due);
+        });
         self.classes.iter().for_each(|&class| writer.write_golomb(class.into(), 0));
         write_option(Some(self.order).filter(|&order| order != 0), writer, |order, writer| writer.write_bits(order, 8));
-        write_option(Some(self.overlaps).filter(|&overlaps| overlaps != 0), writer, |overlaps, writer| {
-            writer.write_bits(overlaps, self.classes.len() as u32)
-        });
+        for stations in [self.hidden_stations, self.overlaps] {
+            write_option(Some(stations).filter(|&stations| stations != 0), writer, |stations, writer| {
+                writer.write_bits(stations, self.classes.len() as u32)
+            });
+        }
     }
 
     fn decode(reader: &mut BitReader, station_count: u32) -> DecodeResult<Self> {
@@ -249,15 +262,18 @@ impl Plan {
         };
         let (relay, phase, burst_length) =
             (read_option(reader, read_relay)?, reader.read_golomb(6)?, reader.read_golomb(7)?);
-        let heard_count = read_option(reader, |reader| reader.read_bounded(station_count))?;
+        let read_successor = |reader: &mut BitReader| {
+            Ok(Successor { station: reader.read_bounded(station_count)? as usize, is_due: reader.read_flag()? })
+        };
         Ok(Self {
             relay,
             phase,
             burst_length,
-            is_repeating: heard_count.is_some(),
-            heard_count: heard_count.unwrap_or(0),
+            is_repeating: reader.read_flag()?,
+            successor: read_option(reader, read_successor)?,
             classes: (0..station_count).map(|_| read_class(reader)).collect::<DecodeResult<_>>()?,
             order: read_option(reader, |reader| reader.read_bits(8))?.unwrap_or(0) as u8,
+            hidden_stations: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
             overlaps: read_option(reader, |reader| reader.read_bits(station_count))?.unwrap_or(0),
         })
     }

@@ -12,6 +12,7 @@ use super::keys::KeyRing;
 use super::medium::Medium;
 use super::neighbors::{Neighbor, Neighbors};
 use super::planner::Planner;
+use super::schedule::Layout;
 use super::sessions::{ChildSessions, ParentSession};
 use crate::config::{Config, MIN_MTU_BYTES};
 use crate::link::Pacer;
@@ -52,6 +53,8 @@ pub struct NetStation {
     owed_report_count: u8,
     owed_plan_count: u8,
     plan_sent_at: Instant,
+    /// That of the last plan that this station has sent.
+    relayed_layout: Option<Layout>,
     pub poll_at: Instant,
     pub counters: NetCounters,
 }
@@ -82,6 +85,7 @@ impl NetStation {
             owed_report_count: 0,
             owed_plan_count: 0,
             plan_sent_at: now,
+            relayed_layout: None,
             poll_at: now,
             counters: NetCounters::default(),
         }

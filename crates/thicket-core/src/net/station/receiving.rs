@@ -27,8 +27,10 @@ impl NetStation {
         let (term, plaintext) = match self.keys.open_datagram(datagram, self.election.term) {
             Opened::Frame(term, plaintext) => (term, Payload::from(plaintext)),
             Opened::KeyRequest(station) => {
-                let is_coordinator = self.election.is_coordinator();
-                if has_plans && station != self.neighbors.own && self.grants.handle_request(station, is_coordinator) {
+                let is_hidden =
+                    self.election.get_hidden_stations() >> station & 1 == 1 && !self.election.is_term_new(now);
+                let is_responsible = self.election.is_coordinator() || is_hidden && self.election.is_successor();
+                if has_plans && station != self.neighbors.own && self.grants.handle_request(station, is_responsible) {
                     self.owed_plan_count = OWED_PLAN_COUNT;
                 }
                 return false;
@@ -53,7 +55,7 @@ impl NetStation {
             return false;
         }
         self.counters.received_frames += 1;
-        let is_newest = self.neighbors.record_frame(now, &self.medium, &frame);
+        let is_newest = self.neighbors.record_frame(now, &self.medium, term, &frame);
         if is_newest {
             self.handle_access(now, term, &frame, has_plans);
             if own_path.add_hop().is_some_and(|path| path.get_rank() > frame.path.get_rank()) {
@@ -74,10 +76,20 @@ impl NetStation {
             is_inferior = !self.election.handle_plan(now, &self.medium, (term, is_newer), frame, plan);
         }
         let is_orphan = frame.report.as_ref().is_some_and(|report| report.is_orphan);
+        if is_orphan {
+            self.election.handle_orphan(now, frame.sender);
+        }
         if self.election.term != previous_term {
             self.grants.cancel_request();
-            (self.grants.owed_stations, self.announced) = (0, None);
-        } else if has_plans && (is_inferior || is_orphan && !self.election.is_term_new(now)) {
+            let hidden_stations = self.election.get_hidden_stations();
+            self.grants.owed_stations =
+                self.neighbors.choose_followers(now, &self.medium, hidden_stations) & !(1 << frame.sender);
+            self.owed_plan_count = if self.grants.owed_stations == 0 { 0 } else { OWED_PLAN_COUNT };
+            self.announced = None;
+        } else if has_plans
+            && (is_inferior
+                || is_orphan && !self.election.is_term_new(now) && !self.election.is_orphan(now, &self.medium))
+        {
             self.grants.owed_stations |= 1 << frame.sender;
             self.owed_plan_count = self.owed_plan_count.max(if is_inferior { OWED_PLAN_COUNT } else { 1 });
         }

@@ -86,9 +86,11 @@ impl NetStation {
         }
         let demand = BurstDemand { grant_s: grant_s + pause_s, live_symbols, catch_up_symbols };
         let start_s = round_up_to_unit(start_s - 1e-3);
-        let schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
-        if previous.is_none_or(|previous| !previous.is_repeating || previous.layout != schedule.layout)
-            || !schedule.is_repeating
+        let mut schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
+        schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors);
+        if previous.is_none_or(|previous| {
+            !previous.is_repeating || previous.layout != schedule.layout || previous.successor != schedule.successor
+        }) || !schedule.is_repeating
         {
             self.owed_report_count = self.owed_report_count.max(1);
         }
@@ -204,7 +206,12 @@ impl NetStation {
         let is_source = self.election.is_coordinator() || self.neighbors.has_followers(now, &self.medium);
         let has_plan = (is_source || self.owed_plan_count > 0) && !self.election.is_orphan(now, &self.medium);
         let is_beacon_due = now.get_seconds_since(self.plan_sent_at) >= self.get_regular_interval_s();
-        (has_plan, has_plan && self.turn_frame_count == 0 && (is_beacon_due || self.owed_plan_count > 0))
+        let is_changed =
+            self.election.schedule.as_ref().is_some_and(|schedule| {
+                !schedule.is_repeating || self.relayed_layout.as_ref() != Some(&schedule.layout)
+            });
+        let is_owed = self.owed_plan_count > 0 || is_changed && !self.election.is_coordinator();
+        (has_plan, has_plan && self.turn_frame_count == 0 && (is_beacon_due || is_owed))
     }
 
     /// Returns whether a frame without symbols is worth sending.
@@ -373,6 +380,7 @@ impl NetStation {
         (self.announced, self.announced_at) = (Some(announcement), now);
         if frame.plan.is_some() {
             self.plan_sent_at = now;
+            self.relayed_layout = self.election.schedule.as_ref().map(|schedule| schedule.layout.clone());
         }
         self.children.record_replies(now, &frame.replies);
         self.parent.iter_mut().for_each(|session| session.record_report(now));
