@@ -270,9 +270,18 @@ impl Election {
             0 => 1.5 * timeout_s + 2.0 * self.get_cycle_s() + 2.0 * stagger_s * self.own as f64,
             _ => 2.0 * stagger_s * position,
         };
-        orphaned_at
+        let due_at = orphaned_at
             .add_seconds(wait_s + order_s)
-            .max(self.get_deferral_end(medium).add_seconds(stagger_s * self.own as f64))
+            .max(self.get_deferral_end(medium).add_seconds(stagger_s * self.own as f64));
+        if own_turn.is_some() || self.capacity_class > 0 { self.find_free_time(due_at.max(now)) } else { due_at }
+    }
+
+    /// Returns the first time from `earliest` on that is early in a burst. The orphans keep their slots, so only that is free.
+    fn find_free_time(&self, earliest: Instant) -> Instant {
+        let Some(schedule) = self.schedule.as_ref().filter(|_| earliest != Instant::NEVER) else { return earliest };
+        let phase_s = (self.clock.get_time_s(earliest) - schedule.start_s).rem_euclid(schedule.cycle_s);
+        let is_free = phase_s < schedule.layout.burst_s / 2.0;
+        earliest.add_seconds(if is_free { 0.0 } else { schedule.cycle_s - phase_s + MIN_GUARD_S })
     }
 
     /// Returns the coordinator's successor, which is the station that hears the most others. It is due if it hears more than the

@@ -1,7 +1,8 @@
 //! Servers that share radio frequencies.
 
 use thicket_core::{NetStatus, ServerId};
-use thicket_sim::scenario::{Fade, Net, NodeFault, Priority, Scenario};
+use thicket_sim::fuzz::FuzzMode;
+use thicket_sim::scenario::{Fade, FaultKind, Net, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
 use crate::support::*;
@@ -116,4 +117,52 @@ fn delivers_over_modems_with_fixed_frames_and_no_carrier_sense() {
     }
     scenario.add_load(START_S..START_S + 900.0, 15.0, 0..4);
     assert_at_most(run_scenario(&scenario).0.latency.all.p95, 150.0);
+}
+
+#[test]
+fn child_that_parent_no_longer_hears_loses_nothing() {
+    // Only server 4 of the children is in the room of the even servers, so its parent filters that room once it drops it.
+    let mut scenario = build_nets(&[list_pairs(&[0, 3, 4, 5])], &[(0, 1), (1, 2), (0, 2)]);
+    scenario.add_load(START_S..START_S + 2400.0, 5.0, 2..5);
+    let link = scenario.links.iter().position(|link| (link.a, link.b) == (0, 4)).unwrap();
+    scenario.add_fault(START_S + 100.0, None, FaultKind::CutLink { link, from: Some(4) });
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 2400.0);
+    assert_ne!(get_net_status(&simulator, 4).parent, Some(ServerId(0)));
+    assert_convergence(simulator);
+}
+
+#[test]
+fn station_without_links_counts_its_unsent_messages() {
+    let mut scenario = build_nets(&[list_pairs(&[0, 1, 2])], &[]);
+    scenario.add_message(START_S, 2, "report");
+    let mut simulator = start_simulator(&scenario);
+    for (time_s, expected) in [(START_S + 0.01, 1), (START_S + 300.0, 0)] {
+        run_until_second(&mut simulator, time_s);
+        assert_eq!(simulator.get_status(2).unwrap().unsent_count, Some(expected));
+    }
+}
+
+#[test]
+fn station_that_hears_most_others_coordinates_and_is_succeeded_once() {
+    let hidden_pairs = [(0, 2), (0, 5), (1, 4), (2, 6), (5, 7), (3, 6)];
+    let pairs = list_pairs(&Vec::from_iter(0..9)).into_iter().filter(|pair| !hidden_pairs.contains(pair));
+    let mut scenario = build_nets(&[pairs.collect()], &[]);
+    scenario.links.iter_mut().for_each(|link| link.fade = None);
+    scenario.add_load(START_S..START_S + 900.0, 4.0, 0..8);
+    scenario.add_node_fault(START_S + 300.0, None, 8, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    let count_terms =
+        |simulator: &Simulator| (0..8).map(|node| get_net_status(simulator, node).counters.term_count).sum::<u64>();
+    run_until_second(&mut simulator, START_S + 299.0);
+    assert!((0..9).all(|node| get_net_status(&simulator, node).coordinator == Some(ServerId(8))));
+    let initial_count = count_terms(&simulator);
+    run_until_second(&mut simulator, START_S + 900.0);
+    assert_eq!(count_terms(&simulator), initial_count + 1);
+    assert_at_most(assert_convergence(simulator).latency.bystander.p95, 180.0);
+}
+
+#[test]
+fn fixed_fuzz_seeds_pass() {
+    assert_seeds_pass(0..24, FuzzMode::Nets);
 }
