@@ -181,7 +181,8 @@ impl NetStation {
         let (medium, cycle_s) = (&self.medium, self.election.get_cycle_s());
         let (live_count, catch_up_count) = self.estimate_demand(now, source, SLOT_HORIZON_CYCLES * cycle_s);
         let catch_up_count = catch_up_count.min(medium.estimate_symbol_count(MAX_CATCH_UP_S));
-        let reply_count = 2 * self.children.list_children().count();
+        let is_active = live_count + catch_up_count > 0 || self.children.has_new_replies();
+        let reply_count = 2 * self.children.list_children().count() * usize::from(is_active);
         let symbol_count =
             (live_count + catch_up_count + reply_count + self.count_grant_symbols()).saturating_sub(sent_count);
         Report {
