@@ -238,7 +238,8 @@ impl Election {
         let Some(term) = self.term else {
             let class_deficit = f64::from(MAX_CLASS.saturating_sub(self.capacity_class)) / f64::from(MAX_CLASS);
             let has_few_rivals = medium.config.has_carrier_sense && self.capacity_class > 0;
-            let stagger_count = if has_few_rivals { 3.0 * position } else { 2.0 * self.own as f64 };
+            let stagger_count =
+                if has_few_rivals { (4.0 * position).min(self.own as f64) } else { 2.0 * self.own as f64 };
             let listen_s = 1.5 * beacon_s
                 + 2.0 * class_deficit * beacon_s.min(MAX_CLASS_WAIT_S)
                 + stagger_s * (1.0 + stagger_count);

@@ -51,10 +51,10 @@ impl Grants {
     }
 
     /// Schedules a request, at a random time, since other stations may have started together with this one.
-    pub fn handle_unreadable(&mut self, now: Instant, medium: &Medium, has_plans: bool, rng: &mut impl Rng) {
+    pub fn handle_unreadable(&mut self, now: Instant, medium: &Medium, has_peers: bool, rng: &mut impl Rng) {
         self.unreadable_count += 1;
-        if self.request_at == Instant::NEVER && (!has_plans || self.unreadable_count >= NOISE_COUNT) {
-            let doubling_count = if has_plans { self.request_count } else { self.request_count / 4 };
+        if self.request_at == Instant::NEVER && (!has_peers || self.unreadable_count >= NOISE_COUNT) {
+            let doubling_count = if has_peers { self.request_count } else { self.request_count / 4 };
             let interval_s = medium.get_beacon_interval_s().min(MAX_REQUEST_DELAY_S)
                 * f64::from(1 << doubling_count.min(MAX_REQUEST_DOUBLINGS));
             self.request_at = now.add_seconds(interval_s * rng.random_range(0.3..1.2));

@@ -50,13 +50,10 @@ impl Planner {
         } else if !is_idle {
             self.update_order(neighbors, hidden_stations);
         }
-        let mut layout = Layout {
-            burst_s: choose_burst_s(medium, demand),
-            classes,
-            order: self.order,
-            hidden_stations,
-            overlaps: 0,
-        };
+        // Two coordinators that are hidden from each other must not collide in every cycle.
+        let burst_s = choose_burst_s(medium, demand)
+            + round_up_to_unit(if is_idle { (neighbors.own % 8) as f64 / 8.0 } else { 0.0 });
+        let mut layout = Layout { burst_s, classes, order: self.order, hidden_stations, overlaps: 0 };
         if medium.config.has_carrier_sense && !is_idle && self.cycle_count > OVERLAP_START_CYCLES {
             layout.overlaps = choose_overlaps(neighbors, &layout);
         }

@@ -34,6 +34,8 @@ pub const MAX_CATCH_UP_S: f64 = 18.0;
 pub const TRAFFIC_MEMORY_S: f64 = 200.0;
 /// A new coordinator repeats its grants and fills its bursts with short frames, for the clocks, in this many cycles.
 pub const STARTUP_CYCLES: u32 = 3;
+/// Those frames take at most this much of a burst, so that it can hear another coordinator that has started too.
+pub const CLOCK_TRAINING_S: f64 = 6.0;
 /// Until it hears a station, it also ends each of those bursts with a random pause of up to this many frames.
 pub const CONTENTION_FRAMES: f64 = 4.0;
 

@@ -110,6 +110,13 @@ impl NetStation {
         events.push(NetEvent::ParentChanged { net: self.id, parent });
     }
 
+    /// Returns whether this station shares a current schedule with another one.
+    fn has_peers(&self, now: Instant) -> bool {
+        self.election.term.is_some()
+            && !self.election.is_orphan(now, &self.medium)
+            && self.neighbors.get_heard_stations(now, &self.medium) != 0
+    }
+
     /// Makes this station send a frame in its next turn.
     pub fn request_report(&mut self) {
         self.owed_report_count = self.owed_report_count.max(1);

@@ -42,7 +42,8 @@ impl NetStation {
             Opened::Unreadable => {
                 self.counters.unreadable_frames += 1;
                 self.election.record_activity(now);
-                self.grants.handle_unreadable(now, &self.medium, has_plans, rng);
+                let has_peers = self.has_peers(now);
+                self.grants.handle_unreadable(now, &self.medium, has_peers, rng);
                 return false;
             }
         };

@@ -65,7 +65,7 @@ impl NetStation {
         }
         let (time_s, previous) = (self.election.clock.get_time_s(now), self.election.schedule.as_ref());
         // Coordinators that start together destroy each other's frames, for ever unless their cycles drift apart.
-        let is_alone = self.neighbors.list_present(now, &self.medium).next().is_none();
+        let is_alone = self.neighbors.get_heard_stations(now, &self.medium) == 0;
         let start_s = match previous {
             Some(schedule) if time_s < schedule.start_s + schedule.cycle_s => return,
             Some(schedule) => time_s - (time_s - schedule.start_s) % schedule.cycle_s,
@@ -134,11 +134,14 @@ impl NetStation {
         let turn = self.find_current_turn(now);
         let available_bytes = self.medium.fit_datagram_bytes(self.pacer.get_available_bytes(now));
         let has_plans = self.election.term.is_some() && !self.election.is_orphan(now, &self.medium);
-        if now >= self.grants.request_at && (turn.is_some() || !has_plans) && available_bytes >= MIN_DATAGRAM_BYTES {
+        if now >= self.grants.request_at
+            && (turn.is_some() || !self.has_peers(now))
+            && available_bytes >= MIN_DATAGRAM_BYTES
+        {
             self.grants.record_request();
             return Some(self.keys.get_key_request(self.neighbors.own));
         }
-        if !has_plans && self.grants.request_at > now {
+        if !self.has_peers(now) && self.grants.request_at > now {
             self.poll_at = self.poll_at.min(self.grants.request_at);
         }
         let (turn, term) = turn.zip(self.election.term)?;
@@ -222,6 +225,7 @@ impl NetStation {
             if has_children { self.get_regular_interval_s() } else { self.medium.get_heartbeat_interval_s() };
         let is_training_clocks = self.election.is_coordinator()
             && self.planner.cycle_count <= STARTUP_CYCLES
+            && self.turn_frame_count as f64 * self.medium.get_airtime_s(TYPICAL_HEADER_BYTES) < CLOCK_TRAINING_S
             && self.medium.config.has_carrier_sense
             && self.medium.jitter_s > MIN_GUARD_S;
         let is_waiting = announcement.report.as_ref().is_some_and(|report| report.is_orphan);

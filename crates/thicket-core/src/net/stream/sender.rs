@@ -27,6 +27,8 @@ struct ReceiverState {
     next: u64,
     /// The end of the symbols that its last acknowledgement has accounted for.
     reported_end: u64,
+    /// The number of symbols that it lacked below that.
+    reported_deficit: usize,
     owed_count: usize,
 }
 
@@ -73,7 +75,10 @@ impl StreamSender {
     /// Makes `station` a receiver of all that is appended from now on, and returns the position at which it starts.
     pub fn add_receiver(&mut self, station: usize) -> u32 {
         let start = self.get_end();
-        self.receivers.insert(station, ReceiverState { start, next: start, reported_end: start, owed_count: 0 });
+        self.receivers.insert(
+            station,
+            ReceiverState { start, next: start, reported_end: start, reported_deficit: 0, owed_count: 0 },
+        );
         start as u32
     }
 
@@ -142,7 +147,7 @@ impl StreamSender {
         let lacking_count =
             (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
         receiver.owed_count = if deficit == 0 { 0 } else { lacking_count };
-        receiver.reported_end = seen_end.max(settled_end);
+        (receiver.reported_end, receiver.reported_deficit) = (seen_end.max(settled_end), deficit);
         let acknowledged = std::mem::replace(&mut receiver.next, next) - self.start..next - self.start;
         self.release_symbols();
         Some(acknowledged)
@@ -152,8 +157,7 @@ impl StreamSender {
     pub fn assume_loss(&mut self) {
         for receiver in self.receivers.values_mut().filter(|receiver| receiver.next < self.sent_end) {
             let unreported_count = self.sent_end.saturating_sub(receiver.reported_end) as usize;
-            receiver.owed_count = receiver.owed_count.max(1) + unreported_count + DECODING_MARGIN;
-            receiver.reported_end = self.sent_end;
+            receiver.owed_count = receiver.reported_deficit + unreported_count + DECODING_MARGIN;
         }
     }
 
