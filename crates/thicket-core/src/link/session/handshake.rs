@@ -144,7 +144,11 @@ impl Handshaker {
         let Some(mut state) = self.read_initiation(datagram, rng) else { return HandshakeOutcome::Unauthenticated };
         push_bounded(&mut self.seen_initiations, tag, MAX_REMEMBERED_INITIATIONS);
         if now >= self.precedence_deadline {
-            self.initiations.clear();
+            // On a link far below its rate, initiations can cross after the deadline. Both ends then answer, and the one with
+            // precedence, which is the only one to have a deadline, must still accept its answer.
+            if self.precedence_deadline == Instant::default() {
+                self.initiations.clear();
+            }
             self.unsent_response = write_message(&mut state);
             let (initiator_key, responder_key) = state.dangerously_get_raw_split();
             push_bounded(
@@ -202,4 +206,24 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, limit: usize) {
         queue.pop_front();
     }
     queue.push_back(value);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn initiations_that_cross_after_the_deadline_establish_one_session() {
+        let (rng, late) = (&mut ChaCha12Rng::from_seed([0; 32]), Instant::default().add_seconds(60.0));
+        let mut ends =
+            [(1, 2), (2, 1)].map(|(own, peer)| Handshaker::new(vec![[own; 32]], derive_public_key(&[peer; 32])));
+        let initiations =
+            ends.each_mut().map(|end| end.build_initiation(rng, Instant::default().add_seconds(5.0)).unwrap());
+        let responses = [0, 1].map(|index| {
+            ends[index].handle_datagram(late, &initiations[1 - index], rng);
+            ends[index].take_response().unwrap()
+        });
+        let outcomes = [0, 1].map(|index| ends[index].handle_datagram(late, &responses[1 - index], rng));
+        assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, HandshakeOutcome::Established(_))).count(), 1);
+    }
 }
