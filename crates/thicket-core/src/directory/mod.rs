@@ -66,8 +66,9 @@ pub(crate) enum Action {
     Show(Arc<Message>, Delivery),
     /// Report this decrypted [server message](crate::MessageKind::is_server_message) to the application.
     Report(Arc<Message>),
-    /// Store this message of another origin as if a neighbour had sent it.
-    Store(Arc<Message>),
+    /// Store `message` of another origin as if a neighbour had sent it. Show `plaintext` as history, unless its log has yet to
+    /// release it.
+    Store { message: Arc<Message>, plaintext: Arc<Message> },
     /// The stored [history](crate::MessageKind::ROOM_HISTORY) `enclosure` has a copy of the text of these messages.
     Enclose { enclosure: MessageId, room: RoomId, text_ids: Vec<MessageId> },
     /// Add a room to the server's interests, or remove it.

@@ -289,7 +289,7 @@ impl Directory {
             if let Some(plaintext) =
                 plaintext.filter(|plaintext| plaintext.room == history.room && plaintext.kind.expires() && !is_due)
             {
-                self.actions.extend([Action::Store(message), Action::Show(plaintext, Delivery::History)]);
+                self.actions.push_back(Action::Store { message, plaintext });
             }
         }
         self.actions.push_back(Action::Enclose { enclosure: history.id, room: history.room, text_ids });

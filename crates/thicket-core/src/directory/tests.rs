@@ -106,7 +106,10 @@ impl Cluster {
                     let is_new = server.store.storage.show_message(&message, delivery).unwrap();
                     server.shown.extend(is_new.then_some((message, delivery)));
                 }
-                Action::Store(message) => drop(server.store.storage.insert_message(&message)),
+                Action::Store { message, plaintext } => {
+                    server.store.storage.insert_message(&message).unwrap();
+                    server.directory.actions.push_front(Action::Show(plaintext, Delivery::History));
+                }
                 Action::SetSubscription { room, is_subscribed: true } => drop(server.subscriptions.insert(room)),
                 Action::SetSubscription { room, .. } => drop(server.subscriptions.remove(&room)),
                 Action::Show(..) | Action::Report(_) | Action::Enclose { .. } | Action::Backfill { .. } => {}

@@ -7,7 +7,7 @@ use super::Engine;
 use crate::directory::{Action, Directory, Outgoing, Plan, RoomError};
 use crate::event::{Event, SendError};
 use crate::log::Insertion;
-use crate::message::{Draft, Hint, Message, MessageId, RoomId, SIGNATURE_BYTES, ServerId};
+use crate::message::{Delivery, Draft, Hint, Message, MessageId, RoomId, SIGNATURE_BYTES, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -101,7 +101,12 @@ impl Engine {
                 Action::Send(outgoing) => drop(self.append_outgoing(store, outgoing, None)),
                 Action::Show(message, delivery) => self.show_message(now, store, message, delivery),
                 Action::Report(message) => self.events.push(Event::ServerMessage(message)),
-                Action::Store(message) => self.store_forwarded_message(now, store, &message),
+                Action::Store { message, plaintext } => {
+                    self.store_forwarded_message(now, store, &message);
+                    if !self.logs.find_log(message.id.log).is_some_and(|log| self.logs.is_held(log, &message)) {
+                        self.show_message(now, store, plaintext, Delivery::History);
+                    }
+                }
                 Action::Enclose { enclosure, room, text_ids } => self.index_enclosure(store, enclosure, room, text_ids),
                 Action::SetSubscription { room, is_subscribed } => {
                     let room = room.get_seed_index().map_or(room, RoomId::from_seed_index);
