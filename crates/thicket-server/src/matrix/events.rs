@@ -119,7 +119,8 @@ pub fn format_text(message: &MessageView, is_previewed: bool) -> Event {
         event_id: format!("${}", message.message_id),
         room_id: format_room_id(message.room_id),
         sender: format_user_id(&message.user, &message.origin),
-        timestamp_ms: refine_timestamp_ms(message.sent_at_ms, message.shown_at_ms),
+        // Clients take the edit with the latest time, and edits that arrive together would tie.
+        timestamp_ms: refine_timestamp_ms(message.sent_at_ms, message.shown_at_ms) + message.revision,
         content: Content::Message {
             msgtype: if message.undecodable { "m.notice" } else { "m.text" },
             body: message.body.clone(),

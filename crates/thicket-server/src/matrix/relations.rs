@@ -108,6 +108,7 @@ pub fn format_corrections(message: &MessageView) -> Vec<Event> {
             body: correction.body.clone(),
             sent_at_ms: correction.sent_at_ms,
             shown_at_ms: Some(correction.shown_at_ms),
+            revision: correction.revision,
             corrections: Vec::new(),
             ..message.clone()
         };

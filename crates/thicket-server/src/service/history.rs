@@ -241,6 +241,7 @@ impl History {
             withdrawal: None,
             acknowledgements: None,
             unread: None,
+            revision: 0,
             position: None,
             preview_position: None,
             forwarded: sent_message.as_ref().map(|sent| sent.is_forwarded),

@@ -75,16 +75,18 @@ impl History {
         let mut corrections = list_related_rows(connection, &relations, MessageKind::CORRECTION, room)?;
         if original.is_some() {
             let index = corrections.iter().position(|(_, correction)| correction.id == id);
-            corrections.drain(..index.map_or(corrections.len(), |index| index + 1));
+            view.revision = corrections.drain(..index.map_or(corrections.len(), |index| index + 1)).count() as u64;
         }
-        corrections.retain(|(_, correction)| correction.kind.has_text() && correction.user == message.user);
-        for (row, correction) in &corrections[corrections.len().saturating_sub(MAX_LISTED_CORRECTIONS)..] {
+        let mut corrections = Vec::from_iter((view.revision + 1..).zip(corrections));
+        corrections.retain(|(_, (_, correction))| correction.kind.has_text() && correction.user == message.user);
+        for (revision, (row, correction)) in &corrections[corrections.len().saturating_sub(MAX_LISTED_CORRECTIONS)..] {
             let body = self.read_body(correction, messages::find_decoded_body(connection, row.position)?);
             view.corrections.push(CorrectionView {
                 message_id: correction.id.to_string(),
                 body: body.unwrap_or_else(|reason| reason),
                 sent_at_ms: u64::from(correction.sent_minute) * 60_000,
                 shown_at_ms: row.shown_at_ms,
+                revision: *revision,
             });
         }
         if view.withdrawn {

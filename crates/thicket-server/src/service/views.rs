@@ -103,6 +103,9 @@ pub struct MessageView {
     pub forwarded: Option<bool>,
     #[serde(skip)]
     pub room_id: RoomId,
+    /// 0 for an original, 1 for its first correction, and so on.
+    #[serde(skip)]
+    pub revision: u64,
     /// The timeline positions of the message and of its preview.
     #[serde(skip)]
     pub position: Option<u64>,
@@ -120,6 +123,8 @@ pub struct CorrectionView {
     pub sent_at_ms: u64,
     #[serde(skip)]
     pub shown_at_ms: u64,
+    #[serde(skip)]
+    pub revision: u64,
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]

@@ -178,6 +178,24 @@ async fn held_withdrawal_erases_a_preview_at_once() {
 }
 
 #[tokio::test]
+async fn edits_that_arrive_together_have_increasing_times() {
+    let deployment = Deployment::new(&build_chain(""));
+    let ([_hq, relay, _field], [amina, _, jean]) = start_camps(&deployment).await;
+    relay.stop().await.unwrap();
+    let original = amina.send_text("operations", "0").await;
+    for body in ["1", "2", "3"] {
+        post_relation(&amina, "operations", &original, "corrections", json!({"body": body})).await;
+    }
+    let _relay = deployment.start_server("relay").await;
+    jean.wait_for_bodies("operations", &["0", "1", "2", "3"]).await;
+    let sync = jean.fetch_json("/_matrix/client/v3/sync").await;
+    let events = sync["rooms"]["join"][OPERATIONS]["timeline"]["events"].as_array().unwrap();
+    let times = Vec::from_iter(events.iter().map(|event| event["origin_server_ts"].as_u64().unwrap()));
+    assert!(times.len() == 4 && times.is_sorted_by(|first, second| first < second), "{times:?}");
+    assert_eq!(events[0]["unsigned"]["m.relations"]["m.replace"], events[3]);
+}
+
+#[tokio::test]
 async fn matrix_client_replies_edits_reacts_and_redacts() {
     let deployment = Deployment::new(SINGLE_CAMP);
     let server = deployment.start_server("hq").await;
