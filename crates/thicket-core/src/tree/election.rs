@@ -55,7 +55,8 @@ impl Forest {
         let attachment = &mut tree.attachment;
         match tree.root {
             _ if let Some(path) = self.uplink => {
-                claim.has_majority = path.has_majority;
+                claim.has_majority =
+                    path.has_majority || super::is_majority(tree.interest.count_servers(), self.server_count);
                 if !is_root && compare_roots(tree.root, Some(claim), index).is_gt() {
                     return;
                 }

@@ -1,0 +1,117 @@
+# The net protocol
+
+All figures are from the simulator unless they say otherwise, on tuning seeds 21 to 32. `nets` is the 300-server scenario with 48
+nets at 5 messages/s. "Reduced" keeps the nets of four or five of its twelve regions and moves the other camps' traffic to their
+gateways; it runs three times faster, and its p99 is about 15 s lower. Differences under 5% are noise.
+
+## The choice of design
+
+The point-to-point protocol carried nothing on a net ([net-baselines.md](net-baselines.md)). A prototype had compared access
+schemes before this work: random access in the uplink window collapsed at 5 messages/s, plain slots with a report in every cycle gave
+a p99 of 157 to 162 s, and overlapping slots with parity gave 99 to 104 s. It had no routing and no keys, lost messages at some
+restarts, and collapsed with one hidden station. This protocol keeps its cycle of a burst and slots, and differs in these points:
+
+- **Any station can coordinate.** The prototype knew two feeders from the scenario. A real net may have none.
+- **Streams carry statements about sequence numbers,** as links do, in place of a replay by time. That is what makes restarts and
+  changes of parent lose nothing.
+- **A plan holds for one cycle,** in place of a plan with a version and a shift. There is no state to get out of step.
+- **A binary code over a sliding window.** The libraries for Reed-Solomon and RaptorQ code fixed blocks, and a block has to be closed
+  before its parity can be sent. A sliding window repairs any unacknowledged loss with any repair symbol. It costs five extra symbols a
+  repair. Where plain repetition is no longer than that, which is usual in a child's stream, the sender repeats.
+
+## Turns and repair
+
+A cycle lasts about `slots / (1 - load)`, and a message waits one cycle more for each lost frame. At 1,200 bps the slots take 11 s
+and the load is 0.6, of which a third is repair. Both terms matter equally.
+
+| Change | p99 of `nets`, s |
+|---|---|
+| First run, untuned | 167, worst server 615 |
+| No parity in advance, repair on request only | 150 to 163 |
+| No overlap | 144 to 157 |
+| Overlap of 0.25 of a slot, in the order of the station list | 133 to 159 |
+| The same with 0.5 or 0.7 | Collapse: 1,200 to 4,500 |
+| Bursts of at most 20 s in place of 45 | 191 to 232 |
+| Order by who hears whom, overlap 0.55 falling with the burst's length, longer base slots | 116 to 132 |
+| The same with 0.65 | 123 to 351 |
+
+On the reduced scenario, the ordered overlap alone took the mean of four seeds from 119 s to 105 s. With 0.7 it was 830 s: a modem
+that waits for one full slot delays the next, and two waiting modems start together. For the same reason overlap after a slot with a
+reported demand lost (121 s), and spare parity now stays out of the overlapped time.
+
+These gained nothing, each alone: frames of 1,000 bits, spare repair frames, scaling repairs by the expected loss, scaling parity with
+the number of stations, other powers for the frame size (0.15, 0.35), bursts of up to eight frames on slow nets, a report every 120 s,
+and two repeats of each acknowledgement in place of three.
+
+The worst server is always one of the 24 camps behind two nets, on 100 or 150 bps. A frame there has 24 symbols and a 23% header, the
+offered load is two thirds of the burst, and repair needs the other third. One unlucky series of fades then costs three cycles of 65 s.
+
+## Bugs that looked like slowness
+
+- Parity went before data, which starved the 100 bps nets.
+- A child that lost a frame of repair symbols repeated only its new data, so a busy sender stayed undecodable for 300 s.
+- A parent dropped a child after three lost reports, which happened about once in an hour among 260 children. The child's p99 was then
+  470 s. The limit is now eight.
+- A server without links counted as standalone, so none of its messages was ever marked as forwarded. It sent its whole history to each
+  new parent.
+- A new coordinator filled its whole burst with short frames for the clocks, and so could not hear another that had started too. One
+  camp stayed alone for ten minutes.
+
+## Lost deliveries
+
+The fuzzer and `nets` itself found these. Each left a message undelivered, or delayed by six hours.
+
+- A child that its parent had dropped still decoded the shared stream, and took answers that skipped its rooms as complete. The stream
+  now says so before the first such answer.
+- The periodic compaction forgot the coverage that a child's pending request needed, and nothing asked again.
+- A header that was deferred stayed marked as queued when its live range restarted.
+- A child answered a query once, and not with what it received later.
+- A child that heard its parent, but was not heard, stayed its child for ever.
+- Only a child held the messages of a dead origin, and children never announced logs that were not behind them.
+
+## Takeover
+
+`nets-relay-death`, worst window of the bystanders:
+
+| Change | s |
+|---|---|
+| The new parent sends at once, and each child requests what it missed | 743 |
+| It waits until the children have confirmed their sessions | 591, and 300 to 2,100 over seeds |
+| Children keep early segments, so it waits only for their requests to join; a parent's requests go first; no history is sent again | 228 to 302 (reduced), with outliers to 2,281 |
+| Orphans stay silent when they hear an unknown term | 200 to 398, one of eight at 728 |
+
+The outliers were orphans that kept their old slots at the same period as the new cycle, and destroyed the same grants three times.
+Detection after 1.5 intervals in place of 2.2 gave false takeovers in fades, and windows of up to 1,714 s.
+
+## Hidden stations
+
+Twelve Dire Wolf stations with a fifth of the pairs hidden, one message every 2 s for six minutes, and no other links. The p90 in
+seconds over 12 to 20 topologies, without and with a kill of the busiest station:
+
+| Design | Without | With |
+|---|---|---|
+| Plans repeat while a station is hidden, and any station that hears more takes over | 16 to 579, median 106; three runs collapsed | 74 to 1,088, median 468 |
+| The coordinator names one successor; hidden stations share a relay and keep their requests open | 16 to 172 | 44 to 850, median 130 |
+| Hidden stations have the last slots, and get the plan of the same cycle | 16 to 65, median 25 | 30 to 198, median 87 |
+| The new term starts during the old burst | 16 to 51, median 25 | 38 to 178, median 75 |
+
+Repeating plans had seemed necessary, since a relayed plan arrived a cycle late. Under load they changed in nearly every cycle anyway,
+and the hidden station then transmitted over the others. With six stations the last design gives 10 to 55 s with the kill. With twelve,
+about 30 s go to detection and two cycles of 17 s to the new keys and sessions, because each Dire Wolf frame costs 0.4 s of keying.
+
+## Catch-up
+
+In `nets-rejoin` a camp counts as a bystander again 600 s after it returns. A saturated 1,200 bps net delivers about 540 bit/s, since
+each burst repairs the worst of eleven receivers, and live traffic takes 350 of them. Ten minutes of backlog therefore need 15 to 25
+minutes, and the camp's new messages are held for much of that.
+
+| Design | Bystander p99, s |
+|---|---|
+| Origins take turns, eight messages each | 366 to 844 |
+| One origin at a time, those with a held message first; a returning station waits for the coordinator before it takes a relay | 212 to 309 |
+| The same, with catch-up limited to 18 s of a burst in place of 25 | 190 to 231 |
+| The same with 9 s | 202 to 372 |
+
+Longer bursts (60 s) and a third of the stream for catch-up gained nothing. A second stream for catch-up, which only the returning
+camp would have to receive, was not built. It would cut the repair on those bits from 30% to 15%, but live traffic would then pay
+for its parity alone.
