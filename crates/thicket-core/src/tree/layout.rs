@@ -68,11 +68,12 @@ fn compute_delays_s(links_by_server: &[Vec<LinkConfig>], source: usize) -> Vec<f
     delays_s
 }
 
-/// Returns the servers with the highest total link rate.
+/// Returns the relays with the highest total link rate.
 fn list_root_candidates(links_by_server: &[Vec<LinkConfig>], traffic: &[f64]) -> Vec<Candidate> {
     let get_rate = |server: &usize| Reverse(links_by_server[*server].iter().map(|link| link.bps).sum::<f64>() as u64);
     let mut servers: Vec<_> = (0..links_by_server.len()).collect();
-    servers.retain(|&server| !links_by_server[server].is_empty());
+    // As a root, a server with one link would only add a hop, and each silence of that link would cause an election.
+    servers.retain(|&server| links_by_server[server].len() > 1);
     servers.sort_by_cached_key(get_rate);
     servers.truncate(links_by_server.len().div_ceil(SERVERS_PER_ROOT_CANDIDATE));
     let build_candidate = |server| {
@@ -164,6 +165,12 @@ mod tests {
             let origin_count = layout.origin_trees.iter().filter(|&&other| other == tree).count();
             assert!(origin_count <= 10, "tree {tree} has {origin_count} of 60 origins");
         }
+    }
+
+    #[test]
+    fn server_with_one_link_is_no_root() {
+        let layout = plan_regions(2, 8).unwrap();
+        assert!(layout.roots.iter().all(|&root| usize::from(root) % REGION_SIZE == 0), "roots are {:?}", layout.roots);
     }
 
     #[test]
