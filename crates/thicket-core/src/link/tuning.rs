@@ -99,6 +99,11 @@ pub const FALSE_OUTAGE_PROBABILITY: f64 = 1e-4;
 pub const OUTAGE_MEMORY_S: f64 = 7200.0;
 /// The share of outages is taken over at least this time.
 pub const MIN_OBSERVATION_S: f64 = 600.0;
+/// One unanswered request makes a peer silent if this many of its frames are missing at their recent mean interval.
+pub const SILENT_FRAME_COUNT: f64 = 8.0;
+/// That mean covers about this many frames, and has this value at the start of a session.
+pub const ARRIVAL_MEMORY_FRAMES: f64 = 16.0;
+pub const INITIAL_ARRIVAL_INTERVAL_S: f64 = 30.0;
 /// In response timeouts: the wait after the last request of a series, and the same if the peer is still heard.
 pub const VERDICT_TIMEOUTS: f64 = 0.6;
 pub const HEARD_VERDICT_TIMEOUTS: f64 = 3.0;

@@ -15,7 +15,7 @@ struct Series {
     /// The peer is unresponsive once this many requests have timed out.
     length: u32,
     retry_at: Instant,
-    /// When the answer to the second request is overdue.
+    /// When the answer to the second request is overdue, or to the first if the peer's usual traffic is missing too.
     overdue_at: Instant,
     /// The ends of the first and of the last request.
     started_at: Instant,
@@ -24,6 +24,8 @@ struct Series {
 
 pub struct Liveness {
     last_received_at: Instant,
+    /// The mean time between the recent frames of the peer.
+    mean_interval_s: f64,
     started_at: Instant,
     has_control_batch: bool,
     series: Option<Series>,
@@ -31,7 +33,13 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn new(now: Instant) -> Self {
-        Self { last_received_at: now, started_at: now, has_control_batch: false, series: None }
+        Self {
+            last_received_at: now,
+            mean_interval_s: INITIAL_ARRIVAL_INTERVAL_S,
+            started_at: now,
+            has_control_batch: false,
+            series: None,
+        }
     }
 
     pub fn is_responsive(&self) -> bool {
@@ -118,8 +126,11 @@ impl Liveness {
         });
         series.request_count += 1;
         let timeout_s = path.get_acknowledgement_timeout_s();
-        if series.request_count == 2 {
-            series.overdue_at = ends_at.add_seconds(VERDICT_TIMEOUTS * timeout_s);
+        let missing_count = (ends_at.get_seconds_since(self.last_received_at) + timeout_s) / self.mean_interval_s;
+        if series.request_count == 1 && path.has_own_transmitter() && missing_count > SILENT_FRAME_COUNT {
+            series.overdue_at = ends_at.add_seconds(timeout_s);
+        } else if series.request_count == 2 {
+            series.overdue_at = series.overdue_at.min(ends_at.add_seconds(VERDICT_TIMEOUTS * timeout_s));
         }
         let spread = if path.is_half_duplex() { 0.5 + random } else { 1.0 };
         let interval_s = if series.request_count == 1 {
@@ -148,6 +159,8 @@ impl Liveness {
             // The link may have been idle at first.
             let probing_s = path.get_acknowledgement_delay_s() + skipped_count * path.get_outage_probe_interval_s(0.0);
             path.outages.record_outage(now, unheard_s.min(probing_s).max(self.get_silence_s(path, now)));
+        } else {
+            self.mean_interval_s += (unheard_s - self.mean_interval_s) / ARRIVAL_MEMORY_FRAMES;
         }
         self.last_received_at = now;
     }

@@ -41,6 +41,16 @@ fn session_survives_fade_and_resumes_within_seconds() {
 }
 
 #[test]
+fn cut_of_busy_link_is_noticed_after_one_request() {
+    for (interval_s, is_expected_silent) in [(1.0, true), (20.0, false)] {
+        let mut pair = run_traffic(make_config(1200.0, 4), 0.0, interval_s);
+        pair.ends[1].link.set_traffic_time(Some(pair.now));
+        fade_link(&mut pair, 25.0);
+        assert_eq!(pair.ends[1].link.get_silence_s(pair.now) > 0.0, is_expected_silent, "interval_s={interval_s}");
+    }
+}
+
+#[test]
 fn cut_of_idle_link_is_noticed_within_minute_of_send() {
     for config in [make_config(2000.0, 1), LinkConfig { frame_overhead_bytes: 28, ..make_config(100.0, 4) }] {
         let mut pair = run_traffic(config, 0.0, f64::INFINITY);
