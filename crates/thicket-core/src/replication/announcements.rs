@@ -3,6 +3,7 @@
 //! A child can request a log only once it is named, and a thousand names take a 100 bps link over a quarter of an hour. While
 //! the link has a backlog of records, a name therefore waits for idle airtime, unless its log has a message for the child.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::session::Session;
@@ -14,7 +15,8 @@ use crate::time::Instant;
 
 #[derive(Default)]
 pub struct DeferredNames {
-    logs: BTreeSet<LogIndex>,
+    /// The logs from which the child can expect the most traffic come first.
+    logs: BTreeSet<(Reverse<u64>, LogIndex)>,
     /// When the first of `logs` was added, or some were last named.
     released_at: Instant,
 }
@@ -42,9 +44,14 @@ impl DeferredNames {
             });
         if !can_wait {
             session.name_log(view, log);
-        } else if self.logs.insert(log) && self.logs.len() == 1 {
+            return;
+        }
+        if self.logs.is_empty() {
             self.released_at = view.now;
         }
+        let weight = view.forest.estimate_origin_weight(tree, session.link, view.logs[log].id.origin);
+        // Floats that are not negative have the same order as their bits.
+        self.logs.insert((Reverse(weight.to_bits()), log));
     }
 
     /// Names as many deferred logs as the link has airtime for. One that `has_waiting_data` only makes slow progress.
@@ -53,10 +60,17 @@ impl DeferredNames {
             return;
         }
         let is_overdue = view.now.get_seconds_since(self.released_at) >= NAME_RELEASE_TIMEOUT_S;
-        let free_count = if has_waiting_data { 0 } else { count_free_records(view, session) };
+        // Records precede messages, so a message that arrives next must not find a long batch of names.
+        let has_traffic = view
+            .forest
+            .get_traffic_time()
+            .is_some_and(|time| view.now.get_seconds_since(time) < NAME_TRAFFIC_TIMEOUT_S);
+        let reserved_count = if has_traffic { MIN_NAME_BACKLOG - OVERDUE_NAME_COUNT } else { 0 };
+        let free_count =
+            if has_waiting_data { 0 } else { count_free_records(view, session).saturating_sub(reserved_count) };
         let mut remaining_count = free_count.max(if is_overdue { OVERDUE_NAME_COUNT } else { 0 });
         while remaining_count > 0
-            && let Some(log) = self.logs.pop_first()
+            && let Some((_, log)) = self.logs.pop_first()
         {
             remaining_count -= u64::from(!session.has_name(log));
             session.name_log(view, log);

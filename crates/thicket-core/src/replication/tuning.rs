@@ -18,6 +18,8 @@ pub const MAX_DEFERRED_LOG_LENGTH: u32 = 128;
 /// A link without idle airtime still sends this many waiting names after each timeout.
 pub const OVERDUE_NAME_COUNT: u64 = 8;
 pub const NAME_RELEASE_TIMEOUT_S: f64 = 30.0;
+/// For this long after a live message, a thin link also has only that many names in flight.
+pub const NAME_TRAFFIC_TIMEOUT_S: f64 = 60.0;
 
 // Answers
 
@@ -55,6 +57,8 @@ pub const MIN_URGENT_RUN_LENGTH: usize = 3;
 pub const URGENT_BACKLOG_TIMEOUT_S: f64 = 20.0;
 /// A message on its way to the root has most of its room waiting, so it is queued as if it had arrived this much earlier.
 pub const UPWARD_LEAD_S: f64 = 200.0;
+/// A message that has already waited elsewhere has a lead too: this much for each minute of its age beyond the first.
+pub const LEAD_PER_MINUTE_S: f64 = 60.0;
 /// Catch-up is guaranteed one bit for this many bits of other data.
 pub const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 4;
 /// That guarantee starts after live messages have had this many bits, so it does not interrupt a short burst.
@@ -76,6 +80,10 @@ pub const MAX_MESSAGES_PER_SUBSCRIPTION: usize = MAX_QUEUED_MESSAGES / 2;
 pub const MAX_WAIT_FOR_EXPEDITING_S: f64 = 8.0;
 /// When messages have waited this long, frames are filled to the MTU, since overhead then costs more than their length.
 pub const FULL_FRAME_WAIT_S: f64 = 20.0;
+/// A link with its own transmitter fills them as soon as its queue takes this long to send.
+pub const FULL_FRAME_BACKLOG_S: f64 = 10.0;
+/// That includes a frame with an urgent message, if it follows another within this time.
+pub const FREQUENT_URGENT_INTERVAL_S: f64 = 60.0;
 /// The number of queued messages that are considered for the rest of a frame.
 pub const PACKING_WINDOW: usize = 32;
 /// The share of a link's rate that is typically left for live messages.

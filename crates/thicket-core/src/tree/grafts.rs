@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use super::interest::Interest;
 use super::neighbors::Route;
+use super::tuning::*;
 use super::{Action, Forest, LinkList};
-use crate::message::{LinkId, RoomId};
+use crate::message::{LinkId, RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::wire::control::{Record, TreeRecord};
 
@@ -101,6 +102,17 @@ impl Forest {
                 neighbor.unstable_grafts |= 1 << index;
             }
         }
+    }
+
+    /// Returns a figure that grows with the traffic that the child on `link` can expect from `origin` in configured rooms.
+    pub fn estimate_origin_weight(&self, index: usize, link: LinkId, origin: ServerId) -> f64 {
+        let rooms = self.federation.get_configured_rooms(origin).zip(self.get_child_rooms(index, link));
+        let Some((origin_rooms, child_rooms)) = rooms else { return 0.0 };
+        let shared = origin_rooms.iter().filter(|&room| child_rooms.contains(room));
+        let members = shared.filter_map(|room| self.federation.get_rooms().get(room.get_configured_index()?));
+        members
+            .map(|members| (members.len() as f64).powf(PRIOR_SIZE_EXPONENT - 1.0))
+            .fold(0.0, |sum, weight| sum + weight)
     }
 
     pub fn get_child_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {

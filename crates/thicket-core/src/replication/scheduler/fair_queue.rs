@@ -74,10 +74,9 @@ impl FairQueue {
         }
         let deadline = start.add_seconds(compute_share_s(message, link_bps));
         let index = self.messages.partition_point(|queued| queued.deadline <= deadline);
-        self.insert_at(
-            index,
-            QueuedMessage { key, message: message.clone(), is_resend: false, queued_at: now, deadline },
-        );
+        // A message with a lead takes over the wait of the one that it overtakes, so that the head still shows the delay.
+        let queued_at = self.messages.get(index).map_or(now, |next| next.queued_at.max(earliest_start));
+        self.insert_at(index, QueuedMessage { key, message: message.clone(), is_resend: false, queued_at, deadline });
         true
     }
 
@@ -135,5 +134,24 @@ impl FairQueue {
     /// Returns how long the next message has waited.
     pub fn get_wait_s(&self, now: Instant) -> f64 {
         self.messages.front().map_or(0.0, |head| now.get_seconds_since(head.queued_at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{Draft, LogId, MessageId, ServerId};
+
+    #[test]
+    fn message_with_lead_overtakes_queue_without_hiding_its_wait() {
+        let (mut queue, start) = (FairQueue::default(), Instant::default().add_seconds(1000.0));
+        let id = MessageId { log: LogId { origin: ServerId(0), incarnation: 0 }, sequence: 0 };
+        let message = Arc::new(Draft::from_lineage(Default::default()).into_message(id, 0, 0));
+        let now = start.add_seconds(40.0);
+        for (log, queued_at, lead_s) in [(0, start, 0.0), (1, now, 0.0), (2, now, 60.0)] {
+            queue.insert_message(queued_at, lead_s, SubscriptionKey { log, replica: 0 }, &message, 100.0);
+        }
+        assert_eq!(queue.get_wait_s(now), 40.0);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_front()?.key.log))), [2, 0, 1]);
     }
 }

@@ -60,14 +60,14 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
 
     fn write_all_classes(&mut self) {
         let (now, scheduler) = (self.view.now, &mut *self.scheduler);
-        // An urgent message arrives only with the last bit of its frame.
-        if scheduler.urgent.get_bit_count() == 0 && scheduler.get_queue_delay_s(now) > FULL_FRAME_WAIT_S {
+        let path = &self.view.links[self.session.link].path;
+        if scheduler.prefers_full_frame(now, path.has_own_transmitter().then(|| path.get_sustained_bps())) {
             self.writer.frame.target_bits = self.writer.frame.limit_bits;
         }
         let (has_credit, is_transfer_turn) = (scheduler.catch_up_credit > 0, scheduler.transfers.take_turn());
         let may_expedite = scheduler.live.get_wait_s(now) < MAX_WAIT_FOR_EXPEDITING_S
             && self.subscriptions.scans[ScanKind::CatchUp as usize].is_empty()
-            && self.view.links[self.session.link].path.has_own_transmitter();
+            && path.has_own_transmitter();
         let is_drained = self.write_messages(Priority::Urgent);
         if may_expedite && is_drained && self.writer.get_bit_count() > 0 {
             self.writer.frame.expedite_content();

@@ -16,7 +16,7 @@ use writer::{SentData, SentItem};
 use super::fragments::Transfers;
 use super::session::Session;
 use super::subscriptions::{Answer, Channel, ScanKind, SubscriptionKey, Subscriptions};
-use super::tuning::{MAX_RECENT_COUNT, UPWARD_LEAD_S};
+use super::tuning::*;
 use super::view::View;
 use crate::log::LogIndex;
 use crate::message::{Message, Priority};
@@ -32,6 +32,8 @@ pub struct Scheduler {
     catch_up_credit: i64,
     /// Since when there may be a message or a fragment to send.
     pub waiting_since: Option<Instant>,
+    /// When a frame last started with the urgent queue.
+    urgent_frame_at: Option<Instant>,
     pub transfers: Transfers,
     /// Whether the urgent messages of the catch-up did not fit into the last frame that took them.
     pub has_urgent_backlog: bool,
@@ -55,6 +57,20 @@ impl Scheduler {
         self.urgent.get_bit_count() + self.live.get_bit_count()
     }
 
+    /// Returns whether the frame that starts at `now` should be filled to the MTU. `dedicated_bps` is the rate of the link, if it
+    /// has its own transmitter.
+    ///
+    /// An urgent message arrives only with the last bit of its frame, so it gets a short one. Where every frame of a backlog has
+    /// such a message, that would cost a twentieth of the link.
+    fn prefers_full_frame(&mut self, now: Instant, dedicated_bps: Option<f64>) -> bool {
+        let has_backlog = dedicated_bps.is_some_and(|bps| self.count_queued_bits() as f64 > FULL_FRAME_BACKLOG_S * bps);
+        if self.urgent.get_bit_count() == 0 {
+            return has_backlog || self.get_queue_delay_s(now) > FULL_FRAME_WAIT_S;
+        }
+        let previous_at = self.urgent_frame_at.replace(now);
+        has_backlog && previous_at.is_some_and(|time| now.get_seconds_since(time) < FREQUENT_URGENT_INTERVAL_S)
+    }
+
     /// Returns `false` if the queue is full. The message is then read from the log as catch-up.
     pub fn enqueue_message(&mut self, view: &View, channel: &Channel, replica: usize, message: &Arc<Message>) -> bool {
         let (now, link_bps) = (view.now, view.links[channel.link].path.get_sustained_bps());
@@ -62,11 +78,13 @@ impl Scheduler {
         self.waiting_since.get_or_insert(now);
         let is_upward = channel.subscriptions[replica].outgoing.is_some_and(|stream| stream.is_unfiltered);
         let has_lead = is_upward && self.upward_shares.charge_message(now, key, message, link_bps);
+        let late_minutes = view.minute.saturating_sub(message.sent_minute).saturating_sub(1).min(RECENT_MINUTES);
+        let lead_s = if has_lead { UPWARD_LEAD_S } else { 0.0 } + LEAD_PER_MINUTE_S * f64::from(late_minutes);
         let is_urgent = message.priority == Priority::Urgent || !message.kind.is_from_user();
         is_urgent
             && self.urgent_shares.charge_message(now, key, message, link_bps)
             && self.urgent.insert_message(now, 0.0, key, message, link_bps)
-            || self.live.insert_message(now, if has_lead { UPWARD_LEAD_S } else { 0.0 }, key, message, link_bps)
+            || self.live.insert_message(now, lead_s, key, message, link_bps)
     }
 
     /// Queues the recent ones of the messages that the peer lacks as live, unless the link was down when they were sent.
