@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use super::attachment::Candidate;
 use super::cost::ParentEstimate;
 use super::loads::Loads;
-use super::metric::{DELAY_SCALE, INTERVAL_SCALE, RATE_SCALE, UTILIZATION_SCALE};
+use super::metric::{DELAY_SCALE, RATE_SCALE, UTILIZATION_SCALE};
 use super::tuning::*;
 use super::{Action, Forest};
 use crate::message::LinkId;
@@ -20,17 +20,7 @@ impl Forest {
             self.traffic.record_observation(index, &self.trees[index].rooms);
             self.update_traffic(index);
         }
-        for (&link, neighbor) in self.neighbors.iter_mut() {
-            let is_congested = !self.federation.ignores_load
-                && neighbor.silent_since.is_none()
-                && now.get_seconds_since(neighbor.heard_again_at) > OUTAGE_DRAIN_S
-                && self.links[&link].queue_delay_s - INTERVAL_SCALE.decode(neighbor.load.frame_interval)
-                    > CONGESTED_QUEUE_S + FULL_FRAME_BITS / self.links[&link].sustained_bps;
-            let min_share = if self.links[&link].is_half_duplex { MIN_RADIO_RATE_SHARE } else { MIN_RATE_SHARE };
-            neighbor.rate_share = (neighbor.rate_share
-                * if is_congested { RATE_SHARE_DECREASE } else { RATE_SHARE_INCREASE })
-            .clamp(min_share, 1.0);
-        }
+        self.update_rate_shares(now);
         self.update_backlog_leads();
         self.update_absence_suspension(now);
         self.probation.update_delay(now);

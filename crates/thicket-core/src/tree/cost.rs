@@ -48,7 +48,7 @@ impl Forest {
                 frame_overhead_bits,
                 link_bps: remaining.bps,
                 other: Usage { demand, ..other },
-                availability: 1.0,
+                usable_share: USABLE_SHARE,
                 factor,
             }
         };
@@ -78,7 +78,8 @@ impl Forest {
             Usage { demand: reverse, frame_count: estimate_frame_count(reverse.bps, frame_overhead_bits, bps) },
             link_factor,
         ));
-        resources[0].availability = (1.0 - OUTAGE_RATE_FACTOR * path.outage_share).max(MIN_AVAILABILITY);
+        resources[0].usable_share = if path.is_dedicated() { DEDICATED_USABLE_SHARE } else { USABLE_SHARE }
+            * (1.0 - OUTAGE_RATE_FACTOR * path.outage_share).max(MIN_AVAILABILITY);
         if let Some(modem_bps) = self.links[&link].get_modem_receive_bps() {
             let [mut total, _] = loads.get_modem_usage(&self.links, link);
             if let Some(parent) = parent

@@ -62,8 +62,8 @@ pub struct Resource {
     /// The traffic on the link in question, and all other traffic. The weight of both is in `other`.
     pub link_bps: f64,
     pub other: Usage,
-    /// The share of the time in which it carries frames.
-    pub availability: f64,
+    /// The share of `bps` that is left for messages, after overhead and outages.
+    pub usable_share: f64,
     /// How much this resource's queueing time counts.
     pub factor: f64,
 }
@@ -79,7 +79,7 @@ pub fn estimate_frame_count(payload_bps: f64, frame_overhead_bits: f64, line_bps
 impl Resource {
     /// Returns the used share of the rate that is usable for messages, if `added_bps` joins the link.
     pub fn compute_utilization(&self, added_bps: f64) -> f64 {
-        (self.other.demand.bps + self.link_bps + added_bps) / (self.bps * USABLE_SHARE * self.availability)
+        (self.other.demand.bps + self.link_bps + added_bps) / (self.bps * self.usable_share)
     }
 
     /// Returns the queueing time of a slow message, if `added_bps` joins the link.

@@ -11,6 +11,7 @@ mod balance;
 mod cost;
 mod election;
 mod feasibility;
+mod feedback;
 mod grafts;
 mod interest;
 mod layout;

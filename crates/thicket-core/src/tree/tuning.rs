@@ -1,5 +1,5 @@
 //! The tuning constants of the trees, by the file that uses them. The measurements are in
-//! `journal/tree-balance.md`, `journal/fades.md` and `journal/layout.md`.
+//! `journal/tree-balance.md`, `journal/capacity.md`, `journal/fades.md` and `journal/layout.md`.
 
 // Repair and merging: `attachment`.
 
@@ -71,6 +71,8 @@ pub const HEADER_BITS: usize = 38;
 pub const TYPICAL_ROUND_FRAMES: f64 = 14.0;
 /// The share of a rate that full frames, resends and control records leave for messages.
 pub const USABLE_SHARE: f64 = 0.77;
+/// The same on a dedicated link, which reaches the higher share only with the long frames of a standing queue.
+pub const DEDICATED_USABLE_SHARE: f64 = 0.7;
 /// Above this utilization the delay is continued as a power of this degree. It stays finite, and traffic still
 /// moves from a greater overload to a smaller one.
 pub const MAX_UTILIZATION: f64 = 0.76;
@@ -158,15 +160,6 @@ pub const RADIO_OVERLOAD_GAIN: f64 = 0.6;
 pub const MOVE_PENALTY_DECAY: f64 = 0.98;
 /// A target is asked for its rank this long before a hold ends, so that the round trip does not delay the move.
 pub const RANK_REQUEST_LEAD_S: f64 = 30.0;
-/// A link counts as congested when messages wait this long, plus the time that a full frame takes.
-pub const CONGESTED_QUEUE_S: f64 = 15.0;
-pub const FULL_FRAME_BITS: f64 = 2000.0;
-/// The factors by which the advertised rate of a link changes at each call of `rebalance`.
-pub const RATE_SHARE_DECREASE: f64 = 0.985;
-pub const RATE_SHARE_INCREASE: f64 = 1.0015;
-/// The least share of its rate that a link advertises. A radio link's queue is mostly due to its modem, whose load is known.
-pub const MIN_RATE_SHARE: f64 = 0.5;
-pub const MIN_RADIO_RATE_SHARE: f64 = 0.7;
 /// See `Forest::update_backlog_leads`: the lead for each server beyond the link, and as a share of the queue's age.
 pub const LEAD_PER_SERVER_S: f64 = 8.0;
 pub const QUEUE_LEAD_SHARE: f64 = 0.25;
@@ -179,6 +172,24 @@ pub const MIN_DEFERRED_PENALTY: f64 = 0.5;
 pub const START_PERIOD_S: f64 = 270.0;
 /// Each tree's traffic is recomputed at one in this many calls of `rebalance`.
 pub const TRAFFIC_UPDATE_PERIOD: usize = 3;
+
+// The rate that a link advertises: `feedback`.
+
+/// A dedicated link advertises the rate that is left if it sends its queue, beyond the tolerated part, within the period.
+pub const TOLERATED_QUEUE_S: f64 = 5.0;
+pub const QUEUE_DRAIN_PERIOD_S: f64 = 120.0;
+pub const MIN_DEDICATED_RATE_SHARE: f64 = 0.3;
+/// The part of the difference to that rate that each call of `rebalance` removes.
+pub const RATE_SHARE_SMOOTHING: f64 = 0.1;
+/// Any other link counts as congested when messages wait this long, plus the time that a full frame takes.
+pub const CONGESTED_QUEUE_S: f64 = 15.0;
+pub const FULL_FRAME_BITS: f64 = 2000.0;
+/// The factors by which the advertised rate of a link changes at each call of `rebalance`.
+pub const RATE_SHARE_DECREASE: f64 = 0.985;
+pub const RATE_SHARE_INCREASE: f64 = 1.0015;
+/// The least share of its rate that a link advertises. A radio link's queue is mostly due to its modem, whose load is known.
+pub const MIN_RATE_SHARE: f64 = 0.5;
+pub const MIN_RADIO_RATE_SHARE: f64 = 0.7;
 
 // Moves: `moves`.
 
@@ -223,7 +234,7 @@ pub const MOVED_TIMEOUT_S: f64 = 60.0;
 // Stalled paths: `stalls`.
 
 /// The stall of a silent link is its expected rest, less the time that a change of parent takes, times the factor.
-pub const FAILOVER_S: f64 = 20.0;
+pub const FAILOVER_S: f64 = 10.0;
 pub const SILENCE_STALL_FACTOR: f64 = 4.0;
 /// The stall of a dedicated link with a queue is the time to send it, times this. Elsewhere a move may not avoid the queue.
 pub const QUEUE_STALL_FACTOR: f64 = 0.6;
