@@ -44,8 +44,7 @@ async def test_imported_user_changes_password_and_signs_a_lost_phone_out(start_f
 async def test_page_finds_a_message_shows_it_in_its_room_and_exports_it(start_federation, open_page):
     amina = start_federation(["hq", "field"]).add_user("hq", "amina")
     bodies = ["北桥需要帐篷", *[f"=crate {index}" for index in range(120)]]
-    for body in bodies:
-        amina.send_message("medical", body)
+    message_ids = [amina.send_message("medical", body) for body in bodies]
     page = await open_page(amina, **PHONE)
     await click_button(page, "Search")
     for query, expected_count in [("cholera", 0), ("CRATE", 50)]:
@@ -55,11 +54,14 @@ async def test_page_finds_a_message_shows_it_in_its_room_and_exports_it(start_fe
         await expect(page.locator("#search-results .body")).to_have_count(expected_count)
     await page.locator("#more-results").click()
     await expect(page.locator("#search-results .body")).to_have_text(bodies[:20:-1])
+    amina.call_api(f"rooms/medical/messages/{message_ids[-1]}/corrections", {"body": "no crates left"})
+    bodies.append("no crates left")
     await page.locator("[name=query]").fill("crate 119")
     await page.keyboard.press("Enter")
-    await expect(page.locator("#search-results .body")).to_have_count(1)
+    await expect(page.locator("#search-results .body")).to_have_text("no crates left")
+    await expect(page.locator("#search-results del")).to_have_text("=crate 119")
     await click_button(page, "Show in room")
-    await expect(page.locator("#timeline .body", has_text="crate 119")).to_be_in_viewport()
+    await expect(page.locator(f"#timeline [data-id='{message_ids[-1]}']")).to_be_in_viewport()
 
     await page.get_by_label("Back to rooms").click()
     await click_button(page, "Search")

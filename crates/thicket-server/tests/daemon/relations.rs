@@ -1,7 +1,6 @@
 //! Replies, corrections, withdrawals and acknowledgements, through the HTTP API and the Matrix API.
 
 use serde_json::{Value, json};
-use thicket_server::Server;
 use thicket_server::keys::generate_secret;
 
 use crate::client::*;
@@ -18,12 +17,6 @@ async fn post_relation(client: &Client, room: &str, target: &str, operation: &st
 }
 
 /// Returns whether any file in the data directory of `server` contains `bytes`.
-fn has_bytes_on_disk(server: &Server, bytes: &[u8]) -> bool {
-    let entries = std::fs::read_dir(&server.get_context().config.data_directory).unwrap();
-    let mut files = entries.filter_map(|entry| std::fs::read(entry.unwrap().path()).ok());
-    files.any(|contents| contents.windows(bytes.len()).any(|window| window == bytes))
-}
-
 #[tokio::test]
 async fn reply_and_correction_are_messages_and_the_earlier_text_stays() {
     let deployment = Deployment::new(&build_chain(""));

@@ -148,3 +148,23 @@ async fn history_without_decoded_bodies_is_indexed_after_the_start_and_paged() {
     assert_eq!(bodies, Vec::from_iter((0..30).rev().map(|index| format!("n{}.", index * 10 + 7))));
     assert_eq!(search_page(&amina, &[("query", "absent")]).await.1["unsearched_count"], 0);
 }
+
+#[tokio::test]
+async fn withdrawn_text_leaves_an_indexed_block_and_the_disk() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    let id = amina.send_text("operations", "Patient KOFI MENSAH").await;
+    amina.send_text("operations", "Patient count").await;
+    for _ in 0..260 {
+        send_text(&server, "a").await.unwrap();
+    }
+    let is_indexed = || {
+        server.get_context().readers.read(|connection| list_unindexed_blocks(connection, 1, false)).unwrap().is_empty()
+    };
+    wait_until("the index", async || is_indexed() && has_bytes_on_disk(&server, b"kofi mensah")).await;
+    amina.call_api(&format!("POST /v1/rooms/operations/messages/{id}/withdrawal"), json!({})).await;
+    assert_eq!(search_bodies(&amina, "patient").await, ["Patient count"]);
+    wait_until("the erasure", async || is_indexed() && !has_bytes_on_disk(&server, b"kofi mensah")).await;
+    assert_eq!(search_bodies(&amina, "patient").await, ["Patient count"]);
+}

@@ -136,6 +136,12 @@ pub async fn request_operator(server: &Server, host: &str, request_line: &str, b
     (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
 }
 
+pub fn has_bytes_on_disk(server: &Server, bytes: &[u8]) -> bool {
+    let entries = std::fs::read_dir(&server.get_context().config.data_directory).unwrap();
+    let mut files = entries.filter_map(|entry| std::fs::read(entry.unwrap().path()).ok());
+    files.any(|contents| contents.windows(bytes.len()).any(|window| window == bytes))
+}
+
 #[track_caller]
 pub fn assert_contains(actual: impl std::fmt::Display, expected_parts: &[&str]) {
     let actual = format!("{actual:#}");
