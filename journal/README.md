@@ -42,6 +42,9 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [relations.md](relations.md) | Replies, corrections and withdrawals: naming the target, and erasing text from a log |
 | [acknowledgements.md](acknowledgements.md) | 200 acknowledgements a minute, merged at the roots |
 | [causal-order.md](causal-order.md) | A room's order in about three bits a message |
+| [search.md](search.md) | A scan of packed text instead of an inverted index; text in CSV |
+| [accounts.md](accounts.md) | Importing staff, devices, and passwords after a restore |
+| [survey.md](survey.md) | The view of all camps, and its cost |
 | [clients.md](clients.md) | Previews, unread messages, tabs, and what people are told about reachability and delay |
 
 ## Storage and operation
