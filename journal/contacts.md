@@ -12,12 +12,16 @@ camp gets its urgent messages in each contact, and 9,000 s or more if one camp m
 |---|---|---|---|---|---|
 | Catch-up in log order | 26,414 | | | | |
 | Each supplier sends its urgent backlog first | 24,196 | 27,443 | 18,966 | | |
-| The changes below, except the last three | 22,884 | 25,626 | 12,951 | | |
+| The parts in the next table | 22,884 | 25,626 | 12,951 | | |
 | A lost urgent message keeps its priority | 6,571 | 11,889 | 10,420 | 6,578 | |
 | A link with an urgent backlog leads on the supplier's modem | 6,591 | 10,490 | 6,595 | 6,518 | 9,059 |
+| Catch-up starts at 0.3 of the receiver's modem | 6,556 | 6,657 | 6,621 | 6,606 | 6,589 |
 
 The largest cause was a bug that the first design hid. The suppliers overran the camp's modem, a quarter of the frames were lost, and a lost urgent
 message went back into the normal backlog. We had blamed the trees, and had changed them first. Those changes help the other servers, so they stay.
+
+The overrun was the other cause. Three suppliers that start at the full rate build a queue of minutes, so their first correction came after 170 to 200 s. They then
+reduced their shares on stale samples, and left the modem half idle for the next 200 s. The last row also has the two changes of [restarts.md](restarts.md#headers-and-short-outages).
 
 | Part | Without it | With it |
 |---|---|---|
@@ -31,6 +35,7 @@ Before the last three, one returning camp took 214 grafts in its contact, and re
 
 | Rejected | Result |
 |---|---|
+| Catch-up starts at 0.15 of the modem | 11,457 and 6,593 on seeds 22 and 25 |
 | A paused link also defers the live messages of logs that have a backlog | 6,534, 10,220, 13,305, 9,588: no gain |
 | No voluntary moves while urgent catch-up arrives | 9,611, 12,307, 6,491, 11,610, 12,756. A camp grafts onto the first neighbour that answers, and has to spread from there |
 | Subscribe to urgent messages only, then widen | Not built. Every relay on the path would request each log twice |

@@ -31,6 +31,25 @@ about 1,200 sends.
 
 At full length and with planned roots, a hold of 120 s gives 184, 155, 174 and 182 s, and one of 400 s gives 159, 134, 150 and 144 s.
 
+## Headers and short outages
+
+Once admission stopped refusing the sends after a blackout, the p99 rose to 225 and 196 s on seeds 21 and 22. Of the deliveries over 150 s, three quarters had arrived
+in time and were held. At three slow servers, about half of the new logs' first messages waited for the header, for a median of 200 to 280 s: on a full link a header counted as catch-up.
+The messages that were in flight at the failure also counted as catch-up, because they were older than their link.
+
+`blackout --duration-s 3000`, p99:
+
+| Variant | Seed 21 | Seed 22 |
+|---|---|---|
+| Neither change | 276 | |
+| The header goes ahead of its log's first live message | 255 | 236 |
+| A message that is up to 3 minutes older than its link is live | 263 | 242 |
+| Both, which is kept | 234 | 234 |
+| Also, names wait while live messages have waited 10 s | 212 | 222 |
+| The same with 3 s | 223 | 226 |
+
+The last two are from a later commit of main, and were not kept: the gain is near the spread, and we had not measured their cost at a cold start.
+
 **What remains** is mostly the new log of each origin: a `Name`, an `Open`, a `Want` and a header for every server, and a request for the end
 of the old log. That is about 350 bits for each pair of servers, or 6 minutes of a 300 bps link. A record that moves a stream on to the
 successor of its log should save about half. It was not built.

@@ -68,6 +68,8 @@ use crate::tree::{Forest, SavedTree};
 
 /// For this long after a start or a message, a dead link is dialled often.
 const TRAFFIC_TIMEOUT_S: f64 = 300.0;
+/// A frame with this many messages of catch-up is part of a bulk transfer.
+const MIN_BULK_MESSAGES: usize = 5;
 /// The records of a search are answered or passed on after this time, which batches them.
 const SEARCH_DELAY_S: f64 = 2.0;
 
@@ -269,6 +271,9 @@ impl Engine {
         let contents =
             self.call_replicator(now, store, |replicator, view| replicator.fill_frame(view, link, &mut frame));
         self.hints.fill_frame(&build_view!(self, now, store), &self.replicator, link, &mut frame);
+        if contents.catch_up_count >= MIN_BULK_MESSAGES {
+            self.links[link].path.record_bulk_frame(now);
+        }
         let counters = &mut self.links[link].counters;
         counters.sent_messages += contents.sent_count;
         counters.resent_messages += contents.resent_count;

@@ -331,6 +331,9 @@ pub const MIN_CORRECTION: f64 = 0.6;
 pub const MAX_CORRECTION: f64 = 1.25;
 /// The links of a modem can always divide this much of it equally.
 pub const GUARANTEED_SHARE: f64 = 0.6;
+/// A bulk transfer starts at this share, or at an equal one if that is larger. It ends after the timeout without a frame.
+pub const INITIAL_BULK_SHARE: f64 = 0.3;
+pub const BULK_TIMEOUT_S: f64 = 40.0;
 /// The whole modem is available again this long after the last sign of a queue.
 pub const THROTTLE_TIMEOUT_S: f64 = 150.0;
 /// The longest pause after a frame, which is part of the healthy-path bound. A lower share shortens the frames instead.

@@ -45,6 +45,8 @@ pub const MAX_REPAIR_BACKLOG: u32 = 24;
 pub const MAX_WAIT_FOR_REPAIRS_S: f64 = 15.0;
 /// A message of at most this age is live, not catch-up. A wrong wall clock only changes the priority of a few messages.
 pub const RECENT_MINUTES: u32 = 10;
+/// A message that was sent at most this long before its link came up is still live, so a restart leaves no catch-up.
+pub const SHORT_OUTAGE_MINUTES: u32 = 3;
 /// A new request has at most this many of a log's last messages queued as live.
 pub const MAX_RECENT_COUNT: u32 = 256;
 /// The urgent messages among this many of a log's last numbers go ahead of the rest of a backlog.

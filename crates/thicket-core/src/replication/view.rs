@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::tuning::RECENT_MINUTES;
+use super::tuning::{RECENT_MINUTES, SHORT_OUTAGE_MINUTES};
 use crate::config::Config;
 use crate::link::Links;
 use crate::log::{LogIndex, Logs};
@@ -90,7 +90,7 @@ impl View<'_> {
     /// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
     pub fn predates_link(&self, link: LinkId, message: &Message) -> bool {
         let age_minutes = self.minute.saturating_sub(message.sent_minute);
-        (2..2 * RECENT_MINUTES).contains(&age_minutes)
-            && f64::from(age_minutes - 1) * 60.0 > self.forest.get_uptime_s(self.now, link)
+        (SHORT_OUTAGE_MINUTES + 1..2 * RECENT_MINUTES).contains(&age_minutes)
+            && f64::from(age_minutes - SHORT_OUTAGE_MINUTES) * 60.0 > self.forest.get_uptime_s(self.now, link)
     }
 }

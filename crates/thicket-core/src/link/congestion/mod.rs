@@ -201,4 +201,11 @@ impl PathEstimate {
     pub fn get_content_ready_time(&self) -> Instant {
         self.throttle.get_ready_time().max(self.rate.drained_at)
     }
+
+    /// Records that a frame is full of catch-up.
+    pub fn record_bulk_frame(&mut self, now: Instant) {
+        if let Some(modem) = self.peer_modem {
+            self.throttle.record_bulk_frame(now, modem.link_count);
+        }
+    }
 }

@@ -15,12 +15,14 @@ pub struct Throttle {
     /// When the peer received the frame of the last round trip, and the time that its modem has spent on this link since.
     sampled_at: Instant,
     delivered_s: f64,
+    /// A frame of catch-up after this time starts a new bulk transfer.
+    bulk_until: Instant,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        let (expires_at, receiving_until, ready_at, sampled_at) = Default::default();
-        Self { share: 1.0, expires_at, receiving_until, ready_at, sampled_at, delivered_s: 0.0 }
+        let (expires_at, receiving_until, ready_at, sampled_at, bulk_until) = Default::default();
+        Self { share: 1.0, expires_at, receiving_until, ready_at, sampled_at, delivered_s: 0.0, bulk_until }
     }
 }
 
@@ -33,6 +35,15 @@ impl Throttle {
     pub fn expire_reduction(&mut self, now: Instant) {
         if now >= self.expires_at {
             self.share = 1.0;
+        }
+    }
+
+    /// Starts a bulk transfer at a reduced share. The peer's other suppliers start theirs at the same time, and at full
+    /// shares they would build a queue that delays the first correction by minutes.
+    pub fn record_bulk_frame(&mut self, now: Instant, link_count: u32) {
+        if now >= std::mem::replace(&mut self.bulk_until, now.add_seconds(BULK_TIMEOUT_S)) {
+            self.share = self.share.min(INITIAL_BULK_SHARE.max(1.0 / f64::from(link_count.max(1))));
+            self.record_queue(now);
         }
     }
 

@@ -76,6 +76,9 @@ impl Scheduler {
         let (now, link_bps) = (view.now, view.links[channel.link].path.get_sustained_bps());
         let key = SubscriptionKey { log: channel.log, replica };
         self.waiting_since.get_or_insert(now);
+        if message.id.sequence > 0 {
+            self.enqueue_header(view, channel, replica);
+        }
         let is_upward = channel.subscriptions[replica].outgoing.is_some_and(|stream| stream.is_unfiltered);
         let has_lead = is_upward && self.upward_shares.charge_message(now, key, message, link_bps);
         let late_minutes = view.minute.saturating_sub(message.sent_minute).saturating_sub(1).min(RECENT_MINUTES);
@@ -85,6 +88,20 @@ impl Scheduler {
             && self.urgent_shares.charge_message(now, key, message, link_bps)
             && self.urgent.insert_message(now, 0.0, key, message, link_bps)
             || self.live.insert_message(now, lead_s, key, message, link_bps)
+    }
+
+    /// Queues the log's header if the peer still waits for it, since the peer holds every live message until it has that.
+    fn enqueue_header(&mut self, view: &View, channel: &Channel, replica: usize) {
+        let key = SubscriptionKey { log: channel.log, replica };
+        if channel.subscriptions[replica].pending.contains(0) && channel.is_unsent(0) && !self.is_queued(key, 0) {
+            view.read_messages(key.log, 0..1, 1)
+                .iter()
+                .for_each(|header| _ = self.enqueue_message(view, channel, replica, header));
+        }
+    }
+
+    fn is_queued(&self, key: SubscriptionKey, sequence: u32) -> bool {
+        [&self.urgent, &self.live].iter().any(|queue| queue.find_message(key, sequence).is_some())
     }
 
     /// Queues the recent ones of the messages that the peer lacks as live, unless the link was down when they were sent.
@@ -98,9 +115,7 @@ impl Scheduler {
                 if rooms.matches(&message)
                     && channel.is_unsent(message.id.sequence)
                     && view.is_recent(channel.link, &message)
-                    && [&self.urgent, &self.live]
-                        .iter()
-                        .all(|queue| queue.find_message(key, message.id.sequence).is_none())
+                    && !self.is_queued(key, message.id.sequence)
                 {
                     self.enqueue_message(view, channel, replica, &message);
                 }

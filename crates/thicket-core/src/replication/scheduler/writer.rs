@@ -32,6 +32,8 @@ pub struct FrameContents {
     pub text_ids: Vec<MessageId>,
     pub sent_count: u64,
     pub resent_count: u64,
+    /// The number of its messages that are catch-up.
+    pub catch_up_count: usize,
 }
 
 pub struct DataWriter<'a> {
