@@ -15,11 +15,15 @@ pub struct Roster {
     pub servers: Vec<RosterServer>,
     /// A configured room without an entry has no administrator and no restrictions.
     pub rooms: Vec<Arc<RoomSeed>>,
-    /// The public keys that servers had before, which verify their earlier signatures.
+    /// The public keys that servers had before, which verify their earlier signatures and unwrap their earlier room keys.
     pub replaced_keys: Vec<(ServerId, Key)>,
 }
 
 impl Roster {
+    pub(crate) fn list_replaced_keys(&self, server: ServerId) -> impl Iterator<Item = &Key> {
+        self.replaced_keys.iter().filter(move |(owner, _)| *owner == server).map(|(_, key)| key)
+    }
+
     pub(crate) fn get_server(&self, server: ServerId) -> Option<&RosterServer> {
         self.servers.get(usize::from(server.0))
     }

@@ -31,6 +31,8 @@ pub(super) type Secret = [u8; SECRET_BYTES];
 /// Identifies who is excluded from a room. A server sends only with a key of the epoch that it derives itself, and whoever
 /// receives a key also receives the removals behind its epoch.
 pub(super) type Epoch = [u8; 4];
+/// That of a key which is used only to decrypt.
+pub(super) const UNUSABLE_EPOCH: Epoch = [0; 4];
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RoomKey {
@@ -117,7 +119,7 @@ fn encode_nonce(id: MessageId) -> [u8; 10] {
 pub(super) struct PairwiseKeys {
     /// Each private key with its public key. The first is the one that the roster has, if it has any of them.
     own_keys: Vec<(Key, Key)>,
-    shared_secrets: BTreeMap<(usize, ServerId), Key>,
+    shared_secrets: BTreeMap<(usize, Key), Key>,
     roster: Arc<Roster>,
 }
 
@@ -141,18 +143,22 @@ impl PairwiseKeys {
         self.own_keys.iter().map(|(_, public_key)| public_key)
     }
 
-    /// Wraps or unwraps `secret` for message `id`. Returns `None` if `peer` is not in the roster. The message's own tag
-    /// authenticates the result.
-    fn apply_pad(&mut self, key_index: usize, peer: ServerId, id: MessageId, secret: &Secret) -> Option<Secret> {
-        let (private_key, public_key) = (self.own_keys[key_index].0, self.roster.get_server(peer)?.public_key);
-        let compute_secret = || MontgomeryPoint(public_key).mul_clamped(private_key).to_bytes();
-        let shared_secret = self.shared_secrets.entry((key_index, peer)).or_insert_with(compute_secret);
+    /// Wraps or unwraps `secret` for message `id`. The message's own tag authenticates the result.
+    fn apply_pad(&mut self, key_index: usize, peer_key: Key, id: MessageId, secret: &Secret) -> Secret {
+        let compute_secret = || MontgomeryPoint(peer_key).mul_clamped(self.own_keys[key_index].0).to_bytes();
+        let shared_secret = self.shared_secrets.entry((key_index, peer_key)).or_insert_with(compute_secret);
         let pad: Secret = derive_bytes(shared_secret, &[b"wrap", &encode_nonce(id)]);
-        Some(std::array::from_fn(|index| secret[index] ^ pad[index]))
+        std::array::from_fn(|index| secret[index] ^ pad[index])
     }
 
-    /// Returns the keys that `message` may have wrapped for `server`, one for each private key of that server.
-    pub fn unwrap_secrets(&mut self, server: ServerId, message: &Message, envelope: &Envelope) -> Vec<Secret> {
+    /// Returns the keys that `message` may have wrapped for `server`, one for each pair of that server's and its peer's keys.
+    pub fn unwrap_secrets(
+        &mut self,
+        server: ServerId,
+        message: &Message,
+        envelope: &Envelope,
+        peer_keys: PeerKeys,
+    ) -> Vec<Secret> {
         let (origin, recipients) = (message.id.log.origin, &message.addressing.recipients);
         // The origin shares a secret with every recipient, so it needs no copy of its own.
         let copies: Vec<(ServerId, usize)> = match recipients.binary_search(&server) {
@@ -161,16 +167,28 @@ impl PairwiseKeys {
             Err(_) if recipients.is_empty() => vec![(server, 0)],
             Err(_) => recipients.iter().copied().zip(0..).collect(),
         };
-        let mut secrets = Vec::new();
-        for (key_index, &(peer, index)) in
-            (0..self.own_keys.len()).flat_map(|key| copies.iter().map(move |copy| (key, copy)))
-        {
-            let secret =
-                envelope.wrapped_keys.get(index).and_then(|key| self.apply_pad(key_index, peer, message.id, key));
-            secrets.extend(secret.filter(|secret| get_hint(secret) == envelope.hint && !secrets.contains(secret)));
+        let (roster, mut secrets) = (self.roster.clone(), Vec::new());
+        for (peer, index) in copies {
+            let Some(wrapped_key) = envelope.wrapped_keys.get(index) else { continue };
+            let replaced_keys = roster.list_replaced_keys(peer).filter(|_| peer_keys == PeerKeys::All);
+            for &peer_key in roster.get_server(peer).map(|entry| &entry.public_key).into_iter().chain(replaced_keys) {
+                for key_index in 0..self.own_keys.len() {
+                    let secret = self.apply_pad(key_index, peer_key, message.id, wrapped_key);
+                    secrets.extend(
+                        Some(secret).filter(|secret| get_hint(secret) == envelope.hint && !secrets.contains(secret)),
+                    );
+                }
+            }
         }
         secrets
     }
+}
+
+/// Which of a peer's public keys to unwrap with. A replaced one may be stolen.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PeerKeys {
+    Current,
+    All,
 }
 
 /// The parts of an encrypted payload.
@@ -241,7 +259,10 @@ impl Encryption {
         let peers = if recipients.is_empty() { &[message.id.log.origin][..] } else { recipients };
         for &peer in peers.iter().filter(|_| self.wraps_key) {
             // A server whose roster update has not arrived gets zeros, and requests the key later.
-            bytes.extend(pairwise_keys.apply_pad(0, peer, message.id, &self.secret).unwrap_or_default());
+            let peer_key = pairwise_keys.roster.get_server(peer).map(|entry| entry.public_key);
+            bytes.extend(
+                peer_key.map(|key| pairwise_keys.apply_pad(0, key, message.id, &self.secret)).unwrap_or_default(),
+            );
         }
         let (plaintext_start, author) = (bytes.len(), std::mem::take(&mut message.user));
         if !self.is_author_known {

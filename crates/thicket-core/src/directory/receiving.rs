@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::keys::{Envelope, RoomCipher, RoomKey, Secret, get_fingerprint};
+use super::keys::{Envelope, PeerKeys, RoomCipher, RoomKey, Secret, UNUSABLE_EPOCH, get_fingerprint};
 use super::marks::MarkKind;
 use super::pending::Obstacle;
 use super::record::{KeyGrant, Record, decode_value};
@@ -53,7 +53,7 @@ impl Directory {
         if message.kind.is_server_message() {
             // A recovering server gets its old messages again.
             if message.id.log.origin != self.server && delivery == Delivery::InOrder && !self.is_recovering() {
-                let plaintext = self.decrypt_grant(message, &envelope);
+                let plaintext = self.decrypt_grant(message, &envelope, PeerKeys::Current);
                 self.actions.extend(plaintext.map(|(plaintext, _)| Action::Report(Arc::new(plaintext))));
             }
             return Ok(());
@@ -61,11 +61,20 @@ impl Directory {
         let (plaintext, secret) = match self.decrypt_message(message, &envelope) {
             Some(result) => result,
             None if envelope.wrapped_keys.is_empty() => return Err(Obstacle::Key(envelope.hint)),
-            None => self.decrypt_grant(message, &envelope).ok_or(Obstacle::WrappedKey(envelope.hint))?,
+            None => self.decrypt_grant(message, &envelope, PeerKeys::All).ok_or(Obstacle::WrappedKey(envelope.hint))?,
         };
         let (origin, is_record) = (message.id.log.origin, message.kind == MessageKind::Directory);
         let (mut room, state) = match is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten() {
-            Some(Record::Grant(grant, state)) => {
+            Some(Record::Grant(mut grant, state)) => {
+                // Whoever has stolen a replaced key must not choose the key for later messages.
+                if !self
+                    .pairwise_keys
+                    .unwrap_secrets(self.server, message, &envelope, PeerKeys::Current)
+                    .contains(&secret)
+                {
+                    grant.epoch = UNUSABLE_EPOCH;
+                    grant.other_keys.iter_mut().for_each(|key| key.epoch = UNUSABLE_EPOCH);
+                }
                 let Some(room) = self.find_granted_room(message, &grant, &state) else { return Ok(()) };
                 (accept_grant(room, message, grant, secret).ok_or(Obstacle::Key(envelope.hint))?, state)
             }
@@ -152,8 +161,9 @@ impl Directory {
     pub(super) fn decrypt_message(&self, message: &Message, envelope: &Envelope) -> Option<(Message, Secret)> {
         let origin = message.id.log.origin;
         let rooms = || self.table.list_rooms_by_key_hint(envelope.hint);
-        let has_origin =
-            |room: &&Arc<Room>| room.keys.iter().any(|key| key.has_holder(origin)) || room.has_server(origin);
+        let has_origin = |room: &&Arc<Room>| {
+            origin == self.server || room.keys.iter().any(|key| key.has_holder(origin)) || room.has_server(origin)
+        };
         // A grant nearly always has a new key, and otherwise its room is found by its ID.
         let unlikely_rooms = rooms().filter(|room| envelope.wrapped_keys.is_empty() && !has_origin(room));
         rooms().filter(has_origin).chain(unlikely_rooms).find_map(|room| {
@@ -162,8 +172,13 @@ impl Directory {
         })
     }
 
-    fn decrypt_grant(&mut self, message: &Message, envelope: &Envelope) -> Option<(Message, Secret)> {
-        let mut secrets = self.pairwise_keys.unwrap_secrets(self.server, message, envelope).into_iter();
+    fn decrypt_grant(
+        &mut self,
+        message: &Message,
+        envelope: &Envelope,
+        peer_keys: PeerKeys,
+    ) -> Option<(Message, Secret)> {
+        let mut secrets = self.pairwise_keys.unwrap_secrets(self.server, message, envelope, peer_keys).into_iter();
         secrets.find_map(|secret| Some((decrypt_with_key(message, envelope, &secret, None)?, secret)))
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use rustc_hash::FxBuildHasher;
 
-use super::keys::{Encryption, Envelope, RoomKey, Secret, derive_epoch};
+use super::keys::{Encryption, Envelope, RoomKey, Secret, UNUSABLE_EPOCH, derive_epoch};
 use super::marks::MarkKind;
 use super::record::{KeyGrant, Record, decode_value, encode_value};
 use super::state::RoomState;
@@ -247,7 +247,7 @@ impl Directory {
         }
         room.keys.reserve_exact(1);
         let holders = Vec::from_iter(needs_own_key.then_some(self.server));
-        room.keys.push(RoomKey { secret: self.rng.random(), epoch: epoch.unwrap_or_default(), holders });
+        room.keys.push(RoomKey { secret: self.rng.random(), epoch: epoch.unwrap_or(UNUSABLE_EPOCH), holders });
         (room.keys.len() - 1, true)
     }
 

@@ -108,7 +108,7 @@ impl Directory {
             Verdict::Valid
         } else if let Some(entry) = entry.filter(|entry| is_signer(&entry.public_key)) {
             if entry.is_retired { Verdict::Outdated } else { Verdict::Valid }
-        } else if self.roster.replaced_keys.iter().any(|(server, key)| *server == origin && is_signer(key)) {
+        } else if self.roster.list_replaced_keys(origin).any(is_signer) {
             Verdict::Outdated
         } else {
             Verdict::UnknownKey

@@ -28,6 +28,8 @@ struct SentText {
 #[derive(Default)]
 pub(super) struct RoomChecker {
     pub rooms: Vec<RoomId>,
+    /// Whether a server's key was replaced, after which it cannot unwrap the room keys that were sent to the earlier one.
+    pub has_new_keys: bool,
     texts: BTreeMap<MessageId, SentText>,
     /// The record of each leave or removal that no invitation or join has followed. An empty name stands for the server.
     final_exits: BTreeMap<(RoomId, UserId), MessageId>,
@@ -140,6 +142,7 @@ impl RoomChecker {
     /// Checks what must hold once the faults are over and everything has arrived. A signed room need not show `erasable_ids`.
     pub fn check_convergence(&self, simulator: &Simulator, erasable_ids: &BTreeSet<MessageId>) -> Result<(), String> {
         let gap_origins = list_origins_with_gaps(simulator);
+        let may_lose_keys = self.has_new_keys || !gap_origins.is_empty();
         for server in list_servers(simulator) {
             let table = simulator.get_node(server.0.into()).and_then(|node| node.get_room_table());
             if table.is_none_or(|table| table.are_private_rooms_closed()) {
@@ -154,7 +157,7 @@ impl RoomChecker {
                     self.entered_servers.iter().filter(|entry| entry.0 == text.room).count() >= MAX_ADDRESSED_SERVERS;
                 let may_be_unsubscribed =
                     is_large && (self.exited_servers.contains(&(text.room, server)) || !gap_origins.is_empty());
-                let may_lack_key = text.is_private && Self::may_key_be_destroyed(simulator, **id, &gap_origins);
+                let may_lack_key = text.is_private && self.may_key_be_destroyed(simulator, **id, &gap_origins);
                 let may_be_erased = text.is_signed && erasable_ids.contains(id);
                 text.servers.contains(&server)
                     && !may_be_unsubscribed
@@ -166,7 +169,7 @@ impl RoomChecker {
                 // Only the present members of a room are given a key that a lost disk has taken away.
                 let is_member =
                     find_room(simulator, id.log.origin, text.room).is_some_and(|room| room.has_server(server));
-                if is_member || gap_origins.is_empty() {
+                if is_member || !may_lose_keys {
                     return Err(format!("{server:?} lacks message {id} of room {:x}", text.room.0));
                 }
             }
@@ -175,11 +178,12 @@ impl RoomChecker {
     }
 
     /// A key at the destroyed end of a log leaves no gap, but then its origin has lost a disk and nobody can read `id`.
-    fn may_key_be_destroyed(simulator: &Simulator, id: MessageId, gap_origins: &BTreeSet<ServerId>) -> bool {
+    fn may_key_be_destroyed(&self, simulator: &Simulator, id: MessageId, gap_origins: &BTreeSet<ServerId>) -> bool {
         let is_reader = |server| list_shown_messages(simulator, server).any(|(shown_id, _)| shown_id == id);
         let has_lost_disk = count_disk_losses(simulator.get_scenario(), id.log.origin.0.into()) > 0;
         !is_reader(id.log.origin)
-            && (!gap_origins.is_empty() || has_lost_disk && !list_servers(simulator).any(is_reader))
+            && (!gap_origins.is_empty()
+                || has_lost_disk && (self.has_new_keys || !list_servers(simulator).any(is_reader)))
     }
 
     fn check_room(
@@ -216,6 +220,7 @@ impl RoomChecker {
     /// Checks the order of each timeline, and that a private text is encrypted on every disk and shown only in its room.
     pub fn check_history(&self, simulator: &Simulator) -> Result<(), String> {
         let has_disk_loss = simulator.get_scenario().faults.iter().any(|fault| fault.is_disk_loss());
+        let may_be_late = has_disk_loss || self.has_new_keys;
         for server in list_servers(simulator) {
             let mut last_sequences = BTreeMap::new();
             for (id, delivery) in list_shown_messages(simulator, server) {
@@ -230,7 +235,7 @@ impl RoomChecker {
                     ));
                 }
                 let has_exit = self.exited_servers.contains(&(text.room, server));
-                if text.servers.contains(&server) && delivery != Delivery::InOrder && !has_disk_loss && !has_exit {
+                if text.servers.contains(&server) && delivery != Delivery::InOrder && !may_be_late && !has_exit {
                     return Err(format!("{server:?} shows message {id} as {delivery:?}, although no disk was lost"));
                 }
             }

@@ -14,7 +14,7 @@ use super::convergence::{POLL_INTERVAL_US, PROGRESS_TIMEOUT_US, has_permanent_ou
 use super::random::{FuzzRng, choose_value};
 use super::relation_checks::RelationChecker;
 use super::room_checks::{PRIVATE_TEXT_BYTE, RoomChecker};
-use crate::scenario::MICROSECONDS_PER_SECOND;
+use crate::scenario::{Fault, FaultKind, MICROSECONDS_PER_SECOND, NodeFault};
 use crate::simulator::{Disk, SimulationError, Simulator};
 
 const ACTION_COUNT: u64 = 160;
@@ -24,11 +24,16 @@ const MAX_ROOM_COUNT: usize = 4;
 const ACTOR_COUNT: usize = 4;
 /// A large room starts with this many servers, which makes them subscribe to it.
 const LARGE_ROOM_SERVER_COUNT: usize = 14;
+const SIGNED_ROOM_PROBABILITY: f64 = 0.4;
+/// For each action during which an actor is stopped.
+const REKEYING_PROBABILITY: f64 = 0.03;
 pub(super) const USER_NAMES: [&str; 2] = ["amina", "jean"];
 
 pub(super) struct RoomDriver<'a, 'b> {
     pub simulator: &'a mut Simulator<'b>,
     rng: FuzzRng,
+    /// Decides which rooms are signed and which servers get a new key.
+    key_rng: FuzzRng,
     pub actors: [usize; ACTOR_COUNT],
     pub checker: RoomChecker,
     pub relation_rng: FuzzRng,
@@ -48,6 +53,7 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(
     let mut driver = RoomDriver {
         simulator,
         rng,
+        key_rng: FuzzRng::seed_from_u64(seed.rotate_left(32)),
         actors,
         checker: RoomChecker::default(),
         relation_rng: FuzzRng::seed_from_u64(!seed.rotate_left(32)),
@@ -56,6 +62,7 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(
     };
     for _ in 0..ACTION_COUNT {
         driver.advance_time(MIN_ACTION_INTERVAL_US.max(scenario.get_duration_us() / ACTION_COUNT))?;
+        driver.replace_keys()?;
         driver.perform_action()?;
         driver.perform_relation()?;
     }
@@ -86,11 +93,29 @@ impl RoomDriver<'_, '_> {
     }
 
     fn check_convergence(&self) -> Result<(), String> {
-        let (mut erasable_ids, has_new_keys) = (self.relations.list_withdrawn_ids(), false);
+        let (mut erasable_ids, has_new_keys) = (self.relations.list_withdrawn_ids(), self.checker.has_new_keys);
         // A signed room ignores a withdrawal whose key has been replaced.
         erasable_ids.extend(self.relations.withdrawals.keys().filter(|_| has_new_keys));
         self.checker.check_convergence(self.simulator, &erasable_ids)?;
         self.relations.check_convergence(self.simulator, has_new_keys)
+    }
+
+    /// Gives some of the stopped actors a new key, which may coincide with a lost disk.
+    fn replace_keys(&mut self) -> Result<(), SimulationError> {
+        let scenario = self.simulator.get_scenario();
+        // A paused node would miss the roster, and a net derives its keys from the server's.
+        let is_pause = |fault: &Fault| matches!(fault.kind, FaultKind::Node { fault: NodeFault::Pause, .. });
+        if !scenario.nets.is_empty() || scenario.faults.iter().any(is_pause) {
+            return Ok(());
+        }
+        for node in self.actors {
+            if self.simulator.get_node(node).is_none() && self.key_rng.random_bool(REKEYING_PROBABILITY) {
+                tracing::trace!("t_ms={} node {node} gets a new key", self.simulator.get_time_us() / 1000);
+                self.simulator.replace_server_key(node)?;
+                self.checker.has_new_keys = true;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the result of `operation` and the last message that it stored, if it succeeded and was committed.
@@ -168,7 +193,10 @@ impl RoomDriver<'_, '_> {
         let users: Vec<_> = users.chain([target]).collect();
         let invitees = if access == Access::Open { Vec::new() } else { users.clone() };
         let description = Description { name: "room".to_owned(), access, is_urgent: false };
-        let create_room = |core: &mut Node<Disk>, now| core.create_room(now, &author.name, description, invitees);
+        let is_signed = access != Access::Direct && self.key_rng.random_bool(SIGNED_ROOM_PROBABILITY);
+        let create_room = |core: &mut Node<Disk>, now| {
+            core.create_room_with_signing(now, &author.name, description, invitees, is_signed)
+        };
         let Some((room, _)) = self.commit_operation(author.server.0.into(), create_room)? else { return Ok(()) };
         tracing::trace!(
             "t_ms={} room {:x}: {author:?} creates it with {users:?}",

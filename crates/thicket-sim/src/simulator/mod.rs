@@ -13,6 +13,7 @@ mod healthy_path;
 mod nets;
 mod observations;
 mod receiver_wait;
+mod rekeying;
 mod rooms;
 mod text;
 mod totals;
