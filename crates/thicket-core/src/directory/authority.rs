@@ -18,9 +18,15 @@ impl Room {
     }
 
     /// Removes from `difference` what `origin` may not change as far as this server knows. Returns whether there was any.
-    pub(super) fn remove_unauthorized_changes(&self, origin: ServerId, difference: &mut RoomState) -> bool {
-        // The servers of a private room pass each other's changes on, and an invited server has only its inviter's word.
-        let is_trusted_member = self.is_private() && (self.has_server(origin) || self.get_description().is_none());
+    pub(super) fn remove_unauthorized_changes(
+        &self,
+        own_server: ServerId,
+        origin: ServerId,
+        difference: &mut RoomState,
+    ) -> bool {
+        // The servers of a private room pass each other's changes on, and a server outside it has only its inviter's word.
+        let is_outside = self.get_description().is_none() || !self.has_server(own_server);
+        let is_trusted_member = self.is_private() && (is_outside || self.has_server(origin));
         if !self.is_signed() || is_trusted_member || self.is_administering_server(origin) {
             return false;
         }

@@ -58,7 +58,10 @@ impl Directory {
             }
             return Ok(());
         }
-        let (plaintext, secret) = match self.decrypt_message(message, &envelope) {
+        // A grant is unwrapped first, so that a new room's cost does not depend on the number of known keys.
+        let current_grant = self.decrypt_grant(message, &envelope, PeerKeys::Current);
+        let is_current_grant = current_grant.is_some();
+        let (plaintext, secret) = match current_grant.or_else(|| self.decrypt_message(message, &envelope)) {
             Some(result) => result,
             None if envelope.wrapped_keys.is_empty() => return Err(Obstacle::Key(envelope.hint)),
             None => self.decrypt_grant(message, &envelope, PeerKeys::All).ok_or(Obstacle::WrappedKey(envelope.hint))?,
@@ -67,11 +70,7 @@ impl Directory {
         let (mut room, state) = match is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten() {
             Some(Record::Grant(mut grant, state)) => {
                 // Whoever has stolen a replaced key must not choose the key for later messages.
-                if !self
-                    .pairwise_keys
-                    .unwrap_secrets(self.server, message, &envelope, PeerKeys::Current)
-                    .contains(&secret)
-                {
+                if !is_current_grant {
                     grant.epoch = UNUSABLE_EPOCH;
                     grant.other_keys.iter_mut().for_each(|key| key.epoch = UNUSABLE_EPOCH);
                 }
@@ -99,8 +98,9 @@ impl Directory {
             room.state.edit_member(&UserId { server: origin, name: plaintext.user.clone() });
         }
         let mut difference = state.get_difference(&room.state);
-        let obstacle =
-            room.remove_unauthorized_changes(origin, &mut difference).then_some(Obstacle::Authority(room.id));
+        let obstacle = room
+            .remove_unauthorized_changes(self.server, origin, &mut difference)
+            .then_some(Obstacle::Authority(room.id));
         self.merge_private_state(&mut room, message, state.description.is_some(), difference);
         if message.addressing.recipients == [self.server] && state.has_server(origin) && !room.has_server(origin) {
             self.report_exit(&room, origin, secret);
@@ -245,8 +245,12 @@ impl Directory {
                 let decrypt = |message: Arc<Message>| self.decrypt_message(&message, &Envelope::parse(&message)?);
                 let (plaintext, _) = store.read_message(id).and_then(decrypt).ok_or(Obstacle::RequestedKey)?;
                 let mut room = self.copy_room(plaintext.room);
-                room.local.outdated_servers.extend(room.get_description().map(|_| origin));
-                self.save_room(now, store, room);
+                if room.has_server(origin) {
+                    room.local.outdated_servers.extend(room.get_description().map(|_| origin));
+                    self.save_room(now, store, room);
+                } else {
+                    self.send_exit_notice(&room, origin);
+                }
             }
             Some(Record::StateDigest(digest)) if origin != self.server => self.handle_state_digest(origin, digest),
             Some(Record::StateRequest(digest)) if origin != self.server => {
@@ -281,8 +285,9 @@ impl Directory {
         difference
             .description
             .take_if(|description| description.access != Access::Open || room.id.get_creator() != Some(origin));
-        let obstacle =
-            room.remove_unauthorized_changes(origin, &mut difference).then_some(Obstacle::Authority(room.id));
+        let obstacle = room
+            .remove_unauthorized_changes(self.server, origin, &mut difference)
+            .then_some(Obstacle::Authority(room.id));
         room.state.merge(&difference);
         self.save_room(now, store, room);
         obstacle.map_or(Ok(()), Err)

@@ -137,7 +137,9 @@ impl Directory {
         } else {
             // Without the description, an open room is known only from records that overtook the creator's.
             // An open room has no inviter to pass on the messages of an origin that has not heard of this server's join.
-            is_present && (is_large || !is_private)
+            // Every origin has heard of the creator, so a new room costs the relays nothing until another server joins.
+            let is_founder = room.id.get_creator() == Some(self.server) && room.state.count_exits(self.server) == 0;
+            is_present && (is_large || !is_private && !is_founder)
         };
         if is_needed != room.local.subscription.is_some() {
             self.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: is_needed });

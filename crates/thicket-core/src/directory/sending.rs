@@ -257,6 +257,28 @@ impl Directory {
         self.send_grant(room, key_index, MAX_GRANTED_KEYS, servers, state, priority);
     }
 
+    /// Tells `server` that it is no longer in `room`, under a key that decrypts nothing else. It may have lost the records
+    /// of that with its disk, and their keys with its own.
+    pub(super) fn send_exit_notice(&mut self, room: &Room, server: ServerId) {
+        let state = match room.get_access() {
+            Some(Access::Direct) => room.state.clone(),
+            _ => {
+                RoomState { members: room.state.list_server_members(server).cloned().collect(), ..RoomState::default() }
+            }
+        };
+        if state.count_exits(server) > 0 {
+            let key = RoomKey { secret: self.rng.random(), epoch: UNUSABLE_EPOCH, holders: Vec::new() };
+            self.send_grant(
+                &mut Room { keys: vec![key], ..Room::new(room.id) },
+                0,
+                0,
+                &[server],
+                state,
+                Priority::Normal,
+            );
+        }
+    }
+
     /// Sends `servers` the key at `key_index`, up to `other_key_count` other keys starting with the oldest, and `state`.
     fn send_grant(
         &mut self,
