@@ -100,6 +100,16 @@ impl Directory {
         }
     }
 
+    /// Returns whether this server has wrapped a key for itself alone, under a private key that it no longer has.
+    pub(super) fn has_unreadable_local_grant(&self, store: &mut Store) -> bool {
+        let own_ids =
+            self.pending_messages.keys().filter(|(hint, id)| *hint < FIRST_ROOM_HINT && id.log.origin == self.server);
+        own_ids.filter_map(|&(_, id)| store.read_message(id)).any(|message| {
+            message.addressing.recipients.is_empty()
+                && Envelope::parse(&message).is_some_and(|envelope| !envelope.wrapped_keys.is_empty())
+        })
+    }
+
     /// Asks for the keys of the pending messages whose delay has passed.
     pub(super) fn request_keys(&mut self, now: Instant, store: &mut Store) {
         let fingerprint = get_fingerprint(&self.pairwise_keys.get_own_public_key());

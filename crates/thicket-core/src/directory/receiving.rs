@@ -102,8 +102,14 @@ impl Directory {
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
         self.merge_private_state(&mut room, message, state.description.is_some(), difference);
-        if message.addressing.recipients == [self.server] && state.has_server(origin) && !room.has_server(origin) {
-            self.report_exit(&room, origin, secret);
+        // A pending record is processed repeatedly, so it gets no answer.
+        let is_final = obstacle.is_none() && room.get_description().is_some();
+        if is_final
+            && message.addressing.recipients == [self.server]
+            && state.has_server(origin)
+            && !room.has_server(origin)
+        {
+            self.send_exit_notice(&room, origin);
         }
         let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty();
         if message.kind.is_chat() && origin != self.server && !self.is_recovering() {

@@ -239,7 +239,8 @@ impl Directory {
         let needs_own_key =
             room.is_signed() && epoch.is_some_and(|epoch| epoch != derive_epoch(&RoomState::default(), &self.roster));
         let is_usable = |key: &RoomKey| {
-            epoch.is_none_or(|epoch| key.epoch == epoch) && (!needs_own_key || key.has_holder(self.server))
+            epoch.map_or(key.epoch != UNUSABLE_EPOCH, |epoch| key.epoch == epoch)
+                && (!needs_own_key || key.has_holder(self.server))
         };
         let candidates = room.keys.iter().enumerate().filter(|(_, key)| is_usable(key));
         if let Some((index, _)) = candidates.max_by_key(|(_, key)| epoch.map(|_| key.holders.len())) {
@@ -257,8 +258,8 @@ impl Directory {
         self.send_grant(room, key_index, MAX_GRANTED_KEYS, servers, state, priority);
     }
 
-    /// Tells `server` that it is no longer in `room`, under a key that decrypts nothing else. It may have lost the records
-    /// of that with its disk, and their keys with its own.
+    /// Tells `server` that it is no longer in `room`, under a key that decrypts nothing else. It may have missed the records
+    /// of that, or have lost their keys.
     pub(super) fn send_exit_notice(&mut self, room: &Room, server: ServerId) {
         let state = match room.get_access() {
             Some(Access::Direct) => room.state.clone(),
@@ -370,19 +371,6 @@ impl Directory {
             self.send_enclosed_messages(&mut room, &servers, &messages);
         }
         self.save_room(now, store, room);
-    }
-
-    /// Sends `server`, which has the key `secret` and takes itself for a member, the marks that have ended its membership.
-    pub(super) fn report_exit(&mut self, room: &Room, server: ServerId, secret: Secret) {
-        let state =
-            RoomState { members: room.state.list_server_members(server).cloned().collect(), ..Default::default() };
-        self.actions.extend(split_state(state).into_iter().map(|part| {
-            Action::Send(Outgoing {
-                real_room: room.id,
-                encryption: Some(Encryption { secret, wraps_key: false, is_author_known: true }),
-                ..Outgoing::from_record(RoomId::UNDISCLOSED, &Record::Private(part), Priority::Normal, vec![server])
-            })
-        }));
     }
 
     fn send_enclosed_messages(&mut self, room: &mut Room, servers: &[ServerId], messages: &[Arc<Message>]) {

@@ -218,7 +218,7 @@ impl RoomChecker {
     }
 
     /// Checks the order of each timeline, and that a private text is encrypted on every disk and shown only in its room.
-    pub fn check_history(&self, simulator: &Simulator) -> Result<(), String> {
+    pub fn check_history(&self, simulator: &Simulator, withdrawn_ids: &BTreeSet<MessageId>) -> Result<(), String> {
         let has_disk_loss = simulator.get_scenario().faults.iter().any(|fault| fault.is_disk_loss());
         let may_be_late = has_disk_loss || self.has_new_keys;
         for server in list_servers(simulator) {
@@ -235,6 +235,8 @@ impl RoomChecker {
                     ));
                 }
                 let has_exit = self.exited_servers.contains(&(text.room, server));
+                // A signed room shows a tombstone only once its withdrawal has arrived.
+                let may_be_late = may_be_late || text.is_signed && withdrawn_ids.contains(&id);
                 if text.servers.contains(&server) && delivery != Delivery::InOrder && !may_be_late && !has_exit {
                     return Err(format!("{server:?} shows message {id} as {delivery:?}, although no disk was lost"));
                 }

@@ -83,7 +83,7 @@ pub(super) fn run_room_changes(simulator: &mut Simulator, seed: u64) -> Result<(
     }
     let text_ids = Vec::from_iter(driver.sent_texts.iter().map(|(order, _)| order.id));
     driver.relations.check_disks(driver.simulator, &text_ids).map_err(FuzzFailure::Rooms)?;
-    driver.checker.check_history(driver.simulator).map_err(FuzzFailure::Rooms)
+    driver.checker.check_history(driver.simulator, &driver.relations.list_withdrawn_ids()).map_err(FuzzFailure::Rooms)
 }
 
 impl RoomDriver<'_, '_> {

@@ -8,6 +8,7 @@ use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::{self, NodeFault, Room};
 use thicket_sim::simulator::{Simulator, SimulatorOptions};
 
+use crate::nets::build_fed_net;
 use crate::support::*;
 
 const USER: &str = "amina";
@@ -136,6 +137,27 @@ fn scenario_room_is_created_at_run_time_and_delays_sends_until_the_join() {
 }
 
 #[test]
+fn small_room_works_between_stations_of_a_net_and_servers_with_links() {
+    let mut scenario = build_fed_net();
+    // Server 2 has only links, and servers 3 to 7 have only the net.
+    for (index, nodes) in [vec![3, 4], vec![5, 2], vec![2, 6, 7]].into_iter().enumerate() {
+        scenario.rooms.push(Room { created_at_s: Some(START_S), ..Room::new(format!("crew-{index}"), nodes.clone()) });
+        for node in nodes {
+            scenario.add_room_message(
+                START_S + 1.0,
+                node,
+                scenario.rooms.len() - 1,
+                scenario::Priority::Normal,
+                "private",
+            );
+        }
+    }
+    scenario.add_node_fault(START_S + 900.0, Some(30.0), 4, NodeFault::Wipe);
+    let (result, _) = run_scenario(&scenario);
+    assert_eq!((result.replies.ack, result.replies.error), (7, 0));
+}
+
+#[test]
 fn fixed_room_fuzz_seeds_pass() {
     assert_seeds_pass(0..100, FuzzMode::Rooms);
 }
@@ -183,5 +205,12 @@ fn assert_recovery_after_disk_loss_with_neighbor(fault: NodeFault, cut_duration_
         let timeline = simulator.get_disk(5).contents.get_timeline();
         let is_shown = |delivery| timeline.contains(&TimelineEntry::Message(id, delivery));
         assert!(is_shown(Delivery::InOrder) != is_shown(Delivery::History), "seed={seed}");
+    }
+}
+
+#[test]
+fn exit_stays_in_force_when_disk_and_server_key_are_lost_together() {
+    for seed in [159, 1271, 1487, 2411, 3090, 3660] {
+        assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
     }
 }
