@@ -21,3 +21,9 @@ An origin used one tree, so all its messages entered a server over one link whil
 | 10 | 37.8, 37.8, 41.4, 40.8 | 92, 73, 174, 106 |
 
 Ten are kept. More were not tried.
+
+## An origin near the threshold
+
+In a run of `long-fades` on 60 real processes, one origin started and stopped spreading five times in an hour, which named 55 logs. Spreading began at
+30 s of excess and ended at 0, so a quiet half minute undid it. It now lasts at least 15 minutes. In the simulator, on six seeds of that scenario, the p99 stayed at
+199 s, and the worst server's fell from 417 to 354 s on average.
