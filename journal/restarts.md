@@ -18,6 +18,14 @@ about 1,200 sends.
 | Headers that also name the 4th, 16th, ... log back | Built. An empty disk needs a logarithmic number of round trips to find all logs, where it needed two for each |
 | Forget settled logs | Not built. A start that does send still costs every server up to 500 bytes for ever |
 
+The cost therefore still grows with the starts that send. In a star of four servers on 1,200 bps links, this is the time from a wipe until an origin's next message is shown:
+
+| The origin's messages | Without restarts | With 1,000 restarts |
+|---|---|---|
+| 1 | 25 s | 28 s |
+| 200, each in its own start | 47 s | 115 s |
+| 1,000, each in its own start | 124 s | 288 s |
+
 ## Resuming the trees
 
 `blackout --duration-s 3000`, p99 on tuning seeds 1 to 4. Each row removes one part.
@@ -53,3 +61,16 @@ The last two are from a later commit of main, and were not kept: the gain is nea
 **What remains** is mostly the new log of each origin: a `Name`, an `Open`, a `Want` and a header for every server, and a request for the end
 of the old log. That is about 350 bits for each pair of servers, or 6 minutes of a 300 bps link. A record that moves a stream on to the
 successor of its log should save about half. It was not built.
+
+## The size of the core
+
+The aim was a core that is 2,000 lines smaller. The 15 commits that delete and restructure removed 818 lines of `thicket-core` on balance, or 824 without tests.
+
+| Commits | Lines |
+|---|---|
+| Deleted: the detours and the hold after a start (ca6e05d), scoped requests (cac87ab), prefetching (1149683), the cryptographic shims (6db06ae), failure notices (bc4294f), two pauses (0e640b7) | -1,619 |
+| Restructured: logs and replication, with the bounded wait and unit tests (83b5261) | -80 |
+| Restructured: trees, with unit tests (e6e792d), links (002f1ae), the token bucket (b62f80e), the majority (08fdd2a), the import cycles (d2715ce) | +514 |
+| Standard names (f0c8f03), wire version 7 with named timers (30a20c8), late frames (d36f141) | +367 |
+
+Narrow interfaces cost lines where the shared context had cost none, and the lineage records stayed.

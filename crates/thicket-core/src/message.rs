@@ -392,6 +392,9 @@ pub struct Addressing {
     pub signature: Option<Box<Signature>>,
 }
 
+/// The assumed size of a message on the wire, with its header.
+pub(crate) const TYPICAL_MESSAGE_BITS: usize = 160;
+
 pub const SIGNATURE_BYTES: usize = size_of::<Signature>();
 
 /// The two halves of an Ed25519 signature.

@@ -16,7 +16,7 @@ use crate::link::recovery::receive_window::Rejection;
 use crate::link::session::cipher::{FrameCipher, derive_random_fraction};
 use crate::link::session::handshake::{HandshakeOutcome, Handshaker};
 use crate::link::tuning::*;
-use crate::message::Payload;
+use crate::message::{Payload, TYPICAL_MESSAGE_BITS};
 use crate::status::{BitClass, LinkCounters};
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;

@@ -23,7 +23,6 @@ pub const MAX_DATAGRAM_BYTES: usize = 1400;
 pub const UNRESTRICTED_DATAGRAM_BYTES: usize = 240;
 /// Whatever interval the peer requests, data waits at most this long after its modem has received the previous frame.
 pub const MAX_FRAME_GAP_S: f64 = 15.0;
-pub const TYPICAL_MESSAGE_BITS: usize = 160;
 /// A link or modem that spends more of its time on frames with content has none to spare for parity.
 pub const MAX_PARITY_UTILIZATION: f64 = 0.7;
 /// The dial interval is multiplied by a random factor: one after this node's initiation, and a larger one after the peer's.

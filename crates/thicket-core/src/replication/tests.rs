@@ -120,6 +120,18 @@ fn answer_skips_other_rooms_but_not_unknown_numbers() {
 }
 
 #[test]
+fn live_message_takes_unsent_header_into_the_queue() {
+    let [with_header, without_header] = [0, 1].map(|start| {
+        let mut fixture = Fixture::new(&[(0, OTHER_ROOM), (1, CHILD_ROOM), (2, CHILD_ROOM)]);
+        fixture.receive_want(start..OPEN_END);
+        fixture.replicator.peers[&CHILD].scheduler.count_queued_bits()
+    });
+    // The three have the same size, and the header is queued once.
+    assert!(without_header > 0);
+    assert_eq!(2 * with_header, 3 * without_header);
+}
+
+#[test]
 fn filtered_range_at_open_end_waits_until_peer_needs_it() {
     let mut fixture = Fixture::new(&[(0, OTHER_ROOM), (1, OTHER_ROOM)]);
     fixture.receive_want(0..OPEN_END);

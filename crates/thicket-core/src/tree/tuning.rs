@@ -81,8 +81,7 @@ pub const OVERLOAD_EXPONENT: f64 = 3.0;
 pub const ROUND_SHARE: f64 = 0.43;
 /// It also waits for as many messages as the utilization, up to this.
 pub const MAX_MESSAGES_AHEAD: f64 = 1.5;
-/// The assumed size of a message with its header.
-pub const MESSAGE_BITS: f64 = 160.0;
+pub const MESSAGE_BITS: f64 = crate::message::TYPICAL_MESSAGE_BITS as f64;
 
 // Loads of links and modems: `loads`.
 

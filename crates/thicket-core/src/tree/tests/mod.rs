@@ -1,3 +1,4 @@
+mod absence;
 mod network;
 mod outages;
 
