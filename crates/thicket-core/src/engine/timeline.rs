@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Engine;
 use crate::event::Event;
 use crate::log::{LogIndex, Release};
-use crate::message::{Delivery, Gap, Message};
+use crate::message::{Delivery, Gap, Message, MessageKind};
 use crate::range_set::RangeSet;
 use crate::storage::Store;
 use crate::time::Instant;
@@ -39,12 +39,12 @@ impl Engine {
 
     pub(super) fn show_message(&mut self, now: Instant, store: &mut Store, message: Arc<Message>, delivery: Delivery) {
         let Some(message) = self.apply_released_message(store, message) else { return };
-        if store.run_operation(|storage| storage.show_message(&message, delivery)) {
-            if message.kind.is_acknowledgement() {
-                self.receive_acknowledgement(now, store, &message);
-            }
-            self.events.push(Event::Shown(message, delivery));
+        let is_new = store.run_operation(|storage| storage.show_message(&message, delivery));
+        // After a repair, the timeline may have a message whose acknowledgements were lost.
+        if message.kind.is_acknowledgement() && (is_new || message.kind != MessageKind::ACKNOWLEDGEMENT_QUERY) {
+            self.receive_acknowledgement(now, store, &message);
         }
+        self.events.extend(is_new.then_some(Event::Shown(message, delivery)));
     }
 
     /// Shows the parts of `gap` that are in no earlier gap.

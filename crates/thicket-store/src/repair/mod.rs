@@ -123,8 +123,16 @@ impl Repair {
         if self.report.incomplete_tables.contains("state") && !has_lost_only_log_states(&source) {
             self.report.lost_message_count = None;
         }
-        // It then also passes every room record to the directory again.
-        if self.report.lost_message_count.is_none() || self.report.incomplete_tables.contains("directory") {
+        // A lost message is indexed again when it returns, under a new row ID.
+        self.target.execute_batch(
+            "DELETE FROM relations WHERE message NOT IN (SELECT id FROM messages);
+             DELETE FROM acknowledgements WHERE carrier NOT IN (SELECT id FROM messages)",
+        )?;
+        // It then also releases every message again, from which it derives these tables.
+        let is_incomplete = |table| self.report.incomplete_tables.contains(table);
+        if self.report.lost_message_count.is_none()
+            || ["directory", "relations", "acknowledgements"].into_iter().any(is_incomplete)
+        {
             self.target.execute("DELETE FROM state", [])?;
         }
         recovery::secure_repaired_database(&self.target, &self.report)?;
