@@ -7,6 +7,7 @@ from federation import CONFIGURED_ROOMS
 from removals import OUTSIDER, SUCCESSOR
 
 STORAGE_RECOVERY_TIMEOUT_S = 10  # On the protocol's clock; docs/operations.md states "within seconds".
+RECOVERY_LAG_S = 2  # Real time from the end of catching up to the deletion of the discarded messages' keys.
 # How often a disk loss may invalidate every token. A rollback first loses the newer ones, and later revokes the others.
 RENEWAL_COUNTS = {"wipe": 0, "restore_without_database": 1, "rollback": 2}
 
@@ -64,7 +65,14 @@ class AccessChecks(RecordAnalysis):
                 and attempt["server"] in self.find_recovering_servers(attempt["start"], attempt["end"])
             )
             expected_statuses = (0, 403, 404) if attempt.get("has_left") else (0, 201)
-            is_explained = is_busy or is_disk_full or is_closed
+            first = self.attempts_by_body[attempt["body"]][0]
+            is_discarded = (
+                status == 503
+                and self.is_write_lost(attempt["server"], first["start"], attempt["start"], attempt["end"])
+                and first is not attempt
+                and attempt["server"] in self.find_recovering_servers(attempt["start"] - RECOVERY_LAG_S, attempt["end"])
+            )
+            is_explained = is_busy or is_disk_full or is_closed or is_discarded
             if status not in expected_statuses and not (is_explained or self.is_access_lost(attempt)):
                 yield f"unexpected reply: {attempt}"
 

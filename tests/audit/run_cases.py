@@ -103,6 +103,21 @@ def test_restore_refuses_to_drop_own_messages(servers, _links):
     assert "--discard-unsent" in assert_refusal(servers["f"], "restore", path)
 
 
+def test_retry_of_message_that_restore_discarded_is_delivered(servers, links):
+    server, request = servers["f"], dict(key="order", room="medical", body="order", priority="normal")
+    wait_for_catch_up(server)
+    path, links[-1].cut_count = server.create_backup(), 1
+    assert submit_http_message(server, request)[0] == 201
+    server.kill_process()
+    server.run_command("restore", "--discard-unsent", path)
+    server.start_process()
+    wait_until(lambda: get_status(server), "restart")
+    assert submit_http_message(server, request)[0] == 503, "a destroyed message was acknowledged"
+    links[-1].cut_count = 0
+    wait_until(lambda: submit_http_message(server, request)[0] == 201, "acceptance of the retry")
+    wait_until(lambda: list_bodies(servers["a"]) == ["order"], "delivery at a")
+
+
 def test_restore_refuses_backup_of_other_server(servers, _links):
     wait_for_catch_up(servers["e"])
     servers["f"].kill_process()

@@ -87,6 +87,7 @@ impl Sender {
     }
 
     /// Returns the message that the user sent with the idempotency key `key`, and its room if that is still known.
+    /// A message that a restore may have destroyed is left out.
     pub async fn find_sent_message(
         &self,
         session: &Session,
@@ -99,7 +100,7 @@ impl Sender {
             let sent = messages::find_by_key(connection, &user, &key_scope, &key)?;
             sent.map(|sent| messages::find_room(connection, sent.id).map(|room| (sent, room))).transpose()
         });
-        query.await
+        Ok(query.await?.filter(|(sent, room)| sent.is_forwarded || room.is_some()))
     }
 
     /// Returns once the message and its idempotency key are durable. A retry succeeds even if a first attempt would now
@@ -145,13 +146,14 @@ impl Sender {
         let payload = payload.map_err(|error| Error::Invalid(format!("body: {error}")))?;
 
         let server_id = self.context.server_id;
-        let operation = move |node: &mut SqliteNode, now| -> Result<SentMessage, SendError> {
+        let operation = move |node: &mut SqliteNode, now| -> Result<Option<SentMessage>, SendError> {
             if let Some(key) = &idempotency_key
                 && let Some(sent) = node
                     .get_storage_mut()
                     .read(|connection| messages::find_by_key(connection, &user, &key_scope, key))?
             {
-                return Ok(sent);
+                let room = node.get_storage_mut().read(|connection| messages::find_room(connection, sent.id))?;
+                return Ok((sent.is_forwarded || room.is_some()).then_some(sent));
             }
             let draft = Draft { room, kind, priority, user: user.clone(), payload };
             let id = match relation {
@@ -175,9 +177,14 @@ impl Sender {
                 let position = timeline::find_position(connection, id)?;
                 position.map_or(Ok(()), |position| messages::insert_decoded_body(connection, position, &body))
             })?;
-            Ok(sent)
+            Ok(Some(sent))
         };
         let result = self.context.node.call(operation).await?;
-        result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))
+        // Once the server has caught up, the message has returned or its key is deleted.
+        result.map_err(|error| Error::from_send_error(error, self.context.node.get_clock()))?.ok_or_else(|| {
+            let message =
+                "a restore has discarded the message of this idempotency key; retry when the server has caught up";
+            Error::Unavailable(message.to_owned())
+        })
     }
 }
