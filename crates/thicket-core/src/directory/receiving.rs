@@ -220,6 +220,9 @@ impl Directory {
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
         let previous_servers = room.list_servers();
         room.state.merge(&difference);
+        // Only a room's creation goes to all of its servers, so this one was invited later.
+        room.local.is_compared |=
+            is_whole_state && room.list_servers().into_iter().any(|server| !room.is_recipient(server, message));
         // The origin has missed what this server sent while it seemed to have left, and no inviter makes up for that.
         if was_origin_absent && origin != self.server && room.has_server(origin) && room.has_server(self.server) {
             room.local.outdated_servers.insert(origin);

@@ -209,6 +209,11 @@ fn assert_recovery_after_disk_loss_with_neighbor(fault: NodeFault, cut_duration_
 }
 
 #[test]
+fn last_invited_server_takes_part_in_the_comparison() {
+    assert_seeds_pass(5283..5284, FuzzMode::Nets);
+}
+
+#[test]
 fn exit_stays_in_force_when_disk_and_server_key_are_lost_together() {
     for seed in [159, 1271, 1487, 2411, 3090, 3660] {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
