@@ -39,12 +39,16 @@ On the reduced scenario, the ordered overlap alone took the mean of four seeds f
 that waits for one full slot delays the next, and two waiting modems start together. For the same reason overlap after a slot with a
 reported demand lost (121 s), and spare parity now stays out of the overlapped time.
 
-These gained nothing, each alone: frames of 1,000 bits, spare repair frames, scaling repairs by the expected loss, scaling parity with
+These gained nothing, each alone: frames of 1,000 bits, whole spare frames in a repair, scaling repairs by the expected loss, scaling parity with
 the number of stations, other powers for the frame size (0.15, 0.35), bursts of up to eight frames on slow nets, a report every 120 s,
 and two repeats of each acknowledgement in place of three.
 
 The worst server is always one of the 24 camps behind two nets, on 100 or 150 bps. A frame there has 24 symbols and a 23% header, the
 offered load is two thirds of the burst, and repair needs the other third. One unlucky series of fades then costs three cycles of 65 s.
+The mean p99 of the six worst servers fell from 283 s to 234 s with shorter slots on slow nets and the plan in fewer frames, mostly
+from the slots. A reserve in each repair, with bursts of seven frames, left that mean at 231 s, and kept the worst server under 300 s on
+seven of eight seeds in place of six, which is within the noise. Reading a stream out of order would help more, but items would then
+have to do without the stream's tables.
 
 ## Bugs that looked like slowness
 
@@ -67,6 +71,7 @@ The fuzzer and `nets` itself found these. Each left a message undelivered, or de
 - A header that was deferred stayed marked as queued when its live range restarted.
 - A child answered a query once, and not with what it received later.
 - A child that heard its parent, but was not heard, stayed its child for ever.
+- A child waited for an overtaken header from a parent that had stopped pushing the log.
 - Only a child held the messages of a dead origin, and children never announced logs that were not behind them.
 
 ## Takeover

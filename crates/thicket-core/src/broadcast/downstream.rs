@@ -191,13 +191,14 @@ impl Downstream {
         };
         let (state, is_sole_holder) = (&view.logs[log].state, is_sole_holder(view, log));
         if goes_up {
+            let was_live = self.outgoing.live.contains_key(&log);
             self.outgoing.stop_live(log);
             let request = self.outgoing.requests.get(&log).filter(|request| request.sequences.is_open());
             let supplier = self.children.find_supplier(view.logs[log].id.origin).map_or(0, |station| 1 << station);
             let is_requested =
                 request.is_some_and(|request| self.children.get_audience() & !(request.audience | supplier) == 0);
             let is_new = self.announced_ends.insert(log, state.known_end) != Some(state.known_end);
-            if is_new && !is_requested && view.logs[log].needs_announcement() {
+            if was_live || is_new && !is_requested && view.logs[log].needs_announcement() {
                 self.outgoing.control.push_back(Control::Extent(log));
             }
             return;

@@ -37,6 +37,9 @@ impl Incoming {
         let expected = self.logs.entry(log).or_default();
         (expected.is_named, expected.known_end) = (true, expected.known_end.max(end));
         expected.is_announced_only = !is_live && (end > 0 || expected.is_announced_only);
+        if expected.is_announced_only {
+            expected.overtaken = RangeSet::default();
+        }
         if is_live {
             (expected.live_end, expected.overtaken) = (Some(end), RangeSet::default());
             self.has_announced |= end > 1;

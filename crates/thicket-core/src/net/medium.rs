@@ -18,15 +18,16 @@ pub struct Medium {
 
 impl Medium {
     pub fn new(config: &NetConfig) -> Self {
-        let scale = (config.bps / REFERENCE_BPS).powf(SIZE_POWER);
+        let scale_bytes = |bits: f64, power| (bits * (config.bps / REFERENCE_BPS).powf(power) / 8.0) as usize;
         // A modem with fixed frames takes as long for a part of a block as for all of it.
         let fill_block = |datagram_bytes: usize| {
             let wire_bytes = (datagram_bytes + config.frame_overhead_bytes).next_multiple_of(config.block_bytes);
             (wire_bytes - config.frame_overhead_bytes).min(config.mtu_bytes)
         };
         let min_bytes = crate::config::get_min_net_mtu_bytes(config.stations.len());
-        let max_datagram_bytes = fill_block(((MAX_FRAME_BITS * scale / 8.0) as usize).max(min_bytes));
-        let base_bytes = fill_block((TYPICAL_HEADER_BYTES + (BASE_SLOT_BITS * scale / 8.0) as usize).max(GRANT_BYTES));
+        let max_datagram_bytes = fill_block(scale_bytes(MAX_FRAME_BITS, FRAME_SIZE_POWER).max(min_bytes));
+        let base_bytes =
+            fill_block((TYPICAL_HEADER_BYTES + scale_bytes(BASE_SLOT_BITS, SLOT_SIZE_POWER)).max(GRANT_BYTES));
         Self {
             config: config.clone(),
             latency_s: config.latency.as_secs_f64(),

@@ -1,8 +1,9 @@
 //! The constants of a net's policy. `journal/radio-nets.md` has the measurements behind them.
 
-/// The rate for which the sizes below are given. They scale with this power of a net's rate.
+/// The rate for which the sizes below are given. Frames and slots scale with these powers of a net's rate.
 pub const REFERENCE_BPS: f64 = 1200.0;
-pub const SIZE_POWER: f64 = 0.25;
+pub const FRAME_SIZE_POWER: f64 = 0.25;
+pub const SLOT_SIZE_POWER: f64 = 0.45;
 /// A longer frame spends less on headers, but is lost to bit errors more often and delays urgent messages.
 pub const MAX_FRAME_BITS: f64 = 1968.0;
 /// What a slot holds besides a header when its station has reported no demand.
@@ -64,7 +65,7 @@ pub const OVERLAP_START_CYCLES: u32 = 5;
 /// A parent drops a child that has missed this many of its reports or heartbeats. Joining again costs minutes.
 pub const CHILD_TIMEOUT_COUNT: f64 = 8.0;
 /// On a slow net the longest burst has this many frames.
-pub const MAX_BURST_FRAMES: f64 = 5.0;
+pub const MAX_BURST_FRAMES: f64 = 7.0;
 /// The first slot starts only after this many frames of the burst can have arrived, and this time more.
 pub const PLAN_FRAMES: f64 = 1.5;
 pub const PLAN_MARGIN_S: f64 = 0.5;
@@ -84,6 +85,10 @@ pub const BURST_HORIZON: f64 = 0.8;
 pub const SLOT_HORIZON_CYCLES: f64 = 1.5;
 /// The share that a receiver is assumed to get of the repair symbols that were on their way when it reported.
 pub const IN_FLIGHT_SHARE: f64 = 0.5;
+/// A repair is longer by this many symbols, and by twice as many if it follows one that has failed.
+pub const REPAIR_RESERVE_SYMBOLS: usize = 12;
+/// After the first two frames of a turn, one in this many has the plan.
+pub const PLAN_FRAME_INTERVAL: usize = 3;
 /// An idle relay sends at this multiple of the coordinator's interval.
 pub const RELAY_INTERVAL_COUNT: f64 = 3.0;
 /// A new stream to children waits for at most this many cycles for the stations that had another parent.

@@ -209,6 +209,10 @@ impl NetStation {
     fn check_plan(&self, now: Instant) -> (bool, bool) {
         let is_source = self.election.is_coordinator() || self.neighbors.has_followers(now, &self.medium);
         let has_plan = (is_source || self.owed_plan_count > 0) && !self.election.is_orphan(now, &self.medium);
+        let has_plan = has_plan
+            && (self.turn_frame_count < 2
+                || self.turn_frame_count.is_multiple_of(PLAN_FRAME_INTERVAL)
+                || self.planner.cycle_count <= STARTUP_CYCLES);
         let is_beacon_due = now.get_seconds_since(self.plan_sent_at) >= self.get_regular_interval_s();
         let is_changed =
             self.election.schedule.as_ref().is_some_and(|schedule| {

@@ -146,7 +146,10 @@ impl StreamSender {
         let in_flight_count: usize = self.frames.range(settled_count..).map(|frame| frame.redundant_count).sum();
         let lacking_count =
             (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
-        receiver.owed_count = if deficit == 0 { 0 } else { lacking_count };
+        // Each failed repair holds all later messages for another cycle, so a repair has a reserve.
+        let is_stalled = receiver.reported_deficit > 0 && next < receiver.reported_end;
+        let reserve_count = REPAIR_RESERVE_SYMBOLS << u32::from(is_stalled);
+        receiver.owed_count = if deficit == 0 { 0 } else { lacking_count + reserve_count };
         (receiver.reported_end, receiver.reported_deficit) = (seen_end.max(settled_end), deficit);
         let acknowledged = std::mem::replace(&mut receiver.next, next) - self.start..next - self.start;
         self.release_symbols();
