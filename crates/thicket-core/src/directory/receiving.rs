@@ -215,6 +215,8 @@ impl Directory {
         if difference.is_empty() {
             return;
         }
+        // A late invitee has seen no invitation after its own, and would otherwise break the ring of comparisons.
+        room.local.is_compared |= is_whole_state && room.get_description().is_some();
         let own_entry = difference.find_member(&UserId::from_server(self.server));
         let has_lost_subscription = own_entry.is_some_and(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]));
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
