@@ -78,8 +78,10 @@ impl Children {
 
     /// An origin that has lost its disk gets back the messages of all rooms.
     pub fn find_requested_rooms(&self, view: &View, audience: u32, log: LogIndex) -> Arc<RoomSet> {
-        let is_for_origin =
-            self.find_supplier(view.logs[log].id.origin).is_some_and(|station| audience >> station & 1 == 1);
+        // While the origin moves, two children can both claim it.
+        let is_for_origin = self.by_station.iter().any(|(&station, child)| {
+            audience >> station & 1 == 1 && child.interest.contains_server(view.logs[log].id.origin)
+        });
         if is_for_origin || is_sole_holder(view, log) && has_unsent_messages(view, log) {
             return RoomSet::get_universal().clone();
         }
