@@ -69,3 +69,9 @@ queue of the faded link alone would miss the links that take over from it. So a 
 discounts that much delay for a limited time. An overload grows beyond the discount.
 
 Random loss makes long silences on idle links, and reacting to them raised an idle link's use from under 2% to 2.3%. Without traffic only an unresponsive link is a stall.
+
+## Real processes
+
+`long-fades` with 60 servers, seed 21, ran once on real processes in real time at 2759ad3. Its p99 was 289 s and its worst server's 1,415 s, with nothing refused and no violation. On 24 seeds of the simulator they were 186 to 267 s and 319 to 688 s, so
+it lay outside their spread. Of the 858 deliveries over 700 s, 848 were of one origin that sent a tenth of all messages, in the first 20 minutes; later windows had a p99 of 160 to 299 s. Its messages were held behind ones that
+arrived 400 to 1,600 s late. We did not find the hop at fault. The same run showed that [spreading](spreading.md#an-origin-near-the-threshold) flapped.

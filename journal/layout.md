@@ -69,3 +69,14 @@ With 1,100 s of traffic on those seeds:
 | No layout | 46/501, 45/271, 54/540 |
 | Names never wait | 42/593, 40/540, 45/595 |
 | No queues as stalls | 40/397, 40/160, 44/387 |
+
+Names used to wait in the order of their logs. A thin camp shares large rooms with well under all origins, so those now go first, and only 8 names are in flight once there is traffic.
+With 700 s of traffic and 32 trees on seeds 22 and 23, that took the worst server from 319 and 345 s to 114 and 318 s, and the mean of the ten worst from 208 to 140 s.
+
+A trace of seed 23 showed what remains. The trees start from a guess of each room's traffic, and the busiest room has several times its guess. A few thin links are then overloaded twofold when the traffic begins, and each
+move that corrects this costs requests for 62 logs. A guess 55% higher, estimates that adapt three times as fast, and no queues as stalls each left the worst server between 190 and 350 s.
+
+## Roots with one link
+
+Fuzz seed 3000594 never delivered. In a star whose links had small allowances, some planned roots were leaves. Each exhausted allowance changed a root, and the records of that change exhausted other
+allowances. A server with one link is no longer a candidate. It was never a good root, since every message must cross its one link.

@@ -234,3 +234,23 @@ restart, but a room with no other member would stop that position for ever, and 
 
 `Backlog::update_positions` looked like a duplicate of the save in `remove_forwarded`. Without it, a node that had got 10 messages back
 after a disk loss counted all 10 as unsent at its next start, so it stays.
+
+## Relay death with the same victims
+
+`relay-death` kills whichever relay is busiest, so two designs face different faults. On seeds 21 to 23 the worst window was 522, 474 and 88 s, against 114, 280 and 174 s at 574a35f, which
+looked like a large regression. We then fixed the victims as four gateways with much HF capacity, and stopped sends at 3,000 s:
+
+| Worst window of bystanders, seeds 21 to 26 | | Geometric mean |
+|---|---|---|
+| 574a35f | 350, 106, 89, 148, 238, 73 | 143 |
+| Before the changes below | 422, 97, 79, 125, 260, 73 | 141 |
+| One move every 40 s away from a queue | 251, 114, 91, 153, 194, 73 | 134 |
+| No queues as stalls | 308, 98, 92, 151, 232, 73 | 139 |
+| A lead for messages with a large subtree beyond the link | 422, 93, 96, 129, 248, 70 | 143 |
+| The [new feedback](capacity.md), silence after 0.6 timeouts of one request, and leaving after 10 s | 330, 68, 80, 121, 178, 64 | 117 |
+| That, and a lead for a message's age | 373, 86, 77, 142, 245, 66 | 134 |
+
+So there was no regression. Where the window is long, the dead gateway has left a group of camps behind a cut that their rooms fill to nearly 80%, which the checker still counts as bystanders. That is the load of
+`peak` at about 11 messages/s, with the outage's backlog on top. Where it is short, a trace showed 38 s from the death to the first graft, and 25 to 40 s more while subtrees turned around, one round trip a hop.
+
+Silence after 0.6 timeouts raised false alarms on a link without any loss, which the jitter test caught. It now takes a whole timeout, which saves 9 s instead of 15 s.
