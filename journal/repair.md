@@ -254,3 +254,4 @@ So there was no regression. Where the window is long, the dead gateway has left 
 `peak` at about 11 messages/s, with the outage's backlog on top. Where it is short, a trace showed 38 s from the death to the first graft, and 25 to 40 s more while subtrees turned around, one round trip a hop.
 
 Silence after 0.6 timeouts raised false alarms on a link without any loss, which the jitter test caught. It now takes a whole timeout, which saves 9 s instead of 15 s.
+Leaving after 10 s applies only to dedicated links. On `radio`, seeds 21 to 26, it raised the p99 from 374 to 409 s.

@@ -5,7 +5,6 @@ use rustc_hash::FxBuildHasher;
 
 use super::interest::GraftHistory;
 use super::metric::INTERVAL_SCALE;
-use super::tuning::*;
 use super::{ALL_TREES, Action, Forest, LinkProfile};
 use crate::message::{LinkId, RoomId, ServerId};
 use crate::time::Instant;
@@ -68,13 +67,6 @@ pub(super) struct Neighbor {
     /// The run-time rooms in the order in which this node's grafts, and the peer's, first mentioned them.
     pub own_rooms: IndexSet<RoomId, FxBuildHasher>,
     pub peer_rooms: IndexSet<RoomId, FxBuildHasher>,
-}
-
-impl Neighbor {
-    /// Returns by how much the expected rest of a silence exceeds the time that a change of parent takes.
-    pub fn estimate_stall_s(&self) -> f64 {
-        SILENCE_STALL_FACTOR * (self.remaining_silence_s - FAILOVER_S).max(0.0)
-    }
 }
 
 impl Forest {

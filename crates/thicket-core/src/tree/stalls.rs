@@ -30,7 +30,9 @@ impl Forest {
     /// Returns the stall on the path from the root of tree `index` through the neighbour on `link`.
     pub(super) fn get_stall_s(&self, index: usize, link: LinkId) -> f64 {
         let neighbor = &self.neighbors[&link];
-        decode_stall_s(neighbor.routes[index].stall.level).max(neighbor.estimate_stall_s())
+        let failover_s = if self.links[&link].is_dedicated() { DEDICATED_FAILOVER_S } else { FAILOVER_S };
+        let silence_stall_s = SILENCE_STALL_FACTOR * (neighbor.remaining_silence_s - failover_s);
+        decode_stall_s(neighbor.routes[index].stall.level).max(silence_stall_s)
     }
 
     /// Returns the length of the outage that stalls this node's path in tree `index`, or 0.

@@ -233,7 +233,8 @@ pub const MOVED_TIMEOUT_S: f64 = 60.0;
 // Stalled paths: `stalls`.
 
 /// The stall of a silent link is its expected rest, less the time that a change of parent takes, times the factor.
-pub const FAILOVER_S: f64 = 10.0;
+pub const FAILOVER_S: f64 = 20.0;
+pub const DEDICATED_FAILOVER_S: f64 = 10.0;
 pub const SILENCE_STALL_FACTOR: f64 = 4.0;
 /// The stall of a dedicated link with a queue is the time to send it, times this. Elsewhere a move may not avoid the queue.
 pub const QUEUE_STALL_FACTOR: f64 = 0.6;
