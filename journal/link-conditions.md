@@ -92,6 +92,23 @@ Each was switched off alone, in version 6, on ten seeds.
 acknowledgements to the pacing bucket without a bound, which held messages for 2.6 days after the budget had come back. A tail probe
 and a later request made up about a third of the cost of an isolated message, so under an allowance the message carries the request.
 
+### When every allowance runs out
+
+The tests had one metered node. With 100 kB in 2 hours on every modem of `metered` with 20 or 40 servers, at 2 messages/s, the budgets held but the federation never
+recovered: after 4.6 days, 77% of the deliveries were missing, and text was 0.2% of the bytes. Only messages were paced. Records and acknowledgements took each hub from
+79% to 91% within minutes, the hub fell silent for the rest of the window, its sessions ended, and the next window's bytes went into starting them again.
+
+| 20 servers, seed 22 | Sends accepted | All delivered after |
+| --- | --- | --- |
+| Only messages are paced | 2,900 | Never; 61% missing after 44,200 s |
+| All frames but urgent ones are paced to stay under 90%, 86% or 80%, with a burst of 75 s | 3,475; 3,703; 4,359 | 26,880; 31,080; 33,270 s |
+| Under 83%, with a burst of 2% of the budget | 5,015 | 47,710 s |
+| That, and peers are told and wait for 2, **8** or 32 frames longer | 2,210; **2,196**; 1,973 | 17,610; **20,730**; 18,070 s |
+
+The burst is in bytes so that a server which restarts late in its window can open its sessions at once. Pacing alone moved the fault: peers took a paced node for
+dead, which caused 2,625 repairs here, and made a star's roots flip for ever in 1 of 1,200 fuzz seeds (3000842). With the longer timeouts there are 575, 160 and 35 repairs. That seed passes
+with 2 and 8, and does not settle with 32. With 400 kB, which runs out without a collapse, the p99 went from 7,632 to 6,892 s and the repairs from 597 to 0.
+
 ## Later results
 
 Counting the resends of a lossy link as latency in the choice of a parent took `bit-errors` from 68 to 60 s over 4 seeds. Faster

@@ -75,14 +75,16 @@ impl Links {
     fn announce_spending(&mut self, link: LinkId) {
         let Some(mut announcements) = self[link].exchange.announcements else { return };
         let latest = self.list_allowances(link).map(|allowance| {
-            allowance.map(|allowance| (allowance.get_announcement(), allowance.get_mean_bps() as u32))
+            allowance.map(|allowance| {
+                let (mean_bps, is_paced) = (allowance.get_mean_bps() as u32, allowance.is_pacing_announced());
+                (allowance.get_announcement(), SpendingKind::Announced { mean_bps, is_paced })
+            })
         });
         for (index, announcement) in announcements.iter_mut().enumerate() {
-            let Some((spending, mean_bps)) = latest[index].filter(|(spending, _)| *spending != announcement.sent)
-            else {
+            let Some((spending, kind)) = latest[index].filter(|(spending, _)| *spending != announcement.sent) else {
                 continue;
             };
-            let record = SpendingRecord { is_modem: index == 1, spending, kind: SpendingKind::Announced { mean_bps } };
+            let record = SpendingRecord { is_modem: index == 1, spending, kind };
             let acknowledged = self.get_acknowledged(link, *announcement);
             *announcement = Announcement {
                 acknowledged,
@@ -109,7 +111,8 @@ impl Links {
     pub fn handle_spending(&mut self, now: Instant, link: LinkId, record: SpendingRecord, store: &mut Store) {
         let index = usize::from(record.is_modem);
         match record.kind {
-            SpendingKind::Announced { mean_bps } => {
+            SpendingKind::Announced { mean_bps, is_paced } => {
+                self[link].path.is_peer_paced[index] = is_paced;
                 self[link].path.peer_mean_bps[index] = f64::from(mean_bps).max(1.0);
                 let exchange = &mut self[link].exchange;
                 if exchange.peer_spending[index].replace(record.spending) != Some(record.spending) {
@@ -156,12 +159,20 @@ impl Links {
             let covered_at = if is_covered { Instant::default() } else { Instant::NEVER };
             times = AllowanceTimes {
                 frame_at: times.frame_at.max(own.frame_at),
+                upkeep_at: times.upkeep_at.max(own.upkeep_at),
                 dial_at: times.dial_at.max(own.dial_at),
                 urgent_at: times.urgent_at.max(own.urgent_at).max(covered_at),
                 normal_at: times.normal_at.max(own.normal_at).max(covered_at),
             };
         }
         times
+    }
+
+    /// Returns whether an allowance at either end of `link` is holding back records or their acknowledgements.
+    pub fn is_waiting_for_allowance(&self, now: Instant, link: LinkId) -> bool {
+        let times = self.get_allowance_times(link);
+        now < times.upkeep_at.max(times.frame_at)
+            || self[link].path.is_peer_paced.contains(&true) && !self.is_processed(link, self.get_last_position(link))
     }
 
     /// Returns what is left of the smaller allowance of `link` and its modem, if either has one.

@@ -155,6 +155,11 @@ pub const UNPACED_BUDGET_SHARE: f64 = 0.65;
 pub const NORMAL_BUDGET_SHARE: f64 = 0.79;
 pub const URGENT_BUDGET_SHARE: f64 = 0.88;
 pub const FRAME_BUDGET_SHARE: f64 = 0.91;
+/// Once messages are paced, acknowledgements and records are paced to stay below this share, after a burst of this share.
+pub const UPKEEP_BUDGET_SHARE: f64 = 0.83;
+pub const UPKEEP_BURST_SHARE: f64 = 0.02;
+/// Timeouts for a peer that does so are longer by this many frames at its mean rate, or the trees would take it for dead.
+pub const PACED_PEER_INTERVALS: f64 = 8.0;
 /// Paced messages get at least this multiple of the budget's mean rate.
 pub const MIN_PACED_SHARE: f64 = 0.02;
 /// The bound that the neighbours store is this share ahead of the spending, and is renewed when half of that is left.

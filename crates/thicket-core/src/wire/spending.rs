@@ -19,8 +19,9 @@ pub struct Spending {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpendingKind {
-    /// The sender's spending, and the rate at which its budget lasts exactly for the window.
-    Announced { mean_bps: u32 },
+    /// The sender's spending, the rate at which its budget lasts exactly for the window, and whether it paces its
+    /// acknowledgements.
+    Announced { mean_bps: u32, is_paced: bool },
     /// The receiver's last announcement, which the sender has had for at least this time.
     Recorded { age_s: u32 },
 }
@@ -35,12 +36,15 @@ pub struct SpendingRecord {
 
 impl SpendingRecord {
     pub fn encode(&self, writer: &mut BitWriter) {
-        let (SpendingKind::Announced { mean_bps: value } | SpendingKind::Recorded { age_s: value }) = self.kind;
+        let (SpendingKind::Announced { mean_bps: value, .. } | SpendingKind::Recorded { age_s: value }) = self.kind;
         writer.write_flag(self.is_modem);
         writer.write_golomb(self.spending.total_units, UNITS_ORDER);
         writer.write_golomb(self.spending.window_units, UNITS_ORDER);
         writer.write_golomb(value, VALUE_ORDER);
         writer.write_flag(matches!(self.kind, SpendingKind::Recorded { .. }));
+        if let SpendingKind::Announced { is_paced, .. } = self.kind {
+            writer.write_flag(is_paced);
+        }
     }
 
     pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
@@ -51,7 +55,7 @@ impl SpendingRecord {
         let kind = if reader.read_flag()? {
             SpendingKind::Recorded { age_s: value }
         } else {
-            SpendingKind::Announced { mean_bps: value }
+            SpendingKind::Announced { mean_bps: value, is_paced: reader.read_flag()? }
         };
         Ok(Self { is_modem, spending, kind })
     }

@@ -33,6 +33,8 @@ pub struct PathEstimate {
     /// The rates at which the allowances of the link and of its modem last for their windows, and the same at the peer.
     pub mean_bps: [f64; 2],
     pub peer_mean_bps: [f64; 2],
+    /// Whether the peer paces its acknowledgements, because that allowance is running out.
+    pub is_peer_paced: [bool; 2],
     /// The rate to which an allowance that is running out limits normal messages.
     pub paced_bps: f64,
     /// The line rate of the shared modem, or infinity.
@@ -83,6 +85,7 @@ impl PathEstimate {
             modem_bps,
             mean_bps: [f64::INFINITY; 2],
             peer_mean_bps: [f64::INFINITY; 2],
+            is_peer_paced: [false; 2],
             paced_bps: f64::INFINITY,
             modem_line_bps,
             sharing_count: 1,

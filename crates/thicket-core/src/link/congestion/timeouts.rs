@@ -45,7 +45,17 @@ impl PathEstimate {
     pub(super) fn get_nominal_timeout_s(&self) -> f64 {
         let peer_frame_s = self.get_wire_bits(self.get_target_frame_bytes()) / self.budget_bps.min(self.bps);
         let modem_wait_s: f64 = self.get_modem_cycles_s(TYPICAL_FRAME_BYTES).iter().sum();
-        2.0 * self.get_max_latency_s() + peer_frame_s + self.get_peer_turn_s() + modem_wait_s + TIMEOUT_MARGIN_S
+        let pacing_s = if self.is_peer_paced.contains(&true) {
+            PACED_PEER_INTERVALS * self.get_upkeep_interval_s(TYPICAL_FRAME_BYTES)
+        } else {
+            0.0
+        };
+        2.0 * self.get_max_latency_s()
+            + pacing_s
+            + peer_frame_s
+            + self.get_peer_turn_s()
+            + modem_wait_s
+            + TIMEOUT_MARGIN_S
     }
 
     /// Returns the longest time from the end of a frame to its acknowledgement, if no queue has built up.

@@ -37,6 +37,8 @@ pub struct Ledger {
 #[derive(Clone, Copy, Default)]
 pub struct AllowanceTimes {
     pub frame_at: Instant,
+    /// Any frame without an urgent message.
+    pub upkeep_at: Instant,
     pub dial_at: Instant,
     pub urgent_at: Instant,
     pub normal_at: Instant,
@@ -85,6 +87,10 @@ pub struct Allowance {
     /// Paces normal messages at `paced_bps` once most of the budget is spent.
     pacing: TokenBucket,
     paced_bps: f64,
+    /// Paces all other frames but urgent ones at `upkeep_bps`, so that the node does not fall silent. Its sessions would end,
+    /// and starting them again can take all that the next window allows.
+    upkeep_debt_bytes: f64,
+    upkeep_bps: f64,
     times: AllowanceTimes,
 }
 
@@ -109,6 +115,8 @@ impl Allowance {
             margin: TokenBucket::default(),
             pacing: TokenBucket::default(),
             paced_bps: f64::INFINITY,
+            upkeep_debt_bytes: 0.0,
+            upkeep_bps: f64::INFINITY,
             times: AllowanceTimes::default(),
         })
     }
@@ -158,6 +166,12 @@ impl Allowance {
         self.ledger.announced
     }
 
+    /// Returns whether the announced spending is so high that acknowledgements may be paced.
+    pub fn is_pacing_announced(&self) -> bool {
+        (u64::from(self.ledger.announced.window_units) * SPENDING_UNIT_BYTES) as f64
+            >= UNPACED_BUDGET_SHARE * self.budget_bytes
+    }
+
     /// Returns whether a neighbour that has stored `spending` would still know of everything that was spent.
     pub fn is_covered_by(&self, spending: Spending) -> bool {
         self.ledger.total_bytes <= u64::from(spending.total_units) * SPENDING_UNIT_BYTES
@@ -168,8 +182,12 @@ impl Allowance {
     }
 
     fn advance_clock(&mut self, now: Instant) {
-        let ledger = &mut self.ledger;
-        ledger.clock_s += now.get_seconds_since(std::mem::replace(&mut self.updated_at, now));
+        let (ledger, elapsed_s) =
+            (&mut self.ledger, now.get_seconds_since(std::mem::replace(&mut self.updated_at, now)));
+        ledger.clock_s += elapsed_s;
+        if self.upkeep_bps.is_finite() {
+            self.upkeep_debt_bytes = (self.upkeep_debt_bytes - elapsed_s * self.upkeep_bps / 8.0).max(0.0);
+        }
         if let Some(slot) = ledger.slots.back_mut().filter(|slot| slot.end_s <= ledger.clock_s) {
             slot.bytes -= std::mem::take(&mut self.prepaid_bytes);
         }
@@ -199,6 +217,9 @@ impl Allowance {
         // Acknowledgements do not wait for this bucket, so they could otherwise run up a deficit of days.
         let deficit_s = self.pacing.get_deficit_s(now) + 8.0 * wire_bytes as f64 / self.paced_bps;
         self.pacing = TokenBucket::with_deficit(now, deficit_s.min(self.window_s / ALLOWANCE_SLOT_COUNT));
+        // Neither do urgent messages wait for this debt.
+        let max_debt_bytes = UPKEEP_BURST_SHARE * self.budget_bytes + self.max_frame_bytes;
+        self.upkeep_debt_bytes = (self.upkeep_debt_bytes + wire_bytes as f64).min(max_debt_bytes);
         self.update_times(now);
     }
 
@@ -240,12 +261,22 @@ impl Allowance {
             (self.ledger.announced_s, self.is_saved) = (self.ledger.clock_s, false);
         }
         let is_paced = window_bytes >= UNPACED_BUDGET_SHARE * self.budget_bytes;
-        self.paced_bps = if is_paced { self.compute_lasting_bps(window_bytes) } else { f64::INFINITY };
+        let get_lasting_bps =
+            |share| if is_paced { self.compute_lasting_bps(window_bytes, share) } else { f64::INFINITY };
+        (self.paced_bps, self.upkeep_bps) =
+            (get_lasting_bps(NORMAL_BUDGET_SHARE), get_lasting_bps(UPKEEP_BUDGET_SHARE));
+        self.upkeep_debt_bytes = if is_paced { self.upkeep_debt_bytes } else { 0.0 };
+        let excess_bits = 8.0 * (self.upkeep_debt_bytes - UPKEEP_BURST_SHARE * self.budget_bytes);
         let find_time =
             |share: f64| self.find_free_time(now, window_bytes + self.max_frame_bytes - share * self.budget_bytes);
         let get_margin_time = |share: f64| self.margin.get_refill_time(share * self.window_s).min(self.confirmed_at);
         self.times = AllowanceTimes {
             frame_at: find_time(FRAME_BUDGET_SHARE).max(get_margin_time(1.0)),
+            upkeep_at: if excess_bits > 0.0 {
+                now.add_seconds(excess_bits / self.upkeep_bps)
+            } else {
+                Instant::default()
+            },
             dial_at: get_margin_time(UNCONFIRMED_DIAL_SHARE),
             urgent_at: find_time(URGENT_BUDGET_SHARE),
             normal_at: find_time(NORMAL_BUDGET_SHARE).max(self.pacing.get_refill_time(0.0)),
@@ -265,9 +296,9 @@ impl Allowance {
         expiring.last().map_or(Instant::default(), |slot| now.add_seconds(self.get_remaining_s(slot)))
     }
 
-    /// Returns the highest steady rate at which normal messages never have to wait for a slot to expire.
-    fn compute_lasting_bps(&self, window_bytes: f64) -> f64 {
-        let mut free_bytes = NORMAL_BUDGET_SHARE * self.budget_bytes - window_bytes;
+    /// Returns the highest steady rate at which the spending never exceeds `share` of the budget.
+    fn compute_lasting_bps(&self, window_bytes: f64, share: f64) -> f64 {
+        let mut free_bytes = share * self.budget_bytes - window_bytes;
         let rates = self.ledger.slots.iter().map(|slot| {
             let bps = 8.0 * free_bytes / self.get_remaining_s(slot);
             free_bytes += slot.bytes as f64;

@@ -137,7 +137,8 @@ impl Searches {
     ///
     /// Returns the messages of this server, or of a retired one, for which the wait has ended.
     pub fn advance_searches(&mut self, view: &View, peers: &mut Peers) -> Vec<(LogIndex, RangeSet)> {
-        let is_connected = self.is_net_idle || peers.keys().any(|&link| view.links.is_responsive(link));
+        let can_answer = |link| view.links.is_responsive(link) && !view.links.is_waiting_for_allowance(view.now, link);
+        let is_connected = self.is_net_idle || peers.keys().copied().any(can_answer);
         let elapsed_s = view.now.get_seconds_since(std::mem::replace(&mut self.advanced_at, view.now));
         let mut lost = Vec::new();
         self.has_input = false;
