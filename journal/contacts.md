@@ -1,6 +1,6 @@
 # Short contacts, and camps that are away
 
-All figures are from the simulator with 100 servers, on the tuning seeds 21 to 34. Each is a single run.
+All figures are from the simulator with 100 servers, and each is a single run. Seeds below 101 were used for tuning.
 
 ## A short contact carries orders first
 
@@ -40,6 +40,9 @@ Before the last three, one returning camp took 214 grafts in its contact, and re
 | No voluntary moves while urgent catch-up arrives | 9,611, 12,307, 6,491, 11,610, 12,756. A camp grafts onto the first neighbour that answers, and has to spread from there |
 | Subscribe to urgent messages only, then widen | Not built. Every relay on the path would request each log twice |
 
+At 51d0617, seeds 101 to 103 have 6,540, 6,512 and 6,615 s, with nothing refused. The worst server's p99 of all messages is about 26,000 s, since a thin camp's
+backlog grows from contact to contact. With all of this switched off, `overload` has a p99 of 93, 66 and 75 s on seeds 21 to 23, against 101, 67 and 75 s, and `uplink` is identical.
+
 ## Carrying messages for a camp that is away
 
 On `offset-schedules` a region is connected for 15 minutes an hour, and six of its camps run during 15 other minutes. The figure is the worst server's p99.
@@ -54,7 +57,7 @@ On `offset-schedules` a region is connected for 15 minutes an hour, and six of i
 A camp that was the root of its region's tree kept its own messages, since nothing climbs beyond a root, and took them away when it stopped.
 Without that change alone, seeds 25 and 26 have 39,073 and 31,836 s.
 
-The target of 5,400 s is missed. The worst server's urgent p99 is 4,540 to 4,620 s, where the limit is about 4,500 s. Many of the normal messages that are late are those of
+The target of 5,400 s is missed: at 51d0617, seeds 101 to 103 have 16,200, 23,004 and 26,941 s. The worst server's urgent p99 is 4,530 to 4,620 s, where the limit is about 4,500 s. Many of the normal messages that are late are those of
 *islands*: servers outside the region whose only links lead into it, so that they too are connected for 15 minutes an hour, over 100 to 300 bps. Five of the ten seeds examined
 have one as their worst server. On seed 21, four servers share 500 bps, and those links are busy for the whole contact. A maximum flow over the schedule, at 155 bits a message and for one
 server at a time, shows that seeds 28, 30 and 33 need 1.2 to 1.8 times the airtime that exists. The other worst servers are scheduled camps, most of them behind thin links or other camps; we did not trace each.

@@ -255,3 +255,14 @@ So there was no regression. Where the window is long, the dead gateway has left 
 
 Silence after 0.6 timeouts raised false alarms on a link without any loss, which the jitter test caught. It now takes a whole timeout, which saves 9 s instead of 15 s.
 Leaving after 10 s applies only to dedicated links. On `radio`, seeds 21 to 26, it raised the p99 from 374 to 409 s.
+
+## Comparing versions on `relay-death`
+
+The preset kills whichever relay is busiest, so two versions can lose different servers. On seed 103, 51d0617 had a p99 of 7,836 s against 1,992 s at 574a35f, which looked
+like a regression. It had lost the only fast relay of one region 24 minutes earlier, and that region then depended on 100 bps. With the victims of 574a35f named in the scenario:
+
+| Seeds 101, 102, 103, in the simulator | 574a35f | 51d0617 |
+|---|---|---|
+| p99 | 270, 2,808, 1,992 | 186, 2,731, 1,766 |
+| Bystanders' worst window | 256, 176, 80 | 166, 162, 53 |
+| Refused sends | 215, 115, 18 | 195, 73, 18 |

@@ -56,7 +56,9 @@ The messages that were in flight at the failure also counted as catch-up, becaus
 | Also, names wait while live messages have waited 10 s | 212 | 222 |
 | The same with 3 s | 223 | 226 |
 
-The last two are from a later commit of main, and were not kept: the gain is near the spread, and we had not measured their cost at a cold start.
+At 51d0617 and full length, seeds 101 to 103 have 128, 152 and 110 s, with nothing refused. Seeds 21 and 22 are harder.
+
+The table's last two rows are from a later commit of main, and were not kept: the gain is near the spread, and we had not measured their cost at a cold start.
 
 **What remains** is mostly the new log of each origin: a `Name`, an `Open`, a `Want` and a header for every server, and a request for the end
 of the old log. That is about 350 bits for each pair of servers, or 6 minutes of a 300 bps link. A record that moves a stream on to the
