@@ -45,7 +45,8 @@ Each row adds to the one before, on seeds 21, 23, 24 and 26 with 30 minutes of t
 | 11 | A link counts as full at 70% instead of 77%, the feedback starts at 5 s and is smoothed, and frames are full from 10 s | 150/377 |
 | 11 | A message gets a lead for its age; three seeds, on which the row above has 142 | 135/291 |
 
-The last two rows also had a quarter of the airtime for congestion records. That gains about 6% alone, and was left out because admission depends on those records.
+The last two rows also had a quarter of the airtime for congestion records. That seemed to gain 6% alone. Limited to the delay levels of servers on thin links with a queue, it gave
+178/391 against 168/371 on eight seeds at 11 messages/s, so it was left out.
 
 A trace of the worst servers led to the last row. Their slowest messages had spent 330 to 480 s on one hop whose queue never exceeded 100 s: each move put them at the
 back of another queue. Over a whole hour at 10 messages/s on six seeds, the lead alone takes the worst server from 148 to 657 s down to 184 to 394 s, and leaves the p99 as it is.
@@ -83,6 +84,17 @@ A thin link can only take whole trees, and at 11 messages/s one tree brings a gr
 The hour-long runs had a quarter of the airtime for the delay levels of servers; with the default share, 32 trees held 3 of 6 seeds. `relay-death`, `blackout`, `flapping-links` and `uplink` did
 not change. Each failure moves twice as many trees, which costs most on radios and on links that fade. Those and a dominant origin are the usual conditions in the field, while
 11 messages/s is twice the expected peak. The default therefore stays at 16, and the capacity is 10. A large federation on steady full-duplex links can set `tree_count = 32`.
+
+## Result
+
+An hour on seeds 31 to 33, which were not used for tuning, at da2fc2d with default settings. Nothing was refused, and the independent checker found no violation.
+
+| Messages/s | Seed 31 | 32 | 33 |
+|---|---|---|---|
+| 10 | 76/276 | 65/190 | 67/166 |
+| 11 | 141/340 | 115/290 | 99/313 |
+
+So the capacity is 10, 11 and 10. At 11 the links into the worst groups are all full, and relaying and frames take what the bound of 14 leaves out.
 
 ## The p99 at 5 messages/s
 
