@@ -9,6 +9,7 @@ use thicket_store::relations::{list_acknowledgements, list_relations};
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{find_position, read_row};
 
+use super::entries::convert_minute_to_ms;
 use super::history::{describe_absent_message, find_row, parse_message_id};
 use super::relations::list_related_rows;
 use super::{AcknowledgementReport, Database, Error, History, Result, Rooms, Session};
@@ -45,7 +46,7 @@ fn read_query_state(context: &ServerContext, connection: &Connection, order: Ord
         }
     };
     Ok(QueryState {
-        answered_at_ms: answer.as_ref().map(|(_, message)| u64::from(message.sent_minute) * 60_000),
+        answered_at_ms: answer.as_ref().map(|(_, message)| convert_minute_to_ms(message.sent_minute)),
         is_in_progress,
         is_answer_current: answer.is_some_and(|(row, _)| is_recent(row.shown_at_ms, ANSWER_LIFETIME)),
     })

@@ -150,3 +150,28 @@ fn merge_answers(previous: DeliveryAnswers, receipts: &Receipts, unix_time_ms: u
     let missing = if receipts.is_final { receipts.missing.clone() } else { &previous.missing | &receipts.missing };
     DeliveryAnswers { missing: &missing - &stored, stored, updated_at_ms: unix_time_ms }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use thicket_core::ServerId;
+
+    use super::*;
+
+    fn collect_servers(servers: &[u16]) -> BTreeSet<ServerId> {
+        servers.iter().map(|&server| ServerId(server)).collect()
+    }
+
+    #[test]
+    fn merge_keeps_confirmations_and_drops_old_missing_reports_only_when_query_ends() {
+        for (is_final, expected_missing) in [(false, &[3, 4][..]), (true, &[4])] {
+            let previous =
+                DeliveryAnswers { stored: collect_servers(&[1]), missing: collect_servers(&[2, 3]), updated_at_ms: 5 };
+            let receipts = Receipts { stored: collect_servers(&[2]), missing: collect_servers(&[1, 4]), is_final };
+            let merged = merge_answers(previous, &receipts, 9);
+            assert_eq!(merged.stored, collect_servers(&[1, 2]));
+            assert_eq!(merged.missing, collect_servers(expected_missing), "is_final={is_final}");
+        }
+    }
+}

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use futures_util::Stream;
 use jiff::Timestamp;
-use thicket_core::{Priority, RoomId};
+use thicket_core::Priority;
 use thicket_store::history::{self, HistoryQuery, OrderKey};
 use thicket_store::rusqlite::{self, Connection};
-use thicket_store::timeline::{self, GAP_ROOM, TimelineItem, TimelineQuery};
+use thicket_store::timeline::{self, TimelineItem};
 
+use super::entries::{convert_minute_to_ms, read_gap_rows};
 use super::history::MAX_PAGE_BYTES;
 use super::{GapView, History, Item, MessageView, Result, Selection, Service, Session};
 use crate::spreadsheet::{BYTE_ORDER_MARK, Delimiter, escape_text, format_row};
@@ -87,7 +88,7 @@ impl RoomExport {
     fn write_batch(mut self, history: &History, connection: &Connection) -> rusqlite::Result<(String, Option<Self>)> {
         let keys = history::list_keys(connection, &self.query, KEY_BATCH_COUNT)?;
         if keys.is_empty() {
-            return Ok((self.write_gaps(history, connection, self.query.room)?, None));
+            return Ok((self.write_gaps(history, connection)?, None));
         }
         let mut text = String::new();
         for key in keys {
@@ -107,15 +108,14 @@ impl RoomExport {
     }
 
     /// A gap is declared after its messages were sent, so one from after the period may concern it too.
-    fn write_gaps(&self, history: &History, connection: &Connection, room: RoomId) -> rusqlite::Result<String> {
-        let positions = self.query.positions.clone();
-        let query = TimelineQuery { rooms: Some(&[GAP_ROOM]), positions, is_newest_first: false, limit: usize::MAX };
+    fn write_gaps(&self, history: &History, connection: &Connection) -> rusqlite::Result<String> {
         let mut text = String::new();
-        for row in timeline::read_rows(connection, &query)? {
-            let entry =
-                history.build_entry(connection, row, None)?.filter(|entry| history.is_entry_in_room(entry, room));
+        for row in read_gap_rows(connection, self.query.positions.clone())? {
+            let entry = history
+                .build_entry(connection, row, None)?
+                .filter(|entry| history.is_entry_in_room(entry, self.query.room));
             if let Some(Item::Gap(gap)) = entry.map(|entry| entry.item)
-                && gap.shown_at_ms / 60_000 >= self.sent_minutes.start.into()
+                && gap.shown_at_ms >= convert_minute_to_ms(self.sent_minutes.start)
             {
                 text += &self.format_gap(&gap);
             }

@@ -1,20 +1,20 @@
-//! Reads the timeline in order of arrival, and builds the views of its rows.
+//! Reads the timeline in order of arrival.
 
 use std::sync::Arc;
 
 use thicket_core::directory::{Membership, UserId};
-use thicket_core::{Delivery, Message, MessageId, MessageKind, Priority, RoomId};
+use thicket_core::{MessageId, Priority, RoomId};
 use thicket_store::client::{accounts, messages};
-use thicket_store::history::{OrderKey, get_gap_key};
 use thicket_store::rusqlite::{self, Connection};
-use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineItem, TimelineQuery, TimelineRow};
+use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineQuery, TimelineRow};
 
-use super::profiles::find_display_name;
-use super::{Database, Entry, Error, GapView, Item, MessageView, Result, Rooms, Session};
+use super::{Database, Entry, Error, Item, MessageView, Result, Rooms, Session};
 use crate::ServerContext;
 
 /// A page ends early once its bodies exceed this size, which bounds a request's memory and decoding time.
 pub(super) const MAX_PAGE_BYTES: usize = 256 * 1024;
+/// The most rows that one query reads.
+const ROW_BATCH_COUNT: usize = 128;
 /// How many of a room's last messages are searched for a user's name.
 const AUTHOR_SCAN_COUNT: u32 = 2000;
 
@@ -59,7 +59,7 @@ pub(super) fn get_end_cursor(connection: &Connection) -> rusqlite::Result<Cursor
     timeline::get_cursor(connection, timeline::get_last_position(connection)?)
 }
 
-/// Builds the views of stored messages.
+/// Reads stored messages. `entries.rs` and `relations.rs` build their views.
 pub struct History {
     pub(super) context: ServerContext,
     database: Arc<Database>,
@@ -97,7 +97,7 @@ impl History {
         let mut positions = if query.is_backward { 0..start.position + 1 } else { start.position + 1..u64::MAX };
         let (mut entries, mut message_count, mut byte_count) = (Vec::new(), 0, 0);
         loop {
-            let limit = (query.limit - message_count).min(128);
+            let limit = (query.limit - message_count).min(ROW_BATCH_COUNT);
             let batch = TimelineQuery {
                 rooms: rooms.as_deref(),
                 positions: positions.clone(),
@@ -149,106 +149,6 @@ impl History {
     pub(super) fn is_entry_for_user(&self, entry: &Entry, session: &Session) -> bool {
         let Item::Preview(message) = &entry.item else { return true };
         message.priority == Priority::Urgent || self.is_own_message(message, session)
-    }
-
-    /// Returns `None` for a record that is not for clients. A gap gets its order in `room`.
-    pub(super) fn build_entry(
-        &self,
-        connection: &Connection,
-        row: TimelineRow,
-        room: Option<RoomId>,
-    ) -> rusqlite::Result<Option<Entry>> {
-        let build_view = |message: &Message| {
-            self.build_message_view(connection, message, messages::find_decoded_body(connection, row.position)?)
-        };
-        let build_gap = |id: MessageId, message_count, shown_at_ms| -> rusqlite::Result<Item> {
-            let key = room.map(|room| get_gap_key(connection, room, row.position)).transpose()?;
-            Ok(Item::Gap(GapView {
-                origin: self.context.node.get_roster().get_server_name(id.log.origin),
-                first_message_id: id.to_string(),
-                message_count,
-                shown_at_ms,
-                order: key.map(|key| key.to_string()),
-                origin_id: id.log.origin,
-            }))
-        };
-        let item = match row.item {
-            TimelineItem::Message(message, _) if message.kind == MessageKind::DISK_LOSS => {
-                build_gap(message.id, 0, u64::from(message.sent_minute) * 60_000)?
-            }
-            TimelineItem::Message(message, _) | TimelineItem::Preview(message)
-                if message.kind == MessageKind::WITHDRAWAL =>
-            {
-                let Some(view) = self.build_withdrawal_view(connection, &message, row.shown_at_ms)? else {
-                    return Ok(None);
-                };
-                Item::Withdrawal(Box::new(view))
-            }
-            TimelineItem::Message(message, _) if message.kind.is_acknowledgement() => {
-                let Some(batch) = self.build_acknowledgement_batch(connection, message.id, row.shown_at_ms)? else {
-                    return Ok(None);
-                };
-                Item::Acknowledgements(Box::new(batch))
-            }
-            TimelineItem::Message(message, _) if !message.kind.is_chat() => return Ok(None),
-            TimelineItem::Message(message, delivery) => Item::Message(Box::new(MessageView {
-                shown_at_ms: Some(row.shown_at_ms),
-                recovered: delivery == Delivery::Recovered,
-                history: delivery == Delivery::History,
-                order: Some(OrderKey { rank: row.rank, position: row.position }.to_string()),
-                previewed: row.preview_position.is_some(),
-                position: Some(row.position),
-                preview_position: row.preview_position,
-                ..build_view(&message)?
-            })),
-            TimelineItem::Preview(message) => {
-                Item::Preview(Box::new(MessageView { position: Some(row.position), ..build_view(&message)? }))
-            }
-            TimelineItem::Gap(gap) => {
-                build_gap(MessageId { log: gap.log, sequence: gap.start }, gap.end - gap.start, row.shown_at_ms)?
-            }
-        };
-        Ok(Some(Entry { cursor: timeline::get_cursor(connection, row.position)?, item }))
-    }
-
-    pub(super) fn build_message_view(
-        &self,
-        connection: &Connection,
-        message: &Message,
-        cached_body: Option<String>,
-    ) -> rusqlite::Result<MessageView> {
-        let (body, sent_message) =
-            (self.read_body(message, cached_body), self.find_sent_message(connection, message.id)?);
-        let mut view = MessageView {
-            message_id: message.id.to_string(),
-            room: self.rooms.format_room(message.room),
-            origin: self.context.node.get_roster().get_server_name(message.id.log.origin),
-            user: message.user.to_string(),
-            display_name: find_display_name(connection, self.context.server_id, message.id.log.origin, &message.user)?,
-            undecodable: body.is_err(),
-            body: body.unwrap_or_else(|reason| reason),
-            priority: message.priority,
-            sent_at_ms: u64::from(message.sent_minute) * 60_000,
-            shown_at_ms: None,
-            recovered: false,
-            history: false,
-            order: None,
-            previewed: false,
-            reply_to: None,
-            corrects: None,
-            corrections: Vec::new(),
-            withdrawn: message.kind == MessageKind::TOMBSTONE,
-            withdrawal: None,
-            acknowledgements: None,
-            unread: None,
-            revision: 0,
-            position: None,
-            preview_position: None,
-            forwarded: sent_message.as_ref().map(|sent| sent.is_forwarded),
-            room_id: message.room,
-            sent_message,
-        };
-        self.add_relations(connection, message, &mut view).map(|()| view)
     }
 
     /// Returns the shown message `message_id` of `room`.

@@ -8,6 +8,7 @@ mod authentication;
 mod database;
 mod delivery;
 mod devices;
+mod entries;
 mod error;
 mod export;
 mod feed;

@@ -6,6 +6,7 @@ use thicket_store::relations::{list_carried_acknowledgements, list_relations, su
 use thicket_store::rusqlite::{self, Connection};
 use thicket_store::timeline::{self, TimelineItem, TimelineRow};
 
+use super::entries::convert_minute_to_ms;
 use super::history::find_row;
 use super::profiles::find_display_name;
 use super::{
@@ -84,7 +85,7 @@ impl History {
             view.corrections.push(CorrectionView {
                 message_id: correction.id.to_string(),
                 body: body.unwrap_or_else(|reason| reason),
-                sent_at_ms: u64::from(correction.sent_minute) * 60_000,
+                sent_at_ms: convert_minute_to_ms(correction.sent_minute),
                 shown_at_ms: row.shown_at_ms,
                 revision: *revision,
             });
@@ -127,7 +128,7 @@ impl History {
             user: message.user.to_string(),
             withdraws: target.to_string(),
             correction_ids: corrections.iter().map(|relation| relation.message.to_string()).collect(),
-            sent_at_ms: u64::from(message.sent_minute) * 60_000,
+            sent_at_ms: convert_minute_to_ms(message.sent_minute),
             shown_at_ms,
             previewed_ids,
             room_id: message.room,
@@ -164,7 +165,7 @@ impl History {
         Ok(AcknowledgementView {
             address: self.rooms.get_address(entry.server, &entry.user),
             display_name: find_display_name(connection, self.context.server_id, entry.server, &entry.user)?,
-            sent_at_ms: u64::from(entry.sent_minute) * 60_000,
+            sent_at_ms: convert_minute_to_ms(entry.sent_minute),
         })
     }
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use thicket_core::RoomId;
 use thicket_store::history::{self, HistoryCursor, HistoryQuery, OrderKey};
 use thicket_store::rusqlite::{self, Connection};
-use thicket_store::timeline::{self, Cursor, GAP_ROOM, TimelineItem, TimelineQuery};
+use thicket_store::timeline::{self, Cursor, TimelineItem};
 
+use super::entries::read_gap_rows;
 use super::history::{MAX_PAGE_BYTES, describe_absent_message, find_row, get_end_cursor, parse_message_id};
 use super::{Database, Entry, Error, History, Item, Result, Rooms, Session};
 use crate::driver::NodeHandle;
@@ -174,10 +175,8 @@ impl RoomHistory {
     }
 
     fn list_gaps(&self, connection: &Connection, query: &HistoryQuery) -> rusqlite::Result<Vec<(OrderKey, Entry)>> {
-        let (positions, mut gaps) = (query.positions.clone(), Vec::new());
-        let gap_query =
-            TimelineQuery { rooms: Some(&[GAP_ROOM]), positions, is_newest_first: false, limit: usize::MAX };
-        for row in timeline::read_rows(connection, &gap_query)? {
+        let mut gaps = Vec::new();
+        for row in read_gap_rows(connection, query.positions.clone())? {
             let key = history::get_gap_key(connection, query.room, row.position)?;
             if query.keys.contains(&key) {
                 let entry = self.history.build_entry(connection, row, Some(query.room))?;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use thicket_core::RoomId;
 
+use super::entries::MS_PER_MINUTE;
 use super::{Error, Result, Rooms, Session};
 
 #[derive(Clone, Debug, Default)]
@@ -30,7 +31,21 @@ impl Selection {
             let message = format!("since_ms is {since_ms}, but must be less than until_ms {until_ms}");
             return Err(Error::Invalid(message).with_reason("empty_period"));
         }
-        let convert_to_minute = |time_ms: u64| time_ms.div_ceil(60_000).try_into().unwrap_or(u32::MAX);
+        let convert_to_minute = |time_ms: u64| time_ms.div_ceil(MS_PER_MINUTE).try_into().unwrap_or(u32::MAX);
         Ok(convert_to_minute(since_ms)..convert_to_minute(until_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn period_includes_minute_of_since_and_excludes_minute_of_until() {
+        let get_minutes = |since_ms, until_ms| Selection { rooms: None, since_ms, until_ms }.get_sent_minutes().ok();
+        assert_eq!(get_minutes(Some(60_000), Some(180_000)), Some(1..3));
+        assert_eq!(get_minutes(Some(60_001), Some(180_001)), Some(2..4));
+        assert_eq!(get_minutes(None, None), Some(0..u32::MAX));
+        assert_eq!(get_minutes(Some(5), Some(5)), None);
     }
 }

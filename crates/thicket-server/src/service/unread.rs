@@ -13,7 +13,7 @@ use super::{Database, Error, Feed, History, MessageView, Notice, RecentMessages,
 
 /// Each count stops here.
 const MAX_UNREAD_COUNT: usize = 100;
-/// The first unread message in a room's history is sought among this many that arrived first.
+/// The first unread message in a room's history is searched for among this many that arrived first.
 const MAX_SCAN_COUNT: usize = 2000;
 
 #[derive(Clone, Copy, Default)]

@@ -36,7 +36,7 @@ pub struct ListedUserView {
     pub display_name: Option<String>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum UserListState {
     /// The list has every matching user, as of at most 15 minutes ago.
@@ -274,5 +274,27 @@ impl UserLists {
         exchange.request_expires_at = None;
         self.answer_signal.notify_waiters();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_complete_answer_covers_longer_search_and_only_until_it_expires() {
+        let (now, expires_at) = (Instant::default(), Instant::default() + ANSWER_LIFETIME);
+        let answers = [("am", true), ("b", false)].map(|(search, is_complete)| Answer {
+            search: search.to_owned(),
+            is_complete,
+            expires_at,
+        });
+        let mut exchange = Exchange { answers: answers.into(), ..Exchange::default() };
+        assert_eq!(exchange.get_state(now, "amina"), UserListState::Complete);
+        assert_eq!(exchange.get_state(now, "b"), UserListState::Truncated);
+        assert_eq!(exchange.get_state(now, "bo"), UserListState::Outdated);
+        exchange.request_expires_at = Some(now + REQUEST_TIMEOUT);
+        assert_eq!(exchange.get_state(now, "bo"), UserListState::Fetching);
+        assert_eq!(exchange.get_state(expires_at, "amina"), UserListState::Outdated);
     }
 }
