@@ -348,7 +348,7 @@ Each has a case in `run_cases.py` that fails at this commit.
 
 ### The acceptance runs and the gaps in the tests
 
-`check_run.py` found no violation, with `--trace`, in the simulator on `chaos --rate 1` (seeds 6101 to 6120) and on `relay-death --rate 1`,
+The outside checker found no violation, with `--trace`, in the simulator on `chaos --rate 1` (seeds 6101 to 6120) and on `relay-death --rate 1`,
 `rejoin --rate 1` and `radio --rate 0.5` (seeds 6101 to 6103). It found none on `chaos --nodes 50 --rate 1`, seed 6130, as real processes
 at 8 times real speed. The Rust tests were read, not run.
 

@@ -72,6 +72,6 @@ in an interest, so opting out at run time adds a marker to the interest instead 
 |---|---|---|---|
 | Urgent p99 | 37.2 s | 36.2 s | 37.9 s |
 | Worst server's p99 | 64.9 s | 65.8 s | 58.1 s |
-| Refused sends, and violations in `check_run.py` | 0 | 0 | 0 |
+| Refused sends, and violations in the outside checker | 0 | 0 | 0 |
 
 Nothing was tuned on these seeds. The trees assume that a fifth of a room is urgent, which is this preset's share.

@@ -151,7 +151,7 @@ A node with one link has no detour, so there the two promises conflict, and the 
 
 ### Two causes that remained
 
-`check_run.py` still counted second crossings on `chaos` at full rate: one on seed 1, three on seed 3 and two on seed 12. Our
+The outside checker still counted second crossings on `chaos` at full rate: one on seed 1, three on seed 3 and two on seed 12. Our
 checker saw none, because it did not count the arrival of a frame that was offered before the loss.
 
 For seed 12 we guessed a single detour that was too slow. The protocol log showed more. A hub was restored while one message

@@ -100,7 +100,7 @@ SQLite about 13%, fsync 8%, `ppoll` 6% and `sendto` 5%. The decoder gained littl
 
 ## First round
 
-`peak` took about 100 s, and this round saved about 30%.
+`peak` took about 100 s, and these changes saved about 30%.
 
 All figures are user CPU time of the simulator, built without LTO and with only the simulator, the codec, the core and
 the core's dependencies optimized. The host had 32 cores and a load average of 60 to 75, which inflates the times and
