@@ -38,7 +38,7 @@ pub(super) enum Obstacle {
     Key(u8),
     /// The same, for a message that wraps that key.
     WrappedKey(u8),
-    /// A change to this signed room that authorizes the message's origin.
+    /// A change to this room that authorizes the message's origin.
     Authority(RoomId),
     /// A roster update, with the key that signed the message or with its seeded room.
     Roster,

@@ -256,12 +256,18 @@ impl Directory {
                 let decrypt = |message: Arc<Message>| self.decrypt_message(&message, &Envelope::parse(&message)?);
                 let (plaintext, _) = store.read_message(id).and_then(decrypt).ok_or(Obstacle::RequestedKey)?;
                 let mut room = self.copy_room(plaintext.room);
-                if room.has_server(origin) {
-                    room.local.outdated_servers.extend(room.get_description().map(|_| origin));
-                    self.save_room(now, store, room);
-                } else {
-                    self.send_exit_notice(&room, origin);
+                // The request is not repeated, and this server may yet learn of the room or of the origin's invitation.
+                if !room.has_server(origin) || room.get_description().is_none() {
+                    let obstacle = Obstacle::Authority(room.id);
+                    if !room.has_server(origin)
+                        && !self.pending_messages.contains_key(&(obstacle.get_hint(), message.id))
+                    {
+                        self.send_exit_notice(&room, origin);
+                    }
+                    return Err(obstacle);
                 }
+                room.local.outdated_servers.insert(origin);
+                self.save_room(now, store, room);
             }
             Some(Record::StateDigest(digest)) if origin != self.server => self.handle_state_digest(origin, digest),
             Some(Record::StateRequest(digest)) if origin != self.server => {

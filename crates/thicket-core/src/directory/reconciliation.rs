@@ -61,11 +61,9 @@ impl Directory {
     }
 
     fn store_room(&mut self, store: &mut Store, room: Room, previous: Option<Arc<Room>>) {
-        let get_size = |room: &Room| (room.keys.len(), room.state.members.len(), room.get_description().is_some());
-        let has_new_authority = |previous: &Room| room.is_signed() && previous.state != room.state;
         if previous
             .as_deref()
-            .is_none_or(|previous| get_size(previous) != get_size(&room) || has_new_authority(previous))
+            .is_none_or(|previous| previous.keys.len() != room.keys.len() || previous.state != room.state)
         {
             self.mark_hints_stale(&room);
         }

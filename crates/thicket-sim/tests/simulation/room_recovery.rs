@@ -215,7 +215,7 @@ fn last_invited_server_takes_part_in_the_comparison() {
 
 #[test]
 fn exit_stays_in_force_when_disk_and_server_key_are_lost_together() {
-    for seed in [159, 1271, 1487, 2411, 3090, 3660] {
+    for seed in [159, 1152, 1271, 1487, 2411, 3090, 3660] {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
     }
 }
