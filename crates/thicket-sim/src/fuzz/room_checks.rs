@@ -169,8 +169,15 @@ impl RoomChecker {
                 // Only the present members of a room are given a key that a lost disk has taken away.
                 let is_member =
                     find_room(simulator, id.log.origin, text.room).is_some_and(|room| room.has_server(server));
-                if is_member || !may_lose_keys {
-                    return Err(format!("{server:?} lacks message {id} of room {:x}", text.room.0));
+                // If all of its servers lose their disks and keys, the room itself is destroyed.
+                let mut copies = list_servers(simulator).filter_map(|holder| find_room(simulator, holder, text.room));
+                let is_room_destroyed = self.has_new_keys && copies.all(|room| room.get_description().is_none());
+                if is_member && !is_room_destroyed || !may_lose_keys {
+                    let rooms = [server, id.log.origin].map(|holder| find_room(simulator, holder, text.room));
+                    return Err(format!(
+                        "{server:?} lacks message {id} of room {:x}; it and the origin have {rooms:?}",
+                        text.room.0
+                    ));
                 }
             }
         }
