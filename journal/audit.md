@@ -767,12 +767,13 @@ learned of it; and a late invitee sent none, which broke the ring.
 | `stream_has_every_private_message_when_recovery_is_interrupted_by_restarts` is deleted, and recovered private messages may be `history` | Yes: promise 4 says so, and pages still have every message. The stream omits closed rooms, which docs/rooms.md states |
 | A recovered leave now overrides a later join; room changes can be `busy` | Yes: promises 9 and 8 |
 
-The auditor also relaxed five checks, which nobody else has reviewed:
+The auditor also relaxed six checks, which nobody else has reviewed:
 
 - A server that had left at a send need not get that message if its inviter has lost a disk, since the message was not due there.
 - A private message may be `history` if its origin lost it with a disk, since its key may be delayed.
 - A rollback to an image from before the first catch-up need not revoke tokens. It looks like a new disk, which docs/operations.md now states.
 - The room fuzzer accepts a text that nobody can read if its origin has lost a disk, even without a gap.
+- An answer may precede a message that only some servers have moved behind those that its origin had lost. Promise 3 lacks this exception; see [open](#open).
 - The last message of a retired server need only arrive. It had to beat ten others, which tested the deleted detours.
 
 ### Open
@@ -781,7 +782,8 @@ The auditor also relaxed five checks, which nobody else has reviewed:
 |---|---|
 | The station's ten missing messages | A parent filtered a request by rooms if a second child also claimed the origin, which would skip such messages. That is fixed, but it does not explain why only those with one particular recipient were missing |
 | A station was not back in a room 30 minutes after its leave and a new invitation | Audit, `--nets --seed 207`, once. The run ended just before the comparison of states was due, and kept no database |
-| A message that its origin never lost can follow newer ones, all marked `recovered` | About 1 in 4,000 seeds of `--rooms`. In the one that was traced, a whole log between the two was destroyed, and the reader lost its disk too. It passed the destroyed header as soon as the next log waited for it, before the origin's newest log had named the older one |
+| A message that its origin never lost can follow newer ones, all marked `recovered` | About 1 in 4,000 seeds of `--rooms`. In the one that was traced, a whole log between the two was destroyed, and the reader lost its disk too. It passed the destroyed header as soon as the next log waited for it, before the origin's newest log had named the older one. Waiting while another awaited log still lacked messages cured only two of three seeds, and was dropped |
+| After an origin's disk loss, an answer sorted before one of its new messages on one server | Audit, `--nets --seed 255`, once. That server had a lost message of the origin, so it raised the new one behind it. The answering server had not. Send order and causal order conflict there, and send order wins |
 | A server that leaves a subscribed private room, just as another of its users is invited, misses texts | By design: it ends its subscription, while origins still rely on it. The room fuzzer exempts this. Staying subscribed until the leave is acknowledged would close it |
 | A gap for a copy behind a link with 30% loss and bit errors | About 1 in 15,000 seeds. Promise 4 permits it, and the check does not |
 | A hub with under 10 bps for each link never goes idle | About 1 in 5,000 seeds. Everything is delivered |

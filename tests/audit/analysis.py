@@ -5,6 +5,8 @@ from collections import defaultdict
 
 from federation import CONFIGURED_ROOMS
 
+RANK_DIGIT_COUNT = 16  # The start of a message's `order`. The rest is its position on one server.
+
 
 class RecordAnalysis:
     def __init__(self, record):
@@ -36,6 +38,14 @@ class RecordAnalysis:
         """A server that had left at the time of a send gets that message from its inviter, unless that lost a disk."""
         inviter = self.record["rooms"][message["room"]][0]
         return server in self.record["due_servers"].get(message["body"], server) or not self.list_disk_losses(inviter)
+
+    def find_raised_messages(self):
+        """Returns the messages that only some servers have moved behind older ones, which their origin had lost."""
+        ranks = defaultdict(set)
+        for message in (message for history in self.record["histories"] for message in history["messages"]):
+            if self.list_disk_losses(message["origin"]):
+                ranks[message["message_id"]].add(message["order"][:RANK_DIGIT_COUNT])
+        return {message_id for message_id, values in ranks.items() if len(values) > 1}
 
     def list_private_rooms(self):
         return [room for room in self.record["rooms"] if room not in (*CONFIGURED_ROOMS, self.record["open_room"])]

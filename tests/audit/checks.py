@@ -145,7 +145,10 @@ class Audit(AccessChecks, RevisionChecks):
             start = self.attempts_by_body[attempt["body"]][0]["start"]
             if not any(start <= loss["end"] <= attempt["end"] for loss in self.list_disk_losses(attempt["server"])):
                 events.append((start, attempt["server"], "send", message_id))
-        events.sort(key=lambda event: event[0])
+        raised_ids = self.find_raised_messages()
+        events = sorted(
+            (event for event in events if event[2] != "show" or event[3] not in raised_ids), key=lambda event: event[0]
+        )
         for (server, room), message_ids in self.list_paged_ids(is_backward=True).items():
             indexes, last_indexes = {message_id: index for index, message_id in enumerate(message_ids)}, {}
             for _, origin, kind, message_id in events:

@@ -27,7 +27,7 @@ def build_correct_record():
     for index, room in enumerate(["first", "second", "first"]):
         common = dict(message_id=f"0-1-{index}", room=room, body=str(index), priority="normal")
         attempts.append(dict(common, server="a", start=index, end=index + 0.5, status=201, error=None))
-        messages.append(dict(common, origin="a", user=USER, recovered=False, history=False, time=index + 1))
+        messages.append(dict(common, origin="a", user=USER, recovered=False, history=False, order="", time=index + 1))
     return dict(
         time_scale=1,
         scheduling_tolerance_s=0.1,
