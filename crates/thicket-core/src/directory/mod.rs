@@ -13,6 +13,8 @@
 mod authority;
 mod changes;
 mod comparison;
+mod decryption;
+mod enclosures;
 mod keys;
 mod legacy;
 mod marks;

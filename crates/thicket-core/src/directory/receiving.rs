@@ -1,18 +1,16 @@
-//! Decrypts and verifies the messages that the logs release, and applies the records among them.
+//! Verifies the messages that the logs release, and applies the records among them.
 
 use std::sync::Arc;
 
-use super::keys::{Envelope, PeerKeys, RoomCipher, RoomKey, Secret, UNUSABLE_EPOCH, get_fingerprint};
+use super::keys::{Envelope, PeerKeys, RoomKey, Secret, UNUSABLE_EPOCH, get_fingerprint};
 use super::marks::MarkKind;
 use super::pending::Obstacle;
-use super::record::{KeyGrant, Record, decode_value};
-use super::signatures::Verdict;
+use super::record::{KeyGrant, Record};
 use super::state::{RoomState, derive_direct_room};
 use super::{Access, Action, Directory, Room, UserId, legacy};
 use crate::message::{Delivery, Hint, HintKind, Message, MessageKind, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
-use crate::wire::relation::AcknowledgementBody;
 
 impl Directory {
     /// Returns whether `message` needs [`Self::receive_message`]. Any other is shown as it is.
@@ -58,13 +56,25 @@ impl Directory {
             }
             return Ok(());
         }
+        self.process_room_message(now, store, message, &envelope, delivery)
+    }
+
+    /// Decrypts and verifies a message of a private room, and then applies or shows it.
+    fn process_room_message(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        message: &Arc<Message>,
+        envelope: &Envelope,
+        delivery: Delivery,
+    ) -> Result<(), Obstacle> {
         // A grant is unwrapped first, so that a new room's cost does not depend on the number of known keys.
-        let current_grant = self.decrypt_grant(message, &envelope, PeerKeys::Current);
+        let current_grant = self.decrypt_grant(message, envelope, PeerKeys::Current);
         let is_current_grant = current_grant.is_some();
-        let (plaintext, secret) = match current_grant.or_else(|| self.decrypt_message(message, &envelope)) {
+        let (plaintext, secret) = match current_grant.or_else(|| self.decrypt_message(message, envelope)) {
             Some(result) => result,
             None if envelope.wrapped_keys.is_empty() => return Err(Obstacle::Key(envelope.hint)),
-            None => self.decrypt_grant(message, &envelope, PeerKeys::All).ok_or(Obstacle::WrappedKey(envelope.hint))?,
+            None => self.decrypt_grant(message, envelope, PeerKeys::All).ok_or(Obstacle::WrappedKey(envelope.hint))?,
         };
         let (origin, is_record) = (message.id.log.origin, message.kind == MessageKind::Directory);
         let (mut room, state) = match is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten() {
@@ -97,20 +107,7 @@ impl Directory {
         if !plaintext.user.is_empty() {
             room.state.edit_member(&UserId { server: origin, name: plaintext.user.clone() });
         }
-        let mut difference = state.get_difference(&room.state);
-        let obstacle = room
-            .remove_unauthorized_changes(self.server, origin, &mut difference)
-            .then_some(Obstacle::Authority(room.id));
-        self.merge_private_state(&mut room, message, state.description.is_some(), difference);
-        // A pending record is processed repeatedly, so it gets no answer.
-        let is_final = obstacle.is_none() && room.get_description().is_some();
-        if is_final
-            && message.addressing.recipients == [self.server]
-            && state.has_server(origin)
-            && !room.has_server(origin)
-        {
-            self.send_exit_notice(&room, origin);
-        }
+        let obstacle = self.apply_private_record(&mut room, message, &state);
         let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty();
         if message.kind.is_chat() && origin != self.server && !self.is_recovering() {
             self.forward_to_invitees(&mut room, message, &secret);
@@ -125,67 +122,24 @@ impl Directory {
         obstacle.or(lacks_invitation.then_some(Obstacle::Key(envelope.hint))).map_or(Ok(()), Err)
     }
 
-    /// Returns `message` as clients may read it, or `None` if it is forged or lacks its key. A record stays as it is.
-    pub fn preview_message(&self, message: &Arc<Message>) -> Option<Arc<Message>> {
-        self.open_message(message).filter(|(_, verdict)| verdict.is_authentic()).map(|(plaintext, _)| plaintext)
-    }
-
-    /// Like [`Self::preview_message`], but `None` for a message that may be shown only as history.
-    pub fn preview_held_message(&self, message: &Arc<Message>) -> Option<Arc<Message>> {
-        self.open_message(message).filter(|(_, verdict)| *verdict == Verdict::Valid).map(|(plaintext, _)| plaintext)
-    }
-
-    fn open_message(&self, message: &Arc<Message>) -> Option<(Arc<Message>, Verdict)> {
-        if message.kind == MessageKind::Directory {
-            Some((message.clone(), Verdict::Valid))
-        } else if message.kind == MessageKind::ROOM_HISTORY || message.kind.is_server_message() {
-            None
-        } else if message.addressing.is_encrypted() {
-            let (plaintext, secret) = self.decrypt_message(message, &Envelope::parse(message)?)?;
-            let verdict = self.verify_plaintext(message, &plaintext, Some(&secret));
-            Some((Arc::new(plaintext), verdict))
-        } else {
-            let wire_message = message;
-            let message = &match message.kind.is_acknowledgement() {
-                true => {
-                    Arc::new(Message { room: AcknowledgementBody::decode(message).ok()?.1, ..Message::clone(message) })
-                }
-                false => message.clone(),
-            };
-            let may_be_legacy = |room: &Room| room.local.has_legacy_messages && !message.kind.has_target();
-            let must_be_encrypted = |room: &Arc<Room>| room.is_private() && !may_be_legacy(room);
-            let is_public_id =
-                message.room.is_created() || message.room.is_seeded() || message.room == RoomId::FEDERATION;
-            let is_readable = is_public_id
-                && !message.room.has_flag(RoomId::ENCRYPTED_FLAG)
-                && !self.table.get_room(message.room).is_some_and(must_be_encrypted);
-            is_readable.then(|| (message.clone(), self.verify_plaintext(wire_message, message, None)))
-        }
-    }
-
-    /// Tries the known keys. Returns the plaintext message, which names the key's room, and the key.
-    pub(super) fn decrypt_message(&self, message: &Message, envelope: &Envelope) -> Option<(Message, Secret)> {
+    /// Merges the authorized part of `state`, which is empty unless `message` is a record. Returns what the rest waits for.
+    fn apply_private_record(&mut self, room: &mut Room, message: &Message, state: &RoomState) -> Option<Obstacle> {
         let origin = message.id.log.origin;
-        let rooms = || self.table.list_rooms_by_key_hint(envelope.hint);
-        let has_origin = |room: &&Arc<Room>| {
-            origin == self.server || room.keys.iter().any(|key| key.has_holder(origin)) || room.has_server(origin)
-        };
-        // A grant nearly always has a new key, and otherwise its room is found by its ID.
-        let unlikely_rooms = rooms().filter(|room| envelope.wrapped_keys.is_empty() && !has_origin(room));
-        rooms().filter(has_origin).chain(unlikely_rooms).find_map(|room| {
-            let mut keys = room.keys.iter().filter(|key| key.get_hint() == envelope.hint);
-            keys.find_map(|key| Some((decrypt_with_key(message, envelope, &key.secret, Some(room))?, key.secret)))
-        })
-    }
-
-    fn decrypt_grant(
-        &mut self,
-        message: &Message,
-        envelope: &Envelope,
-        peer_keys: PeerKeys,
-    ) -> Option<(Message, Secret)> {
-        let mut secrets = self.pairwise_keys.unwrap_secrets(self.server, message, envelope, peer_keys).into_iter();
-        secrets.find_map(|secret| Some((decrypt_with_key(message, envelope, &secret, None)?, secret)))
+        let mut difference = state.get_difference(&room.state);
+        let obstacle = room
+            .remove_unauthorized_changes(self.server, origin, &mut difference)
+            .then_some(Obstacle::Authority(room.id));
+        self.merge_private_state(room, message, state.description.is_some(), difference);
+        // A pending record is processed repeatedly, so it gets no answer.
+        let is_final = obstacle.is_none() && room.get_description().is_some();
+        if is_final
+            && message.addressing.recipients == [self.server]
+            && state.has_server(origin)
+            && !room.has_server(origin)
+        {
+            self.send_exit_notice(room, origin);
+        }
+        obstacle
     }
 
     /// Returns `None` unless the grant's room can be private, and its origin can be in it.
@@ -310,28 +264,6 @@ impl Directory {
         obstacle.map_or(Ok(()), Err)
     }
 
-    /// Stores and shows those messages in `history` that belong to its room and are not on their way anyway.
-    fn accept_history(&mut self, history: &Message) {
-        let messages: Vec<Arc<Message>> = decode_value(&history.payload.bytes).unwrap_or_default();
-        let text_ids = messages.iter().filter(|message| message.kind.has_text()).map(|message| message.id).collect();
-        for message in messages.into_iter().filter(|_| history.id.log.origin != self.server) {
-            let is_due = message.id.log.origin == self.server || message.addressing.recipients.contains(&self.server);
-            let plaintext = match message.addressing.is_encrypted() {
-                true => self.preview_message(&message),
-                // Only a room of release 0.1.0, whose ID has no flags, has unencrypted history.
-                false => {
-                    Some(message.clone()).filter(|message| message.kind.is_chat() && message.room.get_flags() == 0)
-                }
-            };
-            if let Some(plaintext) =
-                plaintext.filter(|plaintext| plaintext.room == history.room && plaintext.kind.expires() && !is_due)
-            {
-                self.actions.push_back(Action::Store { message, plaintext });
-            }
-        }
-        self.actions.push_back(Action::Enclose { enclosure: history.id, room: history.room, text_ids });
-    }
-
     /// Undoes [`Self::address_hint`] for a hint without a user. Returns `None` if this server cannot identify its room.
     pub fn resolve_hint(&self, hint: &Hint) -> Option<Hint> {
         let HintKind::Typing(id) = hint.kind else { return None };
@@ -342,21 +274,6 @@ impl Directory {
             Some(Hint { user, kind: HintKind::Typing(room.id), ..hint.clone() })
         })
     }
-}
-
-/// `room` is that of the key, if it is known. The result names it, and otherwise no room.
-fn decrypt_with_key(message: &Message, envelope: &Envelope, secret: &Secret, room: Option<&Room>) -> Option<Message> {
-    let (cipher, no_author) = (RoomCipher::new(secret, message.kind), Arc::default());
-    let (user, payload) = if [MessageKind::Directory, MessageKind::ROOM_HISTORY].contains(&message.kind)
-        || message.kind.is_server_message()
-    {
-        cipher.decrypt(message, envelope, Some(&no_author))?
-    } else {
-        let members = room?.state.list_server_members(message.id.log.origin);
-        let mut authors = members.map(|member| Some(&member.user.name)).chain([None, Some(&no_author)]);
-        authors.find_map(|author| cipher.decrypt(message, envelope, author))?
-    };
-    Some(Message { room: room.map_or(RoomId::UNDISCLOSED, |room| room.id), user, payload, ..message.clone() })
 }
 
 /// Adds the keys of `grant` to `room`. Returns `None` unless the room is new, or the origin is or was in it.
