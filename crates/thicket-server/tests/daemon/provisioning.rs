@@ -106,15 +106,17 @@ fn change_that_running_servers_cannot_follow_is_refused() {
 
 #[test]
 fn layout_is_planned_at_founding_and_kept_afterwards() {
-    let text = format!("tree_count = 1\n{FEDERATION}");
+    // Only a relay can be a planned root.
+    let south = "[[camps]]\nname = 'south'\n[[links]]\na = 'hq'\nb = 'south'\nbps = 300\nlatency_ms = 4000\n";
+    let text = format!("tree_count = 1\n{FEDERATION}{south}");
     let deployment = Deployment::new(&text);
     let load_roster = || Roster::load(&deployment.load_config("007").roster_file).unwrap();
     let layout = load_roster().layout.unwrap();
-    assert_eq!((layout.roots.len(), &layout.origin_trees[..]), (1, &[0, 0][..]));
+    assert_eq!((&layout.roots[..], &layout.origin_trees[..]), (&[0][..], &[0, 0, 0][..]));
 
     deployment.provision_text(&format!("{text}\n[[camps]]\nname = \"north\"\n")).unwrap();
     let mut roster = load_roster();
-    assert_eq!((roster.servers.len(), roster.layout.as_ref()), (3, Some(&layout)));
+    assert_eq!((roster.servers.len(), roster.layout.as_ref()), (4, Some(&layout)));
 
     roster.layout.as_mut().unwrap().origin_trees[1] = 1;
     let error = roster.build_federation().unwrap_err().to_string();
