@@ -72,6 +72,9 @@ The fuzzer and `nets` itself found these. Each left a message undelivered, or de
 - A child answered a query once, and not with what it received later.
 - A child that heard its parent, but was not heard, stayed its child for ever.
 - A child waited for an overtaken header from a parent that had stopped pushing the log.
+- A linked server took a server of its own subtree as its parent, and then claimed to supply every origin.
+- A subscription left out the rooms of absent camps, for which a linked neighbour then waited for ever.
+- A coordinator did not take a station as its parent because that station listened to its stream.
 - Only a child held the messages of a dead origin, and children never announced logs that were not behind them.
 
 ## Takeover

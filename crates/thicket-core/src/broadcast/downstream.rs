@@ -159,9 +159,16 @@ impl Downstream {
         }
     }
 
-    pub fn handle_subscription(&mut self, view: &View, station: usize, servers: &[ServerId], rooms: &[RoomId]) {
+    pub fn handle_subscription(
+        &mut self,
+        view: &View,
+        station: usize,
+        (servers, absent_servers): (&[ServerId], &[ServerId]),
+        rooms: &[RoomId],
+    ) {
         let Some(child) = self.children.by_station.get_mut(&station) else { return };
         child.interest.apply_graft(servers, rooms);
+        child.interest.toggle_absent_servers(absent_servers);
         child.rooms = Arc::new(child.interest.build_room_set(&view.config.federation));
         child.subscription_count += 1;
         // A server that has just come behind the child may have lost its disk.

@@ -136,9 +136,9 @@ impl Broadcaster {
             Statement::Item(NetItem::Query { log, sequences }) if !is_from_child => {
                 self.add_request(ReceivedRequest { stream, station, log, sequences, is_query: true });
             }
-            Statement::Item(NetItem::Subscribe { servers, rooms }) if is_from_child => {
+            Statement::Item(NetItem::Subscribe { servers, absent_servers, rooms }) if is_from_child => {
                 if let Some(downstream) = &mut self.nets[stream.net.0].downstream {
-                    downstream.handle_subscription(view, station, &servers, &rooms);
+                    downstream.handle_subscription(view, station, (&servers, &absent_servers), &rooms);
                 }
                 self.have_children_changed = true;
                 self.actions.push(Action::ReviewAll);

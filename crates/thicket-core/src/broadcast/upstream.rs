@@ -72,11 +72,18 @@ impl Upstream {
             self.outgoing.control.extend(logs.map(|&log| Control::Extent(log)));
         }
         let version_count = self.versions.len();
-        while let Some(TreeRecord::Graft { servers, rooms }) = self.interest.build_graft(interest) {
+        loop {
+            let absent_servers = Vec::from_iter(&self.interest.absent_servers ^ &interest.absent_servers);
+            let (servers, rooms) = match self.interest.build_graft(interest) {
+                Some(TreeRecord::Graft { servers, rooms }) => (servers, rooms),
+                _ if absent_servers.is_empty() => break,
+                _ => Default::default(),
+            };
             self.interest.apply_graft(&servers, &rooms);
+            self.interest.toggle_absent_servers(&absent_servers);
             self.versions
                 .push_back((self.interest.clone(), Arc::new(self.interest.build_room_set(&view.config.federation))));
-            self.outgoing.control.push_back(Control::Item(NetItem::Subscribe { servers, rooms }));
+            self.outgoing.control.push_back(Control::Item(NetItem::Subscribe { servers, absent_servers, rooms }));
         }
         self.versions.len() > version_count
     }

@@ -121,7 +121,12 @@ impl Engine {
         if self.config.nets.is_empty() {
             return;
         }
-        self.nets.apply_changes(now, self.forest.get_local_path(), &mut self.rng);
+        self.nets.apply_changes(
+            now,
+            self.forest.get_local_path(),
+            |server| self.forest.is_in_subtree(0, server),
+            &mut self.rng,
+        );
         self.handle_net_events(now, store);
         let uplink = self.nets.get_route().map(|(_, path)| path);
         if uplink.is_some() != self.forest.has_uplink() {

@@ -28,7 +28,7 @@ use routing::Router;
 use station::NetStation;
 
 use crate::config::Config;
-use crate::message::{NetId, Payload};
+use crate::message::{NetId, Payload, ServerId};
 use crate::status::{NetStatus, StationStatus};
 use crate::time::Instant;
 use crate::wire::net_frame::{Backbone, Direction, Path};
@@ -139,7 +139,13 @@ impl Nets {
     }
 
     /// Reviews the sessions and the route if that is due.
-    pub fn apply_changes(&mut self, now: Instant, mut local_path: Path, rng: &mut impl Rng) {
+    pub fn apply_changes(
+        &mut self,
+        now: Instant,
+        mut local_path: Path,
+        is_in_subtree: impl Fn(ServerId) -> bool,
+        rng: &mut impl Rng,
+    ) {
         // Among servers without links, the one that schedules a net is the best source for it.
         let is_coordinator = self.stations.iter().any(|station| station.election.is_coordinator());
         if let Backbone::Minority { capacity_class: class @ 0, .. } = &mut local_path.backbone {
@@ -150,7 +156,7 @@ impl Nets {
         }
         (self.local_path, self.review_at) = (local_path, now.add_seconds(REVIEW_INTERVAL_S));
         self.stations.iter_mut().for_each(|station| station.review_children(now, &mut self.events));
-        self.router.update_route(now, &mut self.stations, local_path, rng, &mut self.events);
+        self.router.update_route(now, &mut self.stations, (local_path, is_in_subtree), rng, &mut self.events);
     }
 
     pub fn take_events(&mut self) -> Vec<NetEvent> {

@@ -11,7 +11,7 @@ use rand::Rng;
 use super::NetEvent;
 use super::station::NetStation;
 use super::tuning::*;
-use crate::message::NetId;
+use crate::message::{NetId, ServerId};
 use crate::time::Instant;
 use crate::wire::net_frame::{Backbone, Path, PathRank};
 
@@ -51,17 +51,19 @@ impl Router {
         Self { has_links, route: None, better_since: Instant::NEVER, lost_path: None, failed_joins: BTreeMap::new() }
     }
 
-    /// `local_path` is the path that this server has without a parent of its own.
+    /// `local_path` is the path that this server has without a parent of its own. A parent that `is_in_subtree` would close a loop.
     pub fn update_route(
         &mut self,
         now: Instant,
         stations: &mut [NetStation],
-        local_path: Path,
+        (local_path, is_in_subtree): (Path, impl Fn(ServerId) -> bool),
         rng: &mut impl Rng,
         events: &mut Vec<NetEvent>,
     ) {
         self.record_failed_joins(now, stations, rng, events);
-        let candidates = self.list_candidates(now, stations, local_path);
+        let mut candidates = self.list_candidates(now, stations, local_path);
+        candidates
+            .retain(|(_, parent)| !is_in_subtree(stations[parent.net.0].medium.config.stations[parent.station].server));
         let current =
             self.route.and_then(|(parent, _)| candidates.iter().find(|candidate| candidate.1 == parent).copied());
         if let Some((parent, path)) =
@@ -112,9 +114,10 @@ impl Router {
             // The neighbors answer a frame with a worse path than theirs.
             stations.iter_mut().for_each(NetStation::request_report);
         }
+        let path = self.route.map_or(local_path, |(_, path)| path);
         for (index, station) in stations.iter_mut().enumerate() {
             let parent = self.route.filter(|(parent, _)| parent.net.0 == index).map(|(parent, _)| parent.station);
-            station.set_parent(now, parent.or_else(|| find_feeder(now, station)), rng, events);
+            station.set_parent(now, parent.or_else(|| find_feeder(now, station, path)), rng, events);
         }
     }
 
@@ -201,11 +204,13 @@ fn is_silent(now: Instant, stations: &[NetStation], parent: Parent, timeout_coun
 }
 
 /// Returns the station whose stream a station that needs no parent decodes anyway, so that it can continue that stream.
-fn find_feeder(now: Instant, station: &NetStation) -> Option<usize> {
+fn find_feeder(now: Instant, station: &NetStation, own_path: Path) -> Option<usize> {
     let coordinator = station.election.term?.coordinator;
+    // A coordinator does not take a station that listens to it as its parent.
+    let needs_parent = |path: Path| own_path.add_hop().is_some_and(|offered| offered.get_rank() > path.get_rank());
     let is_feeding = station
         .neighbors
         .list_present(now, &station.medium)
-        .any(|(other, neighbor)| other == coordinator && neighbor.is_feeding);
+        .any(|(other, neighbor)| other == coordinator && neighbor.is_feeding && !needs_parent(neighbor.path));
     (is_feeding && station.children.outbound.is_none()).then_some(coordinator)
 }

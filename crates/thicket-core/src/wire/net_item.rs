@@ -71,9 +71,10 @@ pub enum NetItem {
         log: LogReference,
         sequences: RangeSet,
     },
-    /// Toggles servers and run-time rooms in the child's interest.
+    /// Toggles servers, absent servers and run-time rooms in the child's interest.
     Subscribe {
         servers: Vec<ServerId>,
+        absent_servers: Vec<ServerId>,
         rooms: Vec<RoomId>,
     },
     /// All later answers hold for the child's interest after its first `count` subscriptions. With 0 they no longer hold for it.
@@ -225,9 +226,10 @@ impl NetItem {
                 write_part(bits, writer);
             }
             Self::Reset => write_extended_type(6, writer),
-            Self::Subscribe { servers, rooms } => {
+            Self::Subscribe { servers, absent_servers, rooms } => {
                 write_extended_type(7, writer);
                 write_servers(servers, writer);
+                write_servers(absent_servers, writer);
                 writer.write_golomb(rooms.len() as u32, 0);
                 rooms.iter().for_each(|&room| write_created_room(room, writer));
             }
@@ -292,10 +294,10 @@ impl NetItem {
             }
             6 => Self::Reset,
             7 => {
-                let servers = read_servers(reader)?;
+                let (servers, absent_servers) = (read_servers(reader)?, read_servers(reader)?);
                 let room_count = check_below("room count", reader.read_golomb(0)?, MAX_TOGGLED_ROOMS)?;
                 let rooms = (0..room_count).map(|_| read_created_room(reader)).collect::<DecodeResult<_>>()?;
-                Self::Subscribe { servers, rooms }
+                Self::Subscribe { servers, absent_servers, rooms }
             }
             8 => Self::Subscribed { station: read_station(reader)?, count: reader.read_golomb(1)? },
             9 => Self::Query { log: LogReference::decode(reader)?, sequences: read_ranges(reader)? },
