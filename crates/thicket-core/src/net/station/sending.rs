@@ -149,7 +149,8 @@ impl NetStation {
         if (turn.cycle_start_s - self.turn_cycle_start_s).abs() > 0.1 {
             self.start_turn(turn, source);
         }
-        let remaining_s = turn.end_s - self.election.clock.get_time_s(self.get_frame_start(now));
+        let remaining_s =
+            (turn.end_s - self.election.clock.get_time_s(self.get_frame_start(now))).min(self.get_max_frame_s());
         // The tolerance keeps rounding or a late timer from costing a modem with fixed frames its only block.
         let tolerance_s = self.medium.get_guard_s() - MIN_GUARD_S / 2.0;
         let turn_bytes =
@@ -161,6 +162,15 @@ impl NetStation {
             }
         }
         self.build_frame(now, (turn, term), path, source, (turn_bytes, available_bytes))
+    }
+
+    /// Returns the longest airtime of the next frame. Other stations keep their old slots until they hear a new plan. Without
+    /// carrier sense they would destroy a first frame that outlasts the old burst, and then all later ones.
+    fn get_max_frame_s(&self) -> f64 {
+        let is_exposed =
+            self.election.is_coordinator() && self.turn_frame_count == 0 && !self.medium.config.has_carrier_sense;
+        let old_layout = self.relayed_layout.as_ref().filter(|_| is_exposed);
+        old_layout.map_or(f64::INFINITY, |layout| layout.burst_s - self.medium.preamble_s - self.medium.get_transit_s())
     }
 
     fn start_turn(&mut self, turn: Turn, source: &dyn StreamSource) {
