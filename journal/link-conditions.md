@@ -109,6 +109,10 @@ The burst is in bytes so that a server which restarts late in its window can ope
 dead, which caused 2,625 repairs here, and made a star's roots flip for ever in 1 of 1,200 fuzz seeds (3000842). With the longer timeouts there are 575, 160 and 35 repairs. That seed passes
 with 2 and 8, and does not settle with 32. With 400 kB, which runs out without a collapse, the p99 went from 7,632 to 6,892 s and the repairs from 597 to 0.
 
+The longer timeouts made an origin declare a gap while its query still waited for the allowance, so that time no longer counts. Two faults remain when nearly every
+allowance is spent. A hub with 19 links still loses sessions. And a query that waits at a relay is invisible to the origin: with 16 node faults among 40 such servers,
+seeds 21 to 23 delivered everything within the budgets, but declared 12, 106 and 40 messages lost that another server held (130 on seed 22 before).
+
 ## Later results
 
 Counting the resends of a lossy link as latency in the choice of a parent took `bit-errors` from 68 to 60 s over 4 seeds. Faster
