@@ -39,6 +39,8 @@ One file for each design decision: the problem, what was tried with its numbers,
 |---|---|
 | [rooms.md](rooms.md) | Run-time rooms, delivery status and the client service |
 | [directory.md](directory.md) | Administrators, encryption and small rooms |
+| [signed-rooms.md](signed-rooms.md) | Signatures, authority, and replaced keys |
+| [user-lists.md](user-lists.md) | Picking a person from another camp's list |
 | [relations.md](relations.md) | Replies, corrections and withdrawals: naming the target, and erasing text from a log |
 | [acknowledgements.md](acknowledgements.md) | 200 acknowledgements a minute, merged at the roots |
 | [causal-order.md](causal-order.md) | A room's order in about three bits a message |

@@ -41,3 +41,49 @@ Each is a record that was addressed from an outdated view of the room.
 - A restored server invited another one, and then recovered a leave that the new server was never sent.
 - A text whose origin had not heard of an invitation never reached the invitee. The inviter now passes it on.
 - The same happened in a small open room, which has no inviter. Its servers now stay subscribed, which costs state at relays.
+
+The fuzzer at first never replaced a server's key. Once it did so for stopped servers, 18 of 600 seeds failed:
+
+- A grant was unreadable once its *origin* had a new key. The roster now keeps replaced keys. A room key that only such a key unwraps is never
+  used for sending, since the thief of that key could have chosen it.
+- A server that had left a room could not find the key of its own grant, and so ignored key requests.
+- A server that lost its disk and its key could not read its own removal, and was refused the key because it was removed. It now gets
+  its exits under a key that decrypts nothing else. The first version answered a pending record at each retry, and its own answer caused the next retry.
+- In a room of one server nobody else knows of a leave. If such records are unreadable after a restore, the users are suspended.
+
+The checker gained three exemptions, which apply only in runs with a new key: a former member need not get old text, text may be
+marked as history, and a room of which no server has the description is destroyed. I first took the last case for a key request that had
+overtaken its sender's invitation. That was wrong for this seed, but possible, so such a request now stays pending.
+
+## 20,000 rooms
+
+`cargo bench --bench many_rooms -- --access KIND` runs three real servers in a chain, on a loaded machine. The two outer ones are in
+every private room, which is far more than a federation of 20,000 rooms asks of one server. CPU time is the creator's.
+
+| Kind | Private memory of creator, relay and other end | CPU ms for each room, up to 4,000 and up to 20,000 |
+|---|---|---|
+| Direct | 29.3, 9.7 and 28.7 MB | 2.4 and 2.6 |
+| Invite-only | 31.1, 10.3 and 29.1 MB | 1.9 and 2.9, before the change to grants below |
+| Open | 27.3, 23.9 and 24.3 MB | 3.8 and 3.3 |
+
+A grant used to be tried against every key with its hint before it was unwrapped. Open rooms first took 288 MB and 9.8 ms at 2,000 rooms, and
+656 MB and 29 ms at 4,000, because the creator subscribed to each. Every origin knows the creator and names it as a recipient, so it no longer does. A server
+that *joins* thousands of open rooms still subscribes to each; that is unmeasured, and probably as costly.
+
+## Scheduling does not speed up first messages
+
+In the simulator, on `new-rooms` seed 23, a room's first message had a p99 of 140 s (213 s with 9 servers) and later ones 58 s. The grant for 9 servers has about 250 bytes, half of them
+wrapped keys, and takes two frames. Each cell is the p99 of `small_rooms` and of the bystanders, in seconds.
+
+| Change | Seed 21 | Seed 22 | Seed 23 | Seed 24 |
+|---|---|---|---|---|
+| None | 77, 56 | 69, 44 | 93, 46 | 95, 53 |
+| Grants 30 s ahead in the queue, and their fragments in every frame | 81, 65 | 70, 49 | 93, 49 | 91, 58 |
+| That, and private text 20 s ahead | 71, 62 | 66, 52 | 86, 49 | 88, 58 |
+| None, on a later commit | 73, 57 | | 96, 46 | 90, 49 |
+| Text with recipients 20 s ahead | 76, 62 | | 84, 46 | 95, 49 |
+| That, and grants queued as up to 900 bits instead of 400 | 79, 55 | | 96, 45 | 93, 47 |
+
+Priority for grants costs the bystanders 3 to 9 s and gains nothing, and the rest is within the noise of about 5 s. None was kept. Each was an edit of one or two lines in
+`replication`, and is not in the history. The bottleneck is the grant's own airtime on 100 bps hops. Deriving one recipient's key and omitting the fields that the
+envelope implies would save an estimated 12% of it; I did not build that.

@@ -384,8 +384,8 @@ impl Directory {
         Ok(())
     }
 
-    /// Checks that the draft's user may send it. Returns the invitation that has to precede it, if the other user of a
-    /// direct room has left.
+    /// Checks that the draft's user may send it. Returns the change that has to precede it, such as an invitation if
+    /// the other user of a direct room has left.
     pub fn check_draft(&mut self, store: &mut Store, draft: &Draft) -> Result<Option<Plan>, RoomError> {
         let Some(room) = self.table.get_room(draft.room).cloned() else {
             let configured_rooms = self.federation.get_configured_rooms(self.server);
@@ -404,6 +404,18 @@ impl Directory {
             return Err(RoomError::NotPoster(user.name));
         } else if room.get_access() == Some(Access::Direct) && room.get_membership(&user).is_none() {
             return Err(RoomError::NotMember(user.name));
+        }
+        if draft.kind == MessageKind::WITHDRAWAL
+            && room.is_signed()
+            && !room.is_administering_server(self.server)
+            && room.is_administrator(&user)
+        {
+            // The user administers the room only while nobody is named. Receivers need a lasting record of that.
+            let mut plan = Plan { priority: draft.priority, ..Plan::new(Room::clone(&room), &draft.user) };
+            for is_granted in [true, false] {
+                self.set_role(&mut plan.state, &user, Role::Administrator, is_granted);
+            }
+            return Ok(Some(plan));
         }
         let peer = room.find_peer(self.server, Some(&draft.user)).filter(|_| draft.kind.has_text());
         let Some(peer) = peer.filter(|peer| room.get_membership(peer) != Some(Membership::Joined)) else {

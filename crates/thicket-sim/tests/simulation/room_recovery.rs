@@ -219,3 +219,8 @@ fn exit_stays_in_force_when_disk_and_server_key_are_lost_together() {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
     }
 }
+
+#[test]
+fn withdrawal_by_acting_administrator_of_signed_room_survives_lost_disk() {
+    assert_seeds_pass(12_209..12_210, FuzzMode::Rooms);
+}
