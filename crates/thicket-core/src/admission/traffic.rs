@@ -67,3 +67,29 @@ impl Traffic {
             && self.recent_rate >= (SURGE_FACTOR * self.mean_rate).max(MIN_SURGE_RATE)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Counts `rate` messages a second for `duration_s`, taken in turn from `origin_count` origins.
+    fn receive_messages(traffic: &mut Traffic, duration_s: f64, rate: usize, origin_count: usize) {
+        for second in 0..duration_s as usize {
+            for index in second * rate..(second + 1) * rate {
+                traffic.record_message(ServerId((index % origin_count) as u16), Priority::Normal, 1);
+            }
+            traffic.update_rates(1.0);
+        }
+    }
+
+    #[test]
+    fn burst_is_surge_if_it_comes_from_many_origins_and_not_from_one() {
+        for (origin_count, is_expected_surge) in [(300, true), (1, false)] {
+            let mut traffic = Traffic::default();
+            receive_messages(&mut traffic, MEAN_RATE_MEMORY_S, 2, 300);
+            assert!(!traffic.is_surging());
+            receive_messages(&mut traffic, RECENT_RATE_MEMORY_S, 30, origin_count);
+            assert_eq!(traffic.is_surging(), is_expected_surge, "origin_count={origin_count}");
+        }
+    }
+}

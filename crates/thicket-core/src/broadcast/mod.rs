@@ -14,6 +14,8 @@ mod optional;
 mod outgoing;
 mod receiving;
 mod source;
+#[cfg(test)]
+mod tests;
 mod tuning;
 mod upstream;
 

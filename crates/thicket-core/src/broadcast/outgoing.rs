@@ -232,7 +232,7 @@ impl Outgoing {
     }
 
     /// Ends the current symbol, and prepares the stream for a receiver that has nothing of it so far.
-    pub fn restart(&mut self, view: &View) -> Payload {
+    pub fn restart_stream(&mut self, view: &View) -> Payload {
         self.writer.pad_symbol();
         self.needs_reset = true;
         self.reported_unavailable.clear();

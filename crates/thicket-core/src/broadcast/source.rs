@@ -36,6 +36,9 @@ impl StreamSource for BroadcastSource<'_> {
     }
 
     fn restart_stream(&mut self, stream: StreamId) -> Payload {
-        self.broadcaster.get_outgoing_mut(stream).map(|outgoing| outgoing.restart(&self.view)).unwrap_or_default()
+        self.broadcaster
+            .get_outgoing_mut(stream)
+            .map(|outgoing| outgoing.restart_stream(&self.view))
+            .unwrap_or_default()
     }
 }

@@ -1,0 +1,212 @@
+//! Writes one outgoing stream from stored messages, and decodes it as a receiver does.
+
+use super::coding::{ItemReader, Statement};
+use super::tuning::{MAX_PROMOTED_COUNT, PART_BITS};
+use super::*;
+use crate::config::{BUILTIN_TEXT_MODEL, Config};
+use crate::federation::Federation;
+use crate::link::Links;
+use crate::log::Logs;
+use crate::message::{Draft, MessageKind, Priority, RoomId, ServerId};
+use crate::range_set::OPEN_END;
+use crate::storage::{MemoryStorage, Store, StoredState};
+use crate::tree::Forest;
+
+/// Servers 0, 1 and 2 are in the first room, and 0 and 2 in the second.
+const SHARED_ROOM: RoomId = RoomId::from_configured_index(0);
+const OTHER_ROOM: RoomId = RoomId::from_configured_index(1);
+const LOG: LogId = LogId { origin: ServerId(2), incarnation: 1 };
+const MINUTE: u32 = 30_000_000;
+
+/// The sequence numbers of an answer, whether it has a message, and its audience unless it is live.
+type Answer = (Range<u32>, bool, Option<u32>);
+
+/// The state of server 0 that `broadcast` reads.
+struct Node {
+    config: Config,
+    links: Links,
+    logs: Logs,
+    forest: Forest,
+    store: Store<MemoryStorage>,
+}
+
+impl Node {
+    fn new() -> Self {
+        let rooms = [&[0, 1, 2][..], &[0, 2]].map(|members| members.iter().copied().map(ServerId).collect());
+        let config = crate::fuzzing::build_config(0, &Arc::new(Federation::new(rooms.into(), 1, 1).unwrap()));
+        let (now, mut store) = (Instant::default(), Store { error: None, storage: MemoryStorage::default() });
+        let logs = Logs::load(&config, &StoredState::load(&mut store).unwrap(), &mut store, || 1).unwrap();
+        Self { links: Links::new(now, &config), forest: Forest::new(now, &config), config, logs, store }
+    }
+
+    fn get_view(&mut self) -> View<'_> {
+        let Self { config, links, logs, forest, store } = self;
+        View {
+            now: Instant::default(),
+            minute: MINUTE,
+            config,
+            links,
+            logs,
+            forest,
+            messages: (store as &mut Store).into(),
+        }
+    }
+}
+
+fn build_interest(servers: &[u16]) -> Interest {
+    let mut interest = Interest::default();
+    interest.apply_graft(&Vec::from_iter(servers.iter().copied().map(ServerId)), &[]);
+    interest
+}
+
+/// A stream of `LOG`, live from `live_start`, to a receiver of `SHARED_ROOM`.
+struct Stream {
+    node: Node,
+    log: LogIndex,
+    rooms: Arc<RoomSet>,
+    outgoing: Outgoing,
+    reader: ItemReader,
+}
+
+impl Stream {
+    fn new(live_start: u32) -> Self {
+        let (mut node, mut outgoing) = (Node::new(), Outgoing::default());
+        let log = node.logs.find_or_add_log(LOG, LogDescriptor::default());
+        outgoing.start_live(&node.get_view(), log, live_start, true);
+        let rooms = Arc::new(build_interest(&[1]).build_room_set(&node.config.federation));
+        Self { node, log, rooms, outgoing, reader: ItemReader::default() }
+    }
+
+    fn store_message(&mut self, sequence: u32, room: RoomId, priority: Priority, byte_count: usize) {
+        let payload = vec![sequence as u8; byte_count].into();
+        let draft = Draft { room, kind: MessageKind::Text, priority, user: "amina".into(), payload };
+        let message = Message {
+            sent_minute: MINUTE - sequence,
+            ..draft.into_message(MessageId { log: LOG, sequence }, 0, BUILTIN_TEXT_MODEL)
+        };
+        self.node.logs.store_message(&mut self.node.store, self.log, &Arc::new(message));
+        self.outgoing.update_live(&self.node.get_view(), self.log, &self.rooms, true);
+    }
+
+    fn store_normal_messages(&mut self, sequences: impl IntoIterator<Item = u32>) {
+        sequences.into_iter().for_each(|sequence| self.store_message(sequence, SHARED_ROOM, Priority::Normal, 8));
+    }
+
+    /// Drains the stream into the reader a byte at a time, and asserts that each message equals the stored one.
+    fn receive_answers(&mut self) -> Vec<Answer> {
+        let view = self.node.get_view();
+        let bits = self.outgoing.take_bits(&view, &|_, _| self.rooms.clone(), usize::MAX);
+        let read_byte = |byte| self.reader.read_statements(&view.config.federation, vec![byte]).unwrap();
+        let mut answers = Vec::new();
+        for statement in bits.bytes.into_iter().flat_map(read_byte) {
+            if let Statement::Answer { sequences, message, audience, .. } = statement {
+                let stored = view.read_messages(self.log, sequences.end - 1..sequences.end, 1).pop();
+                assert!(message.is_none() || message == stored, "received {message:?}, but stored {stored:?}");
+                answers.push((sequences, message.is_some(), audience));
+            }
+        }
+        answers
+    }
+
+    fn receive_sequences(&mut self) -> Vec<u32> {
+        let answers = self.receive_answers().into_iter();
+        answers.filter(|(_, has_message, _)| *has_message).map(|(sequences, ..)| sequences.end - 1).collect()
+    }
+}
+
+#[test]
+fn filtered_messages_wait_for_next_live_message_and_share_its_answer() {
+    let mut stream = Stream::new(1);
+    (1..3).for_each(|sequence| stream.store_message(sequence, OTHER_ROOM, Priority::Normal, 8));
+    assert_eq!(stream.receive_answers(), []);
+    stream.store_normal_messages([3]);
+    assert_eq!(stream.receive_answers(), [(1..4, true, None)]);
+    assert_eq!(stream.receive_answers(), []);
+}
+
+#[test]
+fn no_answer_covers_sequence_number_that_sender_lacks() {
+    let mut stream = Stream::new(1);
+    stream.store_normal_messages([1, 3]);
+    stream.outgoing.add_request(stream.log, &(1..4).into(), 0b10);
+    assert_eq!(stream.receive_answers(), [(1..2, true, None), (3..4, true, None)]);
+    stream.store_normal_messages([2]);
+    assert_eq!(stream.receive_answers(), [(2..3, true, None)]);
+}
+
+#[test]
+fn urgent_message_follows_few_earlier_messages_of_its_log_but_overtakes_many() {
+    for (earlier_count, expected_index) in
+        [(MAX_PROMOTED_COUNT, MAX_PROMOTED_COUNT as usize), (MAX_PROMOTED_COUNT + 1, 0)]
+    {
+        let mut stream = Stream::new(1);
+        stream.store_normal_messages(1..=earlier_count);
+        stream.store_message(earlier_count + 1, SHARED_ROOM, Priority::Urgent, 8);
+        let mut expected = Vec::from_iter(1..=earlier_count);
+        expected.insert(expected_index, earlier_count + 1);
+        assert_eq!(stream.receive_sequences(), expected);
+    }
+}
+
+#[test]
+fn overlapping_requests_of_two_stations_get_one_answer() {
+    let mut stream = Stream::new(4);
+    stream.store_normal_messages([1, 3]);
+    stream.store_message(2, OTHER_ROOM, Priority::Normal, 8);
+    stream.outgoing.add_request(stream.log, &(1..4).into(), 0b010);
+    stream.outgoing.add_request(stream.log, &(3..4).into(), 0b100);
+    assert_eq!(stream.receive_answers(), [(1..2, true, Some(0b110)), (2..4, true, Some(0b110))]);
+    assert!(stream.outgoing.requests.is_empty());
+}
+
+#[test]
+fn short_message_overtakes_long_one_that_arrives_whole() {
+    let mut stream = Stream::new(1);
+    stream.store_message(1, SHARED_ROOM, Priority::Normal, 3 * PART_BITS / 8);
+    stream.store_normal_messages([2]);
+    assert_eq!(stream.receive_sequences(), [2, 1]);
+    assert_eq!(stream.outgoing.count_live_messages(), 0);
+}
+
+#[test]
+fn new_receiver_decodes_restarted_stream_including_unfinished_long_message() {
+    let mut stream = Stream::new(1);
+    stream.store_normal_messages([1]);
+    stream.store_message(2, SHARED_ROOM, Priority::Normal, 3 * PART_BITS / 8);
+    stream.outgoing.take_bits(&stream.node.get_view(), &|_, _| stream.rooms.clone(), PART_BITS);
+    stream.outgoing.restart_stream(&stream.node.get_view());
+    stream.store_normal_messages([3]);
+    assert_eq!(stream.receive_sequences(), [3, 2]);
+}
+
+#[test]
+fn receiver_does_not_request_what_is_overtaken_or_already_requested() {
+    let (mut stream, mut incoming) = (Stream::new(1), Incoming::default());
+    stream.node.logs.raise_known_end(stream.log, 12);
+    let (log, needs) = (&stream.node.logs[stream.log], RangeSet::from_ranges(&[0..8, 9..OPEN_END]));
+    incoming.record_name(LOG, 5, true);
+    incoming.record_answer(LOG, 8..9, true, false);
+    assert_eq!(incoming.find_unrequested(log, &needs), RangeSet::from_ranges(&[0..5, 9..12]));
+    incoming.record_request(log, &(0..5).into());
+    incoming.record_answer(LOG, 0..2, false, false);
+    assert_eq!(incoming.find_unrequested(log, &needs), (9..12).into());
+}
+
+#[test]
+fn child_trusts_answers_only_for_rooms_of_every_subscription_that_parent_may_have_used() {
+    let (mut node, mut upstream) = (Node::new(), Upstream::new(ServerId(9)));
+    let list_rooms = |upstream: &Upstream, origin, is_live| {
+        let rooms = upstream.find_answered_rooms(ServerId(origin), is_live)?;
+        Some([SHARED_ROOM, OTHER_ROOM].map(|room| rooms.contains(room)))
+    };
+    upstream.set_interest(&node.get_view(), &build_interest(&[1]));
+    assert_eq!(list_rooms(&upstream, 9, true), None);
+    upstream.confirm_subscriptions(1);
+    upstream.set_interest(&node.get_view(), &build_interest(&[1, 2]));
+    assert_eq!(list_rooms(&upstream, 9, true), Some([true, false]));
+    upstream.confirm_subscriptions(2);
+    assert_eq!(list_rooms(&upstream, 9, true), Some([true, true]));
+    // The live stream omits what this child supplies itself.
+    assert_eq!(list_rooms(&upstream, 2, true), None);
+    assert_eq!(list_rooms(&upstream, 2, false), Some([true, true]));
+}
