@@ -19,6 +19,8 @@ mod sessions;
 mod slot_order;
 mod station;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod tuning;
 
 use std::ops::Range;

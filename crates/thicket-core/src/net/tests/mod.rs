@@ -1,0 +1,100 @@
+mod access;
+mod channel;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use channel::Channel;
+
+use super::*;
+use crate::config::{NetConfig, Station};
+use crate::federation::Federation;
+use crate::link::derive_public_key;
+use crate::message::ServerId;
+
+const STATION_COUNT: usize = 4;
+/// The only station with links, and so the best coordinator and parent.
+const GATEWAY: usize = 2;
+
+fn build_net_config() -> NetConfig {
+    let build_station = |index: u8| Station {
+        server: ServerId(index.into()),
+        public_key: derive_public_key(&[index + 1; 32]),
+        is_retired: false,
+    };
+    NetConfig {
+        stations: (0..STATION_COUNT as u8).map(build_station).collect(),
+        bps: 1200.0,
+        latency: Duration::from_millis(200),
+        jitter: 0.0,
+        frame_overhead_bytes: 6,
+        mtu_bytes: 256,
+        block_bytes: 1,
+        preamble: Duration::from_millis(100),
+        has_carrier_sense: false,
+        budget: None,
+    }
+}
+
+fn build_config(station: usize) -> Config {
+    let federation = Arc::new(Federation::new(Vec::new(), 1, 1).unwrap());
+    let mut config = crate::fuzzing::build_config(station, &federation);
+    config.links.retain(|_| station == GATEWAY);
+    Config { nets: vec![build_net_config()], ..config }
+}
+
+fn build_bytes(seed: usize, byte_count: usize) -> Vec<u8> {
+    (0..byte_count).map(|index| (index * 31 + seed) as u8).collect()
+}
+
+#[test]
+fn station_with_links_becomes_coordinator_and_parent_of_all_others() {
+    let mut channel = Channel::new();
+    channel.advance_time(300.0);
+    for station in 0..STATION_COUNT {
+        let (status, gateway) = (channel.get_status(station), Some(ServerId(GATEWAY as u16)));
+        assert_eq!(status.coordinator, gateway, "station={station}");
+        assert_eq!(status.parent, gateway.filter(|_| station != GATEWAY), "station={station}");
+    }
+}
+
+#[test]
+fn streams_that_start_together_on_idle_net_arrive_in_order_and_collide_only_after_loss() {
+    for loss_probability in [0.0, 0.2] {
+        let mut channel = Channel::new();
+        channel.advance_time(300.0);
+        (channel.loss_probability, channel.collision_count) = (loss_probability, 0);
+        for (station, end) in channel.ends.iter_mut().enumerate() {
+            end.source.bytes = build_bytes(station, 2000);
+        }
+        channel.advance_time(900.0);
+        for child in (0..STATION_COUNT).filter(|&station| station != GATEWAY) {
+            for (sender, receiver) in [(GATEWAY, child), (child, GATEWAY)] {
+                let is_complete = channel.ends[receiver].received[sender] == build_bytes(sender, 2000);
+                assert!(is_complete, "loss_probability={loss_probability} sender={sender} receiver={receiver}");
+            }
+        }
+        // A station that has missed a plan keeps its old slot.
+        assert!(loss_probability > 0.0 || channel.collision_count == 0, "collision_count={}", channel.collision_count);
+    }
+}
+
+#[test]
+fn remaining_stations_agree_on_new_coordinator_after_old_one_stops() {
+    let mut channel = Channel::new();
+    channel.advance_time(300.0);
+    channel.ends[GATEWAY].is_running = false;
+    channel.advance_time(900.0);
+    let coordinators = [0, 1, 3].map(|station| channel.get_status(station).coordinator);
+    assert_eq!(coordinators, [coordinators[0]; 3]);
+    assert!(coordinators[0].is_some_and(|server| server != ServerId(GATEWAY as u16)), "{coordinators:?}");
+}
+
+#[test]
+fn idle_net_uses_less_than_tenth_of_airtime() {
+    let mut channel = Channel::new();
+    channel.advance_time(600.0);
+    channel.airtime_s = 0.0;
+    channel.advance_time(3600.0);
+    assert!((1.0..360.0).contains(&channel.airtime_s), "airtime_s={}", channel.airtime_s);
+}
