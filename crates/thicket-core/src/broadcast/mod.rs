@@ -19,11 +19,11 @@ mod tests;
 mod tuning;
 mod upstream;
 
-pub use congestion::NetCongestion;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use congestion::NetCongestion;
 use downstream::Downstream;
 use incoming::Incoming;
 use outgoing::{Control, Outgoing};
@@ -317,6 +317,6 @@ impl Broadcaster {
 
     /// Returns how long the oldest live message of `stream` has waited.
     pub fn get_queue_delay_s(&self, now: Instant, stream: StreamId) -> f64 {
-        self.get_outgoing(stream).map_or(0.0, |outgoing| outgoing.get_queue_delay_s(now))
+        self.get_outgoing(stream).map_or(0.0, |outgoing| outgoing.queue.get_delay_s(now))
     }
 }

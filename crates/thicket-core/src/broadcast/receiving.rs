@@ -1,5 +1,8 @@
 //! Handles the events of the nets: sessions that start and end, and the items of incoming streams.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use super::coding::Statement;
 use super::congestion::{PRICE_KIND, decode_price_level};
 use super::downstream::Downstream;
@@ -8,7 +11,7 @@ use super::tuning::MAX_INHERITED_AGE_S;
 use super::upstream::Upstream;
 use super::{Action, Broadcaster, NetState};
 use crate::log::LogIndex;
-use crate::message::NetId;
+use crate::message::{LogId, Message, NetId};
 use crate::net::StreamId;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::View;
@@ -24,10 +27,6 @@ pub struct ReceivedRequest {
     log: LogReference,
     sequences: RangeSet,
     is_query: bool,
-}
-
-fn find_own_station(view: &View, net: NetId) -> usize {
-    view.config.nets[net.0].stations.iter().take_while(|station| station.server != view.config.server).count()
 }
 
 impl Broadcaster {
@@ -68,7 +67,7 @@ impl Broadcaster {
         self.actions.push(Action::ReviewAll);
     }
 
-    pub fn handle_acknowledgement(&mut self, stream: StreamId, symbols: std::ops::Range<u64>) {
+    pub fn handle_acknowledgement(&mut self, stream: StreamId, symbols: Range<u64>) {
         let forwarded =
             self.get_outgoing_mut(stream).map(|outgoing| outgoing.take_forwarded(symbols)).unwrap_or_default();
         self.actions.extend(forwarded.into_iter().map(|(log, sequence)| Action::MarkForwarded(log, sequence)));
@@ -92,30 +91,13 @@ impl Broadcaster {
     }
 
     fn handle_statement(&mut self, view: &View, stream: StreamId, station: usize, statement: Statement) {
-        let (own, is_from_child) = (find_own_station(view, stream.net), stream.direction == Direction::Up);
+        let (own, is_from_child) = (view.config.find_own_station(stream.net), stream.direction == Direction::Up);
         if let Statement::Item(item) = &statement {
             tracing::trace!("server={} {stream:?} station={station} {item:?}", view.config.server.0);
         }
         match statement {
             Statement::Answer { log, sequences, message, audience } => {
-                let (is_live, is_own_request) =
-                    (audience.is_none(), audience.is_some_and(|audience| is_from_child || audience >> own & 1 == 1));
-                self.catch_up_at = is_own_request.then_some(view.now).or(self.catch_up_at);
-                let Some(incoming) = self.get_incoming(stream, station) else { return };
-                incoming.record_answer(log, sequences.clone(), is_live, is_own_request);
-                let upstream = self.nets[stream.net.0].upstream.as_mut().filter(|_| !is_from_child);
-                let rooms = match &upstream {
-                    Some(upstream) => {
-                        upstream.find_answered_rooms(log.origin, is_live).filter(|_| is_live || is_own_request)
-                    }
-                    None => Some(RoomSet::get_universal().clone()),
-                };
-                if let Some((index, message)) = view.logs.find_log(log).zip(message.as_ref()) {
-                    upstream.into_iter().for_each(|upstream| upstream.exclude_message(index, message.id.sequence));
-                    self.actions
-                        .extend(view.logs[index].is_own.then_some(Action::MarkForwarded(index, message.id.sequence)));
-                }
-                self.actions.push(Action::Answer { log, sequences, message, rooms, is_live });
+                self.handle_answer(view, (stream, station), log, sequences, message, audience);
             }
             Statement::Unavailable { log, sequences } => {
                 if is_from_child || self.nets[stream.net.0].upstream.as_ref().is_some_and(Upstream::is_subscribed) {
@@ -158,6 +140,34 @@ impl Broadcaster {
         }
     }
 
+    /// Decides for which rooms an answer from `station` holds. `audience` is `None` for a live answer.
+    fn handle_answer(
+        &mut self,
+        view: &View,
+        (stream, station): (StreamId, usize),
+        log: LogId,
+        sequences: Range<u32>,
+        message: Option<Arc<Message>>,
+        audience: Option<u32>,
+    ) {
+        let (own, is_from_child) = (view.config.find_own_station(stream.net), stream.direction == Direction::Up);
+        let (is_live, is_own_request) =
+            (audience.is_none(), audience.is_some_and(|audience| is_from_child || audience >> own & 1 == 1));
+        self.catch_up_at = is_own_request.then_some(view.now).or(self.catch_up_at);
+        let Some(incoming) = self.get_incoming(stream, station) else { return };
+        incoming.record_answer(log, sequences.clone(), is_live, is_own_request);
+        let upstream = self.nets[stream.net.0].upstream.as_mut().filter(|_| !is_from_child);
+        let rooms = match &upstream {
+            Some(upstream) => upstream.find_answered_rooms(log.origin, is_live).filter(|_| is_live || is_own_request),
+            None => Some(RoomSet::get_universal().clone()),
+        };
+        if let Some((index, message)) = view.logs.find_log(log).zip(message.as_ref()) {
+            upstream.into_iter().for_each(|upstream| upstream.exclude_message(index, message.id.sequence));
+            self.actions.extend(view.logs[index].is_own.then_some(Action::MarkForwarded(index, message.id.sequence)));
+        }
+        self.actions.push(Action::Answer { log, sequences, message, rooms, is_live });
+    }
+
     fn add_request(&mut self, request: ReceivedRequest) {
         if let LogReference::Full(log, descriptor) = request.log {
             self.actions.push(Action::AddLog(log, descriptor, 0));
@@ -181,7 +191,7 @@ impl Broadcaster {
                     }
                     (Direction::Down, Some(upstream), _) if sequences.is_empty() => drop(upstream.queries.remove(&log)),
                     (Direction::Down, Some(upstream), _) => {
-                        let delay_s = find_own_station(view, stream.net) as f64 * get_cycle_s(stream.net);
+                        let delay_s = view.config.find_own_station(stream.net) as f64 * get_cycle_s(stream.net);
                         upstream.queries.insert(log, (sequences.clone(), view.now.add_seconds(delay_s)));
                     }
                     _ => {}

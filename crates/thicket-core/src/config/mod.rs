@@ -9,7 +9,7 @@ pub use roster::{Access, Description, RoomSeed, Roster, RosterServer, UserId};
 
 use crate::config_error::{ConfigError, check_value};
 use crate::federation::Federation;
-use crate::message::ServerId;
+use crate::message::{NetId, ServerId};
 
 /// The length of a handshake datagram, and so the smallest usable MTU.
 pub const MIN_MTU_BYTES: usize = 48;
@@ -171,6 +171,11 @@ impl Config {
             check_value(!budget.window.is_zero(), "budget.window", 0, "positive")?;
         }
         Ok(())
+    }
+
+    /// Returns this server's index in the station list of `net`.
+    pub(crate) fn find_own_station(&self, net: NetId) -> usize {
+        self.nets[net.0].stations.iter().take_while(|station| station.server != self.server).count()
     }
 
     pub(crate) fn list_private_keys(&self) -> Vec<Key> {

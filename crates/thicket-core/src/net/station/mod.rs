@@ -62,7 +62,7 @@ pub struct NetStation {
 impl NetStation {
     pub fn new(now: Instant, config: &Config, id: NetId) -> Self {
         let net = &config.nets[id.0];
-        let own = net.stations.iter().take_while(|station| station.server != config.server).count();
+        let own = config.find_own_station(id);
         let medium = Medium::new(net);
         let wire_bytes = [MIN_MTU_BYTES, medium.max_datagram_bytes].map(|bytes| medium.get_wire_bytes(bytes));
         Self {

@@ -1,0 +1,82 @@
+//! Writes what waits behind live messages: requests, the parts of long messages, announcements and requested answers.
+
+use super::{FindRooms, Outgoing, Transfer};
+use crate::broadcast::answers::find_requested_answer;
+use crate::broadcast::coding::encode_long_body;
+use crate::broadcast::tuning::PART_BITS;
+use crate::log::LogIndex;
+use crate::replication::View;
+use crate::wire::bits::BitReader;
+use crate::wire::net_item::NetItem;
+
+impl Outgoing {
+    pub(super) fn write_catch_up(&mut self, view: &View, find_rooms: FindRooms) -> bool {
+        if let Some(item) = self.requests_to_send.pop_front() {
+            self.writer.write_item(&item);
+            return true;
+        }
+        if self.write_part(view) {
+            return true;
+        }
+        // A receiver requests only what is announced, so announcements go first unless the stream is busy.
+        if (self.catch_up_credit <= 0 || self.requested_logs.is_empty())
+            && let Some(log) = self.unannounced_logs.pop_front()
+        {
+            self.announce_log(view, log);
+            return true;
+        }
+        self.write_requested(view, find_rooms)
+    }
+
+    /// A receiver shows an origin's new messages only after all older ones, so one log is finished before the next. Those that
+    /// hold back a live message go first, and among them the shortest.
+    fn choose_requested_log(&self, view: &View) -> Option<LogIndex> {
+        let get_rank = |&log: &LogIndex| {
+            let request = self.requests.get(&log)?;
+            let sent_end = self.live.get(&log).map_or(0, |live| live.sent_end);
+            let is_idle = sent_end <= request.sequences.get_span().end;
+            Some((is_idle, request.sequences.count_below(view.logs[log].state.known_end)))
+        };
+        self.requested_logs.iter().copied().min_by_key(get_rank)
+    }
+
+    fn write_requested(&mut self, view: &View, find_rooms: FindRooms) -> bool {
+        let Some(log) = self.choose_requested_log(view) else { return false };
+        let answer = self.find_requested(log).and_then(|(requested, audience)| {
+            Some((find_requested_answer(view, log, &find_rooms(audience, log), &requested)?, audience))
+        });
+        if answer.is_none() {
+            self.requested_logs.remove(&log);
+        }
+        let Some(((mut sequences, mut message), audience)) = answer else { return true };
+        if let Some(message) = message.take_if(|message| message.payload.bit_count > PART_BITS) {
+            sequences.end -= 1;
+            self.remove_requested(log, sequences.end..sequences.end + 1);
+            self.transfers.push_back(Transfer { log, message, is_live: false, rest: None });
+        }
+        if !sequences.is_empty() {
+            self.write_answer(view, log, sequences, message.as_deref(), Some(audience));
+        }
+        true
+    }
+
+    fn write_part(&mut self, view: &View) -> bool {
+        let Some(mut transfer) = self.transfers.pop_front() else { return false };
+        let (log, sequence) = (transfer.log, transfer.message.id.sequence);
+        if transfer.is_live {
+            self.announce_log(view, log);
+        }
+        let first = transfer.rest.is_none().then(|| (self.writer.find_or_name_log(&view.logs[log]), sequence));
+        let body = transfer.rest.take().unwrap_or_else(|| encode_long_body(&view.config.federation, &transfer.message));
+        let mut reader = BitReader::new(&body);
+        let bits = reader.read_payload(body.bit_count.min(PART_BITS)).unwrap_or_default();
+        transfer.rest = reader.read_payload(reader.get_remaining_bits()).ok().filter(|rest| rest.bit_count > 0);
+        self.writer.write_item(&NetItem::Part { first, is_last: transfer.rest.is_none(), bits });
+        if transfer.rest.is_some() {
+            self.transfers.push_front(transfer);
+        } else {
+            self.record_answer(view, log, sequence..sequence + 1, Some(&transfer.message), transfer.is_live);
+        }
+        true
+    }
+}

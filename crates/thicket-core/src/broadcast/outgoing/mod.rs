@@ -1,0 +1,210 @@
+//! What waits for one outgoing stream. `writing` and `catch_up` turn it into items.
+
+mod catch_up;
+mod queue;
+mod writing;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use queue::LiveQueue;
+
+use super::answers::LiveRange;
+use super::coding::ItemWriter;
+use super::tuning::*;
+use crate::log::LogIndex;
+use crate::message::{Message, MessageId, Payload};
+use crate::net::Backlog;
+use crate::range_set::RangeSet;
+use crate::replication::View;
+use crate::room_set::RoomSet;
+use crate::wire::net_item::NetItem;
+
+/// Returns the rooms that the stations in a bit set need of a log.
+pub type FindRooms<'a> = &'a dyn Fn(u32, LogIndex) -> Arc<RoomSet>;
+
+/// What receivers have requested of one log.
+#[derive(Default)]
+pub struct Request {
+    pub sequences: RangeSet,
+    /// The bit set of the requesting stations.
+    pub audience: u32,
+}
+
+pub enum Control {
+    Item(NetItem),
+    /// Names a log with its known length.
+    Extent(LogIndex),
+}
+
+/// A message that is sent in parts.
+struct Transfer {
+    log: LogIndex,
+    message: Arc<Message>,
+    is_live: bool,
+    /// What is left of the body, once the first part is sent.
+    rest: Option<Payload>,
+}
+
+impl Transfer {
+    fn count_remaining_bits(&self) -> usize {
+        self.rest.as_ref().unwrap_or(&self.message.payload).bit_count
+    }
+}
+
+#[derive(Default)]
+pub struct Outgoing {
+    writer: ItemWriter,
+    needs_reset: bool,
+    pub control: VecDeque<Control>,
+    /// Requests and queries, which wait behind live messages.
+    pub requests_to_send: VecDeque<NetItem>,
+    pub live: BTreeMap<LogIndex, LiveRange>,
+    pub requests: BTreeMap<LogIndex, Request>,
+    pub queue: LiveQueue,
+    transfers: VecDeque<Transfer>,
+    /// The logs that may have a filtered range due or a new start to announce.
+    due_logs: BTreeSet<LogIndex>,
+    /// The logs that may have a requested answer.
+    requested_logs: BTreeSet<LogIndex>,
+    /// The logs to announce when nothing else waits.
+    unannounced_logs: VecDeque<LogIndex>,
+    /// The logs to resolve again once the queues have space.
+    pub postponed_logs: BTreeSet<LogIndex>,
+    /// The bits that catch-up may send ahead of live messages.
+    catch_up_credit: isize,
+    reported_unavailable: BTreeMap<LogIndex, RangeSet>,
+    /// This server's own messages, each with the number of symbols of the stream up to its end.
+    own_messages: VecDeque<(u64, LogIndex, u32)>,
+    /// The text messages written without a request, for tracing.
+    pub written_messages: Vec<MessageId>,
+}
+
+impl Outgoing {
+    /// Starts to send log `log` from `start` on. `is_prompt` announces that before other messages.
+    pub fn start_live(&mut self, view: &View, log: LogIndex, start: u32, is_prompt: bool) {
+        let mut live = LiveRange::new(start);
+        if let Some(previous) = self.live.remove(&log) {
+            live.queued = previous.queued;
+            live.queued.remove(0..previous.deferred_header.is_some().into());
+        }
+        self.requests.get(&log).into_iter().for_each(|request| live.flush_requested(&request.sequences));
+        self.live.insert(log, live);
+        self.writer.forget_announcement(view.logs[log].id);
+        if is_prompt {
+            self.due_logs.insert(log);
+        } else if start > 0 {
+            self.unannounced_logs.push_back(log);
+        }
+        self.schedule_request(log);
+    }
+
+    /// Leaves the rest of log `log` to requests.
+    pub fn stop_live(&mut self, log: LogIndex) {
+        if self.live.remove(&log).is_some_and(|live| !live.queued.is_empty()) {
+            self.queue.remove_log(log);
+            self.transfers.retain(|transfer| transfer.log != log || !transfer.is_live);
+        }
+        self.schedule_request(log);
+    }
+
+    /// Queues the live messages of `rooms` that log `log` has gained. A header that orders nothing waits for the first other
+    /// message, or, if `expects_messages`, for an idle stream.
+    pub fn update_live(&mut self, view: &View, log: LogIndex, rooms: &RoomSet, expects_messages: bool) {
+        let free_count = MAX_QUEUE_LENGTH.saturating_sub(self.queue.count_messages());
+        let Some(live) = self.live.get_mut(&log) else { return };
+        let messages = live.resolve_sequences(view, log, rooms, free_count);
+        if messages.len() >= free_count {
+            self.postponed_logs.insert(log);
+        }
+        let is_plain = view.logs[log].state.predecessors.is_empty() && !view.logs[log].is_own;
+        for message in messages {
+            if message.id.sequence == 0 && is_plain && live.sent_end == 0 && live.flush_end == 0 {
+                live.deferred_header = Some(message);
+                self.unannounced_logs.extend(expects_messages.then_some(log));
+                continue;
+            }
+            self.queue.push_message(view.now, log, message);
+        }
+        if live.find_due_range(view, log).is_some() {
+            self.due_logs.insert(log);
+        }
+    }
+
+    pub fn has_queue_space(&self) -> bool {
+        self.queue.count_messages() < MAX_QUEUE_LENGTH / 2
+    }
+
+    pub fn add_request(&mut self, log: LogIndex, sequences: &RangeSet, audience: u32) {
+        let request = self.requests.entry(log).or_default();
+        request.sequences.union_with(sequences);
+        request.audience |= audience;
+        if let Some(live) = self.live.get_mut(&log) {
+            live.flush_requested(sequences);
+            self.due_logs.insert(log);
+        }
+        self.schedule_request(log);
+    }
+
+    pub fn schedule_request(&mut self, log: LogIndex) {
+        self.requested_logs.extend(self.requests.contains_key(&log).then_some(log));
+    }
+
+    /// Keeps the stream from sending a message that its receiver has.
+    pub fn exclude_message(&mut self, log: LogIndex, sequence: u32) {
+        self.remove_requested(log, sequence..sequence + 1);
+        if let Some(live) = self.live.get_mut(&log).filter(|live| live.unresolved.contains(sequence)) {
+            live.unresolved.remove(sequence..sequence + 1);
+            live.filtered.insert(sequence..sequence + 1);
+        }
+    }
+
+    fn remove_requested(&mut self, log: LogIndex, sequences: Range<u32>) {
+        if let Some(request) = self.requests.get_mut(&log) {
+            request.sequences.remove(sequences);
+            if request.sequences.is_empty() {
+                self.requests.remove(&log);
+            }
+        }
+    }
+
+    /// Returns the requested numbers that no live answer will cover.
+    pub fn find_requested(&self, log: LogIndex) -> Option<(RangeSet, u32)> {
+        let request = self.requests.get(&log)?;
+        let pending = self.live.get(&log).map(LiveRange::get_pending).unwrap_or_default();
+        Some((request.sequences.get_difference(&pending), request.audience))
+    }
+
+    /// Returns this server's messages that end within `symbols`, which a receiver has acknowledged.
+    pub fn take_forwarded(&mut self, symbols: Range<u64>) -> Vec<(LogIndex, u32)> {
+        let first = self.own_messages.partition_point(|&(end, ..)| end <= symbols.start);
+        let last = self.own_messages.partition_point(|&(end, ..)| end <= symbols.end);
+        self.own_messages.drain(first..last).map(|(_, log, sequence)| (log, sequence)).collect()
+    }
+
+    pub fn count_live_messages(&self) -> usize {
+        self.queue.count_messages() + self.transfers.iter().filter(|transfer| transfer.is_live).count()
+    }
+
+    /// Returns what is left of the long live messages, which leave the queues at once and are sent in parts.
+    pub fn count_live_transfer_bits(&self) -> usize {
+        self.transfers.iter().filter(|transfer| transfer.is_live).map(Transfer::count_remaining_bits).sum()
+    }
+
+    pub fn get_backlog(&self, view: &View) -> Backlog {
+        let count_requested = |&log: &LogIndex| {
+            self.requests
+                .get(&log)
+                .map_or(0, |request| request.sequences.count_below(view.logs[log].state.known_end) as usize)
+        };
+        let item_count = self.control.len() + self.due_logs.len() + usize::from(!self.writer.is_aligned());
+        Backlog {
+            live_bits: self.queue.count_bits()
+                + item_count * TYPICAL_ITEM_BITS
+                + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
+            catch_up_bits: (self.unannounced_logs.len() + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
+                + self.requested_logs.iter().map(count_requested).sum::<usize>() * TYPICAL_REQUESTED_BITS,
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Chooses and writes the next items of a stream.
+//!
+//! In order of priority: control items, urgent messages, the filtered ranges that release held messages, other live
+//! messages, and catch-up. Catch-up and long messages also get a share of a stream that live messages would fill.
+
+use std::ops::Range;
+
+use super::{Control, FindRooms, Outgoing, Transfer};
+use crate::broadcast::tuning::*;
+use crate::log::LogIndex;
+use crate::message::{LogId, Message, MessageKind, Payload, Priority};
+use crate::range_set::RangeSet;
+use crate::replication::View;
+use crate::wire::net_frame::SYMBOL_BITS;
+use crate::wire::net_item::NetItem;
+
+impl Outgoing {
+    /// Ends the current symbol, and prepares the stream for a receiver that has nothing of it so far.
+    pub fn restart_stream(&mut self, view: &View) -> Payload {
+        self.writer.pad_symbol();
+        self.needs_reset = true;
+        self.reported_unavailable.clear();
+        self.transfers.iter_mut().for_each(|transfer| transfer.rest = None);
+        // Sending a lone header again is cheaper than answering a request for it.
+        for (&log, live) in self.live.iter_mut().filter(|(_, live)| live.sent_end == 1 && live.queued.is_empty()) {
+            live.unresolved.insert(0..1);
+            live.sent_end = 0;
+            self.postponed_logs.insert(log);
+        }
+        // The logs with the most messages are the likeliest to have one that the receiver lacks.
+        let mut logs = Vec::from_iter(self.live.iter().filter(|(_, live)| live.sent_end > 0).map(|(&log, _)| log));
+        logs.sort_by_key(|&log| std::cmp::Reverse(view.logs[log].state.known_end));
+        self.unannounced_logs.retain(|log| self.live.get(log).is_some_and(|live| live.sent_end == 0));
+        self.unannounced_logs.extend(logs);
+        self.writer.take_bits()
+    }
+
+    pub fn take_bits(&mut self, view: &View, find_rooms: FindRooms, min_bits: usize) -> Payload {
+        if std::mem::take(&mut self.needs_reset) {
+            self.writer.reset_tables();
+        }
+        while self.writer.count_pending_bits() < min_bits {
+            let position = self.writer.get_position();
+            if self.write_control(view) || self.write_queued(view, Priority::Urgent) || self.write_due_range(view) {
+                continue;
+            }
+            let is_live = self.catch_up_credit <= 0 && self.write_queued(view, Priority::Normal);
+            if !is_live && !self.write_catch_up(view, find_rooms) {
+                if std::mem::take(&mut self.catch_up_credit) > 0 {
+                    continue;
+                }
+                self.writer.pad_symbol();
+                break;
+            }
+            let bit_count = (self.writer.get_position() - position) as isize;
+            self.catch_up_credit += if is_live { bit_count / LIVE_BITS_PER_CATCH_UP_BIT as isize } else { -bit_count };
+            self.catch_up_credit = self.catch_up_credit.max(-(PART_BITS as isize));
+        }
+        self.writer.take_bits()
+    }
+
+    fn write_control(&mut self, view: &View) -> bool {
+        match self.control.pop_front() {
+            Some(Control::Item(item)) => self.writer.write_item(&item),
+            Some(Control::Extent(log)) => {
+                self.writer.write_name(&view.logs[log], view.logs[log].state.known_end, false)
+            }
+            None => return false,
+        }
+        true
+    }
+
+    /// Writes what has to precede a live answer: the log's start, and its header if that was deferred.
+    pub(super) fn announce_log(&mut self, view: &View, log: LogIndex) {
+        let Some(live) = self.live.get_mut(&log) else { return };
+        if !self.writer.is_announced(view.logs[log].id) {
+            self.writer.write_name(&view.logs[log], live.sent_end, true);
+        }
+        if let Some(header) = live.deferred_header.take() {
+            self.write_answer(view, log, 0..1, Some(&header), None);
+        }
+    }
+
+    fn write_queued(&mut self, view: &View, priority: Priority) -> bool {
+        let count_earlier = |log, sequence| self.live.get(&log).map_or(0, |live| live.queued.count_below(sequence));
+        let Some((log, message)) = self.queue.pop_message(priority, count_earlier) else { return false };
+        if message.payload.bit_count > PART_BITS {
+            let index = if priority == Priority::Urgent { self.transfers.len().min(1) } else { self.transfers.len() };
+            self.transfers.insert(index, Transfer { log, message, is_live: true, rest: None });
+            return true;
+        }
+        self.announce_log(view, log);
+        let sequence = message.id.sequence;
+        let sequences = self.live.get(&log).map_or(sequence..sequence + 1, |live| live.find_answer(sequence));
+        self.write_answer(view, log, sequences, Some(&message), None);
+        true
+    }
+
+    fn write_due_range(&mut self, view: &View) -> bool {
+        let Some(log) = self.due_logs.pop_first() else { return false };
+        let Some(live) = self.live.get(&log) else { return true };
+        let range = live.find_due_range(view, log);
+        if range.is_some() || live.sent_end > 0 || live.flush_end > 0 {
+            self.announce_log(view, log);
+        }
+        range.into_iter().for_each(|range| self.write_answer(view, log, range, None, None));
+        true
+    }
+
+    pub(super) fn write_answer(
+        &mut self,
+        view: &View,
+        log: LogIndex,
+        sequences: Range<u32>,
+        message: Option<&Message>,
+        audience: Option<u32>,
+    ) {
+        let skipped = RangeSet::from(sequences.start..sequences.end - u32::from(message.is_some()));
+        let unavailable = view.logs[log].get_unavailable().get_intersection(&skipped);
+        if !unavailable.is_empty() && !self.reported_unavailable.entry(log).or_default().is_superset(&unavailable) {
+            let (index, sequences) = (self.writer.find_or_name_log(&view.logs[log]), view.logs[log].get_unavailable());
+            self.reported_unavailable.insert(log, sequences.clone());
+            self.writer.write_item(&NetItem::Unavailable { log: index, sequences });
+        }
+        self.writer.write_answer(
+            (&view.config.federation, view.minute),
+            &view.logs[log],
+            sequences.clone(),
+            message,
+            audience,
+        );
+        self.record_answer(view, log, sequences, message, audience.is_none());
+    }
+
+    /// A message of a striped origin is shown only after the earlier turns of the other stripes are answered.
+    fn flush_other_stripes(&mut self, view: &View, log: LogIndex, sequence: u32) {
+        let (id, placement) = (view.logs[log].id, view.logs[log].extension.placement);
+        for stripe in (0..=placement.last_stripe).filter(|&stripe| stripe != placement.stripe) {
+            let incarnation = id.incarnation.wrapping_sub(placement.stripe.into()).wrapping_add(stripe.into());
+            if let Some(other) = view.logs.find_log(LogId { incarnation, ..id })
+                && let Some(live) = self.live.get_mut(&other)
+            {
+                live.flush_end = live.flush_end.max(sequence + u32::from(stripe < placement.stripe));
+                self.due_logs.insert(other);
+            }
+        }
+    }
+
+    pub(super) fn record_answer(
+        &mut self,
+        view: &View,
+        log: LogIndex,
+        sequences: Range<u32>,
+        message: Option<&Message>,
+        is_live: bool,
+    ) {
+        self.remove_requested(log, sequences.clone());
+        if let Some(live) = self.live.get_mut(&log).filter(|_| is_live) {
+            live.record_answer(sequences);
+            self.due_logs.extend(live.find_due_range(view, log).map(|_| log));
+        }
+        let Some(message) = message else { return };
+        if is_live {
+            self.flush_other_stripes(view, log, message.id.sequence);
+        }
+        self.written_messages.extend((is_live && message.kind == MessageKind::Text).then_some(message.id));
+        if view.logs[log].is_own {
+            self.own_messages.push_back((
+                self.writer.get_position().div_ceil(SYMBOL_BITS as u64),
+                log,
+                message.id.sequence,
+            ));
+        }
+    }
+}
