@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
+use crate::admission::{BusyReason, Refusal};
 use crate::directory::RoomError;
 use crate::message::{Delivery, Gap, Hint, Message, MessageId};
 use crate::storage::StorageError;
@@ -38,18 +37,6 @@ pub enum Event {
     Shedding(bool),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-#[non_exhaustive]
-pub enum BusyReason {
-    #[error("too many of this server's messages are waiting for its links")]
-    OriginBacklog,
-    #[error("the links toward this room's servers are congested")]
-    Congestion,
-    #[error("the links toward this room's servers are too congested for a message of this length; send a shorter one")]
-    MessageLength,
-}
-
 /// Why a message was not accepted. A refused message leaves no trace.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum SendError {
@@ -61,4 +48,10 @@ pub enum SendError {
     InvalidDraft(String),
     #[error(transparent)]
     Storage(#[from] StorageError),
+}
+
+impl From<Refusal> for SendError {
+    fn from(Refusal { reason, retry_after }: Refusal) -> Self {
+        Self::Busy { reason, retry_after }
+    }
 }

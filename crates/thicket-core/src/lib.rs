@@ -33,14 +33,14 @@ mod trace;
 mod tree;
 mod wire;
 
-pub use config::get_min_net_mtu_bytes;
+pub use admission::BusyReason;
 pub use config::{
     BUILTIN_TEXT_MODEL, Budget, Config, Key, LinkConfig, MAX_NET_STATIONS, MIN_MTU_BYTES, ModemConfig, NetConfig,
-    Station,
+    Station, get_min_net_mtu_bytes,
 };
 pub use config_error::ConfigError;
 pub use engine::{NetTransmit, Transmit};
-pub use event::{BusyReason, Event, SendError};
+pub use event::{Event, SendError};
 pub use federation::{DEFAULT_TREE_COUNT, Federation, Layout, MAX_REDUNDANCY, MAX_TREE_COUNT};
 pub use link::derive_public_key;
 pub use message::*;

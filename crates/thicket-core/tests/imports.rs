@@ -1,8 +1,30 @@
-//! Checks that the top-level modules of this crate have no import cycle.
+//! Checks that the imports between the top-level modules of this crate point only downward.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
+
+/// From the top. A module may import only those of later layers.
+const LAYERS: &[&[&str]] = &[
+    &["lib", "fuzzing"],
+    &["node_rooms"],
+    &["node"],
+    &["engine"],
+    &["event"],
+    &["directory"],
+    &["admission", "hints", "receipts", "health"],
+    &["broadcast"],
+    &["replication"],
+    &["tree", "log"],
+    &["net"],
+    &["link"],
+    &["wire"],
+    &["status", "storage", "trace"],
+    &["config"],
+    &["federation"],
+    &["link_map", "room_set", "token_bucket"],
+    &["config_error", "message", "range_set", "time"],
+];
 
 /// Returns the code of the file or directory at `path`, without comments and unit tests.
 fn read_code(path: &Path) -> String {
@@ -22,7 +44,7 @@ fn split_identifiers(code: &str) -> impl Iterator<Item = &str> {
 }
 
 #[test]
-fn modules_have_no_import_cycle() {
+fn modules_import_only_from_lower_layers() {
     let source_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
     let root_code = read_code(&source_directory.join("lib.rs"));
     let mut exporting_modules = BTreeMap::new();
@@ -45,8 +67,14 @@ fn modules_have_no_import_cycle() {
             .extend(modules.filter(|other| *other != module).map(str::to_owned));
     }
     assert!(imports["engine"].contains("replication"), "the imports were not parsed");
-    while let Some((leaf, _)) = imports.iter().find(|(_, used)| used.iter().all(|other| !imports.contains_key(other))) {
-        imports.remove(&leaf.clone());
+    let find_layer = |module: &str| LAYERS.iter().position(|layer| layer.contains(&module));
+    for (module, names) in &imports {
+        let layer = find_layer(module).unwrap_or_else(|| panic!("module {module} is missing from LAYERS"));
+        for name in names {
+            assert!(
+                find_layer(name).is_none_or(|other| other > layer),
+                "module {module} imports {name}, which is not below it"
+            );
+        }
     }
-    assert!(imports.is_empty(), "these modules are in an import cycle or import one: {imports:#?}");
 }

@@ -4,6 +4,7 @@ mod backlog;
 mod general_price;
 mod pricing;
 mod rate_limit;
+mod refusal;
 mod signal;
 mod slow_start;
 mod tail_delays;
@@ -16,13 +17,13 @@ use backlog::Backlog;
 use general_price::{decode_price_s, encode_price};
 use pricing::Prices;
 use rate_limit::{RateLimiter, is_too_long};
+pub use refusal::{BusyReason, Refusal};
 use signal::{Signal, get_restart_backlog_s};
 use slow_start::SlowStart;
 use tuning::*;
 
 use crate::broadcast::{Broadcaster, NetCongestion};
 use crate::config::Config;
-use crate::event::{BusyReason, SendError};
 use crate::federation::Federation;
 use crate::log::Logs;
 use crate::message::{Draft, LinkId, Message, NetId, Priority, ServerId};
@@ -36,6 +37,14 @@ use crate::wire::control::Record;
 /// Iterates over the nominal rates of this server's links and nets.
 fn list_rates_bps(config: &Config) -> impl Iterator<Item = f64> {
     config.links.iter().map(|link| link.bps).chain(config.nets.iter().map(|net| net.bps))
+}
+
+/// What the engine has to tell the neighbours.
+#[derive(Default)]
+pub struct Announcements {
+    pub records: Vec<(LinkId, Record)>,
+    /// The levels of the price and of the urgent interval, for the children on nets.
+    pub net_price_levels: Option<[u8; 2]>,
 }
 
 pub struct Admission {
@@ -86,15 +95,14 @@ impl Admission {
         }
     }
 
-    /// Returns the records to send.
     pub fn apply_changes(
         &mut self,
         view: &View,
         replicator: &Replicator,
-        broadcaster: &mut Broadcaster,
+        broadcaster: &Broadcaster,
         get_cycle_s: impl Fn(NetId) -> f64,
-    ) -> Vec<(LinkId, Record)> {
-        let (now, mut records) = (view.now, Vec::new());
+    ) -> Announcements {
+        let (now, mut announcements) = (view.now, Announcements::default());
         if view.forest.is_resuming() {
             self.signal.resumed_at = Some(now);
         }
@@ -102,7 +110,7 @@ impl Admission {
         if now.get_seconds_since(self.updated_at) >= interval_s {
             (self.updated_at, self.has_new_levels) = (now, false);
             let nets = self.measure_nets(view, broadcaster, get_cycle_s);
-            records = self.signal.update_levels(view, replicator, &nets.attached_delays_s);
+            announcements.records = self.signal.update_levels(view, replicator, &nets.attached_delays_s);
             let [general_price_s, urgent_interval_s] =
                 [0, 1].map(|index| decode_price_s(self.signal.price_levels[index].max(nets.price_levels[index])));
             let outbound_delay_s = self.signal.outbound_delay_s + nets.upward_delay_s;
@@ -114,10 +122,10 @@ impl Admission {
             if !view.config.nets.is_empty() {
                 let prices_s = [self.prices.get_attached_price_s(federation), urgent_interval_s];
                 self.net_price_levels = [0, 1].map(|index| encode_price(self.net_price_levels[index], prices_s[index]));
-                broadcaster.announce_prices(self.net_price_levels);
+                announcements.net_price_levels = Some(self.net_price_levels);
             }
         }
-        records
+        announcements
     }
 
     /// Returns the delays on the nets, without the wait for a turn and the backlog that a new parent or child can explain.
@@ -146,7 +154,7 @@ impl Admission {
         now < self.overloaded_until || self.backlog.is_half_full() || self.prices.has_price()
     }
 
-    pub fn admit_draft(&mut self, now: Instant, federation: &Federation, draft: &Draft) -> Result<(), SendError> {
+    pub fn admit_draft(&mut self, now: Instant, federation: &Federation, draft: &Draft) -> Result<(), Refusal> {
         let (reason, wait_s) = if !self.backlog.has_space(draft) {
             (BusyReason::OriginBacklog, MAX_RETRY_AFTER_S)
         } else if draft.kind.is_from_user()
@@ -159,7 +167,7 @@ impl Admission {
         };
         self.refused_count += 1;
         self.overloaded_until = now.add_seconds(UPDATE_INTERVAL_S);
-        Err(SendError::Busy { reason, retry_after: Duration::from_secs(wait_s.ceil() as u64) })
+        Err(Refusal { reason, retry_after: Duration::from_secs(wait_s.ceil() as u64) })
     }
 
     /// Charges `draft` to every limit, or returns the seconds until it could be accepted. They are infinite if it is too

@@ -48,7 +48,7 @@ use spreading::Spreading;
 use start::StartRecovery;
 use timers::{Timer, TimerTable};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Announcements};
 use crate::broadcast::Broadcaster;
 use crate::config::Config;
 use crate::directory::Directory;
@@ -214,19 +214,20 @@ impl Engine {
             self.timers.schedule(Timer::Search, now.add_seconds(SEARCH_DELAY_S));
         }
 
-        let records = self.admission.apply_changes(
-            &build_view!(self, now, store),
-            &self.replicator,
-            &mut self.broadcaster,
-            |net| self.nets.get_cycle_s(net),
-        );
+        let Announcements { records, net_price_levels } =
+            self.admission.apply_changes(&build_view!(self, now, store), &self.replicator, &self.broadcaster, |net| {
+                self.nets.get_cycle_s(net)
+            });
+        if let Some(levels) = net_price_levels {
+            self.broadcaster.announce_prices(levels);
+        }
         self.receipts.apply_changes(&build_view!(self, now, store));
         for (link, record) in records.into_iter().chain(self.receipts.outbox.drain(..)) {
             self.links.enqueue_record(link, record);
         }
         self.forest.delayed_share = self.admission.signal.get_delayed_share();
         self.update_shedding(now);
-        self.events.extend(self.hints.take_drop_event());
+        self.events.extend(self.hints.take_dropped_count().map(Event::HintsDropped));
         self.decrypt_events();
         self.save_logs(store);
     }

@@ -75,10 +75,10 @@ impl Engine {
             .then(|| Draft { payload: vec![0; draft.payload.bytes.len() + SIGNATURE_BYTES].into(), ..draft.clone() });
         let draft = signed_draft.as_ref().unwrap_or(draft);
         if servers.is_empty() {
-            return self.admission.admit_draft(now, &self.config.federation, draft);
+            return Ok(self.admission.admit_draft(now, &self.config.federation, draft)?);
         }
         let room = self.admission.prices.register_servers(now, servers);
-        self.admission.admit_draft(now, &self.config.federation, &Draft { room, ..draft.clone() })
+        Ok(self.admission.admit_draft(now, &self.config.federation, &Draft { room, ..draft.clone() })?)
     }
 
     /// `last_rank` is that of the real room, which the draft of a private message no longer names.

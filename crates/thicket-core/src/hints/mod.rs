@@ -10,7 +10,6 @@ use std::collections::VecDeque;
 use allowance::Allowance;
 
 use crate::config::Config;
-use crate::event::Event;
 use crate::link::FrameBuilder;
 use crate::message::{Hint, HintKind, LinkId, RoomId};
 use crate::replication::View;
@@ -216,10 +215,10 @@ impl Hints {
         Ok(shown)
     }
 
-    /// Returns an event for the hints that were dropped since the last call.
-    pub fn take_drop_event(&mut self) -> Option<Event> {
+    /// Returns how many hints were dropped since the last call, if any were.
+    pub fn take_dropped_count(&mut self) -> Option<u32> {
         let count = self.dropped_count - std::mem::replace(&mut self.reported_count, self.dropped_count);
-        (count > 0).then_some(Event::HintsDropped(count as u32))
+        (count > 0).then_some(count as u32)
     }
 }
 

@@ -134,8 +134,8 @@ impl Logs {
     pub(super) fn find_stripe(&mut self, index: LogIndex, stripe: u8) -> LogIndex {
         let (LogId { origin, incarnation }, descriptor) = (self[index].id, self[index].get_descriptor());
         let distance = i32::from(stripe) - i32::from(descriptor.placement.stripe);
-        let tree_offset =
-            descriptor.placement.tree_offset.wrapping_add_signed(distance as i8) % crate::MAX_TREE_COUNT as u8;
+        let tree_offset = descriptor.placement.tree_offset.wrapping_add_signed(distance as i8)
+            % crate::federation::MAX_TREE_COUNT as u8;
         let descriptor =
             LogDescriptor { placement: Placement { tree_offset, stripe, ..descriptor.placement }, ..descriptor };
         self.find_or_add_log(LogId { origin, incarnation: incarnation.wrapping_add_signed(distance) }, descriptor)

@@ -148,7 +148,8 @@ impl BatchCoder {
                 rooms: read_rooms(reader)?,
             },
             type_code::OPEN => {
-                let (log, variant) = (self.read_name(reader)?, reader.read_unary(2 * crate::MAX_REDUNDANCY)?);
+                let (log, variant) =
+                    (self.read_name(reader)?, reader.read_unary(2 * crate::federation::MAX_REDUNDANCY)?);
                 LogRecord::Open { log, replica: variant as usize / 2, is_unfiltered: variant % 2 == 1 }
             }
             type_code::NAME => LogRecord::Name {
