@@ -4,7 +4,6 @@
 //! reaches no other member. That recipient is the order's origin, or a [collector](super::collection). The order's origin
 //! thus gets them all, and [answers](super::answers) the query of any other server of the room.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
@@ -149,10 +148,6 @@ impl Engine {
 
     pub(super) fn build_list_draft(&self, order: Order, entries: &[Acknowledgement], ends_answer: bool) -> Draft {
         self.build_draft(order, Arc::default(), &AcknowledgementBody::List { entries: entries.to_vec(), ends_answer })
-    }
-
-    fn admit_addressed_draft(&mut self, now: Instant, draft: &Draft, recipient: ServerId) -> Result<(), SendError> {
-        self.admit_draft(now, draft, BTreeSet::from([self.config.server, recipient]).into_iter().collect())
     }
 
     /// The message waits for [`Self::publish_written`].

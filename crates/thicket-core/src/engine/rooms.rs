@@ -40,7 +40,7 @@ impl Engine {
     ) -> Result<MessageId, SendError> {
         self.publish_written(now, store);
         let outgoing = self.directory.prepare_server_message(draft, recipient)?;
-        self.admit_draft(now, &outgoing.draft, BTreeSet::from([self.config.server, recipient]).into_iter().collect())?;
+        self.admit_addressed_draft(now, &outgoing.draft, recipient)?;
         let id = self.append_outgoing(store, outgoing, None);
         self.publish_written(now, store);
         Ok(id)
@@ -63,6 +63,15 @@ impl Engine {
         self.directory.commit_plan(now, store, plan);
         self.publish_written(now, store);
         Ok(room)
+    }
+
+    pub(super) fn admit_addressed_draft(
+        &mut self,
+        now: Instant,
+        draft: &Draft,
+        recipient: ServerId,
+    ) -> Result<(), SendError> {
+        self.admit_draft(now, draft, BTreeSet::from([self.config.server, recipient]).into_iter().collect())
     }
 
     /// `servers` is empty for a configured room, and for the federation room.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use thicket_core::{Event, LogId, Message, MessageId, ServerId};
+use thicket_core::{Event, Message, MessageId};
 use thicket_store::client::messages;
 use thicket_store::recovery::{finish_recovery, is_recovering};
 use tokio::sync::broadcast::Receiver;
@@ -21,7 +21,6 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const BODY_BATCH_COUNT: usize = 32;
 /// The most unset `forwarded` flags that one tick compares with the node's state.
 const SCAN_BATCH_COUNT: usize = 4096;
-const MIN_MESSAGE_ID: MessageId = MessageId { log: LogId { origin: ServerId(0), incarnation: 0 }, sequence: 0 };
 
 struct Follower {
     service: Arc<Service>,
@@ -46,7 +45,7 @@ pub(super) async fn follow_node(service: Arc<Service>, mut events: Receiver<Even
     let mut follower = Follower {
         service,
         forwarded_ids: BTreeSet::new(),
-        scan_start: Some(MIN_MESSAGE_ID),
+        scan_start: Some(MessageId::MIN),
         cached_position: 0,
         is_feed_stale: true,
         has_unreported_disk_loss: false,
@@ -110,7 +109,7 @@ impl Follower {
     }
 
     fn handle_lag(&mut self) {
-        (self.is_feed_stale, self.scan_start, self.held_messages) = (true, Some(MIN_MESSAGE_ID), None);
+        (self.is_feed_stale, self.scan_start, self.held_messages) = (true, Some(MessageId::MIN), None);
     }
 
     async fn show_previews(&mut self) -> Result<()> {
@@ -140,7 +139,7 @@ impl Follower {
         if self.service.feed.is_catching_up() && !is_catching_up && self.service.database.read(is_recovering).await? {
             self.service.database.write(finish_recovery).await?;
             // A restore keeps the flags of messages that have only now returned from a neighbour.
-            self.scan_start = Some(MIN_MESSAGE_ID);
+            self.scan_start = Some(MessageId::MIN);
         }
         self.service.feed.set_catching_up(is_catching_up);
         self.service.deliveries.store_answers().await?;
