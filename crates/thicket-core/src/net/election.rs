@@ -121,8 +121,14 @@ impl Election {
         })
     }
 
+    /// Returns whether the plans that this station followed have stopped.
     pub fn is_orphan(&self, now: Instant, medium: &Medium) -> bool {
         now >= self.get_orphan_time(medium)
+    }
+
+    /// Returns whether this station makes plans, or has received one recently enough.
+    pub fn has_plans(&self, now: Instant, medium: &Medium) -> bool {
+        self.term.is_some() && !self.is_orphan(now, medium)
     }
 
     /// Returns until when an orphan leaves the channel to stations that it cannot read. They probably follow a new term, whose

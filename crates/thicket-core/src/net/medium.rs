@@ -56,6 +56,11 @@ impl Medium {
         self.get_wire_bytes(datagram_bytes) as f64 * 8.0 / self.config.bps
     }
 
+    /// Returns how many whole bytes the modem transmits in `duration_s`, or 0 if that is negative.
+    pub fn count_wire_bytes(&self, duration_s: f64) -> usize {
+        (duration_s * self.config.bps / 8.0) as usize
+    }
+
     /// Returns the length of the longest datagram whose wire size is at most `wire_bytes`.
     pub fn fit_datagram_bytes(&self, wire_bytes: usize) -> usize {
         let whole_blocks = wire_bytes - wire_bytes % self.config.block_bytes;

@@ -138,6 +138,11 @@ impl Neighbors {
         self.demands.iter().map(|demand| demand.filter(is_current).map_or(0, |demand| demand.class)).collect()
     }
 
+    /// Returns the bit set of all stations but this one.
+    pub fn get_other_stations(&self) -> u32 {
+        u32::MAX >> (32 - self.neighbors.len()) & !(1 << self.own)
+    }
+
     /// Returns the bit set of the stations that this one hears.
     pub fn get_heard_stations(&self, now: Instant, medium: &Medium) -> u32 {
         self.list_present(now, medium).fold(0, |stations, (station, _)| stations | 1 << station)
@@ -147,7 +152,7 @@ impl Neighbors {
     pub fn get_hidden_stations(&self, now: Instant, medium: &Medium) -> u32 {
         let is_direct =
             |(_, neighbor): &(usize, &Neighbor)| neighbor.report.as_ref().is_none_or(|report| report.source.is_none());
-        let all = u32::MAX >> (32 - self.neighbors.len()) & !(1 << self.own);
+        let all = self.get_other_stations();
         self.list_present(now, medium).filter(is_direct).fold(all, |stations, (station, _)| stations & !(1 << station))
     }
 

@@ -34,11 +34,13 @@ struct Preference {
     heard_count: u32,
 }
 
+type Candidate = (Preference, Parent);
+
 pub struct Router {
     has_links: bool,
     /// The parent, and the path through it.
     pub route: Option<(Parent, Path)>,
-    /// The best other candidate, and since when there has been one that is better than the present route.
+    /// Since when there has been a candidate that is better than the present route.
     better_since: Instant,
     /// The last path that was lost. Until the time, no neighbor's equal or longer one is believed, since it may depend on it.
     lost_path: Option<(Path, Instant)>,
@@ -72,7 +74,7 @@ impl Router {
             let hold_s = 1.5 * stations[parent.net.0].election.get_cycle_s();
             self.lost_path = Some((path, now.add_seconds(hold_s)));
         }
-        let is_credible = |&&(preference, parent): &&(Preference, Parent)| {
+        let is_credible = |&&(preference, parent): &&Candidate| {
             let heard_at = stations[parent.net.0].neighbors.get(parent.station).map(|neighbor| neighbor.heard_at);
             self.lost_path.is_none_or(|(lost, until)| {
                 preference.rank.0 != lost.backbone || preference.rank >= lost.get_rank() || heard_at > Some(until)
@@ -82,7 +84,31 @@ impl Router {
             candidates.iter().filter(is_credible).max_by_key(|(preference, parent)| (*preference, Reverse(*parent)));
         let better = best.copied().filter(|(best, _)| current.is_none_or(|(current, _)| *best > current));
         self.better_since = if better.is_some() { self.better_since.min(now) } else { Instant::NEVER };
-        let delay_s = match (current, better) {
+        let delay_s = self.get_change_delay_s(now, stations, current, better);
+        let chosen = better.filter(|_| now.get_seconds_since(self.better_since) >= delay_s).or(current);
+        self.route = chosen.and_then(|(_, parent)| {
+            Some((parent, stations[parent.net.0].neighbors.get(parent.station)?.path.add_hop()?))
+        });
+        if self.route.is_none() && candidates.iter().any(|candidate| !is_credible(&candidate)) {
+            // The neighbors answer a frame with a worse path than theirs.
+            stations.iter_mut().for_each(NetStation::request_report);
+        }
+        let path = self.route.map_or(local_path, |(_, path)| path);
+        for (index, station) in stations.iter_mut().enumerate() {
+            let parent = self.route.filter(|(parent, _)| parent.net.0 == index).map(|(parent, _)| parent.station);
+            station.set_parent(now, parent.or_else(|| find_feeder(now, station, path)), rng, events);
+        }
+    }
+
+    /// Returns for how long there has to be a `better` candidate before it replaces the `current` one.
+    fn get_change_delay_s(
+        &self,
+        now: Instant,
+        stations: &[NetStation],
+        current: Option<Candidate>,
+        better: Option<Candidate>,
+    ) -> f64 {
+        match (current, better) {
             // The parent's net has a new coordinator, which only happens when nobody hears the old one.
             (Some((_, parent)), Some((better, _)))
                 if better.is_coordinator && is_silent(now, stations, parent, 0.8) =>
@@ -105,19 +131,6 @@ impl Router {
                 f64::INFINITY
             }
             (None, _) => 0.0,
-        };
-        let chosen = better.filter(|_| now.get_seconds_since(self.better_since) >= delay_s).or(current);
-        self.route = chosen.and_then(|(_, parent)| {
-            Some((parent, stations[parent.net.0].neighbors.get(parent.station)?.path.add_hop()?))
-        });
-        if self.route.is_none() && candidates.iter().any(|candidate| !is_credible(&candidate)) {
-            // The neighbors answer a frame with a worse path than theirs.
-            stations.iter_mut().for_each(NetStation::request_report);
-        }
-        let path = self.route.map_or(local_path, |(_, path)| path);
-        for (index, station) in stations.iter_mut().enumerate() {
-            let parent = self.route.filter(|(parent, _)| parent.net.0 == index).map(|(parent, _)| parent.station);
-            station.set_parent(now, parent.or_else(|| find_feeder(now, station, path)), rng, events);
         }
     }
 
@@ -140,7 +153,7 @@ impl Router {
         }
     }
 
-    fn list_candidates(&self, now: Instant, stations: &[NetStation], local_path: Path) -> Vec<(Preference, Parent)> {
+    fn list_candidates(&self, now: Instant, stations: &[NetStation], local_path: Path) -> Vec<Candidate> {
         let mut candidates = Vec::new();
         for (index, station) in stations.iter().enumerate() {
             let Some(term) = station.election.term else { continue };

@@ -1,9 +1,13 @@
 //! This server's station on one net.
 
+mod coordinating;
+mod framing;
 mod receiving;
+mod reporting;
 mod sending;
 
 use rand::{Rng, RngExt};
+use reporting::Announcement;
 
 use super::NetEvent;
 use super::election::Election;
@@ -11,6 +15,7 @@ use super::grants::Grants;
 use super::keys::KeyRing;
 use super::medium::Medium;
 use super::neighbors::{Neighbor, Neighbors};
+use super::outbound::Outbound;
 use super::planner::Planner;
 use super::schedule::Layout;
 use super::sessions::{ChildSessions, ParentSession};
@@ -19,16 +24,6 @@ use crate::link::Pacer;
 use crate::message::NetId;
 use crate::status::NetCounters;
 use crate::time::Instant;
-use crate::wire::net_frame::{Path, Report};
-
-/// What the last frame said, so that a change is reported.
-#[derive(Clone, PartialEq)]
-struct Announcement {
-    path: Path,
-    is_feeding: bool,
-    parent: Option<usize>,
-    report: Option<Report>,
-}
 
 pub struct NetStation {
     id: NetId,
@@ -110,11 +105,13 @@ impl NetStation {
         events.push(NetEvent::ParentChanged { net: self.id, parent });
     }
 
+    fn list_outbound(&self) -> impl Iterator<Item = &Outbound> {
+        self.parent.iter().map(|session| &session.outbound).chain(&self.children.outbound)
+    }
+
     /// Returns whether this station shares a current schedule with another one.
     fn has_peers(&self, now: Instant) -> bool {
-        self.election.term.is_some()
-            && !self.election.is_orphan(now, &self.medium)
-            && self.neighbors.get_heard_stations(now, &self.medium) != 0
+        self.election.has_plans(now, &self.medium) && self.neighbors.get_heard_stations(now, &self.medium) != 0
     }
 
     /// Makes this station send a frame in its next turn.

@@ -23,7 +23,7 @@ impl NetStation {
         rng: &mut impl Rng,
         events: &mut Vec<NetEvent>,
     ) -> bool {
-        let has_plans = self.election.term.is_some() && !self.election.is_orphan(now, &self.medium);
+        let has_plans = self.election.has_plans(now, &self.medium);
         let (term, plaintext) = match self.keys.open_datagram(datagram, self.election.term) {
             Opened::Frame(term, plaintext) => (term, Payload::from(plaintext)),
             Opened::KeyRequest(station) => {

@@ -1,0 +1,70 @@
+//! What a station does as the coordinator: it starts a term, and plans each cycle.
+
+use rand::{Rng, RngExt};
+
+use super::NetStation;
+use crate::net::StreamSource;
+use crate::net::planner::{BurstDemand, Planner};
+use crate::net::schedule::round_up_to_unit;
+use crate::net::tuning::*;
+use crate::time::Instant;
+
+impl NetStation {
+    /// Starts a term or a cycle if one is due.
+    pub(super) fn update_schedule(&mut self, now: Instant, source: &dyn StreamSource, rng: &mut impl Rng) {
+        if !self.election.is_coordinator() {
+            if now < self.election.get_claim_time(&self.medium, &self.neighbors, now) {
+                return;
+            }
+            self.start_term(now, rng);
+        }
+        let time_s = self.election.clock.get_time_s(now);
+        let start_s = match &self.election.schedule {
+            Some(schedule) if time_s < schedule.start_s + schedule.cycle_s => return,
+            Some(schedule) => time_s - (time_s - schedule.start_s) % schedule.cycle_s,
+            None => time_s,
+        };
+        self.start_cycle(now, start_s, source, rng);
+    }
+
+    fn start_term(&mut self, now: Instant, rng: &mut impl Rng) {
+        let own = self.neighbors.own;
+        self.election
+            .start_term(now, self.keys.start_term(rng.random(), own, self.election.get_claim_rank(now, &self.medium)));
+        self.grants.cancel_request();
+        self.grants.unconfirmed_stations = self.neighbors.get_other_stations();
+        self.planner = Planner::default();
+        self.counters.term_count += 1;
+    }
+
+    /// Plans the cycle that starts at the net time `start_s`.
+    fn start_cycle(&mut self, now: Instant, start_s: f64, source: &dyn StreamSource, rng: &mut impl Rng) {
+        let previous = self.election.schedule.as_ref();
+        if self.planner.cycle_count < STARTUP_CYCLES {
+            self.grants.owed_stations |= self.grants.unconfirmed_stations;
+        }
+        let horizon_s = BURST_HORIZON * previous.map_or(0.0, |schedule| schedule.layout.burst_s);
+        let (live_symbols, catch_up_symbols) = self.estimate_demand(now, source, horizon_s);
+        let grant_symbols = self.count_grant_symbols();
+        let grant_s = if grant_symbols == 0 { 0.0 } else { self.medium.estimate_transmission_s(grant_symbols) };
+        // Coordinators that start together destroy each other's frames, for ever unless their cycles drift apart.
+        let is_alone = self.neighbors.get_heard_stations(now, &self.medium) == 0;
+        let is_contending = is_alone && previous.is_none_or(|previous| !previous.is_repeating);
+        let frame_s = self.medium.get_airtime_s(self.medium.max_datagram_bytes);
+        let pause_s = if is_contending { frame_s * rng.random_range(0.0..CONTENTION_FRAMES) } else { 0.0 };
+        if is_alone && self.plan_sent_at <= now && self.turn_frame_count > 0 {
+            self.plan_sent_at = now.add_seconds(rng.random_range(0.0..self.medium.get_beacon_interval_s() / 2.0));
+        }
+        let demand = BurstDemand { grant_s: grant_s + pause_s, live_symbols, catch_up_symbols };
+        let start_s = round_up_to_unit(start_s - 1e-3);
+        let mut schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
+        schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors);
+        if previous.is_none_or(|previous| {
+            !previous.is_repeating || previous.layout != schedule.layout || previous.successor != schedule.successor
+        }) || !schedule.is_repeating
+        {
+            self.request_report();
+        }
+        self.election.schedule = Some(schedule);
+    }
+}

@@ -1,0 +1,181 @@
+//! Fills one frame with a header, replies and a segment of a stream, within the limits of the turn and the budget.
+
+use super::NetStation;
+use crate::net::StreamSource;
+use crate::net::keys::{MIN_DATAGRAM_BYTES, TAG_BYTES, Term};
+use crate::net::outbound::{Capacity, Outbound};
+use crate::net::schedule::Turn;
+use crate::net::stream::SymbolCounts;
+use crate::net::tuning::*;
+use crate::time::Instant;
+use crate::wire::net_frame::{Direction, NetFrame, Path, Plan, SYMBOL_BITS, Segment};
+
+/// The usual length of a segment without its symbols.
+const TYPICAL_SEGMENT_BITS: usize = 48;
+/// The longest answer to a child.
+const MAX_REPLY_BITS: usize = 112;
+
+/// The longest datagram that ends within the turn, and the longest that the pacer allows.
+#[derive(Clone, Copy)]
+pub(super) struct FrameLimits {
+    pub turn_bytes: usize,
+    pub available_bytes: usize,
+}
+
+impl NetStation {
+    /// Returns the encrypted frame, or `None` if nothing is worth sending or nothing fits.
+    pub(super) fn build_frame(
+        &mut self,
+        now: Instant,
+        (turn, term): (Turn, Term),
+        path: Path,
+        source: &mut dyn StreamSource,
+        limits: FrameLimits,
+    ) -> Option<Vec<u8>> {
+        if limits.turn_bytes < MIN_DATAGRAM_BYTES {
+            return None;
+        }
+        self.children.admit_children(source);
+        let (has_plan, is_plan_due) = self.check_plan(now);
+        let mut frame = NetFrame {
+            sender: self.neighbors.own,
+            time: 0,
+            path,
+            is_feeding: source.is_feeding(self.id),
+            // The longest phase stands in until the frame's length gives the real one.
+            plan: if has_plan { self.build_plan(now, turn, turn.end_s + 1.0) } else { None },
+            report: (!self.election.is_coordinator()).then(|| self.build_report(now, source, 0)),
+            session: self.parent.as_ref().map(|session| (session.parent, session.get_state())),
+            replies: Vec::new(),
+            segment: None,
+        };
+        let Some(spare_bits) = self.count_spare_bits(&frame, limits.available_bytes) else {
+            self.poll_at = self.poll_at.min(self.pacer.get_ready_time().max(now.add_seconds(1.0)));
+            return None;
+        };
+        // Only the first frame of a turn may overrun it, so that a long header cannot silence a station.
+        let may_overrun = self.turn_frame_count == 0 && limits.turn_bytes >= TYPICAL_HEADER_BYTES;
+        let turn_bits = self.count_spare_bits(&frame, limits.turn_bytes).or(may_overrun.then_some(0))?;
+        frame.replies = self.children.list_replies((spare_bits / MAX_REPLY_BITS).min(1 + turn_bits / MAX_REPLY_BITS));
+
+        let unacknowledged_count = self.list_outbound().map(|outbound| outbound.sender.count_unacknowledged()).max();
+        let header_bits = Segment::count_max_header_bits(spare_bits / SYMBOL_BITS, unacknowledged_count.unwrap_or(0));
+        let segment_limit = self.fit_symbols(&frame, limits.available_bytes, header_bits);
+        let symbol_limit = segment_limit.min(self.fit_symbols(&frame, limits.turn_bytes, TYPICAL_SEGMENT_BITS));
+        let capacity = self.compute_capacity(now, turn, &frame, symbol_limit.unwrap_or(0));
+        let choice = self.choose_symbols(now, source, capacity);
+
+        let is_stuck = self.children.has_new_replies() && frame.replies.is_empty() && self.turn_frame_count > 0;
+        if choice.is_none() && (is_stuck || !is_plan_due && !self.has_news(now, &frame)) {
+            return None;
+        }
+        // An empty segment tells the children where the stream ends.
+        let has_end = self.children.outbound.is_some() && segment_limit.is_some();
+        if let Some(choice) = choice.or(has_end.then_some((Direction::Down, SymbolCounts::default()))) {
+            self.add_segment(now, &mut frame, choice, source, capacity)?;
+        }
+        self.finish_frame(now, (turn, term), frame)
+    }
+
+    /// Returns the plan for a frame of `turn` that ends at the net time `frame_time_s`.
+    fn build_plan(&self, now: Instant, turn: Turn, frame_time_s: f64) -> Option<Plan> {
+        Some(self.election.schedule.as_ref()?.build_plan(
+            turn.cycle_start_s,
+            frame_time_s,
+            self.election.get_plan_relay(now),
+        ))
+    }
+
+    /// Returns what `frame` leaves free of a datagram of `byte_count`, or `None` if it does not fit.
+    fn count_spare_bits(&self, frame: &NetFrame, byte_count: usize) -> Option<usize> {
+        (byte_count.saturating_sub(TAG_BYTES) * 8)
+            .checked_sub(frame.encode(self.medium.count_stations()).get_bit_count())
+    }
+
+    /// The same in symbols, for a segment with a header of `header_bits`.
+    fn fit_symbols(&self, frame: &NetFrame, byte_count: usize, header_bits: usize) -> Option<usize> {
+        Some(self.count_spare_bits(frame, byte_count)?.checked_sub(header_bits)? / SYMBOL_BITS)
+    }
+
+    /// `frame` has space for `symbol_limit` symbols.
+    fn compute_capacity(&self, now: Instant, turn: Turn, frame: &NetFrame, symbol_limit: usize) -> Capacity {
+        let remaining_s = turn.end_s - self.election.clock.get_time_s(self.get_frame_start(now));
+        let exclusive = match self.medium.count_wire_bytes(turn.end_s - turn.exclusive_end_s) {
+            0 => symbol_limit,
+            shared_bytes => {
+                let wire_bytes = self.medium.count_wire_bytes(remaining_s).saturating_sub(shared_bytes);
+                self.fit_symbols(frame, self.medium.fit_datagram_bytes(wire_bytes), TYPICAL_SEGMENT_BITS).unwrap_or(0)
+            }
+        };
+        Capacity {
+            frame: symbol_limit,
+            exclusive,
+            turn: self.medium.estimate_symbol_count(remaining_s).max(symbol_limit),
+        }
+    }
+
+    fn get_outbound(&mut self, direction: Direction) -> Option<&mut Outbound> {
+        match direction {
+            Direction::Up => self.parent.as_mut().map(|session| &mut session.outbound),
+            Direction::Down => self.children.outbound.as_mut(),
+        }
+    }
+
+    /// Returns the stream that the next frame serves. A station with two alternates between them.
+    fn choose_symbols(
+        &mut self,
+        now: Instant,
+        source: &mut dyn StreamSource,
+        capacity: Capacity,
+    ) -> Option<(Direction, SymbolCounts)> {
+        let mut outbound = Vec::from_iter(
+            self.parent.iter_mut().map(|session| &mut session.outbound).chain(&mut self.children.outbound),
+        );
+        if self.counters.sent_frames.count_ones() % 2 == 1 {
+            outbound.reverse();
+        }
+        outbound.into_iter().find_map(|outbound| {
+            let counts = outbound.choose_counts(now, &self.medium, source, capacity);
+            (counts.source + counts.repair > 0).then_some((outbound.id.direction, counts))
+        })
+    }
+
+    /// Adds `counts` symbols of the stream in `direction`, and lowers the reported demand by what this turn will carry.
+    fn add_segment(
+        &mut self,
+        now: Instant,
+        frame: &mut NetFrame,
+        (direction, counts): (Direction, SymbolCounts),
+        source: &dyn StreamSource,
+        capacity: Capacity,
+    ) -> Option<()> {
+        let symbol_count = counts.source + counts.repair;
+        let sent_at = self
+            .get_frame_start(now)
+            .add_seconds(self.medium.estimate_transmission_s(symbol_count) - self.medium.preamble_s);
+        frame.segment = Some((direction, self.get_outbound(direction)?.sender.build_segment(counts, sent_at)));
+        if let Some(report) = &mut frame.report {
+            let later_count = capacity.turn.saturating_sub(symbol_count + self.medium.count_slot_symbols(0));
+            // A lower class never has a longer code.
+            report.demand_class = report.demand_class.min(self.build_report(now, source, later_count).demand_class);
+        }
+        Some(())
+    }
+
+    /// Sets the fields that depend on when `frame` ends, records it as sent, and encrypts it.
+    fn finish_frame(&mut self, now: Instant, (turn, term): (Turn, Term), mut frame: NetFrame) -> Option<Vec<u8>> {
+        let station_count = self.medium.count_stations();
+        let byte_count = (TAG_BYTES + frame.encode(station_count).as_payload().bytes.len()).max(MIN_DATAGRAM_BYTES);
+        let end_at = self.get_frame_start(now).add_seconds(self.medium.get_airtime_s(byte_count));
+        frame.time = self.election.clock.get_timestamp(end_at);
+        let frame_time_s = self.election.clock.expand_timestamp(end_at, frame.time);
+        frame.plan = frame.plan.and_then(|_| self.build_plan(now, turn, frame_time_s));
+        if let Some((direction, segment)) = &mut frame.segment {
+            self.get_outbound(*direction)?.sender.fill_repairs(segment, frame.time);
+        }
+        self.record_frame(now, &frame);
+        let mut plaintext = frame.encode(station_count).into_payload().bytes;
+        plaintext.resize(plaintext.len().max(byte_count - TAG_BYTES), 0);
+        Some(self.keys.encrypt_frame(term, &plaintext))
+    }
+}
