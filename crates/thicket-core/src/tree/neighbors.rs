@@ -111,7 +111,7 @@ impl Forest {
         self.stale_trees = ALL_TREES;
     }
 
-    /// Call it for each link that has or seeks a session before [`Self::rebalance_trees`], and when a modem has changed.
+    /// Call it for each link that has a session or is being dialled, before [`Self::rebalance_trees`], and when a modem has changed.
     pub fn set_link_profile(&mut self, link: LinkId, profile: LinkProfile) {
         *self.links.entry(link).or_default() = profile;
     }
