@@ -29,6 +29,8 @@ pub struct Child {
     /// The rooms of the other subscribers, if there are any.
     other_rooms: Option<Arc<RoomSet>>,
     subscription_count: u32,
+    /// The lengths that the child has been told of the logs that it supplies.
+    reported_ends: FxHashMap<LogIndex, u32>,
 }
 
 #[derive(Default)]
@@ -175,7 +177,9 @@ impl Downstream {
         let added = servers.iter().filter(|&&server| child.interest.contains_server(server));
         let logs =
             added.flat_map(|&server| view.logs.list_origin_logs(server)).filter(|&&log| !view.logs[log].is_settled());
-        self.outgoing.control.extend(logs.map(|&log| Control::Extent(log)));
+        let logs = Vec::from_iter(logs.copied());
+        child.reported_ends.extend(logs.iter().map(|&log| (log, view.logs[log].state.known_end)));
+        self.outgoing.control.extend(logs.into_iter().map(Control::Extent));
         self.outgoing
             .control
             .push_back(Control::Item(NetItem::Subscribed { station, count: child.subscription_count }));
@@ -194,6 +198,7 @@ impl Downstream {
     /// without a request only once. They then request all the rest of it.
     pub fn update_log(&mut self, view: &View, log: LogIndex, sent_ends: &SentEnds, goes_up: bool) {
         self.outgoing.schedule_request(log);
+        self.report_excess_length(view, log);
         let Some(rooms) = self.children.find_live_rooms(view, log).cloned() else {
             self.outgoing.stop_live(log);
             return;
@@ -234,6 +239,19 @@ impl Downstream {
                 > MAX_LIVE_BACKLOG + START_SEARCH_DEPTH * u32::from(self.outgoing.live[&log].sent_end == 0)
         {
             self.outgoing.start_live(view, log, state.known_end, true);
+        }
+    }
+
+    /// Tells the child that supplies `log` if the log is longer than it has said. The origin has then lost messages.
+    fn report_excess_length(&mut self, view: &View, log: LogIndex) {
+        let (id, end) = (view.logs[log].id, view.logs[log].state.known_end);
+        let Some(child) = self.children.by_station.values_mut().find(|child| child.interest.contains_server(id.origin))
+        else {
+            return;
+        };
+        let is_longer = view.logs[log].needs_announcement() && end > child.incoming.get_known_end(id);
+        if is_longer && child.reported_ends.insert(log, end) != Some(end) {
+            self.outgoing.control.push_back(Control::Extent(log));
         }
     }
 

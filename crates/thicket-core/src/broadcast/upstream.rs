@@ -141,10 +141,11 @@ impl Upstream {
         let is_announcing = self.incoming.take_announcement_flag();
         for log in (0..view.logs.count_logs()).filter(|_| self.is_confirmed && self.interest.count_servers() > 0) {
             let (id, end) = (view.logs[log].id, view.logs[log].state.known_end);
-            // A parent leaves out a log that has only its header.
+            // A parent leaves out a log that has only a header which names no other.
+            let omitted_end = u32::from(view.logs[log].state.predecessors.is_empty());
             if view.logs[log].is_settled()
                 || self.supplies_origin(id.origin)
-                || end <= self.incoming.get_known_end(id).max(1)
+                || end <= self.incoming.get_known_end(id).max(omitted_end)
             {
                 continue;
             }
