@@ -156,6 +156,17 @@ mod tests {
     }
 
     #[test]
+    fn backlog_of_rejoining_servers_is_no_surge() {
+        let mut price = GeneralPrice::default();
+        price.traffic.connected_share = 0.9;
+        run_period(&mut price, 900, 5, 3, 30.0);
+        price.traffic.connected_share = 1.0;
+        assert_eq!(run_period(&mut price, 30, 15, 3, 30.0), 0.0);
+        run_period(&mut price, 900, 5, 3, 30.0);
+        assert!(run_period(&mut price, 30, 15, 3, 30.0) > 0.0);
+    }
+
+    #[test]
     fn urgent_quota_shrinks_only_if_urgent_messages_alone_exceed_earlier_rate() {
         for (urgent_count, is_reduced) in [(3, false), (15, true)] {
             let (mut price, mut interval_s) = (GeneralPrice::default(), 0.0);

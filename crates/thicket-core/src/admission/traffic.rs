@@ -21,6 +21,9 @@ pub struct Traffic {
     pub total_mean_rate: f64,
     /// The time since the first message, up to [`MEAN_RATE_MEMORY_S`].
     observed_s: f64,
+    /// The share of all servers that are connected, and its recent mean.
+    pub connected_share: f64,
+    mean_connected_share: f64,
 }
 
 impl Traffic {
@@ -38,6 +41,8 @@ impl Traffic {
     }
 
     pub fn update_rates(&mut self, elapsed_s: f64) {
+        self.mean_connected_share +=
+            (self.connected_share - self.mean_connected_share) * (elapsed_s / REJOIN_MEMORY_S).min(1.0);
         self.origin_counts.retain(|_, count| {
             *count -= MAX_ORIGIN_RATE * elapsed_s;
             *count > 0.0
@@ -62,8 +67,10 @@ impl Traffic {
         self.recent_rate * (self.total_mean_rate / self.mean_rate).max(1.0)
     }
 
+    /// The backlog of servers that have just rejoined is no surge.
     pub fn is_surging(&self) -> bool {
         self.observed_s >= MEAN_RATE_MEMORY_S / 2.0
+            && self.connected_share < self.mean_connected_share + REJOIN_SHARE
             && self.recent_rate >= (SURGE_FACTOR * self.mean_rate).max(MIN_SURGE_RATE)
     }
 }

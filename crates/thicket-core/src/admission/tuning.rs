@@ -95,6 +95,9 @@ pub const MAX_ORIGIN_RATE: f64 = 1.0;
 pub const MAX_ORIGIN_BURST: f64 = 10.0;
 /// A message stands for at most this many of its log that this server does not receive.
 pub const MAX_SEQUENCE_STEP: u32 = 32;
+/// There is no surge while the share of servers that are connected exceeds its mean over this time by this much.
+pub const REJOIN_MEMORY_S: f64 = 120.0;
+pub const REJOIN_SHARE: f64 = 0.025;
 /// A smaller federation ignores surges, since its few origins are limited by slow start and learn of delays soon.
 pub const MIN_SURGE_SERVER_COUNT: usize = 30;
 /// In a surge the recent rate of messages is at least this multiple of the mean, and at least this many a second.
