@@ -41,6 +41,16 @@ origin look dominant, so it started ten stripes, whose announcements cost 10 MB.
 Merging by itself gains 1 to 6% of the p99. It matters more to the worst server, whose p99 is up to four times higher without it. It costs the
 acknowledgement 18 s at the median. A period of 60 s gained nothing over 30 s. The direct path stays for small, private and signed rooms.
 
+The chosen design was then run for the full hour of `peak` on seeds 101, 102 and 103, at `fe0f575`. Every acknowledgement arrived, after 33 to 36 s at the median.
+
+| Load | p99, s | Added | Worst server's p99, s |
+|---|---|---|---|
+| No orders | 33.5 / 42.1 / 38.8 | | 94 / 75 / 65 |
+| Orders, no queries | 33.6 / 42.5 / 39.3 | 0.3 / 1.0 / 1.3% | 73 / 84 / 100 |
+| Orders, each with a query | 34.1 / 46.0 / 40.4 | 1.8 / 9.3 / 4.1% | 121 / 108 / 130 |
+
+At `bdae197` the last row is 34.5 / 46.0 / 40.4 s. The baselines of seeds 101 and 102 are unchanged there, and that of seed 103 was not measured.
+
 ## The collector
 
 Every message climbs to its tree's root anyway, so merging there costs no detour, and both legs are ordinary messages. The root is the one new point of failure.
