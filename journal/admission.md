@@ -179,6 +179,12 @@ a preset's messages added to it, or most of them removed.
 
 A new parent's backlog refused 7 to 140 sends on `nets-relay-death`, and catch-up 3 to 20 on `nets-rejoin`. Both now count as a restart's backlog, and refused none on four seeds each.
 
+A returning region's recent messages looked like a surge at the root: `rejoin` seed 101 refused 577 sends, and none with surges switched off. There is now no surge
+while the number of connected servers is rising. That gave 0, and took `chaos` seed 21 from 2,903 to 9.
+
+The threshold of 0.3% is fragile, since it depends on how well the trees work. After later changes elsewhere, `radio-overload` seed 32 missed the surge and went from 237
+to 1,146 s. With 0.03% its refusals start after 25 s instead of 233 s. That value was not checked for false starts.
+
 A stronger price did not shorten the preview on `radio-overload` (247 s against 237 s with a third more). It stays between 200 and 265 s, and `radio` without
 any overload has 217 to 277 s, so the remainder is in the links.
 
