@@ -75,7 +75,13 @@ The fuzzer and `nets` itself found these. Each left a message undelivered, or de
 - A linked server took a server of its own subtree as its parent, and then claimed to supply every origin.
 - A subscription left out the rooms of absent camps, for which a linked neighbour then waited for ever.
 - A coordinator did not take a station as its parent because that station listened to its stream.
+- A skipped range that arrived before the subscription was confirmed did not raise the log's length, so nothing requested it.
+- A restarted server whose links never returned kept its saved subtree, and claimed to supply its own parent's messages.
 - Only a child held the messages of a dead origin, and children never announced logs that were not behind them.
+
+One cause remains. A path says only that its backbone is the majority, and each group of linked servers judges that by the roster that it
+knows. Two groups that only a net joins, of which one has not learned of added camps, can both claim it, and then neither attaches to the
+other (`sim fuzz --nets --seed 8010134`; the cause is inferred from the roots' records). A majority would need an identity in each frame.
 
 ## Takeover
 

@@ -84,6 +84,8 @@ impl Engine {
                         arrivals.extend((message.kind == MessageKind::Text).then_some(message.id));
                         new_message = self.store_message(store, log, &message, is_live).then_some(message);
                     }
+                    // An answer for other rooms still shows what there is to request.
+                    self.logs.raise_known_end(log, sequences.end);
                     rooms.iter().for_each(|rooms| self.logs.add_coverage(log, sequences.clone(), rooms));
                     self.logs.mark_changed(log);
                     if let Some(message) = new_message {
@@ -133,6 +135,9 @@ impl Engine {
             self.broadcaster.reconsider_filtered();
         }
         self.forest.set_uplink(uplink);
+        if self.broadcaster.has_ready_peer() {
+            self.forest.start_resumption_timeout(now);
+        }
         if let Some(attached) = self.broadcaster.take_attached_interest() {
             self.forest.set_attached(attached);
         }

@@ -104,6 +104,13 @@ impl Forest {
         }
     }
 
+    /// Call it when a net connects this node, whose links may never return.
+    pub fn start_resumption_timeout(&mut self, now: Instant) {
+        if let Some(resumption) = &mut self.resumption {
+            resumption.deadline.get_or_insert(now.add_seconds(RESUME_TIMEOUT_S));
+        }
+    }
+
     /// Drops what the neighbours have not confirmed in time.
     pub(super) fn expire_resumption(&mut self, now: Instant) {
         if self.resumption.take_if(|resumption| resumption.deadline.is_some_and(|deadline| deadline <= now)).is_some() {

@@ -165,4 +165,8 @@ fn station_that_hears_most_others_coordinates_and_is_succeeded_once() {
 #[test]
 fn fixed_fuzz_seeds_pass() {
     assert_seeds_pass(0..24, FuzzMode::Nets);
+    // Each of these left messages undelivered.
+    for seed in [4150, 8_007_078, 8_009_217] {
+        assert_seeds_pass(seed..seed + 1, FuzzMode::Nets);
+    }
 }
