@@ -364,8 +364,8 @@ impl Message {
         self.payload.estimate_item_bits() + self.addressing.signature.as_ref().map_or(0, |_| 8 * SIGNATURE_BYTES)
     }
 
-    /// Sorts a room's history: by `room_clock`, then by origin, then by sequence number. It is at least the rank of each
-    /// message that the origin had shown in the room, and equal only to that of an earlier message of the same origin.
+    /// Sorts a room's history: by `room_clock`, then by origin, then by sequence number. It is above the rank of each
+    /// message that the origin had shown in the room.
     pub fn get_rank(&self) -> u64 {
         let sequence = self.id.sequence.min((1 << RANK_ORIGIN_SHIFT) - 1);
         let tie_break = u64::from(self.id.log.origin.0) << RANK_ORIGIN_SHIFT | u64::from(sequence);
@@ -373,10 +373,10 @@ impl Message {
     }
 
     /// Sets the lowest `room_clock` that sorts the message after those of up to `last_rank`. The clock advances only when
-    /// the message would lose the tie, which keeps its code short.
+    /// the message would not win the tie, which keeps its code short. Two logs of one origin can have the same sequence number.
     pub(crate) fn sort_after(&mut self, last_rank: u64) {
         self.room_clock = ((last_rank >> RANK_CLOCK_SHIFT) as u32).max(1);
-        self.room_clock = (self.room_clock + u32::from(self.get_rank() < last_rank)).min(MAX_ROOM_CLOCK);
+        self.room_clock = (self.room_clock + u32::from(self.get_rank() <= last_rank)).min(MAX_ROOM_CLOCK);
     }
 }
 
@@ -463,4 +463,21 @@ pub struct Hint {
     pub kind: HintKind,
     /// As in [`Addressing`].
     pub recipients: Vec<ServerId>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_sorts_after_one_with_the_same_sequence_number_in_an_earlier_log() {
+        let mut last_rank = 0;
+        for incarnation in [7, 3] {
+            let id = MessageId { log: LogId { origin: ServerId(2), incarnation }, sequence: 1 };
+            let mut message = Draft::from_lineage(Payload::default()).into_message(id, 0, 0);
+            message.sort_after(last_rank);
+            assert!(message.get_rank() > last_rank, "incarnation={incarnation}");
+            last_rank = message.get_rank();
+        }
+    }
 }
