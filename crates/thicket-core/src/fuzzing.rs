@@ -292,6 +292,14 @@ mod tests {
         assert!(super::run_on_edited_state(&[]));
     }
 
+    /// The edits give a neighbour's current log an end just below `OPEN_END`, which the node then reports to that origin.
+    #[test]
+    fn false_end_does_not_exhaust_the_sequence_numbers_of_its_origin() {
+        for distance in 1..4 {
+            assert!(super::run_on_edited_state(&[137, 211, 1, distance, 49, 224, 46, 0]));
+        }
+    }
+
     #[test]
     fn unknown_optional_record_is_skipped_and_session_continues() {
         let mut network = Network::new(1);

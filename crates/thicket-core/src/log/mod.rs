@@ -255,6 +255,7 @@ impl Logs {
             self.edit_state(index).known_end = end;
             self.writer.is_rolled_back |= self[index].is_own;
             self.writer.has_new_rollback |= self[index].is_own;
+            self.writer.is_current_outdated |= self.is_current(index);
         }
     }
 

@@ -34,6 +34,9 @@ pub(super) struct Checkpoints {
 pub(super) struct Writer {
     /// The stripes to which this process appends.
     current: Vec<LogIndex>,
+    /// Set if another server knows sequence numbers of `current` that this process has not written, as after a resumed
+    /// snapshot of the process. The next message then starts a new log, because the reported end may be false or still grow.
+    pub is_current_outdated: bool,
     /// The incarnation of the last log whose header was written on this disk.
     pub last_header_incarnation: Option<u32>,
     pub checkpoints: Checkpoints,
@@ -123,6 +126,7 @@ impl Logs {
         let first = self.find_or_add_log(LogId { origin, incarnation }, descriptor);
         self.logs[first].state.lacks_header = true;
         self.writer.current = stripes.map(|stripe| self.find_stripe(first, stripe)).collect();
+        self.writer.is_current_outdated = false;
     }
 
     /// Continues in new logs with `placement`, whose `stripe` is 0. The current log must have its header.
@@ -132,6 +136,19 @@ impl Logs {
         for index in self.writer.current.clone().into_iter().skip(1) {
             self.write_message(store, index, 0, build_lineage_draft(Vec::new(), false), 0, |_| {});
         }
+    }
+
+    /// Continues in new logs with the same placement, and the unused incarnations that follow the current one.
+    fn replace_current_log(&mut self, store: &mut Store) {
+        let index = self.get_current();
+        if !self.has_header() {
+            self.write_header(store, index);
+        }
+        let mut incarnation = self[index].id.incarnation;
+        self.change_placement(store, self[index].extension.placement, || {
+            incarnation = incarnation.wrapping_add(1);
+            incarnation
+        });
     }
 
     /// Writes the header of the log that the previous start left without one.
@@ -192,6 +209,9 @@ impl Logs {
         sent_minute: u32,
         finish_message: impl FnOnce(&mut Message),
     ) -> MessageId {
+        if self.writer.is_current_outdated {
+            self.replace_current_log(store);
+        }
         loop {
             let stripes = self.writer.current.iter().copied();
             let index = stripes.min_by_key(|&index| self[index].state.known_end).expect("a log is current");

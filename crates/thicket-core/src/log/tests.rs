@@ -181,6 +181,23 @@ fn stripes_are_merged_in_send_order_across_changes_and_a_restart() {
     }
 }
 
+#[test]
+fn origin_continues_in_new_log_if_peer_knows_more_of_the_current_one() {
+    let (mut run, mut messages) = run_starts(1);
+    // This stands for a snapshot of the process that was taken after the first text.
+    let (mut resumed_run, _) = run_starts(1);
+    messages.extend(run.send_text(2));
+    let index = resumed_run.logs.get_current();
+    resumed_run.logs.raise_known_end(index, run.logs[index].state.known_end);
+    let later_messages = resumed_run.send_text(3);
+    assert!(later_messages.iter().all(|message| message.id.log != run.logs[index].id));
+    assert!(resumed_run.logs.find_own_needs(index).contains(2), "the origin does not request the text that it lacks");
+
+    let mut reader = Run::start_reader();
+    reader.receive_messages(&[later_messages, messages].concat());
+    assert_eq!(reader.describe_timeline(), "1 2 3");
+}
+
 /// Returns the origin, which has sent the texts 1 to 4 with these sequence numbers, and its log.
 fn run_four_texts() -> (Run, Vec<Arc<Message>>) {
     let (mut run, mut messages) = run_starts(1);
