@@ -1,5 +1,6 @@
 //! Budgets with long windows: they are spent when needed, and hold across crashes and lost disks.
 
+use thicket_core::LinkState;
 use thicket_sim::scenario::{Budget, Modem, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
 
@@ -133,17 +134,38 @@ fn announcements_to_many_neighbors_do_not_spend_the_allowance() {
     assert_no_violation(&mut simulator);
 }
 
-#[test]
-fn federation_that_exhausts_all_allowances_delivers_within_day() {
-    // Each of five hubs has a link to every other node.
-    let edges = (0..5).flat_map(|hub| (hub + 1..20).map(move |node| (hub, node)));
-    let mut scenario = build_network(2000, edges);
-    let budget = Budget { bytes: 60_000, window_s: 7200.0 };
+/// Puts all links of each node on one modem that may send `budget_bytes` in two hours.
+fn add_metered_modems(scenario: &mut Scenario, budget_bytes: u64) {
+    let budget = Budget { bytes: budget_bytes, window_s: 7200.0 };
     let modem = Modem { name: "satellite".to_owned(), bps: 2000, budget: Some(budget) };
     scenario.nodes.iter_mut().for_each(|node| node.modems.push(modem.clone()));
     for link in &mut scenario.links {
         (link.modem, link.frame_overhead_bytes) = (Some(modem.name.clone()), 28);
     }
+}
+
+#[test]
+fn federation_that_exhausts_all_allowances_keeps_its_sessions_and_delivers_later() {
+    let edges = [1, 3, 5, 8].into_iter().flat_map(|step| (0..20).map(move |node| (node, (node + step) % 20)));
+    let mut scenario = build_network(2000, edges);
+    add_metered_modems(&mut scenario, BUDGET.bytes);
+    scenario.add_load(START_S..START_S + 1800.0, 0.5, 0..20);
+    scenario.drain_s = DAY_S;
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 5400.0);
+    let links = (0..20).flat_map(|node| simulator.get_status(node).unwrap().links);
+    // Urgent messages can still silence a single node.
+    assert_at_most(links.filter(|link| link.state == LinkState::Connecting).count() as f64, 8.0);
+    let result = assert_convergence(simulator);
+    assert!(result.latency.all.max > Some(3600.0), "no allowance ran out: {:?}", result.latency.all);
+}
+
+#[test]
+fn federation_that_exhausts_all_allowances_delivers_within_day() {
+    // Each of five hubs has a link to every other node.
+    let edges = (0..5).flat_map(|hub| (hub + 1..20).map(move |node| (hub, node)));
+    let mut scenario = build_network(2000, edges);
+    add_metered_modems(&mut scenario, 60_000);
     scenario.add_load(START_S..START_S + 1200.0, 1.0, 0..20);
     let (result, _) = run_scenario(&scenario);
     assert_at_most(result.latency.all.max, DAY_S - START_S);

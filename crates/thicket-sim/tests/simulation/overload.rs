@@ -110,6 +110,8 @@ fn congestion_spares_roster_updates_and_rooms_elsewhere() {
     // No price makes a message of this length too long.
     let draft = build_draft("noisy", 60);
     assert_eq!((0..2).find_map(|_| find_busy_reason(&mut simulator, 1, draft.clone())), Some(BusyReason::Congestion));
+    let draft = build_draft("noisy", 200);
+    assert!(find_busy_reason(&mut simulator, 1, draft.clone()).is_some());
     for (kind, expected) in [(MessageKind::Directory, Some(BusyReason::Congestion)), (MessageKind::Roster, None)] {
         assert_eq!(find_busy_reason(&mut simulator, 1, Draft { kind, ..draft.clone() }), expected);
     }
