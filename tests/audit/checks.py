@@ -5,12 +5,13 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 
 from access_checks import AccessChecks
+from creation_checks import CreationChecks
 from federation import USER
 from links import BUDGET_WINDOW_S
 from revision_checks import RevisionChecks
 
 
-class Audit(AccessChecks, RevisionChecks):
+class Audit(AccessChecks, CreationChecks, RevisionChecks):
     def check_delivery(self):
         surviving = self.find_surviving_messages()
         for history in self.record["histories"]:
@@ -222,6 +223,13 @@ class Audit(AccessChecks, RevisionChecks):
         for history in self.record["histories"]:
             for message in (message for message in history["messages"] if message.get("forwarded") is False):
                 yield f"server {history['server']} has {message['message_id']} with forwarded=false"
+
+    def check_confirmations(self):
+        """A server that a delivery query confirms has the message, unless it has lost a disk since the send."""
+        for entry in (entry for entry in self.record["confirmations"] if entry["is_found"] is False):
+            start = self.attempts_by_body[self.acknowledgements[entry["message_id"]]["body"]][0]["start"]
+            if not any(start <= loss["end"] <= entry["time"] for loss in self.list_disk_losses(entry["server"])):
+                yield f"server {entry['server']} is confirmed for {entry['message_id']}, but lacks it"
 
     def run_checks(self):
         return {name: list(getattr(self, name)()) for name in dir(self) if name.startswith("check_")}

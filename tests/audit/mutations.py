@@ -22,6 +22,17 @@ def build_correct_revisions():
     return dict(revisions=revisions, revised_views=[view])
 
 
+def build_correct_creations():
+    """Server a creates a private room with server b, and writes two messages."""
+    common = dict(server="a", room="new", end=50, status=201)
+    sends = [dict(common, start=41 + index, body=str(index), due_servers=["a", "b"]) for index in range(2)]
+    views = [dict(server=server, room="new", status=200, servers=["a", "b"], signed=True) for server in "ab"]
+    for view in views:
+        view["messages"] = [dict(body=send["body"], origin="a", history=False, recovered=False) for send in sends]
+    creation = dict(common, start=40, invitees=["b"], access="invite_only", signed=True)
+    return dict(creations=[creation], invitations=[], created_sends=sends, created_views=views)
+
+
 def build_correct_record():
     attempts, messages = [], []
     for index, room in enumerate(["first", "second", "first"]):
@@ -52,6 +63,8 @@ def build_correct_record():
         revocations=[dict(server="a", start=11, end=11.1, accepted_times=[])],
         token_renewals=[],
         **build_correct_revisions(),
+        **build_correct_creations(),
+        confirmations=[dict(server="b", message_id="0-1-0", is_found=True, time=3)],
         polls=[dict(server="b", room="first", time=7, end=7.1, last_id="0-1-0", catching_up=False)],
         disk_losses=[],
         start_times={"a": [1.6, 1.7]},
@@ -165,6 +178,14 @@ MUTATIONS = [
     ("check_withdrawals", lambda record: record["revisions"][3].update(status=403)),
     ("check_acknowledgements", lambda record: record["revised_views"][0]["acknowledgers"]["0"].clear()),
     ("check_acknowledgements", lambda record: record["revised_views"][0]["acknowledgers"]["0"].append("b")),
+    ("check_created_delivery", lambda record: record["created_views"][1]["messages"].pop()),
+    ("check_created_delivery", lambda record: record["created_views"][1].update(status=404, messages=[])),
+    ("check_created_order", lambda record: record["created_views"][1]["messages"].reverse()),
+    ("check_created_order", lambda record: record["created_sends"][0].update(status=429)),
+    ("check_created_access", lambda record: record["creations"][0]["invitees"].clear()),
+    ("check_created_access", lambda record: record["created_views"][1].update(signed=False)),
+    ("check_created_membership", lambda record: record["created_views"][0]["servers"].pop()),
+    ("check_confirmations", lambda record: record["confirmations"][0].update(is_found=False)),
     ("check_forwarding", lambda record: record["histories"][0]["messages"][0].update(forwarded=False)),
     ("check_revocations", accept_token_after_restore),
     ("check_full_disks", lambda record: record["full_disks"][0].update(end=1)),

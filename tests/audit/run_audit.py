@@ -21,6 +21,8 @@ from clients import (
     rejoin_open_room,
     send_messages,
 )
+from confirmations import query_deliveries
+from creations import CREATOR, create_creator_accounts, record_final_creations, use_new_rooms
 from faults import FAULT_KINDS, FaultInjector
 from federation import build_parser, run_federation
 from matrix import find_matrix_room_id, follow_sync
@@ -44,6 +46,7 @@ from revisions import EDITOR, create_revised_rooms, record_final_revisions, revi
 CONVERGENCE_TIMEOUT_S = 1800  # On the protocol's clock.
 CONVERGENCE_CHECKS = ["check_delivery", "check_final_access", "check_revised_delivery", "check_corrections"]
 CONVERGENCE_CHECKS += ["check_withdrawals", "check_acknowledgements", "check_forwarding"]
+CONVERGENCE_CHECKS += ["check_created_delivery", "check_created_membership"]
 FAULT_REQUEST_TIMEOUT_S = 3  # Shorter than a pause, so that some outcomes are unknown.
 BACKLOG_TIMEOUT_S = 9000  # A full backlog of 320 KiB takes 4,400 s at 600 bps, without headers or loss.
 
@@ -86,6 +89,7 @@ def record_histories(servers, record):
     record["histories"] = [read_history(server, room, is_backward) for server, room, is_backward in queries]
     record_final_access(servers, record)
     record_final_revisions(servers, record)
+    record_final_creations(servers, record)
 
 
 def create_generator(options, purpose):
@@ -101,6 +105,9 @@ def run_load_with_faults(options, servers, links, record, pool, stop):
                 tasks.append(pool.submit(send_messages, server, record, api, generator, stop, burst))
             generator = create_generator(options, f"{name} revisions")
             tasks.append(pool.submit(revise_messages, server.create_client(EDITOR), record, generator, stop))
+            generator = create_generator(options, f"{name} creations")
+            tasks.append(pool.submit(use_new_rooms, server.create_client(CREATOR), record, generator, stop))
+            tasks.append(pool.submit(query_deliveries, server, servers, record, stop))
         for name in STAFF_ROOM_MEMBERS:
             generator = create_generator(options, f"{name} staff")
             tasks.append(pool.submit(send_staff_messages, servers[name], record, generator, stop))
@@ -158,10 +165,12 @@ def record_run(options, directory):
     record.update(changes=[], due_servers={}, timelines={}, full_disks=[], time_scale=options.time_scale)
     record.update(revisions=[], revised_views=[], scheduling_tolerance_s=options.scheduling_tolerance_s)
     record.update(removals=[], revocations=[], token_renewals=[], reads={}, access={}, final_access={})
+    record.update(creations=[], invitations=[], created_sends=[], created_views=[], confirmations=[])
     with run_federation(options, directory, record) as (servers, links):
         record["rooms"] = create_rooms(servers)
         create_staff_room(servers, record)
         create_revised_rooms(servers, record)
+        create_creator_accounts(servers)
         record["open_room"] = servers["a"].send_request("GET", "/rooms/open")[1]["room"]
         record["changing_room"] = servers["a"].send_request("GET", f"/rooms/{CHANGING_ROOM_MEMBERS}")[1]["room"]
         rooms = record["rooms"].items()
@@ -193,6 +202,8 @@ def print_report(record):
         "Saved by the editors:",
         dict(Counter(entry["action"] for entry in record["revisions"] if entry["status"] == 201)),
     )
+    created_count = len({entry["room"] for entry in record["creations"] if entry["room"]})
+    print(f"Rooms created under load: {created_count}; confirmed deliveries: {len(record['confirmations'])}")
     results = audit.run_checks()
     for name, violations in results.items():
         print(f"{name}: {len(violations)} violations", *violations[:4], sep="\n    ")
