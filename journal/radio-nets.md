@@ -78,10 +78,12 @@ The fuzzer and `nets` itself found these. Each left a message undelivered, or de
 - A skipped range that arrived before the subscription was confirmed did not raise the log's length, so nothing requested it.
 - A restarted server whose links never returned kept its saved subtree, and claimed to supply its own parent's messages.
 - Only a child held the messages of a dead origin, and children never announced logs that were not behind them.
+- Two groups that only a net joins both claimed the majority, since one had not heard of added camps, and neither attached to the other.
+  The best path now needs a majority of the founding servers too. An identity in each frame would have cost about 10 bits.
+- A wiped origin behind a link searched its group, but the group's station did not ask its parent on the net.
 
-One cause remains. A path says only that its backbone is the majority, and each group of linked servers judges that by the roster that it
-knows. Two groups that only a net joins, of which one has not learned of added camps, can both claim it, and then neither attaches to the
-other (`sim fuzz --nets --seed 8010134`; the cause is inferred from the roots' records). A majority would need an identity in each frame.
+A station that heard its only possible parent, but was not heard, asked to join in every cycle for ever, and filled up to 38% of the channel.
+After a second failure it now asks only in its heartbeats.
 
 ## Takeover
 

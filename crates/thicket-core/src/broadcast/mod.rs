@@ -97,6 +97,8 @@ pub struct Broadcaster {
     nets: Vec<NetState>,
     /// The requests that have arrived for logs that the node may only just have added.
     received_requests: Vec<receiving::ReceivedRequest>,
+    /// The messages that this server searches for over its links.
+    searched: BTreeMap<LogIndex, RangeSet>,
     have_children_changed: bool,
     catch_up_at: Option<Instant>,
     actions: Vec<Action>,
@@ -107,6 +109,7 @@ impl Broadcaster {
         Self {
             nets: std::iter::repeat_with(NetState::default).take(net_count).collect(),
             received_requests: Vec::new(),
+            searched: BTreeMap::new(),
             have_children_changed: false,
             catch_up_at: None,
             actions: Vec::new(),
@@ -254,8 +257,11 @@ impl Broadcaster {
                 upstream.as_mut().filter(|upstream| upstream.is_subscribed() && upstream.is_confirmed)
             {
                 let is_supplied = view.logs[log].is_own || !upstream.supplies_origin(origin);
-                let needs = if is_supplied { &find_needs() } else { &origin_requests };
-                request(&mut upstream.incoming, &mut upstream.outgoing, None, needs);
+                let mut needs = if is_supplied { find_needs() } else { origin_requests.clone() };
+                // An origin behind a link may have lost messages that only the parent still has.
+                let known = RangeSet::from(0..view.logs[log].state.known_end);
+                self.searched.get(&log).into_iter().for_each(|lost| needs.union_with(&lost.get_intersection(&known)));
+                request(&mut upstream.incoming, &mut upstream.outgoing, None, &needs);
             }
             if let Some(Downstream { outgoing, children, .. }) = downstream
                 && let Some((&station, child)) =
@@ -268,6 +274,9 @@ impl Broadcaster {
 
     /// Answers the parents' queries, and asks the children for `missing` and for what those queries still lack.
     pub fn update_queries(&mut self, view: &View, mut missing: BTreeMap<LogIndex, RangeSet>) {
+        let changed = missing.iter().filter(|&(log, sequences)| self.searched.get(log) != Some(sequences));
+        self.actions.extend(changed.map(|(&log, _)| Action::Review(log)));
+        self.searched.clone_from(&missing);
         self.nets.iter_mut().filter_map(|net| net.upstream.as_mut()).for_each(|upstream| upstream.answer_queries(view));
         if self.list_downstreams().next().is_none() {
             return;

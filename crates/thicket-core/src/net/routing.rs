@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 
 use super::NetEvent;
+use super::sessions::ParentSession;
 use super::station::NetStation;
 use super::tuning::*;
 use crate::message::{NetId, ServerId};
@@ -147,8 +148,10 @@ impl Router {
             {
                 let (count, until) =
                     self.failed_joins.entry(Parent { net: NetId(index), station: parent }).or_default();
+                let is_repeated = now < *until;
                 (*count, *until) = (*count + 1, now.add_seconds(FAILED_JOIN_PENALTY_S * 4f64.powi((*count).min(3))));
                 station.restart_session(now, Some(parent), rng, events);
+                station.parent.iter_mut().filter(|_| is_repeated).for_each(ParentSession::pause_until_answered);
             }
         }
     }

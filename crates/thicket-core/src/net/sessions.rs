@@ -47,6 +47,11 @@ impl ParentSession {
         }
     }
 
+    /// Until the parent answers, only frames that are sent anyway ask to join, and they carry no data.
+    pub fn pause_until_answered(&mut self) {
+        self.outbound.is_paused = true;
+    }
+
     pub fn is_joined(&self) -> bool {
         self.inbound.is_some()
     }
@@ -68,7 +73,7 @@ impl ParentSession {
 
     pub fn is_report_due(&self, now: Instant) -> bool {
         let (SessionState::Joined(current), Some((reported_at, reported))) = (self.get_state(), self.reported) else {
-            return true;
+            return !self.outbound.is_paused;
         };
         let unreported_count = current.next.wrapping_sub(reported.next) as usize;
         current.deficit > 0
@@ -102,7 +107,9 @@ impl ParentSession {
                 (self.answered_at, self.unanswered_count) = (now, 0);
             }
             match start {
-                Some(start) if self.inbound.is_none() => self.inbound = Some(StreamReceiver::new(start)),
+                Some(start) if self.inbound.is_none() => {
+                    (self.inbound, self.outbound.is_paused) = (Some(StreamReceiver::new(start)), false);
+                }
                 // The parent has not heard that its answer arrived.
                 Some(_) => self.reported = None,
                 None => {}

@@ -32,8 +32,9 @@ fn compute_priority(root: Root, tree: usize) -> (u32, u32) {
 }
 
 /// Returns a key that is greater for a better root.
-pub(super) fn compute_root_key(root: Root, tree: usize) -> (bool, Option<PathRank>, (u32, u32)) {
-    (root.has_majority && root.uplink.is_none(), root.uplink.map(Path::get_rank), compute_priority(root, tree))
+pub(super) fn compute_root_key(root: Root, tree: usize) -> (bool, Option<PathRank>, bool, (u32, u32)) {
+    let (is_top, uplink_rank) = (root.uplink.is_none(), root.uplink.map(Path::get_rank));
+    (is_top && root.has_founder_majority, uplink_rank, is_top && root.has_majority, compute_priority(root, tree))
 }
 
 pub(super) fn compare_roots(left: Option<Root>, right: Option<Root>, tree: usize) -> Ordering {
@@ -49,7 +50,7 @@ impl Forest {
     pub(super) fn run_election(&mut self, now: Instant, index: usize) {
         let planned_root = self.federation.get_layout().map(|layout| ServerId(layout.roots[index]));
         let capacity_class = if planned_root == Some(self.server) { PLANNED_ROOT_CLASS } else { self.capacity_class };
-        let mut claim = Root { server: self.server, capacity_class, has_majority: false, uplink: self.uplink };
+        let mut claim = Root { uplink: self.uplink, ..Root::new(self.server, capacity_class) };
         let may_replace_root = self.trees[index].root.is_some_and(|root| self.may_replace_root(now, root));
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let attachment = &mut tree.attachment;
@@ -74,6 +75,11 @@ impl Forest {
                 let root = Root { has_majority: root.has_majority && root.uplink.is_none(), ..root };
                 claim.has_majority =
                     has_majority || root.has_majority && now.get_seconds_since(attachment.had_majority_at) < timeout_s;
+                let founder_count = self.federation.get_founder_count();
+                claim.has_founder_majority = match has_majority {
+                    true => super::is_majority(tree.interest.count_servers_below(founder_count), founder_count),
+                    false => claim.has_majority && root.has_founder_majority,
+                };
                 attachment.majority_loss_count += u32::from(root.has_majority && !claim.has_majority);
             }
             Some(root)
@@ -81,7 +87,8 @@ impl Forest {
                     && may_replace_root
                     && compute_priority(claim, index) > compute_priority(root, index) =>
             {
-                (claim.has_majority, attachment.had_majority_at) = (root.has_majority, now);
+                (claim.has_majority, claim.has_founder_majority) = (root.has_majority, root.has_founder_majority);
+                attachment.had_majority_at = now;
             }
             Some(_) => return,
             None => {

@@ -40,6 +40,10 @@ impl Interest {
         self.server_count
     }
 
+    pub fn count_servers_below(&self, end: usize) -> usize {
+        self.servers.count_ones(..end.min(self.servers.len()))
+    }
+
     pub fn union_with(&mut self, other: &Self) {
         // A server that has just moved may be in both, with different opt-outs. The union must include the rooms of both.
         let is_contradicted = |room: &RoomId, interest: &Self| {

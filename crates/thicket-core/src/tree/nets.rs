@@ -15,7 +15,7 @@ use crate::wire::net_frame::{Backbone, Path};
 fn get_root_path(root: Root) -> Path {
     let minority = Backbone::Minority { capacity_class: root.capacity_class, root: Reverse(root.server) };
     // A root without links, whose class is 0, must be able to yield to another station.
-    let backbone = if root.has_majority && root.capacity_class > 0 { Backbone::Majority } else { minority };
+    let backbone = if root.has_founder_majority && root.capacity_class > 0 { Backbone::Majority } else { minority };
     root.uplink.unwrap_or(Path { backbone, depth: 0, has_majority: root.has_majority })
 }
 
@@ -40,8 +40,7 @@ impl Forest {
         let is_counted = |index, root: &Root| root.uplink.is_none() || index == 0 && root.server != self.server;
         let roots =
             self.trees.iter().enumerate().filter_map(|(index, tree)| tree.root.filter(|root| is_counted(index, root)));
-        let alone =
-            Root { server: self.server, capacity_class: self.capacity_class, has_majority: false, uplink: None };
+        let alone = Root::new(self.server, self.capacity_class);
         roots
             .map(get_root_path)
             .fold(get_root_path(alone), |best, path| if path.get_rank() >= best.get_rank() { path } else { best })

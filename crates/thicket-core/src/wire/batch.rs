@@ -261,6 +261,7 @@ fn encode_tree_record(record: &TreeRecord, writer: &mut BitWriter) {
                 write_server(root.server, writer);
                 writer.write_bits(root.capacity_class, CAPACITY_CLASS_BITS);
                 writer.write_flag(root.has_majority);
+                writer.write_flag(root.has_founder_majority);
                 writer.write_flag(root.uplink.is_some());
                 root.uplink.iter().for_each(|path| path.encode(writer));
                 writer.write_golomb(*rank, RANK_ORDER);
@@ -305,6 +306,7 @@ fn decode_tree_record(code: u32, reader: &mut BitReader) -> DecodeResult<TreeRec
                 server: read_server(reader)?,
                 capacity_class: reader.read_bits(CAPACITY_CLASS_BITS)? as u8,
                 has_majority: reader.read_flag()?,
+                has_founder_majority: reader.read_flag()?,
                 uplink: reader.read_flag()?.then(|| Path::decode(reader)).transpose()?,
             };
             TreeRecord::Root(Some((root, reader.read_golomb(RANK_ORDER)?)))

@@ -87,11 +87,20 @@ pub struct Root {
     pub server: ServerId,
     /// The root's total link rate, as a logarithm below 32.
     pub capacity_class: u8,
-    /// Whether the tree spans more than half of the founding servers.
+    /// Whether the tree spans more than half of the active servers that the root has heard of.
     pub has_majority: bool,
+    /// Whether it also spans more than half of the founding servers, which two separate groups never both do.
+    pub has_founder_majority: bool,
     /// Set if the root is the child of a station on a net, and so not the top of the federation.
     #[serde(skip)]
     pub uplink: Option<Path>,
+}
+
+impl Root {
+    /// Returns the root of a tree without a majority or an uplink.
+    pub fn new(server: ServerId, capacity_class: u8) -> Self {
+        Self { server, capacity_class, has_majority: false, has_founder_majority: false, uplink: None }
+    }
 }
 
 pub const STALL_LEVEL_COUNT: u8 = 8;

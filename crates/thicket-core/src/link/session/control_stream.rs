@@ -197,7 +197,7 @@ mod tests {
     use crate::wire::control::{Root, Summary};
 
     fn build_route(tree: usize, server: u16) -> Vec<Record> {
-        let root = Root { server: ServerId(server), capacity_class: 0, has_majority: false, uplink: None };
+        let root = Root::new(ServerId(server), 0);
         let summary = Summary { depth: server.into(), ..Summary::default() };
         vec![Record::Tree(tree, TreeRecord::Root(Some((root, 0)))), Record::Tree(tree, TreeRecord::Summary(summary))]
     }
