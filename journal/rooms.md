@@ -126,6 +126,10 @@ every 30 s, the highest sustained rate that relays pass on:
 
 One query costs about 11.5 kB over all links. The totals include the warm-up, during which nobody asks.
 
+Queries at first used only links, so a camp with only a radio never answered, and its own queries ended at once. A reading of the worker's guide against the code found
+that. They now cross nets as optional items with the priority of catch-up, one for each child that has a member of the room. Making them optional records on links too
+would have removed a record type, but those are advisory and wait for other traffic. The airtime on nets is not measured.
+
 ## 500 clients
 
 Real processes, `cargo bench --bench chat_load`, on a shared machine with a load average of 9 to 28 on 32 cores. The

@@ -34,6 +34,13 @@ pub(crate) struct NetPeer {
     pub station: usize,
 }
 
+/// A server to which a record can be sent directly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Neighbor {
+    Link(LinkId),
+    Net(NetPeer),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoomId(pub u64);
 

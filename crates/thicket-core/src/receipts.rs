@@ -1,15 +1,15 @@
 //! Finds out, on demand, which of a room's servers have a message.
 //!
-//! A query travels down the origin's first tree, and each relay merges the answers on their way back. Nothing is
+//! A query travels down the origin's first tree and over the nets, and each relay merges the answers on their way back. Nothing is
 //! stored or repeated: a server that cannot be reached is in neither set of the result, and the user may ask again.
 
 use std::collections::BTreeMap;
 
-use crate::message::{LinkId, MessageId, RoomId, ServerId};
+use crate::broadcast::Broadcaster;
+use crate::message::{MessageId, Neighbor, RoomId, ServerId};
 use crate::replication::View;
 use crate::time::Instant;
 use crate::token_bucket::TokenBucket;
-use crate::wire::control::Record;
 use crate::wire::receipt::{ReceiptRecord, Receipts};
 
 /// A relay passes on the answers so far at this interval, so that one slow branch does not hide the others.
@@ -24,8 +24,8 @@ const QUERY_BURST_COUNT: f64 = 10.0;
 
 struct Query {
     /// `None` on the server that asked.
-    source: Option<LinkId>,
-    pending_links: Vec<LinkId>,
+    source: Option<Neighbor>,
+    pending_neighbors: Vec<Neighbor>,
     /// Whether this server is in the room and waits for the message.
     is_awaiting_message: bool,
     /// On a relay, only the answers that are not yet reported.
@@ -39,17 +39,11 @@ pub(crate) struct ReceiptQueries {
     queries: BTreeMap<MessageId, Query>,
     allowance: TokenBucket,
     /// The records that the caller has to send.
-    pub outbox: Vec<(LinkId, Record)>,
+    pub outbox: Vec<(Neighbor, MessageId, ReceiptRecord)>,
 }
 
 fn has_message(view: &View, id: MessageId) -> bool {
     view.logs.find_log(id.log).is_some_and(|log| view.is_stored(log, id.sequence))
-}
-
-fn send_report(outbox: &mut Vec<(LinkId, Record)>, view: &View, link: LinkId, id: MessageId, receipts: Receipts) {
-    if view.forest.has_neighbor(link) {
-        outbox.push((link, Record::Receipt(id, ReceiptRecord::Report(Box::new(receipts)))));
-    }
 }
 
 impl ReceiptQueries {
@@ -61,7 +55,8 @@ impl ReceiptQueries {
     pub fn start_query(
         &mut self,
         view: &View,
-        source: Option<LinkId>,
+        broadcaster: &Broadcaster,
+        source: Option<Neighbor>,
         id: MessageId,
         room: RoomId,
         recipients: &[ServerId],
@@ -82,36 +77,46 @@ impl ReceiptQueries {
                 .insert(view.config.server);
         }
         let tree = view.config.federation.get_tree(id.log.origin, 0);
-        let mut pending_links = view.forest.list_tree_links(tree).to_vec();
-        pending_links.retain(|&link| {
-            Some(link) != source
-                && view
-                    .forest
-                    .get_child_rooms(tree, link)
-                    .is_none_or(|rooms| rooms.matches_destination(room, recipients))
-        });
-        for &link in &pending_links {
-            self.outbox.push((link, Record::Receipt(id, ReceiptRecord::Query(room, recipients.to_vec()))));
+        let links = view.forest.list_tree_links(tree).into_iter();
+        let links = links.map(|link| (Neighbor::Link(link), view.forest.get_child_rooms(tree, link)));
+        let net_peers = broadcaster.list_peers(view.config).into_iter();
+        let pending_neighbors: Vec<_> = links
+            .chain(net_peers.map(|(peer, _)| (Neighbor::Net(peer), broadcaster.get_child_rooms(peer))))
+            .filter(|(_, rooms)| rooms.is_none_or(|rooms| rooms.matches_destination(room, recipients)))
+            .filter_map(|(neighbor, _)| (Some(neighbor) != source).then_some(neighbor))
+            .collect();
+        for &neighbor in &pending_neighbors {
+            self.outbox.push((neighbor, id, ReceiptRecord::Query(room, recipients.to_vec())));
         }
         let is_awaiting_message = !receipts.missing.is_empty();
         self.queries.insert(
             id,
-            Query { source, pending_links, is_awaiting_message, receipts, started_at: now, reported_at: now },
+            Query { source, pending_neighbors, is_awaiting_message, receipts, started_at: now, reported_at: now },
         );
         true
     }
 
-    pub fn handle_record(&mut self, view: &View, link: LinkId, id: MessageId, record: ReceiptRecord) {
+    pub fn handle_record(
+        &mut self,
+        view: &View,
+        broadcaster: &Broadcaster,
+        source: Neighbor,
+        id: MessageId,
+        record: ReceiptRecord,
+    ) {
         match record {
-            ReceiptRecord::Query(room, recipients) if self.start_query(view, Some(link), id, room, &recipients) => {}
+            ReceiptRecord::Query(room, recipients)
+                if self.start_query(view, broadcaster, Some(source), id, room, &recipients) => {}
             ReceiptRecord::Query(..) => {
-                send_report(&mut self.outbox, view, link, id, Receipts { is_final: true, ..Receipts::default() })
+                let receipts = Receipts { is_final: true, ..Receipts::default() };
+                self.outbox.push((source, id, ReceiptRecord::Report(receipts.into())));
             }
             ReceiptRecord::Report(report) => {
-                let Some(query) = self.queries.get_mut(&id).filter(|query| query.pending_links.contains(&link)) else {
+                let Some(query) = self.queries.get_mut(&id).filter(|query| query.pending_neighbors.contains(&source))
+                else {
                     return;
                 };
-                query.pending_links.retain(|&pending| pending != link || !report.is_final);
+                query.pending_neighbors.retain(|&pending| pending != source || !report.is_final);
                 query.receipts.stored.extend(report.stored);
                 query.receipts.missing = &(&query.receipts.missing | &report.missing) - &query.receipts.stored;
             }
@@ -122,20 +127,22 @@ impl ReceiptQueries {
     pub fn apply_changes(&mut self, view: &View) {
         self.queries.retain(|&id, query| {
             let age_s = view.now.get_seconds_since(query.started_at);
-            query.pending_links.retain(|&link| age_s < QUERY_TIMEOUT_S && view.links.is_responsive(link));
+            query.pending_neighbors.retain(|&neighbor| {
+                age_s < QUERY_TIMEOUT_S && !matches!(neighbor, Neighbor::Link(link) if !view.links.is_responsive(link))
+            });
             if query.is_awaiting_message && has_message(view, id) {
                 query.receipts.missing.remove(&view.config.server);
                 query.receipts.stored.insert(view.config.server);
                 query.is_awaiting_message = false;
             }
             query.is_awaiting_message &= age_s < ARRIVAL_TIMEOUT_S;
-            let is_final = query.pending_links.is_empty() && !query.is_awaiting_message;
+            let is_final = query.pending_neighbors.is_empty() && !query.is_awaiting_message;
             query.receipts.is_final = is_final;
             let Some(source) = query.source else { return age_s < RESULT_LIFETIME_S };
             let is_due = view.now.get_seconds_since(query.reported_at) >= REPORT_INTERVAL_S;
             if is_final || is_due && query.receipts != Receipts::default() {
                 query.reported_at = view.now;
-                send_report(&mut self.outbox, view, source, id, std::mem::take(&mut query.receipts));
+                self.outbox.push((source, id, ReceiptRecord::Report(std::mem::take(&mut query.receipts).into())));
             }
             !is_final
         });

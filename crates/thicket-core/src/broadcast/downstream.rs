@@ -25,7 +25,7 @@ pub struct Child {
     pub incoming: Incoming,
     /// Empty while the child only listens.
     pub interest: Interest,
-    rooms: Arc<RoomSet>,
+    pub rooms: Arc<RoomSet>,
     /// The rooms of the other subscribers, if there are any.
     other_rooms: Option<Arc<RoomSet>>,
     subscription_count: u32,

@@ -6,6 +6,7 @@ use super::{Action, Broadcaster};
 use crate::config::{Config, MAX_NET_STATIONS};
 use crate::message::{NetId, NetPeer, Payload};
 use crate::net::StreamId;
+use crate::room_set::RoomSet;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::net_frame::Direction;
 use crate::wire::net_item::{MAX_PART_BITS, NetItem};
@@ -32,7 +33,13 @@ impl Broadcaster {
         peers
     }
 
-    /// Queues a record with the priority of catch-up, or drops it if [`Self::list_peers`] lacks `peer`.
+    /// Returns `None` unless `peer` is a child.
+    pub fn get_child_rooms(&self, peer: NetPeer) -> Option<&RoomSet> {
+        Some(&self.nets[peer.net.0].downstream.as_ref()?.children.by_station.get(&peer.station)?.rooms)
+    }
+
+    /// Queues a record with the priority of catch-up, or drops it if [`Self::list_peers`] lacks `peer` or it exceeds
+    /// [`MAX_PART_BITS`].
     pub fn enqueue_optional(&mut self, config: &Config, peer: NetPeer, kind: u32, body: &Payload) {
         let Some((_, direction)) = self.list_peers(config).into_iter().find(|(other, _)| *other == peer) else {
             return;
@@ -42,7 +49,8 @@ impl Broadcaster {
             writer.write_bits(peer.station as u32, STATION_BITS);
         }
         writer.write_payload(body);
-        if let Some(outgoing) = self.get_outgoing_mut(StreamId { net: peer.net, direction }) {
+        let outgoing = self.get_outgoing_mut(StreamId { net: peer.net, direction });
+        if let Some(outgoing) = outgoing.filter(|_| writer.get_bit_count() <= MAX_PART_BITS) {
             outgoing.requests_to_send.push_back(NetItem::Optional { kind, bits: writer.into_payload() });
         }
     }

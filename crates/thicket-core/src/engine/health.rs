@@ -1,8 +1,8 @@
 //! Gives `health` its view of the trees and queues, and sends its reports.
 
 use super::Engine;
-use crate::health::{Neighbor, ReportPeer, Route};
-use crate::message::{LinkId, NetId, Payload, ServerId};
+use crate::health::{ReportPeer, Route};
+use crate::message::{LinkId, Neighbor, NetId, Payload, ServerId};
 use crate::status::{Lag, NetStatus};
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;

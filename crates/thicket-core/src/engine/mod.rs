@@ -23,6 +23,7 @@ mod collection;
 mod health;
 mod maintenance;
 mod nets;
+mod receipts;
 mod receiving;
 mod relations;
 mod replicating;
@@ -53,11 +54,11 @@ use crate::broadcast::Broadcaster;
 use crate::config::Config;
 use crate::directory::Directory;
 use crate::event::Event;
-use crate::health::{LagReports, Neighbor, Reachability, ReportPeer, Survey};
+use crate::health::{LagReports, Reachability, ReportPeer, Survey};
 use crate::hints::Hints;
 use crate::link::Links;
 use crate::log::Logs;
-use crate::message::{LinkId, MessageId, RoomId};
+use crate::message::{LinkId, MessageId, Neighbor, RoomId};
 use crate::net::Nets;
 use crate::receipts::ReceiptQueries;
 use crate::replication::Replicator;
@@ -221,10 +222,10 @@ impl Engine {
         if let Some(levels) = net_price_levels {
             self.broadcaster.announce_prices(levels);
         }
-        self.receipts.apply_changes(&build_view!(self, now, store));
-        for (link, record) in records.into_iter().chain(self.receipts.outbox.drain(..)) {
+        for (link, record) in records {
             self.links.enqueue_record(link, record);
         }
+        self.send_receipt_records(now, store);
         self.forest.delayed_share = self.admission.signal.get_delayed_share();
         self.update_shedding(now);
         self.events.extend(self.hints.take_dropped_count().map(Event::HintsDropped));

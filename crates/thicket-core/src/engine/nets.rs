@@ -3,13 +3,14 @@
 use super::Engine;
 use super::start::NetProgress;
 use crate::broadcast::{Action, BroadcastSource};
-use crate::health::{Neighbor, ReportPeer};
+use crate::health::ReportPeer;
 use crate::log::LogIndex;
-use crate::message::{MessageId, MessageKind, NetId};
+use crate::message::{MessageId, MessageKind, Neighbor, NetId};
 use crate::net::NetEvent;
 use crate::room_set::RoomSet;
 use crate::storage::Store;
 use crate::time::Instant;
+use crate::wire::receipt::decode_net_receipt;
 
 /// A datagram to offer to the modem of a net now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,6 +109,9 @@ impl Engine {
                 // A malformed record is ignored, since its length is known and no decision depends on it.
                 Action::Optional { peer, kind, body } => {
                     self.handle_survey_record(now, Neighbor::Net(peer), kind, &body).ok();
+                    if let Some((id, record)) = decode_net_receipt(kind, &body) {
+                        self.handle_receipt_record(now, store, Neighbor::Net(peer), id, record);
+                    }
                 }
                 Action::Announcement { net, kind, body } => {
                     self.handle_report(ReportPeer::NetParent(net), kind, &body).ok();

@@ -2,7 +2,7 @@
 
 use super::Engine;
 use crate::event::Event;
-use crate::message::{LinkId, MessageId, Payload};
+use crate::message::{LinkId, MessageId, Neighbor, Payload};
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::trace::trace_link_event;
@@ -133,7 +133,7 @@ impl Engine {
                 }
             }
             (Record::Receipt(id, record), _) => {
-                self.receipts.handle_record(&build_view!(self, now, store), link, id, record);
+                self.handle_receipt_record(now, store, Neighbor::Link(link), id, record)
             }
             (Record::Log(record), _) => {
                 if let LogRecord::Name { log, descriptor } = record {

@@ -174,12 +174,4 @@ impl Engine {
         let Some(hint) = self.directory.address_hint(hint) else { return };
         self.hints.send_hint(&build_view!(self, now, store), hint);
     }
-
-    /// Asks the servers that message `id` was sent to, or the subscribers of `room` if it is not stored.
-    pub fn request_receipts(&mut self, now: Instant, store: &mut Store, id: MessageId, room: RoomId) -> bool {
-        let message = store.read_message(id);
-        let (room, addressing) =
-            message.map(|message| (message.room, message.addressing.clone())).unwrap_or((room, Default::default()));
-        self.receipts.start_query(&build_view!(self, now, store), None, id, room, &addressing.recipients)
-    }
 }

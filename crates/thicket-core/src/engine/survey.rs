@@ -2,8 +2,8 @@
 
 use super::Engine;
 use super::health::TREE;
-use crate::health::{Neighbor, Survey, SurveyView};
-use crate::message::Payload;
+use crate::health::{Survey, SurveyView};
+use crate::message::{Neighbor, Payload};
 use crate::status::SurveyStatus;
 use crate::time::Instant;
 use crate::wire::bits::DecodeResult;

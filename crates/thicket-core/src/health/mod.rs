@@ -8,7 +8,7 @@ mod survey;
 
 pub(crate) use lag::LagReports;
 pub(crate) use reachability::{Reachability, Route};
-pub(crate) use survey::{Neighbor, Survey, SurveyView};
+pub(crate) use survey::{Survey, SurveyView};
 
 use crate::message::{LinkId, NetId};
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::message::{LinkId, NetPeer, ServerId};
+use crate::message::{Neighbor, ServerId};
 use crate::status::{ServerAnswer, ServerObservation, SurveyStatus};
 use crate::time::Instant;
 use crate::wire::survey::{AnswerGroup, Condition, MAX_MINUTES, ROUND_BITS, SurveyContent, SurveyRecord};
@@ -24,12 +24,6 @@ const REPORT_INTERVAL_S: f64 = 10.0;
 const ANSWER_LIFETIME_S: f64 = 3.0 * ORIGIN_INTERVAL_S;
 /// Keeps a report below the length limit of an item on a net.
 const MAX_REPORT_SERVER_COUNT: usize = 128;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Neighbor {
-    Link(LinkId),
-    Net(NetPeer),
-}
 
 /// What the survey needs to know of the rest of the node.
 pub struct SurveyView {
@@ -246,6 +240,7 @@ impl Survey {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::message::LinkId;
 
     const NEIGHBORS: [Neighbor; 2] = [Neighbor::Link(LinkId(0)), Neighbor::Link(LinkId(1))];
 

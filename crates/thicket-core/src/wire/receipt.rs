@@ -6,7 +6,10 @@ use super::bits::{BitReader, BitWriter, DecodeResult};
 use super::fields::{
     read_created_room, read_sequence, read_server, read_servers, write_created_room, write_server, write_servers,
 };
-use crate::message::{LogId, MessageId, RoomId, ServerId};
+use crate::message::{LogId, MessageId, Payload, RoomId, ServerId};
+
+/// The kind of the optional item that holds one of these records on a net.
+const NET_KIND: u32 = 4;
 
 /// The answers to a query. A server in neither set has not answered.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -66,4 +69,16 @@ pub fn read_receipt_record(reader: &mut BitReader) -> DecodeResult<(MessageId, R
         }
     };
     Ok((id, record))
+}
+
+/// Returns the kind and the body of an optional item.
+pub fn encode_net_receipt(id: MessageId, record: &ReceiptRecord) -> (u32, Payload) {
+    let mut writer = BitWriter::default();
+    write_receipt_record(id, record, &mut writer);
+    (NET_KIND, writer.into_payload())
+}
+
+/// Returns `None` if `kind` is that of another item, or if `body` is malformed.
+pub fn decode_net_receipt(kind: u32, body: &Payload) -> Option<(MessageId, ReceiptRecord)> {
+    (kind == NET_KIND).then(|| read_receipt_record(&mut BitReader::new(body)).ok())?
 }

@@ -1,6 +1,6 @@
 //! Servers that share radio frequencies.
 
-use thicket_core::{NetStatus, ServerId};
+use thicket_core::{NetStatus, Receipts, RoomId, ServerId, TimelineEntry};
 use thicket_sim::fuzz::FuzzMode;
 use thicket_sim::scenario::{Fade, FaultKind, Net, NodeFault, Priority, Scenario};
 use thicket_sim::simulator::Simulator;
@@ -168,5 +168,34 @@ fn fixed_fuzz_seeds_pass() {
     // Each of these left messages undelivered or not restored. In the last, a station that nobody heard filled its net.
     for seed in [4150, 8_007_078, 8_009_217, 8_010_134, 8_004_229, 8_000_734] {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Nets);
+    }
+}
+
+#[test]
+fn delivery_query_reaches_stations_in_both_directions_and_ends_without_a_dead_one() {
+    // Server 4 feeds a second net, and server 7 has only a link to a station of that one.
+    let mut scenario = build_nets(&[list_pairs(&[0, 3, 4]), list_pairs(&[4, 5, 6])], &[(0, 1), (1, 2), (6, 7)]);
+    scenario.add_message(START_S + 600.0, 2, "from the backbone");
+    scenario.add_message(START_S + 600.0, 7, "from behind two nets");
+    scenario.add_node_fault(START_S + 1800.0, None, 5, NodeFault::Kill);
+    let mut simulator = start_simulator(&scenario);
+    for (query_s, dead_server) in [(START_S + 1200.0, None), (START_S + 1801.0, Some(5))] {
+        run_until_second(&mut simulator, query_s);
+        let ids =
+            Vec::from_iter(simulator.get_disk(0).contents.get_timeline().iter().filter_map(|entry| match entry {
+                TimelineEntry::Message(id, _) => Some(*id),
+                TimelineEntry::Gap(_) => None,
+            }));
+        assert_eq!(ids.len(), 2);
+        for &id in &ids {
+            let (origin, room) = (id.log.origin.0.into(), RoomId::from_configured_index(ALL_NODES_ROOM));
+            assert!(simulator.call_node(origin, |node, now| node.request_receipts(now, id, room)).unwrap().unwrap());
+        }
+        run_until_second(&mut simulator, query_s + 320.0);
+        let stored = (0..8).filter(|&server| Some(server) != dead_server).map(ServerId).collect();
+        let expected = Receipts { stored, is_final: true, ..Receipts::default() };
+        for id in ids {
+            assert_eq!(simulator.get_node(id.log.origin.0.into()).unwrap().get_receipts(id), Some(&expected), "{id}");
+        }
     }
 }
