@@ -15,8 +15,9 @@ use crate::wire::item::{Body, MAX_BODY_BYTES, RoomCode, UserCode};
 use crate::wire::net_frame::SYMBOL_BITS;
 use crate::wire::net_item::{Answer, NetItem};
 use crate::wire::room_clock::{ClockCode, is_clock_reference};
+use crate::wire::user_table::{UserKey, UserTable};
 
-/// Further users and rooms are sent in full each time. A stream that names more logs is malformed.
+/// Further rooms are sent in full each time. A stream that names more logs is malformed.
 const MAX_TABLE_LENGTH: usize = 1 << 14;
 const MAX_LOG_COUNT: usize = 1 << 18;
 /// The longest item, which bounds what a sender can make its receivers buffer.
@@ -35,7 +36,7 @@ struct NamedLog {
 #[derive(Default)]
 struct Tables {
     logs: IndexMap<LogId, NamedLog, FxBuildHasher>,
-    users: IndexSet<Arc<str>, FxBuildHasher>,
+    users: UserTable,
     rooms: IndexSet<RoomId, FxBuildHasher>,
     /// The highest clock of each room so far.
     room_clocks: FxHashMap<RoomId, u32>,
@@ -79,9 +80,7 @@ impl Tables {
         } else {
             self.requested_minute = message.sent_minute;
         }
-        if self.users.len() < MAX_TABLE_LENGTH {
-            self.users.insert(message.user.clone());
-        }
+        self.users.find_or_add_name(message.id.log.origin, &message.user);
         if message.room.is_created() && self.rooms.len() < MAX_TABLE_LENGTH {
             self.rooms.insert(message.room);
         }
@@ -89,8 +88,8 @@ impl Tables {
 
     fn encode_body(&self, federation: &Federation, message: &Message, base_minute: u32) -> Body {
         let encode_room = |room| RoomCode::from_room(federation, room, |room| self.rooms.get_index_of(&room));
-        let encode_user = |name: &Arc<str>| match self.users.get_index_of(name) {
-            Some(index) => UserCode::Index(index as u32),
+        let encode_user = |name: &Arc<str>| match self.users.find_index(message.id.log.origin, name) {
+            Some(index) => UserCode::Index(index),
             None => UserCode::Literal { name: name.clone(), new_index: None },
         };
         let reference = self.get_clock_reference(message.room);
@@ -113,13 +112,14 @@ impl Tables {
             .iter_mut()
             .for_each(|envelope| envelope.sent_minute = envelope.sent_minute.wrapping_add(base_minute));
         let decode_room = |code: RoomCode| code.resolve(federation, |index| self.rooms.get_index(index).copied());
+        let (&log, named) = self.logs.get_index(index).expect("the index is below the number of logs");
         let decode_user = |code| match code {
             UserCode::Literal { name, .. } => Ok(name),
             UserCode::Index(index) => {
-                Ok(self.users[check_below("user index", index, self.users.len())? as usize].clone())
+                let name = self.users.get_name(UserKey::new(log.origin, index)).cloned();
+                name.ok_or(DecodeError::InvalidValue { field: "user index", value: index.into() })
             }
         };
-        let (&log, named) = self.logs.get_index(index).expect("the index is below the number of logs");
         body.into_message(MessageId { log, sequence }, named.text_model, decode_room, decode_user, |room| {
             self.get_clock_reference(room)
         })

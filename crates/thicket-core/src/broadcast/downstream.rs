@@ -71,11 +71,14 @@ impl Children {
     /// Returns the rooms of `log` that are sent without a request. No message goes back to the child that supplied it alone.
     /// A server without links sends all its own messages, since a child may be the only other place to keep them.
     pub fn find_live_rooms(&self, view: &View, log: LogIndex) -> Option<&Arc<RoomSet>> {
-        match self.find_supplier(view.logs[log].id.origin) {
-            Some(station) => self.by_station[&station].other_rooms.as_ref(),
-            None if is_sole_holder(view, log) => self.rooms.as_ref().map(|_| RoomSet::get_universal()),
-            None => self.rooms.as_ref(),
-        }
+        let origin = view.logs[log].id.origin;
+        let sends_all = is_sole_holder(view, log) && self.find_supplier(origin).is_none();
+        self.find_rooms_for_origin(origin).map(|rooms| if sends_all { RoomSet::get_universal() } else { rooms })
+    }
+
+    /// Returns the rooms of the subscribers other than the supplier of `origin`, if there are any.
+    pub fn find_rooms_for_origin(&self, origin: ServerId) -> Option<&Arc<RoomSet>> {
+        self.find_supplier(origin).map_or(&self.rooms, |station| &self.by_station[&station].other_rooms).as_ref()
     }
 
     /// An origin that has lost its disk gets back the messages of all rooms.

@@ -9,6 +9,7 @@ mod answers;
 mod coding;
 mod congestion;
 mod downstream;
+mod hints;
 mod incoming;
 mod optional;
 mod outgoing;
@@ -38,6 +39,7 @@ use crate::range_set::RangeSet;
 use crate::replication::View;
 use crate::room_set::RoomSet;
 use crate::time::Instant;
+use crate::token_bucket::TokenBucket;
 use crate::tree::Interest;
 use crate::wire::descriptor::LogDescriptor;
 use crate::wire::net_frame::Direction;
@@ -80,6 +82,12 @@ pub enum Action {
         kind: u32,
         body: Payload,
     },
+    /// An encoded hint from `station` on the incoming `stream`.
+    Hint {
+        stream: StreamId,
+        station: usize,
+        bits: Payload,
+    },
     Review(LogIndex),
     ReviewAll,
 }
@@ -89,6 +97,8 @@ struct NetState {
     upstream: Option<Upstream>,
     downstream: Option<Downstream>,
     sent_ends: SentEnds,
+    /// Its deficit tells whether the net is idle enough for hints.
+    traffic: TokenBucket,
     /// How far the last stream from a parent had come, and when it ended.
     overheard: Option<(FxHashMap<LogId, u32>, Instant)>,
 }

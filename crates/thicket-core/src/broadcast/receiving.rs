@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::coding::Statement;
 use super::congestion::{PRICE_KIND, decode_price_level};
 use super::downstream::Downstream;
+use super::hints::HINT_KIND;
 use super::incoming::Incoming;
 use super::tuning::MAX_INHERITED_AGE_S;
 use super::upstream::Upstream;
@@ -83,6 +84,7 @@ impl Broadcaster {
 
     /// Reads the next `bytes` of the incoming `stream` from `station`.
     pub fn read_stream(&mut self, view: &View, stream: StreamId, station: usize, bytes: Vec<u8>) -> DecodeResult<()> {
+        self.nets[stream.net.0].record_traffic(view, stream.net, 8 * bytes.len());
         let Some(incoming) = self.get_incoming(stream, station) else { return Ok(()) };
         for statement in incoming.reader.read_statements(&view.config.federation, bytes)? {
             self.handle_statement(view, stream, station, statement);
@@ -132,6 +134,9 @@ impl Broadcaster {
             Statement::Item(NetItem::Optional { kind: PRICE_KIND, bits }) if !is_from_child => {
                 let upstream = self.nets[stream.net.0].upstream.iter_mut();
                 upstream.for_each(|upstream| upstream.price_level = decode_price_level(&bits));
+            }
+            Statement::Item(NetItem::Optional { kind: HINT_KIND, bits }) => {
+                self.actions.push(Action::Hint { stream, station, bits });
             }
             Statement::Item(NetItem::Optional { kind, bits }) => {
                 self.handle_optional(stream, station, own, kind, &bits)

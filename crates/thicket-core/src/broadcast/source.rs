@@ -24,7 +24,7 @@ impl StreamSource for BroadcastSource<'_> {
 
     fn take_bits(&mut self, stream: StreamId, min_bits: usize) -> Payload {
         let (net, view) = (&mut self.broadcaster.nets[stream.net.0], &self.view);
-        match (stream.direction, &mut net.upstream, &mut net.downstream) {
+        let bits = match (stream.direction, &mut net.upstream, &mut net.downstream) {
             (Direction::Up, Some(upstream), _) => {
                 upstream.outgoing.take_bits(view, &|_, _| RoomSet::get_universal().clone(), min_bits)
             }
@@ -32,7 +32,9 @@ impl StreamSource for BroadcastSource<'_> {
                 outgoing.take_bits(view, &|audience, log| children.find_requested_rooms(view, audience, log), min_bits)
             }
             _ => Payload::default(),
-        }
+        };
+        net.record_traffic(view, stream.net, bits.bit_count);
+        bits
     }
 
     fn restart_stream(&mut self, stream: StreamId) -> Payload {

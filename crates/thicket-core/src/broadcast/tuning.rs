@@ -25,3 +25,9 @@ pub const QUERY_INTERVAL_S: f64 = 30.0;
 pub const MAX_PROMOTED_COUNT: u32 = 4;
 /// The share of a net's rate at which the queue of one stream is assumed to drain.
 pub const LIVE_RATE_SHARE: f64 = 0.6;
+/// A net carries hints while the bits of a station's streams take less than this share of its rate, in a token bucket with
+/// the first deficit below. The second limits how long past traffic counts.
+pub const HINT_TRAFFIC_SHARE: f64 = 0.02;
+pub const MAX_HINT_DEFICIT_S: f64 = 30.0;
+pub const MAX_TRAFFIC_DEFICIT_S: f64 = 180.0;
+pub const MAX_QUEUED_HINTS: usize = 4;

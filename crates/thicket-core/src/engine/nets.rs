@@ -3,6 +3,7 @@
 use super::Engine;
 use super::start::NetProgress;
 use crate::broadcast::{Action, BroadcastSource};
+use crate::event::Event;
 use crate::health::ReportPeer;
 use crate::log::LogIndex;
 use crate::message::{MessageId, MessageKind, Neighbor, NetId};
@@ -116,6 +117,11 @@ impl Engine {
                 Action::Announcement { net, kind, body } => {
                     self.handle_report(ReportPeer::NetParent(net), kind, &body).ok();
                 }
+                Action::Hint { stream, station, bits } => {
+                    let view = build_view!(self, now, store);
+                    let hint = self.hints.read_net_hint(&view, &self.broadcaster, (stream, station), &bits);
+                    self.events.extend(hint.map(Event::Hint));
+                }
                 Action::Review(log) => self.logs.mark_changed(log),
                 Action::ReviewAll => (0..self.logs.count_logs()).for_each(|log| self.logs.mark_changed(log)),
             }
@@ -154,6 +160,8 @@ impl Engine {
         }
         let route = self.nets.get_route().map(|(net, _)| (net, self.forest.build_total_interest()));
         self.broadcaster.set_interest(&build_view!(self, now, store), route.as_ref());
+        let get_cycle_s = |net| self.nets.get_cycle_s(net);
+        self.hints.forward_to_nets(&build_view!(self, now, store), &mut self.broadcaster, get_cycle_s);
         self.broadcaster.take_postponed_logs().into_iter().for_each(|log| self.logs.mark_changed(log));
         self.apply_broadcast_actions(now, store, &mut Vec::new());
     }

@@ -4,6 +4,7 @@
 //! transient loop ends it.
 
 mod allowance;
+mod nets;
 
 use std::collections::VecDeque;
 
@@ -18,7 +19,7 @@ use crate::status::BitClass;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::hint::{AGE_STEP_COUNT, HintCode, HintItem};
-use crate::wire::item::{END_OF_DATA_CODE, RoomCode};
+use crate::wire::item::{END_OF_DATA_CODE, RoomCode, UserCode};
 
 const MAX_QUEUED_HINTS: usize = 24;
 /// The origin ignores a repetition of one of its last [`MAX_QUEUED_HINTS`] hints for this long.
@@ -75,10 +76,12 @@ pub struct Hints {
     /// By link index.
     queues: Vec<HintQueue>,
     allowances: Vec<Allowance>,
+    /// The hints that the nets have not been offered yet.
+    net_queue: Vec<QueuedHint>,
     recent_own_hints: VecDeque<(Instant, Hint)>,
     /// While this is set, no hint leaves the node.
     pub is_shedding: bool,
-    /// Counts a hint once for each link that should have carried it.
+    /// Counts a hint once for each link or stream that should have carried it.
     pub dropped_count: u64,
     reported_count: u64,
 }
@@ -93,6 +96,7 @@ impl Hints {
         Self {
             queues: queues.collect(),
             allowances: vec![Allowance::default(); config.modems.len() + config.links.len()],
+            net_queue: Vec::new(),
             recent_own_hints: VecDeque::new(),
             is_shedding: false,
             dropped_count: 0,
@@ -118,6 +122,9 @@ impl Hints {
 
     fn forward_hint(&mut self, view: &View, hint: &Hint, age_steps: u32, source: Option<LinkId>) {
         let (tree, policy) = (view.config.federation.get_tree(hint.origin, 0), get_policy(hint.kind));
+        if !view.config.nets.is_empty() {
+            self.net_queue.push(QueuedHint { hint: hint.clone(), queued_at: view.now, age_steps });
+        }
         for link in view.forest.list_tree_links(tree) {
             let is_pruned = || {
                 view.forest
@@ -177,7 +184,9 @@ impl Hints {
                 if item_start == section_start {
                     frame.body.write_unary(END_OF_DATA_CODE);
                 }
-                build_item(view, session, &queued.hint, age_steps).encode(&mut frame.body);
+                let user = session.compressor.find_user_code(queued.hint.origin, &queued.hint.user);
+                let get_created_index = |room| view.forest.find_peer_room_index(link, room);
+                build_item(view, &queued.hint, age_steps, user, get_created_index).encode(&mut frame.body);
                 if frame.body.get_bit_count() <= limit_bits {
                     let previous_s = std::mem::replace(&mut airtime_s, get_airtime_s(frame.body.get_bit_count()));
                     allowance.record_extension(now, previous_s, airtime_s);
@@ -203,16 +212,19 @@ impl Hints {
                 HintCode::Typing(room) => HintKind::Typing(resolve_room(view, link, room)?),
                 HintCode::Presence(presence) => HintKind::Presence(presence),
             };
-            let hint = Hint { origin, user: session.decompressor.decode_user(user)?, kind, recipients };
+            let hint = Hint { origin, user: session.decompressor.decode_user(origin, user)?, kind, recipients };
             let (suppliers, _) = view.forest.find_suppliers(view.config.federation.get_tree(origin, 0), origin);
             if suppliers.first() == Some(&link) {
-                self.forward_hint(view, &hint, age_steps, Some(link));
-                if view.logs.get_own_rooms().matches_destination(get_room(kind), &hint.recipients) {
-                    shown.push(hint);
-                }
+                shown.extend(self.accept_hint(view, hint, age_steps, Some(link)));
             }
         }
         Ok(shown)
+    }
+
+    /// Forwards a hint from its origin's supplier, and returns it if this server shows it.
+    fn accept_hint(&mut self, view: &View, hint: Hint, age_steps: u32, source: Option<LinkId>) -> Option<Hint> {
+        self.forward_hint(view, &hint, age_steps, source);
+        view.logs.get_own_rooms().matches_destination(get_room(hint.kind), &hint.recipients).then_some(hint)
     }
 
     /// Returns how many hints were dropped since the last call, if any were.
@@ -222,19 +234,18 @@ impl Hints {
     }
 }
 
-fn build_item(view: &View, session: &Session, hint: &Hint, age_steps: u32) -> HintItem {
-    let get_created_index = |room| view.forest.find_peer_room_index(session.link, room);
+fn build_item(
+    view: &View,
+    hint: &Hint,
+    age_steps: u32,
+    user: UserCode,
+    get_created_index: impl FnOnce(RoomId) -> Option<usize>,
+) -> HintItem {
     let code = match hint.kind {
         HintKind::Typing(room) => {
             HintCode::Typing(RoomCode::from_room(&view.config.federation, room, get_created_index))
         }
         HintKind::Presence(presence) => HintCode::Presence(presence),
     };
-    HintItem {
-        code,
-        origin: hint.origin,
-        age_steps,
-        user: session.compressor.find_user_code(&hint.user),
-        recipients: hint.recipients.clone(),
-    }
+    HintItem { code, origin: hint.origin, age_steps, user, recipients: hint.recipients.clone() }
 }

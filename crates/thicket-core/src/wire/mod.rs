@@ -22,6 +22,7 @@ pub mod room_clock;
 pub mod spending;
 pub mod survey;
 mod type_code;
+pub mod user_table;
 pub mod window_code;
 
 /// Sent in the first control record of each session. The handshake, the frame header and the start of that record

@@ -3,6 +3,7 @@
 use thicket_core::{BitClass, Event, HintKind, Presence};
 use thicket_sim::scenario::{ActionKind, Budget, PresenceStatus, Room, Scenario};
 
+use crate::nets::build_fed_net;
 use crate::support::*;
 
 fn is_typing(event: &Event) -> bool {
@@ -32,6 +33,22 @@ fn shows_typing_once_at_each_other_member_while_fresh() {
     let (result, events) = run_scenario(&scenario);
     assert_eq!(result.hint_shown, 5);
     (2..12).step_by(2).for_each(|node| assert_at_most(events.find_time_s(node, is_typing), START_S + 20.0));
+}
+
+#[test]
+fn hints_cross_idle_net_in_both_directions() {
+    for origin in [2, 5] {
+        let mut scenario = build_fed_net();
+        scenario.add_action(START_S + 300.0, origin, "amina", ActionKind::Typing { room: ALL_NODES_ROOM });
+        scenario.add_message(START_S + 400.0, 0, "done");
+        assert_eq!(run_scenario(&scenario).0.hint_shown, 7, "origin={origin}");
+    }
+}
+
+#[test]
+fn hints_do_not_delay_messages_on_busy_net() {
+    let [without_hints_s, with_hints_s] = measure_p99_s(build_fed_net(), 1.0);
+    assert_at_most(with_hints_s, 1.1 * without_hints_s);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use crate::replication::subscriptions::{Answer, ScanKind, SubscriptionKey, Subsc
 use crate::replication::tuning::*;
 use crate::replication::view::View;
 use crate::wire::item::{Body, Item, RoomCode, StartCode, UserCode};
+use crate::wire::user_table::UserKey;
 
 #[derive(PartialEq)]
 enum ScanOutcome {
@@ -268,9 +269,11 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
                 RoomCode::from_room(&view.config.federation, room, |room| view.forest.find_peer_room_index(link, room))
             };
             let clock_code = compressor.room_clocks.encode_clock(writer.frame.number, message);
-            let body = Body::from_message(message, encode_room, |name| compressor.encode_user(name), clock_code);
+            let origin = message.id.log.origin;
+            let body =
+                Body::from_message(message, encode_room, |name| compressor.encode_user(origin, name), clock_code);
             if let Some(&UserCode::Literal { new_index, .. }) = body.envelope.as_ref().map(|envelope| &envelope.user) {
-                defined_user = new_index;
+                defined_user = new_index.map(|index| UserKey::new(origin, index));
             }
             let start =
                 if !is_live && writer.can_continue_run(stream, sequences.start) { StartCode::Continued } else { start };

@@ -12,9 +12,10 @@ use crate::replication::session::{Compressor, FrameContext};
 use crate::replication::subscriptions::Answer;
 use crate::status::BitClass;
 use crate::wire::item::{ContextCode, Item, ItemContext};
+use crate::wire::user_table::UserKey;
 
 pub enum SentItem {
-    Answer { answer: Answer, is_live: bool, defined_user: Option<u32> },
+    Answer { answer: Answer, is_live: bool, defined_user: Option<UserKey> },
     Fragment { message: Arc<Message>, bytes: Range<u32> },
 }
 

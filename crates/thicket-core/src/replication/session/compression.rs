@@ -6,18 +6,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use fixedbitset::FixedBitSet;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::room_clocks::ClockEncoder;
 use crate::log::LogIndex;
+use crate::message::ServerId;
 use crate::range_set::OPEN_END;
 use crate::wire::bits::{DecodeError, DecodeResult, check_below};
 use crate::wire::frame::expand_number;
 use crate::wire::item::{ContextCode, ItemContext, NEAR_MINUTE_BITS, START_WINDOWS, StartCode, UserCode};
-
-/// Further user names are sent in full each time.
-const MAX_USER_COUNT: usize = 1 << 14;
+use crate::wire::user_table::{MAX_USER_COUNT, UserKey, UserTable};
 
 /// What an `Open` record defines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,9 +55,9 @@ pub struct Compressor {
     streams: Vec<SentStream>,
     context: FrameContext,
     acknowledged_context: Option<FrameContext>,
-    user_indexes: FxHashMap<Arc<str>, u32>,
-    /// The indexes of the user names whose definition is acknowledged.
-    acknowledged_users: FixedBitSet,
+    users: UserTable,
+    /// The user names whose definition is acknowledged.
+    acknowledged_users: FxHashSet<UserKey>,
 }
 
 impl Compressor {
@@ -101,41 +99,32 @@ impl Compressor {
         (stream.sent_end, stream.last_frame_end, stream.last_frame) = (stream.sent_end.max(end), end, frame);
     }
 
-    pub fn encode_user(&mut self, name: &Arc<str>) -> UserCode {
-        let user_count = self.user_indexes.len();
-        let new_index = match self.find_user(name) {
-            Some((index, true)) => return UserCode::Index(index),
-            Some((index, false)) => Some(index),
-            None => (user_count < MAX_USER_COUNT)
-                .then(|| *self.user_indexes.entry(name.clone()).or_insert(user_count as u32)),
-        };
-        UserCode::Literal { name: name.clone(), new_index }
-    }
-
-    /// Returns the code of user `name` without defining an index, for items whose loss goes unnoticed.
-    pub fn find_user_code(&self, name: &Arc<str>) -> UserCode {
-        match self.find_user(name) {
-            Some((index, true)) => UserCode::Index(index),
-            _ => UserCode::Literal { name: name.clone(), new_index: None },
+    pub fn encode_user(&mut self, origin: ServerId, name: &Arc<str>) -> UserCode {
+        match self.find_user_code(origin, name) {
+            UserCode::Literal { name, .. } => {
+                UserCode::Literal { new_index: self.users.find_or_add_name(origin, &name), name }
+            }
+            code => code,
         }
     }
 
-    /// Returns the index of user `name`, and whether its definition is acknowledged.
-    fn find_user(&self, name: &str) -> Option<(u32, bool)> {
-        self.user_indexes.get(name).map(|&index| (index, self.acknowledged_users.contains(index as usize)))
+    /// Returns the code of user `name` without defining an index, for items whose loss goes unnoticed.
+    pub fn find_user_code(&self, origin: ServerId, name: &Arc<str>) -> UserCode {
+        match self.users.find_index(origin, name) {
+            Some(index) if self.acknowledged_users.contains(&UserKey::new(origin, index)) => UserCode::Index(index),
+            _ => UserCode::Literal { name: name.clone(), new_index: None },
+        }
     }
 
     pub fn acknowledge_context(&mut self, context: FrameContext) {
         self.acknowledged_context = Some(context);
     }
 
-    /// `defined_user` is the `new_index` of the item's user code.
-    pub fn acknowledge_item(&mut self, stream: u32, end: u32, defined_user: Option<u32>) {
+    /// `defined_user` is the entry that the item's user code defines.
+    pub fn acknowledge_item(&mut self, stream: u32, end: u32, defined_user: Option<UserKey>) {
         let stream = &mut self.streams[stream as usize];
         stream.acknowledged_end = stream.acknowledged_end.max(end);
-        if let Some(index) = defined_user {
-            self.acknowledged_users.grow_and_insert(index as usize);
-        }
+        self.acknowledged_users.extend(defined_user);
     }
 }
 
@@ -148,7 +137,7 @@ pub struct Decompressor {
     recent_items: Vec<(u64, u32, u32)>,
     /// Frame numbers and contexts in ascending order, from the last frame before every frame that can still arrive.
     contexts: VecDeque<(u64, FrameContext)>,
-    users: Vec<Option<Arc<str>>>,
+    users: FxHashMap<UserKey, Arc<str>>,
 }
 
 impl Decompressor {
@@ -215,18 +204,15 @@ impl Decompressor {
         Ok((start, last))
     }
 
-    pub fn decode_user(&mut self, code: UserCode) -> DecodeResult<Arc<str>> {
+    pub fn decode_user(&mut self, origin: ServerId, code: UserCode) -> DecodeResult<Arc<str>> {
         match code {
             UserCode::Index(index) => {
-                let name = self.users.get(index as usize).cloned().flatten();
+                let name = self.users.get(&UserKey::new(origin, index)).cloned();
                 name.ok_or(DecodeError::InvalidValue { field: "user index", value: index.into() })
             }
             UserCode::Literal { name, new_index } => {
-                if let Some(index) = new_index {
-                    let index = check_below("new user index", index, MAX_USER_COUNT)? as usize;
-                    self.users.resize(self.users.len().max(index + 1), None);
-                    self.users[index] = Some(name.clone());
-                }
+                self.users.extend(new_index.map(|index| (UserKey::new(origin, index), name.clone())));
+                check_below("user count", self.users.len() as u64, MAX_USER_COUNT + 1)?;
                 Ok(name)
             }
         }

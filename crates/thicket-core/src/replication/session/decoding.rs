@@ -64,7 +64,7 @@ impl Session {
                     id,
                     log.state.text_model,
                     decode_room,
-                    |code| decompressor.decode_user(code),
+                    |code| decompressor.decode_user(id.log.origin, code),
                     get_clock_reference,
                 )
             });
