@@ -76,8 +76,7 @@ impl Logs {
     fn advance_log(&mut self, store: &mut Store, index: LogIndex) {
         let start = self[index].state.shown_end;
         let (messages, mut end) = self.read_complete_run(store, index, start..self[index].state.known_end);
-        // A lost header may have named predecessors, so it is passed only when a later log has reached this one in its order.
-        if end == start && (start > 0 || !self[index].waiters.is_empty() || self.is_retired(index)) {
+        if end == start && self.may_pass_gap(index, start) {
             end = self.pass_gap(store, index, start).unwrap_or(start);
         }
         for message in &messages {
@@ -104,6 +103,25 @@ impl Logs {
         }
     }
 
+    /// Returns whether a gap at `start` is next in its origin's order. A late message in a gap that was passed too early
+    /// would be shown before the origin's earlier logs.
+    fn may_pass_gap(&mut self, index: LogIndex, start: u32) -> bool {
+        if !self[index].state.gaps.iter().any(|gap| gap.contains(&start)) {
+            return false;
+        }
+        let first_stripe = self.find_stripe(index, 0);
+        if self[first_stripe].state.shown_end > 0 {
+            return true;
+        }
+        if index != first_stripe {
+            self.wait_for_log(index, first_stripe, 1);
+            return false;
+        }
+        // A lost header may have named predecessors, so it is passed only when a later log has reached this one in its order.
+        let mut waiters = self[index].waiters.clone().into_iter();
+        self.is_retired(index) || waiters.any(|(waiter, _)| self.find_stripe(waiter, 0) != index)
+    }
+
     fn wait_for_log(&mut self, index: LogIndex, other: LogIndex, required_end: u32) {
         if !self[other].waiters.contains(&(index, required_end)) {
             self.logs[other].waiters.push((index, required_end));
@@ -116,10 +134,11 @@ impl Logs {
     fn find_blocking_log(&mut self, index: LogIndex, message: &Message) -> Option<(LogIndex, u32)> {
         let mut requirements = Vec::new();
         if message.kind == MessageKind::Lineage {
-            requirements.extend(self.read_lineage(message).into_iter().filter_map(|(other, entry)| match entry {
-                LineageEntry::Predecessor { end, .. } => Some((other, end)),
-                LineageEntry::Gap { .. } => None,
-            }));
+            for (other, entry) in self.read_lineage(message) {
+                if let LineageEntry::Predecessor { end, .. } = entry {
+                    requirements.extend([(self.find_stripe(other, 0), end.min(1)), (other, end)]);
+                }
+            }
         } else if self.is_visible(message) {
             // The stripes take turns, so messages are ordered by sequence number and then by stripe.
             let Placement { stripe, last_stripe, .. } = self[index].extension.placement;

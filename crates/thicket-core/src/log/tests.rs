@@ -64,6 +64,13 @@ impl Run {
         }
     }
 
+    /// Adds the logs of `other` with their descriptors, as `Name` records do.
+    fn add_logs(&mut self, other: &Self) {
+        for log in &other.logs.logs {
+            self.logs.find_or_add_log(log.id, log.get_descriptor());
+        }
+    }
+
     fn find_origin_log(&self, incarnation: u32) -> LogIndex {
         self.logs.find_log(LogId { origin: ServerId(0), incarnation }).unwrap()
     }
@@ -159,6 +166,29 @@ fn message_that_origin_never_lost_precedes_later_logs_whose_header_was_destroyed
 }
 
 #[test]
+fn gap_in_a_stripe_is_not_passed_before_the_earlier_logs() {
+    // The disk is restored to the end of log 1, which loses the stripes 10 and 11.
+    let (mut run, old_messages) = run_starts(1);
+    let backup = run.copy_disk();
+    run.logs.change_placement(&mut run.store, Placement { last_stripe: 1, ..Placement::default() }, || 10);
+    let lost_messages = [run.send_text(2), run.send_text(3)].concat();
+    let [_, second_header, _, second_text] = &lost_messages[..] else { panic!("{lost_messages:?}") };
+    let (mut restored_run, mut reader) = (Run::start(ORIGIN, 20, backup), Run::start_reader());
+    restored_run.add_logs(&run);
+    reader.add_logs(&run);
+    restored_run.logs.write_header(&mut restored_run.store, restored_run.logs.get_current());
+    for incarnation in [10, 11] {
+        let index = restored_run.find_origin_log(incarnation);
+        restored_run.logs.declare_gaps(&mut restored_run.store, index, &(0..2).into());
+    }
+    restored_run.logs.declare_earlier_logs(&mut restored_run.store);
+
+    let late_messages = vec![second_header.clone(), second_text.clone()];
+    reader.receive_messages(&[restored_run.send_text(4), late_messages, old_messages].concat());
+    assert_eq!(reader.describe_timeline(), "1 1..2 3r 4");
+}
+
+#[test]
 fn stripes_are_merged_in_send_order_across_changes_and_a_restart() {
     let (mut run, mut messages) = run_starts(1);
     run.logs.change_placement(&mut run.store, Placement { last_stripe: 2, ..Placement::default() }, || 10);
@@ -170,8 +200,7 @@ fn stripes_are_merged_in_send_order_across_changes_and_a_restart() {
     // Each log arrives whole before the next.
     for is_reversed in [false, true] {
         let mut reader = Run::start_reader();
-        (0..run.logs.count_logs())
-            .for_each(|index| _ = reader.logs.find_or_add_log(run.logs[index].id, run.logs[index].get_descriptor()));
+        reader.add_logs(&run);
         messages.sort_by_key(|message| message.id);
         if is_reversed {
             messages.reverse();
