@@ -355,7 +355,7 @@ impl Link {
         let limit_bytes = (wire_bytes - wire_bytes % config.block_bytes - config.frame_overhead_bytes)
             .min(self.path.get_throttled_frame_bytes())
             .min(self.path.get_max_frame_bytes())
-            .min(UNRESTRICTED_DATAGRAM_BYTES.max(2 * self.path.get_target_frame_bytes()));
+            .min(self.path.get_timeout_limit_bytes());
         if now < self.path.get_content_ready_time() { 0 } else { limit_bytes }
     }
 

@@ -70,6 +70,18 @@ fn acknowledgements_behind_long_frames_do_not_pause_link() {
 }
 
 #[test]
+fn peer_that_sends_one_full_frame_at_100_bps_stays_responsive() {
+    let edit_link = |link| Link { latency_ms: 0, frame_overhead_bytes: 0, mtu_bytes: 240, ..link };
+    let mut scenario = build_pair(100, edit_link);
+    for round in 0..4 {
+        let at_s = START_S + 600.0 * round as f64;
+        scenario.add_message(at_s, round % 2, "ok");
+        scenario.add_message(at_s + 1.0, 1 - round % 2, &"x".repeat(220));
+    }
+    assert_healthy(&scenario);
+}
+
+#[test]
 fn three_senders_share_slow_receiving_modem_and_regain_it() {
     let mut scenario = build_network(2000, (1..4).map(|node| (0, node)));
     add_modem(&mut scenario, 0, 600);

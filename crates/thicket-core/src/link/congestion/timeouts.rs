@@ -77,6 +77,17 @@ impl PathEstimate {
         self.get_modem_cycles_s(FULL_FRAME_BYTES.max(self.config.mtu_bytes))[1]
     }
 
+    /// Returns for how long after a request the peer can be unheard because it has just begun its longest frame.
+    pub fn get_longest_peer_frame_wait_s(&self) -> f64 {
+        let datagram_bytes = self.config.mtu_bytes.min(self.get_timeout_limit_bytes());
+        2.0 * self.get_max_latency_s() + self.get_peer_airtime_s(datagram_bytes) + TIMEOUT_MARGIN_S
+    }
+
+    /// Returns the limit on the length of a datagram that keeps it within the timeouts of its receiver.
+    pub fn get_timeout_limit_bytes(&self) -> usize {
+        UNRESTRICTED_DATAGRAM_BYTES.max(2 * self.get_target_frame_bytes())
+    }
+
     /// Returns the least idle time before an empty frame that only speeds up loss recovery.
     pub fn get_optional_frame_delay_s(&self) -> f64 {
         let factor = if self.is_half_duplex() { HALF_DUPLEX_DELAY_FACTOR } else { 1.0 };

@@ -98,7 +98,8 @@ impl Liveness {
         let may_be_queued = is_heard && path.peer_modem.is_some() || path.had_peer_queue(series.requested_at);
         let wait_s = if is_heard { HEARD_VERDICT_TIMEOUTS * timeout_s } else { 0.0 };
         let queue_s = if may_be_queued { MAX_RECEIVE_QUEUE_S } else { 0.0 };
-        let round_end = series.started_at.add_seconds(timeout_s + path.get_longest_peer_round_s());
+        let round_s = (timeout_s + path.get_longest_peer_round_s()).max(path.get_longest_peer_frame_wait_s());
+        let round_end = series.started_at.add_seconds(round_s);
         let queue_end = series.requested_at.add_seconds(wait_s.max(queue_s));
         // At first the peer's shared modem is unknown, or is still gaining links because the peer has just started.
         let start_s = match path.peer_modem {
