@@ -89,8 +89,13 @@ impl View<'_> {
 
     /// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
     pub fn predates_link(&self, link: LinkId, message: &Message) -> bool {
-        let age_minutes = self.minute.saturating_sub(message.sent_minute);
-        (SHORT_OUTAGE_MINUTES + 1..2 * RECENT_MINUTES).contains(&age_minutes)
-            && f64::from(age_minutes - SHORT_OUTAGE_MINUTES) * 60.0 > self.forest.get_uptime_s(self.now, link)
+        self.minute.saturating_sub(message.sent_minute) < 2 * RECENT_MINUTES
+            && self.is_older_than_link(link, message, SHORT_OUTAGE_MINUTES)
+    }
+
+    /// Returns whether `message` was sent more than `margin_minutes` before `link` came up.
+    pub fn is_older_than_link(&self, link: LinkId, message: &Message, margin_minutes: u32) -> bool {
+        let excess_minutes = self.minute.saturating_sub(message.sent_minute).saturating_sub(margin_minutes);
+        excess_minutes > 0 && f64::from(excess_minutes) * 60.0 > self.forest.get_uptime_s(self.now, link)
     }
 }

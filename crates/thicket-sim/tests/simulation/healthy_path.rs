@@ -82,6 +82,20 @@ fn peer_that_sends_one_full_frame_at_100_bps_stays_responsive() {
 }
 
 #[test]
+fn fetch_of_offered_messages_does_not_throttle_link() {
+    for origin in 0..2 {
+        let mut scenario = build_network(1200, [(0, 1), (0, 1)]);
+        (0..2).for_each(|node| add_modem(&mut scenario, node, 1200));
+        // If the origin is the root of its tree, nobody requests this room.
+        scenario.rooms[EVEN_NODES_ROOM].nodes = vec![origin];
+        (0..60).for_each(|_| scenario.add_room_message(START_S, origin, EVEN_NODES_ROOM, Priority::Normal, "a local report"));
+        scenario.add_message(START_S + 25.0, origin, &"x".repeat(2000));
+        let options = SimulatorOptions { tree_count: 2, ..build_options() };
+        assert_convergence(Simulator::new(&scenario, options).unwrap());
+    }
+}
+
+#[test]
 fn three_senders_share_slow_receiving_modem_and_regain_it() {
     let mut scenario = build_network(2000, (1..4).map(|node| (0, node)));
     add_modem(&mut scenario, 0, 600);

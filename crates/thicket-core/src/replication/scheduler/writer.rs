@@ -33,7 +33,7 @@ pub struct FrameContents {
     pub text_ids: Vec<MessageId>,
     pub sent_count: u64,
     pub resent_count: u64,
-    /// The number of its messages that are catch-up.
+    /// The number of its messages that are catch-up from before the link came up.
     pub catch_up_count: usize,
 }
 
