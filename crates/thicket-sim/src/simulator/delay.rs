@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::iter;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use thicket_core::{LogId, MessageId};
 
 use super::healthy_path::{HealthyDelivery, HealthyPathChecker};
@@ -101,10 +101,8 @@ pub(super) struct DelayTracer {
     last_sends: Vec<(u64, u32)>,
     /// By origin and sequence number: when any node last sent that message.
     last_offers_us: Vec<Vec<u64>>,
-    /// The directory records that each node holds.
-    held_records: FxHashSet<(usize, MessageId)>,
-    /// The time at which a node last showed, on its arrival, a directory record of a log.
-    record_arrivals_us: FxHashMap<(usize, LogId), u64>,
+    /// When a node last stored a directory record of a log, and the lowest sequence number that it stored then.
+    record_arrivals: FxHashMap<(usize, LogId), (u64, Reverse<u32>)>,
     pub(super) all_deliveries: DelaySum,
     /// At most `slow_capacity` of the slowest deliveries.
     slow_deliveries: BinaryHeap<Reverse<SlowDelivery>>,
@@ -125,8 +123,7 @@ impl DelayTracer {
             traces: FxHashMap::default(),
             last_sends: vec![(0, 0); scenario.nodes.len()],
             last_offers_us: vec![Vec::new(); scenario.nodes.len()],
-            held_records: FxHashSet::default(),
-            record_arrivals_us: FxHashMap::default(),
+            record_arrivals: FxHashMap::default(),
             all_deliveries: DelaySum::default(),
             slow_deliveries: BinaryHeap::new(),
             slow_capacity: pair_counts.sum::<usize>().div_ceil(100),
@@ -210,15 +207,14 @@ impl DelayTracer {
         trace.holders.insert(arrival.to, (holder, false));
     }
 
-    pub(super) fn record_held_change(&mut self, node: usize, record: MessageId) {
-        self.held_records.insert((node, record));
+    /// Records that `node` has stored a directory record. It releases later messages even if the node only relays it.
+    pub(super) fn record_change_arrival(&mut self, now_us: u64, node: usize, record: MessageId) {
+        let arrival = self.record_arrivals.entry((node, record.log)).or_default();
+        *arrival = (now_us, Reverse(record.sequence)).max(*arrival);
     }
 
     /// Records that `node` showed a directory record, which can be in the frame that has just brought a message.
-    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize, record: MessageId, trees: &TreeHistory) {
-        if !self.held_records.remove(&(node, record)) {
-            self.record_arrivals_us.insert((node, record.log), now_us);
-        }
+    pub(super) fn record_room_change(&mut self, now_us: u64, node: usize, trees: &TreeHistory) {
         for (&id, trace) in &mut self.traces {
             if let Some((holder, _)) = trace.holders.get_mut(&node)
                 && trace.sent_us + holder.path_delay.get_total_us() == now_us
@@ -240,9 +236,10 @@ impl DelayTracer {
             // An earlier message can wait in a backlog, without being sent, for longer than the settling time.
             let mut earlier_offers_us =
                 self.last_offers_us[usize::from(id.log.origin.0)].iter().take(id.sequence as usize);
+            let is_earlier_arrival = |&(time_us, Reverse(sequence)): &(u64, Reverse<u32>)| time_us == now_us && sequence < id.sequence;
             let may_be_held = trace.has_recent_predecessor
                 || !can_show_log
-                || self.record_arrivals_us.get(&(node, id.log)) == Some(&now_us)
+                || self.record_arrivals.get(&(node, id.log)).is_some_and(is_earlier_arrival)
                 || ordered_replicas == 0
                 || total_us > bound_us && earlier_offers_us.any(|&offer_us| offer_us > trace.sent_us);
             let elapsed_us = if may_be_held { delay.get_total_us() } else { total_us };

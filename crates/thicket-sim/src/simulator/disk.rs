@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use thicket_core::{
-    Delivery, Gap, LogId, MemoryStorage, Message, MessageId, Order, Relation, StateEntry, Storage, StorageError,
+    Delivery, Gap, LogId, MemoryStorage, Message, MessageId, MessageKind, Order, Relation, StateEntry, Storage, StorageError,
     StoredAcknowledgement,
 };
 
@@ -23,6 +23,8 @@ pub struct Disk {
     pub(super) clock_us: Option<Rc<Cell<u64>>>,
     /// The messages stored in the last [`SEARCH_PERIOD_US`] or longer, each with that time.
     pub(super) recent_insertions: VecDeque<(u64, MessageId)>,
+    /// The directory records stored since the last datagram from a link was handled.
+    pub(super) inserted_changes: Vec<MessageId>,
 }
 
 impl Storage for Disk {
@@ -43,6 +45,7 @@ impl Storage for Disk {
             while self.recent_insertions.pop_front_if(|(time_us, _)| *time_us + SEARCH_PERIOD_US < now_us).is_some() {}
             self.recent_insertions.push_back((now_us, message.id));
         }
+        self.inserted_changes.extend((is_new && message.kind == MessageKind::Directory).then_some(message.id));
         Ok(is_new)
     }
 

@@ -57,6 +57,11 @@ impl Simulator<'_> {
             Medium::Link(_) => {
                 let late_count = core.count_late_frames(link_id);
                 let ids = core.handle_datagram(now, link_id, &arrival.datagram).unwrap_or_default();
+                for record in core.get_storage_mut().inserted_changes.drain(..) {
+                    if self.now_us < self.healthy_paths.end_us {
+                        self.delays.record_change_arrival(self.now_us, arrival.to, record);
+                    }
+                }
                 (Some(ids), core.count_late_frames(link_id) > late_count)
             }
             Medium::Net(net) => (self.handle_net_datagram(net, arrival), false),
@@ -287,11 +292,8 @@ impl Simulator<'_> {
             Event::Shown(message, _) if message.kind == MessageKind::Directory => {
                 self.healthy_paths.trees.record_room_change(self.now_us, node);
                 if self.now_us < self.healthy_paths.end_us {
-                    self.delays.record_room_change(self.now_us, node, message.id, &self.healthy_paths.trees);
+                    self.delays.record_room_change(self.now_us, node, &self.healthy_paths.trees);
                 }
-            }
-            Event::Held(message) if message.kind == MessageKind::Directory => {
-                self.delays.record_held_change(node, message.id)
             }
             // The history has only the scenario's rooms. `fuzz::rooms` checks its own.
             Event::Shown(message, _) | Event::Held(message) if self.rooms.find_index(message.room).is_none() => {}
