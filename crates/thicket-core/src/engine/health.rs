@@ -133,10 +133,11 @@ impl Engine {
                 (links, is_in_subtree) if links.is_empty() && is_in_subtree || is_heard(server) => Route::Direct,
                 (links, _) if links.is_empty() && stations.contains(&server) => Route::Direct,
                 (links, _) if links.is_empty() => uplink.map_or(Route::Broken, Route::Beyond),
-                (links, _) => links
-                    .into_iter()
-                    .find(|link| heard_links.contains(link))
-                    .map_or(Route::Broken, |link| Route::Beyond(ReportPeer::Link(link))),
+                (links, _) => match links.iter().find(|link| heard_links.contains(link)) {
+                    Some(&link) => Route::Beyond(ReportPeer::Link(link)),
+                    None if links.iter().any(|&link| self.links.is_responsive(link)) => Route::Silent,
+                    None => Route::Broken,
+                },
             };
             let servers = (0..self.count_roster_servers()).map(|index| ServerId(index as u16));
             let routes = servers

@@ -29,7 +29,10 @@ pub enum Route {
     Direct,
     /// It lies beyond this peer, which is heard.
     Beyond(ReportPeer),
-    /// It is not in the tree, or lies beyond a silent link.
+    /// It lies beyond a link that is silent but still responsive. Where probes are minutes apart, random loss causes such a
+    /// silence, so it only starts the delay.
+    Silent,
+    /// It is not in the tree, or lies beyond an unresponsive link.
     Broken,
 }
 
@@ -91,7 +94,7 @@ impl Reachability {
             let is_reported = |peer| self.peers.get(&peer).is_some_and(|reports| reports.received.contains(&server));
             // A server that was reported stays unreachable when the tree then drops it.
             let (deadline, source) = match route {
-                Route::Broken => (previous_deadlines.get(&server).copied().unwrap_or(new_deadline), None),
+                Route::Silent | Route::Broken => (previous_deadlines.get(&server).copied().unwrap_or(new_deadline), None),
                 Route::Beyond(peer) if is_reported(peer) => (now, Some(peer)),
                 Route::Beyond(_) | Route::Direct => {
                     if previous_unreachable.contains(&(server, None)) {
@@ -102,7 +105,7 @@ impl Reachability {
                 }
             };
             self.deadlines.insert(server, deadline);
-            self.unreachable.extend((deadline <= now).then_some((server, source)));
+            self.unreachable.extend((deadline <= now && route != Route::Silent).then_some((server, source)));
         }
     }
 
@@ -148,6 +151,15 @@ mod tests {
         }
         assert_eq!(update_route(&mut reachability, 200.0, Route::Broken), [None, None]);
         assert_eq!(update_route(&mut reachability, 240.0, Route::Broken), [Some(vec![SERVER]), Some(vec![SERVER])]);
+    }
+
+    #[test]
+    fn silence_is_reported_only_once_its_link_is_unresponsive() {
+        let mut reachability = Reachability::new(Instant::default());
+        for time_s in [1000.0, 2000.0] {
+            assert_eq!(update_route(&mut reachability, time_s, Route::Silent), [None, None]);
+        }
+        assert_eq!(update_route(&mut reachability, 2001.0, Route::Broken), [Some(vec![SERVER]), Some(vec![SERVER])]);
     }
 
     #[test]
