@@ -175,11 +175,12 @@ impl Logs {
                 || self.is_rolled_back())
     }
 
-    /// If the log has messages, a restored snapshot of it may get another header, and servers then hold different records
-    /// under one ID. The entries of such a header are therefore not final.
+    /// If the log has been saved with messages, a restored snapshot of it may get another header, and servers then hold
+    /// different records under one ID. The entries of such a header are therefore not final.
     pub fn write_header(&mut self, store: &mut Store, index: LogIndex) {
         self.edit_state(index).lacks_header = false;
-        let (id, is_final) = (self[index].id, self[index].state.known_end == 0);
+        let id = self[index].id;
+        let is_final = self[index].state.known_end == 0 || self.is_current(index) && !self[index].is_saved;
         let continued = self.writer.last_header_incarnation.replace(id.incarnation);
         let checkpoints = self.writer.checkpoints.add_log(id.incarnation);
         store.put_value(StateKey::LastHeaderIncarnation, &self.writer.last_header_incarnation);

@@ -7,6 +7,10 @@ const ROOM: RoomId = RoomId::from_configured_index(0);
 const ORIGIN: usize = 0;
 const READER: usize = 1;
 
+fn build_draft(kind: MessageKind, number: u8) -> Draft {
+    Draft { room: ROOM, kind, priority: Priority::Normal, user: "amina".into(), payload: vec![number].into() }
+}
+
 /// One start of a server, which is driven without links.
 struct Run {
     logs: Logs,
@@ -45,9 +49,7 @@ impl Run {
         if !self.logs.has_header() {
             self.logs.write_header(&mut self.store, self.logs.get_current());
         }
-        let draft =
-            Draft { room: ROOM, kind, priority: Priority::Normal, user: "amina".into(), payload: vec![number].into() };
-        self.logs.append_message(&mut self.store, draft, 0);
+        self.logs.append_message(&mut self.store, build_draft(kind, number), 0);
         std::iter::from_fn(|| self.logs.poll_written()).map(|written| written.message).collect()
     }
 
@@ -113,6 +115,19 @@ fn start_without_messages_leaves_no_log() {
         assert!(!run.logs.needs_header() && !run.logs[run.logs.get_current()].needs_announcement());
     }
     assert_eq!(run.logs.count_logs(), 2);
+}
+
+#[test]
+fn header_closes_the_previous_log_unless_a_snapshot_can_lack_it() {
+    for is_saved in [false, true] {
+        let mut run = Run::start(ORIGIN, 2, run_starts(1).0.copy_disk());
+        run.logs.append_message(&mut run.store, build_draft(MessageKind::Text, 2), 0);
+        if is_saved {
+            run.copy_disk();
+        }
+        run.logs.write_header(&mut run.store, run.logs.get_current());
+        assert_eq!(run.logs[run.find_origin_log(1)].is_settled(), !is_saved);
+    }
 }
 
 #[test]
