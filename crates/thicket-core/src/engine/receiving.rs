@@ -9,7 +9,7 @@ use crate::trace::trace_link_event;
 use crate::wire::WIRE_VERSION;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, DecodeResult};
-use crate::wire::control::{LogRecord, Record, TreeRecord};
+use crate::wire::control::{Record, TreeRecord};
 
 impl Engine {
     pub fn handle_datagram(
@@ -135,12 +135,7 @@ impl Engine {
             (Record::Receipt(id, record), _) => {
                 self.handle_receipt_record(now, store, Neighbor::Link(link), id, record)
             }
-            (Record::Log(record), _) => {
-                if let LogRecord::Name { log, descriptor } = record {
-                    self.add_named_log(log, descriptor);
-                }
-                self.call_replicator(now, store, |replicator, view| replicator.handle_record(view, link, record))?;
-            }
+            (Record::Log(record), _) => self.handle_log_record(now, store, link, record)?,
         }
         Ok(())
     }

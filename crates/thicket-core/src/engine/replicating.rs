@@ -12,7 +12,8 @@ use crate::replication::{Action, ReceivedAnswer, Replicator, View};
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::trace::trace_link_event;
-use crate::wire::control::Record;
+use crate::wire::bits::DecodeResult;
+use crate::wire::control::{LogRecord, Record};
 
 impl Engine {
     /// Calls `operation`, and then carries out the actions that it has produced.
@@ -44,6 +45,28 @@ impl Engine {
                 Action::MarkForwarded(_, log, sequences) => self.record_forwarded(log, sequences),
             }
         }
+    }
+
+    pub(super) fn handle_log_record(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        link: LinkId,
+        mut record: LogRecord,
+    ) -> DecodeResult<()> {
+        match (&record, self.replicator.get_session(link)) {
+            (&LogRecord::Name { log, descriptor }, _) => _ = self.add_named_log(log, descriptor),
+            (&LogRecord::Successor { predecessor, succession }, Some(session)) => {
+                let (header, descriptor) = session.resolve_successor(&build_view!(self, now, store), predecessor, succession)?;
+                let (log, header) = (self.add_named_log(header.id.log, descriptor), Arc::new(header));
+                if self.logs.store_message(store, log, &header) == Insertion::New {
+                    self.publish_message(now, store, log, &header, true);
+                }
+                record = LogRecord::Name { log: header.id.log, descriptor };
+            }
+            _ => {}
+        }
+        self.call_replicator(now, store, |replicator, view| replicator.handle_record(view, link, record))
     }
 
     pub(super) fn record_forwarded(&mut self, log: LogIndex, sequences: Range<u32>) {

@@ -1,6 +1,7 @@
 //! Passes the state of the links to the trees, and carries out their actions.
 
 use super::Engine;
+use crate::log::LogIndex;
 use crate::message::{LinkId, LogId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::storage::{StateKey, Store};
@@ -64,12 +65,13 @@ impl Engine {
     }
 
     /// Adds the log of a `Name`. If it is new, the absent servers have none of it.
-    pub(super) fn add_named_log(&mut self, id: LogId, descriptor: LogDescriptor) {
+    pub(super) fn add_named_log(&mut self, id: LogId, descriptor: LogDescriptor) -> LogIndex {
         let log_count = self.logs.count_logs();
         let log = self.logs.find_or_add_log(id, descriptor);
         if log >= log_count && self.forest.has_absent_servers(self.logs[log].get_tree(&self.config.federation, 0)) {
             self.logs.get_absent_needs(log).insert(0..OPEN_END);
         }
+        log
     }
 
     /// Starts or ends the requests on behalf of absent servers in the bit set `trees`. Where such a server had no request, as

@@ -12,7 +12,7 @@ use crate::wire::bits::{DecodeResult, check_below};
 use crate::wire::control::LogRecord;
 
 impl Replicator {
-    /// The caller adds the log of a `Name` to the logs first.
+    /// The caller adds the log of a `Name` to the logs first, and passes a `Successor` as the `Name` that it stands for.
     pub fn handle_record(&mut self, view: &View, link: LinkId, record: LogRecord) -> DecodeResult<()> {
         let Some(peer) = self.peers.get_mut(&link) else { return Ok(()) };
         let Peer { session, subscriptions, scheduler, .. } = &mut **peer;
@@ -21,6 +21,7 @@ impl Replicator {
             LogRecord::Name { log, .. } => {
                 view.logs.find_log(log).map_or(Ok(()), |log| session.add_name(log, false))?
             }
+            LogRecord::Successor { .. } => {}
             LogRecord::NameDigest { tree, digest, is_from_start } => {
                 session.handle_digest(view, tree, digest, is_from_start)?
             }

@@ -11,6 +11,7 @@ use super::fields::{
     read_created_room, read_ranges, read_rooms, read_sequence, read_server, read_servers, write_created_room,
     write_ranges, write_rooms, write_server, write_servers,
 };
+use super::lineage::Succession;
 use super::net_frame::Path;
 use super::receipt::{read_receipt_record, write_receipt_record};
 use super::spending::SpendingRecord;
@@ -92,6 +93,10 @@ impl BatchCoder {
                 writer.write_bits(log.incarnation, 32);
                 descriptor.encode(writer);
             }
+            LogRecord::Successor { predecessor, succession } => {
+                self.write_name(*predecessor, writer);
+                succession.encode(writer);
+            }
             LogRecord::Extent { log, end } => {
                 self.write_name(*log, writer);
                 writer.write_golomb(*end, SEQUENCE_ORDER);
@@ -156,6 +161,7 @@ impl BatchCoder {
                 log: LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? },
                 descriptor: LogDescriptor::decode(reader)?,
             },
+            type_code::SUCCESSOR => LogRecord::Successor { predecessor: self.read_name(reader)?, succession: Succession::decode(reader)? },
             type_code::CANCEL => LogRecord::Cancel { stream: self.read_stream(reader)? },
             type_code::SUMMARY..=type_code::CONFIRM
             | type_code::ABSENT

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::congestion::LevelChanges;
 use super::descriptor::LogDescriptor;
+use super::lineage::Succession;
 use super::net_frame::Path;
 use super::receipt::ReceiptRecord;
 use super::spending::SpendingRecord;
@@ -156,6 +157,11 @@ pub enum LogRecord {
     Name {
         log: LogId,
         descriptor: LogDescriptor,
+    },
+    /// Stands for a `Name` and the header of a log that continues `predecessor`, and has its origin and descriptor.
+    Successor {
+        predecessor: LogName,
+        succession: Succession,
     },
     /// Asks the receiver to name all its announced logs of `tree` at once, if they have this digest.
     NameDigest {

@@ -32,6 +32,33 @@ pub struct LineageRecord {
     pub continues_first_entry: bool,
 }
 
+/// A log whose header names only the log that it continues, as after most restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Succession {
+    pub incarnation: u32,
+    /// The fields of the header's [`LineageEntry::Predecessor`].
+    pub end: u32,
+    pub is_final: bool,
+}
+
+impl Succession {
+    /// Returns the payload of the header, given the `incarnation` and the `descriptor` of the predecessor.
+    pub fn build_header(self, incarnation: u32, descriptor: LogDescriptor) -> Payload {
+        let entry = LineageEntry::Predecessor { incarnation, descriptor, end: self.end, is_final: self.is_final };
+        encode_lineage(&LineageRecord { entries: vec![entry], continues_first_entry: true })
+    }
+
+    pub fn encode(self, writer: &mut BitWriter) {
+        writer.write_bits(self.incarnation, 32);
+        writer.write_golomb(self.end, 4);
+        writer.write_flag(self.is_final);
+    }
+
+    pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+        Ok(Self { incarnation: reader.read_bits(32)?, end: read_sequence(reader, 4, 0)?, is_final: reader.read_flag()? })
+    }
+}
+
 pub fn encode_lineage(record: &LineageRecord) -> Payload {
     let mut writer = BitWriter::default();
     for entry in &record.entries {

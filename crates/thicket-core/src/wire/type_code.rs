@@ -45,6 +45,7 @@ pub const STALL: u32 = 39;
 pub const RECEIPT: u32 = 40;
 pub const RAISE: u32 = 41;
 pub const RANK: u32 = 42;
+pub const SUCCESSOR: u32 = 43;
 
 pub fn get_type_code(record: &Record) -> u32 {
     match record {
@@ -52,6 +53,7 @@ pub fn get_type_code(record: &Record) -> u32 {
         Record::Log(LogRecord::Skipped { .. }) => SKIPPED,
         Record::Log(LogRecord::Open { .. }) => OPEN,
         Record::Log(LogRecord::Name { .. }) => NAME,
+        Record::Log(LogRecord::Successor { .. }) => SUCCESSOR,
         Record::Log(LogRecord::Cancel { .. }) => CANCEL,
         Record::Tree(_, TreeRecord::Summary(_)) => SUMMARY,
         Record::Tree(_, TreeRecord::Graft { .. }) => GRAFT,

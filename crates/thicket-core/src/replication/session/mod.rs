@@ -4,6 +4,7 @@ mod compression;
 mod decoding;
 mod digests;
 mod room_clocks;
+mod successors;
 
 use std::collections::VecDeque;
 
@@ -96,7 +97,8 @@ impl Session {
         let name = LogName { is_own: true, index: self.own_names.len() as u32 };
         self.own_names.push(log);
         self.names.insert(log, name);
-        self.send_record(LogRecord::Name { log: view.logs[log].id, descriptor: view.logs[log].get_descriptor() });
+        let full_name = LogRecord::Name { log: view.logs[log].id, descriptor: view.logs[log].get_descriptor() };
+        self.send_record(self.build_successor(view, log).unwrap_or(full_name));
         name
     }
 
