@@ -222,6 +222,11 @@ impl<S: Storage + 'static> Node<S> {
         if store.error.is_none() {
             self.events.extend(engine.events.drain(..));
             engine.events.shrink_to(RETAINED_EVENT_CAPACITY);
+            if engine.needs_restart {
+                self.record_engine_stop(now);
+                self.engine = start_engine(now, &self.config, &mut self.store, &mut self.rng);
+                self.has_uncommitted_input = true;
+            }
         }
         self.check_store(now)
     }
@@ -305,8 +310,8 @@ impl<S: Storage + 'static> Node<S> {
 
     /// Returns whether a neighbour is known to have stored this server's message `id`. After a restart, that knowledge
     /// ends at the log's first unsent message until a neighbour confirms the later ones again.
-    pub fn is_forwarded(&self, id: MessageId) -> bool {
-        self.engine.as_ref().is_ok_and(|engine| engine.is_forwarded(id))
+    pub fn is_forwarded(&mut self, id: MessageId) -> bool {
+        self.apply_input(|engine, store| engine.is_forwarded(store, id)).unwrap_or(false)
     }
 
     pub fn get_status(&self, now: Instant) -> Status {

@@ -42,10 +42,6 @@ pub(crate) struct ReceiptQueries {
     pub outbox: Vec<(Neighbor, MessageId, ReceiptRecord)>,
 }
 
-fn has_message(view: &View, id: MessageId) -> bool {
-    view.logs.find_log(id.log).is_some_and(|log| view.is_stored(log, id.sequence))
-}
-
 impl ReceiptQueries {
     pub fn get_receipts(&self, id: MessageId) -> Option<&Receipts> {
         self.queries.get(&id).filter(|query| query.source.is_none()).map(|query| &query.receipts)
@@ -72,8 +68,8 @@ impl ReceiptQueries {
         let mut receipts = Receipts::default();
         let own_rooms = view.logs.get_own_rooms();
         let is_due = own_rooms.matches_destination(room, recipients);
-        if source.is_none() || is_due || own_rooms.contains_urgent(room) && has_message(view, id) {
-            (if has_message(view, id) { &mut receipts.stored } else { &mut receipts.missing })
+        if source.is_none() || is_due || own_rooms.contains_urgent(room) && view.has_message(id) {
+            (if view.has_message(id) { &mut receipts.stored } else { &mut receipts.missing })
                 .insert(view.config.server);
         }
         let tree = view.config.federation.get_tree(id.log.origin, 0);
@@ -130,7 +126,7 @@ impl ReceiptQueries {
             query.pending_neighbors.retain(|&neighbor| {
                 age_s < QUERY_TIMEOUT_S && !matches!(neighbor, Neighbor::Link(link) if !view.links.is_responsive(link))
             });
-            if query.is_awaiting_message && has_message(view, id) {
+            if query.is_awaiting_message && view.has_message(id) {
                 query.receipts.missing.remove(&view.config.server);
                 query.receipts.stored.insert(view.config.server);
                 query.is_awaiting_message = false;

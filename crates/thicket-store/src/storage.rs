@@ -1,7 +1,7 @@
 //! The writing connection.
 
 use std::fs::File;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -215,10 +215,20 @@ fn store_plaintext(connection: &Connection, row_id: i64, plaintext: &Message) ->
     update_message(connection, row_id, plaintext, Some(&statement.query_row([row_id], decode_wire_message)?))
 }
 
+/// Archived logs share the table `state`, after all other keys and in the order of their IDs.
+fn build_archive_key(log: LogId) -> [u8; 8] {
+    (0xff << 56 | u64::from(log.origin.0) << 32 | u64::from(log.incarnation)).to_be_bytes()
+}
+
+fn parse_archive_key(key: [u8; 8]) -> LogId {
+    let bits = u64::from_be_bytes(key);
+    LogId { origin: ServerId((bits >> 32) as u16), incarnation: bits as u32 }
+}
+
 impl Storage for SqliteStorage {
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
         self.read(|connection| {
-            let mut statement = connection.prepare("SELECT key, value FROM state ORDER BY key")?;
+            let mut statement = connection.prepare("SELECT key, value FROM state WHERE key < x'ff' ORDER BY key")?;
             statement.query_map([], |row| row.try_into())?.collect()
         })
     }
@@ -226,6 +236,23 @@ impl Storage for SqliteStorage {
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
         let sql = "INSERT INTO state VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2";
         self.write(|connection| connection.prepare_cached(sql)?.execute([key, value]).map(drop))
+    }
+
+    fn delete_state(&mut self, key: &[u8]) -> Result<(), StorageError> {
+        self.write(|connection| connection.prepare_cached("DELETE FROM state WHERE key = ?")?.execute([key]).map(drop))
+    }
+
+    fn put_archived_log(&mut self, log: LogId, value: &[u8]) -> Result<(), StorageError> {
+        self.put_state(&build_archive_key(log), value)
+    }
+
+    fn read_archived_logs(&mut self, logs: RangeInclusive<LogId>) -> Result<Vec<(LogId, Vec<u8>)>, StorageError> {
+        self.read(|connection| {
+            let mut statement =
+                connection.prepare_cached("SELECT key, value FROM state WHERE key BETWEEN ? AND ? ORDER BY key")?;
+            let keys = [*logs.start(), *logs.end()].map(build_archive_key);
+            statement.query_map(keys, |row| Ok((parse_archive_key(row.get(0)?), row.get(1)?)))?.collect()
+        })
     }
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {

@@ -71,7 +71,7 @@ struct Stream {
 impl Stream {
     fn new(live_start: u32) -> Self {
         let (mut node, mut outgoing) = (Node::new(), Outgoing::default());
-        let log = node.logs.find_or_add_log(LOG, LogDescriptor::default());
+        let log = node.logs.find_or_add_log(&mut node.store, LOG, LogDescriptor::default());
         outgoing.start_live(&node.get_view(), log, live_start, true);
         let rooms = Arc::new(build_interest(&[1]).build_room_set(&node.config.federation));
         Self { node, log, rooms, outgoing, reader: ItemReader::default() }

@@ -40,7 +40,7 @@ impl Answers {
 
 impl Engine {
     pub(super) fn send_next_answer(&mut self, now: Instant, store: &mut Store) {
-        if self.answers.queries.is_empty() || self.answers.last_list.is_some_and(|id| !self.is_forwarded(id)) {
+        if self.answers.queries.is_empty() || self.answers.last_list.is_some_and(|id| !self.is_forwarded(store, id)) {
             return;
         }
         // A server that has been removed from a private room since its query gets no more.

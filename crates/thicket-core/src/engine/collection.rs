@@ -84,7 +84,7 @@ impl Engine {
             let since = self.collection.forwarded_times.get(&stored.carrier).copied().unwrap_or(now);
             if now.get_seconds_since(since) < COLLECTOR_TIMEOUT_S {
                 is_waiting = true;
-                forwarded_times.extend(self.is_forwarded(stored.carrier).then_some((stored.carrier, since)));
+                forwarded_times.extend(self.is_forwarded(store, stored.carrier).then_some((stored.carrier, since)));
             } else {
                 put_acknowledgements(store, order, stored.carrier, &[stored.entry], AcknowledgementState::Forwarded);
             }

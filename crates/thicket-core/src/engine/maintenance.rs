@@ -9,6 +9,11 @@ use crate::storage::Store;
 use crate::time::Instant;
 use crate::wire::descriptor::Placement;
 
+/// The engine restarts when it has more archived logs in memory than this for each server, and than the minimum. Sessions refer
+/// to logs by index until they end, and their stream numbers grow longer with each log, so only new sessions free all of that.
+const ARCHIVED_LOGS_PER_SERVER: usize = 64;
+const MIN_ARCHIVED_LOG_LIMIT: usize = 1024;
+
 impl Engine {
     pub(super) fn run_timers(&mut self, now: Instant, store: &mut Store) {
         while let Some(timer) = self.timers.take_expired(now) {
@@ -56,13 +61,18 @@ impl Engine {
                 self.broadcaster.audit_logs(&build_view!(self, now, store));
                 self.call_replicator(now, store, Replicator::audit_requests);
             }
-            Timer::Compact => {
-                let unused_logs = self.call_replicator(now, store, Replicator::compact_channels);
-                unused_logs.into_iter().for_each(|log| self.logs.release_coverage(log));
-                self.logs.compact_coverage();
-            }
+            Timer::Compact => self.compact_logs(now, store),
             Timer::AgeLogs => self.logs.age_logs(),
         }
+    }
+
+    fn compact_logs(&mut self, now: Instant, store: &mut Store) {
+        let unused_logs = self.call_replicator(now, store, Replicator::compact_channels);
+        unused_logs.iter().for_each(|&log| self.logs.release_coverage(log));
+        self.logs.compact_coverage();
+        self.logs.archive_logs(store);
+        let limit = MIN_ARCHIVED_LOG_LIMIT.max(ARCHIVED_LOGS_PER_SERVER * self.count_roster_servers());
+        self.needs_restart = unused_logs.iter().filter(|&&log| self.logs[log].is_archived).count() > limit;
     }
 
     fn maintain_links(&mut self, now: Instant, store: &mut Store) {

@@ -114,6 +114,8 @@ pub(crate) struct Engine {
     /// The events of the open transaction.
     pub events: Vec<Event>,
     duplicate_count: u64,
+    /// Set when so many archived logs are in memory that the node should load a new engine without them.
+    pub needs_restart: bool,
 }
 
 impl Engine {
@@ -159,6 +161,7 @@ impl Engine {
             minute: 0,
             events: Vec::new(),
             duplicate_count: 0,
+            needs_restart: false,
         })
     }
 

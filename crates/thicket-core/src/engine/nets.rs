@@ -70,7 +70,7 @@ impl Engine {
         for action in self.broadcaster.take_actions() {
             match action {
                 Action::AddLog(id, descriptor, end) => {
-                    let log = self.logs.find_or_add_log(id, descriptor);
+                    let log = self.logs.find_or_add_log(store, id, descriptor);
                     self.logs.raise_known_end(log, end);
                     self.logs.mark_changed(log);
                 }

@@ -55,10 +55,11 @@ impl Engine {
         mut record: LogRecord,
     ) -> DecodeResult<()> {
         match (&record, self.replicator.get_session(link)) {
-            (&LogRecord::Name { log, descriptor }, _) => _ = self.add_named_log(log, descriptor),
+            (&LogRecord::Name { log, descriptor }, _) => _ = self.add_named_log(store, log, descriptor),
             (&LogRecord::Successor { predecessor, succession }, Some(session)) => {
-                let (header, descriptor) = session.resolve_successor(&build_view!(self, now, store), predecessor, succession)?;
-                let (log, header) = (self.add_named_log(header.id.log, descriptor), Arc::new(header));
+                let (header, descriptor) =
+                    session.resolve_successor(&build_view!(self, now, store), predecessor, succession)?;
+                let (log, header) = (self.add_named_log(store, header.id.log, descriptor), Arc::new(header));
                 if self.logs.store_message(store, log, &header) == Insertion::New {
                     self.publish_message(now, store, log, &header, true);
                 }
@@ -77,8 +78,8 @@ impl Engine {
         }
     }
 
-    pub fn is_forwarded(&self, id: MessageId) -> bool {
-        self.logs.find_log(id.log).filter(|&log| self.logs[log].is_own).is_some_and(|log| {
+    pub fn is_forwarded(&mut self, store: &mut Store, id: MessageId) -> bool {
+        self.logs.find_or_load_log(store, id.log).filter(|&log| self.logs[log].is_own).is_some_and(|log| {
             id.sequence < self.logs[log].state.known_end && !self.admission.backlog.contains_message(log, id.sequence)
         })
     }
@@ -170,7 +171,7 @@ impl Engine {
     }
 
     pub fn report_damage(&mut self, now: Instant, store: &mut Store, log: LogId, sequences: Range<u32>) {
-        let Some(log) = self.logs.find_log(log) else { return };
+        let Some(log) = self.logs.find_or_load_log(store, log) else { return };
         let missing = self.logs.mark_damaged(store, log, sequences);
         if self.logs[log].is_own {
             // No supplier can make up for the origin, so the servers that still lack these must not wait for them.

@@ -122,7 +122,7 @@ impl Engine {
                     self.logs.set_membership(store, room, is_subscribed);
                 }
                 Action::Backfill { room, origin, depth } => {
-                    if self.logs.start_backfill(origin, depth) {
+                    if self.logs.start_backfill(store, origin, depth) {
                         self.directory.mark_history_truncated(store, room, depth);
                     }
                 }
@@ -132,7 +132,7 @@ impl Engine {
 
     fn store_forwarded_message(&mut self, now: Instant, store: &mut Store, message: &Arc<Message>) {
         // A message does not describe its log, and nobody can be waiting here for a log that is unknown.
-        let Some(log) = self.logs.find_log(message.id.log) else {
+        let Some(log) = self.logs.find_or_load_log(store, message.id.log) else {
             store.run_operation(|storage| storage.insert_message(message));
             return;
         };

@@ -65,10 +65,11 @@ impl Engine {
     }
 
     /// Adds the log of a `Name`. If it is new, the absent servers have none of it.
-    pub(super) fn add_named_log(&mut self, id: LogId, descriptor: LogDescriptor) -> LogIndex {
+    pub(super) fn add_named_log(&mut self, store: &mut Store, id: LogId, descriptor: LogDescriptor) -> LogIndex {
         let log_count = self.logs.count_logs();
-        let log = self.logs.find_or_add_log(id, descriptor);
-        if log >= log_count && self.forest.has_absent_servers(self.logs[log].get_tree(&self.config.federation, 0)) {
+        let log = self.logs.find_or_add_log(store, id, descriptor);
+        let is_new = log >= log_count && !self.logs[log].is_archived;
+        if is_new && self.forest.has_absent_servers(self.logs[log].get_tree(&self.config.federation, 0)) {
             self.logs.get_absent_needs(log).insert(0..OPEN_END);
         }
         log

@@ -94,7 +94,9 @@ impl Reachability {
             let is_reported = |peer| self.peers.get(&peer).is_some_and(|reports| reports.received.contains(&server));
             // A server that was reported stays unreachable when the tree then drops it.
             let (deadline, source) = match route {
-                Route::Silent | Route::Broken => (previous_deadlines.get(&server).copied().unwrap_or(new_deadline), None),
+                Route::Silent | Route::Broken => {
+                    (previous_deadlines.get(&server).copied().unwrap_or(new_deadline), None)
+                }
                 Route::Beyond(peer) if is_reported(peer) => (now, Some(peer)),
                 Route::Beyond(_) | Route::Direct => {
                     if previous_unreachable.contains(&(server, None)) {

@@ -87,7 +87,7 @@ impl Logs {
     /// Deletes the expiring messages of log `id` below `end`, except those that are held. If `keeps_unsent`, it also keeps this
     /// server's own messages from the first one that no neighbour has stored.
     pub fn expire_text(&mut self, store: &mut Store, id: LogId, end: u32, keeps_unsent: bool) {
-        let Some(index) = self.find_log(id) else { return };
+        let Some(index) = self.find_or_load_log(store, id) else { return };
         let keeps_unsent = keeps_unsent && self[index].is_own;
         let state = self.edit_state(index);
         let end = end.min(state.shown_end).min(if keeps_unsent { state.forwarded_end } else { end });

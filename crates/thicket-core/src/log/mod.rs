@@ -4,6 +4,7 @@
 //! appends to a log that an earlier start wrote. *Lineage records*, of which the first is the log's *header*, order each log after
 //! the origin's earlier ones.
 
+mod archive;
 mod coverage;
 mod gaps;
 mod ordering;
@@ -59,7 +60,8 @@ pub struct LogState {
     gaps: Vec<Range<u32>>,
     /// Sequence numbers below `shown_end` to examine again, for rooms that were joined since.
     backfill: Range<u32>,
-    has_shown_messages: bool,
+    /// The log has shown messages, and no log that follows it is known to have.
+    is_last_shown: bool,
     /// The incarnations that this log's stored lineage records name. Each is older than this log.
     pub predecessors: SmallVec<[u32; 2]>,
     /// This node wrote the log, and has not yet written its header.
@@ -67,7 +69,7 @@ pub struct LogState {
 }
 
 /// The durable part of a [`Log`] that most logs do not have.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LogExtension {
     pub placement: Placement,
     /// The gaps that the origin has not declared, so that this node has to report them to its requesters.
@@ -87,10 +89,12 @@ pub struct Log {
     /// Whether this server is the origin.
     pub is_own: bool,
     pub was_announced_at_start: bool,
-    /// Caches a positive result of `Logs::follows_shown_logs`.
+    /// Caches a positive result of `Logs::supersede_shown_logs`.
     is_newest: bool,
     /// Whether this process has written `state`.
     is_saved: bool,
+    /// Whether the next start leaves the log on disk; see `archive`.
+    pub is_archived: bool,
     /// The logs that cannot advance until `shown_end` reaches the given value.
     waiters: Vec<(LogIndex, u32)>,
 }
@@ -206,11 +210,16 @@ impl Logs {
         self.retired_servers.contains(&self[index].id.origin)
     }
 
+    /// Finds only the logs that are in memory.
     pub fn find_log(&self, id: LogId) -> Option<LogIndex> {
         self.by_id.get(&id).copied()
     }
 
-    pub fn find_or_add_log(&mut self, id: LogId, descriptor: LogDescriptor) -> LogIndex {
+    pub fn find_or_add_log(&mut self, store: &mut Store, id: LogId, descriptor: LogDescriptor) -> LogIndex {
+        self.find_or_load_log(store, id).unwrap_or_else(|| self.add_log(id, descriptor))
+    }
+
+    fn add_log(&mut self, id: LogId, descriptor: LogDescriptor) -> LogIndex {
         *self.by_id.entry(id).or_insert_with(|| {
             let (index, origin_index) = (self.logs.len(), usize::from(id.origin.0));
             self.by_origin.resize_with(self.by_origin.len().max(origin_index + 1), SmallVec::new);
@@ -227,6 +236,7 @@ impl Logs {
                 was_announced_at_start: false,
                 is_newest: false,
                 is_saved: false,
+                is_archived: false,
                 waiters: Vec::new(),
             });
             self.changed.push(index);
@@ -289,19 +299,19 @@ impl Logs {
         self.raise_known_end(index, message.id.sequence + 1);
         self.mark_changed(index);
         self.writer.record_rank(message);
-        self.release_if_late(index, message);
+        self.release_if_late(store, index, message);
         if message.kind == MessageKind::Lineage {
-            self.apply_lineage(index, message);
+            self.apply_lineage(store, index, message);
         }
         self.mark_ready(index);
         Insertion::New
     }
 
-    fn apply_lineage(&mut self, index: LogIndex, message: &Message) {
+    fn apply_lineage(&mut self, store: &mut Store, index: LogIndex, message: &Message) {
         let state = self.edit_state(index);
         state.last_lineage_sequence = state.last_lineage_sequence.max(message.id.sequence);
         // The entries become ready in reverse, so that the first one advances first.
-        for (other, entry) in self.read_lineage(message).into_iter().rev() {
+        for (other, entry) in self.read_lineage(store, message).into_iter().rev() {
             let incarnation = self[other].id.incarnation;
             if !self[index].state.predecessors.contains(&incarnation) {
                 self.edit_state(index).predecessors.push(incarnation);
@@ -324,11 +334,11 @@ impl Logs {
     }
 
     /// Returns the entries of a lineage record, each with the log that it is about.
-    fn read_lineage(&mut self, message: &Message) -> Vec<(LogIndex, LineageEntry)> {
+    fn read_lineage(&mut self, store: &mut Store, message: &Message) -> Vec<(LogIndex, LineageEntry)> {
         let entries = decode_lineage(&message.payload).unwrap_or_default().entries.into_iter();
         let resolve_entry = |entry: LineageEntry| {
             let (incarnation, descriptor) = entry.get_log();
-            (self.find_or_add_log(LogId { incarnation, ..message.id.log }, descriptor), entry)
+            (self.find_or_add_log(store, LogId { incarnation, ..message.id.log }, descriptor), entry)
         };
         entries.map(resolve_entry).collect()
     }

@@ -49,13 +49,13 @@ impl Logs {
     }
 
     /// Releases a new message that fills a gap which the timeline has passed.
-    pub(super) fn release_if_late(&mut self, index: LogIndex, message: &Arc<Message>) {
+    pub(super) fn release_if_late(&mut self, store: &mut Store, index: LogIndex, message: &Arc<Message>) {
         let (state, sequence) = (&self[index].state, message.id.sequence);
         if sequence < state.shown_end
             && state.gaps.iter().any(|gap| gap.contains(&sequence))
             && self.is_visible(message)
         {
-            self.mark_log_shown(index);
+            self.mark_log_shown(store, index);
             self.releases.push_back(Release::Message(message.clone(), Delivery::Recovered));
         }
     }
@@ -76,11 +76,11 @@ impl Logs {
     fn advance_log(&mut self, store: &mut Store, index: LogIndex) {
         let start = self[index].state.shown_end;
         let (messages, mut end) = self.read_complete_run(store, index, start..self[index].state.known_end);
-        if end == start && self.may_pass_gap(index, start) {
+        if end == start && self.may_pass_gap(store, index, start) {
             end = self.pass_gap(store, index, start).unwrap_or(start);
         }
         for message in &messages {
-            if let Some((other, required_end)) = self.find_blocking_log(index, message) {
+            if let Some((other, required_end)) = self.find_blocking_log(store, index, message) {
                 self.wait_for_log(index, other, required_end);
                 end = message.id.sequence;
                 break;
@@ -105,11 +105,11 @@ impl Logs {
 
     /// Returns whether a gap at `start` is next in its origin's order. A late message in a gap that was passed too early
     /// would be shown before the origin's earlier logs.
-    fn may_pass_gap(&mut self, index: LogIndex, start: u32) -> bool {
+    fn may_pass_gap(&mut self, store: &mut Store, index: LogIndex, start: u32) -> bool {
         if !self[index].state.gaps.iter().any(|gap| gap.contains(&start)) {
             return false;
         }
-        let first_stripe = self.find_stripe(index, 0);
+        let first_stripe = self.find_stripe(store, index, 0);
         if self[first_stripe].state.shown_end > 0 {
             return true;
         }
@@ -119,7 +119,7 @@ impl Logs {
         }
         // A lost header may have named predecessors, so it is passed only when a later log has reached this one in its order.
         let mut waiters = self[index].waiters.clone().into_iter();
-        self.is_retired(index) || waiters.any(|(waiter, _)| self.find_stripe(waiter, 0) != index)
+        self.is_retired(index) || waiters.any(|(waiter, _)| self.find_stripe(store, waiter, 0) != index)
     }
 
     fn wait_for_log(&mut self, index: LogIndex, other: LogIndex, required_end: u32) {
@@ -131,40 +131,45 @@ impl Logs {
     }
 
     /// Returns another log of the origin that `message` waits for, and the `shown_end` that it must reach.
-    fn find_blocking_log(&mut self, index: LogIndex, message: &Message) -> Option<(LogIndex, u32)> {
+    fn find_blocking_log(&mut self, store: &mut Store, index: LogIndex, message: &Message) -> Option<(LogIndex, u32)> {
         let mut requirements = Vec::new();
         if message.kind == MessageKind::Lineage {
-            for (other, entry) in self.read_lineage(message) {
+            for (other, entry) in self.read_lineage(store, message) {
                 if let LineageEntry::Predecessor { end, .. } = entry {
-                    requirements.extend([(self.find_stripe(other, 0), end.min(1)), (other, end)]);
+                    requirements.extend([(self.find_stripe(store, other, 0), end.min(1)), (other, end)]);
                 }
             }
         } else if self.is_visible(message) {
             // The stripes take turns, so messages are ordered by sequence number and then by stripe.
             let Placement { stripe, last_stripe, .. } = self[index].extension.placement;
             for other in (0..=last_stripe).filter(|&other| other != stripe) {
-                requirements.push((self.find_stripe(index, other), message.id.sequence + u32::from(other < stripe)));
+                requirements
+                    .push((self.find_stripe(store, index, other), message.id.sequence + u32::from(other < stripe)));
             }
         }
         requirements.into_iter().find(|&(other, end)| self[other].state.shown_end < end)
     }
 
     /// Returns the log that is stripe number `stripe` of the group of log `index`. The stripes use consecutive trees.
-    pub(super) fn find_stripe(&mut self, index: LogIndex, stripe: u8) -> LogIndex {
+    pub(super) fn find_stripe(&mut self, store: &mut Store, index: LogIndex, stripe: u8) -> LogIndex {
         let (LogId { origin, incarnation }, descriptor) = (self[index].id, self[index].get_descriptor());
         let distance = i32::from(stripe) - i32::from(descriptor.placement.stripe);
         let tree_offset = descriptor.placement.tree_offset.wrapping_add_signed(distance as i8)
             % crate::federation::MAX_TREE_COUNT as u8;
         let descriptor =
             LogDescriptor { placement: Placement { tree_offset, stripe, ..descriptor.placement }, ..descriptor };
-        self.find_or_add_log(LogId { origin, incarnation: incarnation.wrapping_add_signed(distance) }, descriptor)
+        self.find_or_add_log(
+            store,
+            LogId { origin, incarnation: incarnation.wrapping_add_signed(distance) },
+            descriptor,
+        )
     }
 
     /// Returns the first stripe of log `index`, which has the lineage records and stands for its group.
-    fn mark_log_shown(&mut self, index: LogIndex) -> LogIndex {
-        let index = self.find_stripe(index, 0);
-        if !self[index].state.has_shown_messages {
-            self.edit_state(index).has_shown_messages = true;
+    fn mark_log_shown(&mut self, store: &mut Store, index: LogIndex) -> LogIndex {
+        let index = self.find_stripe(store, index, 0);
+        if !self[index].state.is_last_shown {
+            self.edit_state(index).is_last_shown = true;
             let origin_logs = &self.by_origin[usize::from(self[index].id.origin.0)];
             origin_logs.iter().for_each(|&other| self.logs[other].is_newest = false);
         }
@@ -173,52 +178,46 @@ impl Logs {
 
     /// Returns whether the next message of log `index` is certain to be newer than those of its origin that were shown.
     fn record_shown_message(&mut self, store: &mut Store, index: LogIndex) -> Delivery {
-        let index = self.mark_log_shown(index);
-        let is_newest = self.is_current(index)
-            || self[index].is_newest
-            || self.follows_shown_logs(index) && !self.continues_headerless_log(store, index);
+        let index = self.mark_log_shown(store, index);
+        let is_newest = self[index].is_newest
+            || self.supersede_shown_logs(store, index) && !self.continues_headerless_log(store, index)
+            || self.is_current(index);
         self.logs[index].is_newest = is_newest;
         if is_newest { Delivery::InOrder } else { Delivery::Recovered }
     }
 
-    /// Returns whether a chain of lineage records leads from log `index` to every other log of its origin that has shown
-    /// messages. After a disk loss two logs may have no such chain in either direction, even if a third follows both.
-    fn follows_shown_logs(&self, index: LogIndex) -> bool {
-        let (origin, mut reached, mut frontier) = (self[index].id.origin, FxHashSet::from_iter([index]), vec![index]);
-        while let Some(successor) = frontier.pop() {
-            let incarnations = self[successor].state.predecessors.iter();
-            let predecessors = incarnations.filter_map(|&incarnation| self.find_log(LogId { origin, incarnation }));
-            frontier.extend(predecessors.filter(|&other| reached.insert(other)));
-        }
-        self.list_origin_logs(origin)
-            .iter()
-            .all(|other| !self[*other].state.has_shown_messages || reached.contains(other))
+    /// Clears `is_last_shown` of the logs that log `index` follows, and returns whether no other log of its origin still has
+    /// it. After a disk loss two logs may have no chain of lineage records in either direction, even if a third follows both.
+    fn supersede_shown_logs(&mut self, store: &mut Store, index: LogIndex) -> bool {
+        let others = self.list_origin_logs(self[index].id.origin).iter().copied();
+        let shown_logs =
+            FxHashSet::from_iter(others.filter(|&other| other != index && self[other].state.is_last_shown));
+        let ancestors = self.find_ancestors(store, index, &shown_logs);
+        ancestors.iter().for_each(|&other| self.edit_state(other).is_last_shown = false);
+        ancestors.len() == shown_logs.len()
     }
 
     /// Returns whether the header of log `index`, or of an earlier log on the same disk, is a gap. The origin has then lost
     /// that disk, and an older log that only this header named may not have been shown yet.
-    fn continues_headerless_log(&self, store: &mut Store, mut index: LogIndex) -> bool {
+    fn continues_headerless_log(&self, store: &mut Store, index: LogIndex) -> bool {
         let origin_logs = self.list_origin_logs(self[index].id.origin);
         if !origin_logs.iter().any(|&other| self[other].state.gaps.iter().any(|gap| gap.start == 0)) {
             return false;
         }
-        for _ in origin_logs {
-            let Some(header) = store.read_messages(self[index].id, 0..1, 1).pop() else { return true };
+        let (mut log, mut visited) = (self[index].id, FxHashSet::default());
+        while visited.insert(log.incarnation) {
+            let Some(header) = store.read_messages(log, 0..1, 1).pop() else { return true };
             let record = decode_lineage(&header.payload).unwrap_or_default();
-            let continued = record.entries.first().filter(|_| record.continues_first_entry);
-            let Some(other) =
-                continued.and_then(|entry| self.find_log(LogId { incarnation: entry.get_log().0, ..header.id.log }))
-            else {
-                break;
-            };
-            index = other;
+            let Some(continued) = record.entries.first().filter(|_| record.continues_first_entry) else { break };
+            log.incarnation = continued.get_log().0;
         }
         false
     }
 
     /// Examines the last `depth` passed sequence numbers of `origin` again, for rooms that were joined since. Returns whether
     /// `depth` leaves out some that have not expired.
-    pub fn start_backfill(&mut self, origin: ServerId, depth: u32) -> bool {
+    pub fn start_backfill(&mut self, store: &mut Store, origin: ServerId, depth: u32) -> bool {
+        self.load_unexpired_logs(store, origin);
         let mut is_truncated = false;
         for index in self.list_origin_logs(origin).to_vec().into_iter().rev() {
             let state = self.edit_state(index);

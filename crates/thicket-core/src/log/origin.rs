@@ -115,23 +115,32 @@ impl Logs {
     }
 
     /// Makes a new log the current one. It takes the first value of `draw_incarnation` that leaves all its stripes unused IDs.
-    pub(super) fn start_log(&mut self, descriptor: LogDescriptor, draw_incarnation: impl FnMut() -> u32) {
+    pub(super) fn start_log(
+        &mut self,
+        store: &mut Store,
+        descriptor: LogDescriptor,
+        draw_incarnation: impl FnMut() -> u32,
+    ) {
         let (origin, stripes) = (self.server, 0..=descriptor.placement.last_stripe);
         let is_unused = |first: &u32| {
-            stripes
-                .clone()
-                .all(|stripe| self.find_log(LogId { origin, incarnation: first.wrapping_add(stripe.into()) }).is_none())
+            stripes.clone().all(|stripe| {
+                self.find_or_load_log(store, LogId { origin, incarnation: first.wrapping_add(stripe.into()) }).is_none()
+            })
         };
         let incarnation = std::iter::repeat_with(draw_incarnation).find(is_unused).expect("the iterator is endless");
-        let first = self.find_or_add_log(LogId { origin, incarnation }, descriptor);
+        let first = self.find_or_add_log(store, LogId { origin, incarnation }, descriptor);
         self.logs[first].state.lacks_header = true;
-        self.writer.current = stripes.map(|stripe| self.find_stripe(first, stripe)).collect();
+        self.writer.current = stripes.map(|stripe| self.find_stripe(store, first, stripe)).collect();
         self.writer.is_current_outdated = false;
     }
 
     /// Continues in new logs with `placement`, whose `stripe` is 0. The current log must have its header.
     pub fn change_placement(&mut self, store: &mut Store, placement: Placement, draw_incarnation: impl FnMut() -> u32) {
-        self.start_log(LogDescriptor { placement, ..self[self.get_current()].get_descriptor() }, draw_incarnation);
+        self.start_log(
+            store,
+            LogDescriptor { placement, ..self[self.get_current()].get_descriptor() },
+            draw_incarnation,
+        );
         self.write_header(store, self.get_current());
         for index in self.writer.current.clone().into_iter().skip(1) {
             self.write_message(store, index, 0, build_lineage_draft(Vec::new(), false), 0, |_| {});
@@ -186,6 +195,9 @@ impl Logs {
         store.put_value(StateKey::LastHeaderIncarnation, &self.writer.last_header_incarnation);
         store.put_value(StateKey::Checkpoints, &self.writer.checkpoints);
 
+        for &incarnation in continued.iter().chain(&checkpoints) {
+            self.find_or_load_log(store, LogId { incarnation, ..id });
+        }
         let find_log = |incarnation| self.find_log(LogId { incarnation, ..id }).map(|other| &self[other]);
         let continued = continued.and_then(find_log);
         let mut predecessors = Vec::from_iter(continued);

@@ -12,7 +12,7 @@ use crate::message::{LogId, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
 use crate::storage::{StateKey, StorageError, Store, StoredState, describe_damage};
-use crate::wire::descriptor::{LogDescriptor, Placement};
+use crate::wire::descriptor::LogDescriptor;
 
 /// The last range of a log that was covered for the rooms with this digest. It is stored after the log's state.
 #[derive(Serialize, Deserialize)]
@@ -66,20 +66,29 @@ impl Logs {
             return Err(describe_damage(format!("joined room {} was not created at run time", room.0)));
         }
         logs.rebuild_own_rooms();
-        logs.start_log(LogDescriptor { text_model: config.text_model, ..LogDescriptor::default() }, draw_incarnation);
+        logs.start_log(
+            store,
+            LogDescriptor { text_model: config.text_model, ..LogDescriptor::default() },
+            draw_incarnation,
+        );
         logs.finish_interrupted_log(store);
         Ok(logs)
     }
 
     /// Fails if a value is outside the bounds on which the arithmetic with sequence numbers and stripes relies.
-    fn restore_log(&mut self, id: LogId, state: LogState, extension: LogExtension) -> Result<(), StorageError> {
+    pub(super) fn restore_log(
+        &mut self,
+        id: LogId,
+        state: LogState,
+        extension: LogExtension,
+    ) -> Result<LogIndex, StorageError> {
         let ends = [state.shown_end, state.expired_end, state.ordered_end, state.forwarded_end, state.backfill.end];
         let ranges = state.gaps.iter().chain(&extension.unavailable);
         let mut ends = ends.into_iter().chain(state.declared_end).chain(ranges.map(|range| range.end));
         if state.known_end == OPEN_END || ends.any(|end| end > state.known_end) || !extension.placement.is_valid() {
             return Err(describe_damage(format!("{id:?} has a value out of range in {state:?} or {extension:?}")));
         }
-        let index = self.find_or_add_log(id, LogDescriptor::default());
+        let index = self.add_log(id, LogDescriptor::default());
         let log = &mut self.logs[index];
         (log.state, log.extension) = (state, extension);
         log.was_announced_at_start = log.needs_announcement();
@@ -88,7 +97,7 @@ impl Logs {
         covered.iter().for_each(|range| log.coverage.insert(range, &self.configured_rooms));
         self.cover_expired_range(index);
         self.mark_ready(index);
-        Ok(())
+        Ok(index)
     }
 
     /// Restores the coverage for the rooms of a subtree, if they are those of `tree_rooms` for the log's first tree. Without it,
@@ -120,7 +129,8 @@ impl Logs {
             }
             let coverage = RelayCoverage { digest: *digest, sequences: log.coverage.find_last_covered(rooms) };
             store.put_value(StateKey::Log(log.id), &(&log.state, coverage));
-            if !std::mem::replace(&mut log.is_saved, true) && log.extension.placement != Placement::default() {
+            log.is_archived = false;
+            if !std::mem::replace(&mut log.is_saved, true) && log.extension != LogExtension::default() {
                 self.save_extension(store, index);
             }
         }

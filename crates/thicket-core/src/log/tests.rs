@@ -59,7 +59,7 @@ impl Run {
 
     fn receive_messages(&mut self, messages: &[Arc<Message>]) {
         for message in messages {
-            let index = self.logs.find_or_add_log(message.id.log, LogDescriptor::default());
+            let index = self.logs.find_or_add_log(&mut self.store, message.id.log, LogDescriptor::default());
             self.logs.store_message(&mut self.store, index, message);
             self.logs.add_coverage(index, message.id.sequence..message.id.sequence + 1, RoomSet::get_universal());
             self.write_timeline();
@@ -69,7 +69,7 @@ impl Run {
     /// Adds the logs of `other` with their descriptors, as `Name` records do.
     fn add_logs(&mut self, other: &Self) {
         for log in &other.logs.logs {
-            self.logs.find_or_add_log(log.id, log.get_descriptor());
+            self.logs.find_or_add_log(&mut self.store, log.id, log.get_descriptor());
         }
     }
 
@@ -128,6 +128,52 @@ fn header_closes_the_previous_log_unless_a_snapshot_can_lack_it() {
         run.logs.write_header(&mut run.store, run.logs.get_current());
         assert_eq!(run.logs[run.find_origin_log(1)].is_settled(), !is_saved);
     }
+}
+
+/// Returns the origin and a reader after `count` starts of both, each with one message, and all that the origin wrote. The
+/// reader shows only the first message.
+fn run_archiving_starts(count: u8) -> (Run, Run, Vec<Arc<Message>>) {
+    let ((mut origin, mut messages), mut reader) = (run_starts(1), Run::start_reader());
+    reader.receive_messages(&messages);
+    for number in 2..=count {
+        origin.logs.set_forwarded_end(origin.logs.get_current(), 2);
+        [origin, reader] = [(ORIGIN, origin), (READER, reader)].map(|(server, mut run)| {
+            run.copy_disk();
+            run.logs.archive_logs(&mut run.store);
+            Run::start(server, number.into(), run.copy_disk())
+        });
+        let written = origin.send_text(number);
+        reader.receive_messages(&written[..1]);
+        reader.logs.add_coverage(reader.find_origin_log(number.into()), 1..2, RoomSet::get_universal());
+        messages.extend(written);
+    }
+    (origin, reader, messages)
+}
+
+#[test]
+fn archived_logs_stay_on_disk_and_still_order_the_next_message() {
+    let (mut origin, mut reader, _) = run_archiving_starts(250);
+    assert_eq!([origin.logs.count_logs(), reader.logs.count_logs()], [2, 4]);
+    reader.receive_messages(&origin.send_text(251));
+    assert_eq!(reader.describe_timeline(), "251");
+}
+
+#[test]
+fn archived_log_keeps_its_state_when_it_is_named_or_changed() {
+    let (_, mut reader, messages) = run_archiving_starts(9);
+    reader.receive_messages(&messages);
+    assert_eq!((reader.describe_timeline(), reader.logs.count_missing()), (String::new(), 0));
+
+    let (mut reader, text) = (Run::start(READER, 20, reader.copy_disk()), &messages[5]);
+    assert_eq!(reader.logs.find_log(text.id.log), None);
+    reader.logs.expire_text(&mut reader.store, text.id.log, 2, true);
+    assert!(!reader.store.storage.has_message(text.id));
+
+    let mut reader = Run::start(READER, 21, reader.copy_disk());
+    reader.logs.start_backfill(&mut reader.store, ServerId(0), 10);
+    let mut texts = Vec::from_iter(reader.describe_timeline().split(' ').map(str::to_owned));
+    texts.sort();
+    assert_eq!(texts.join(" "), "1 2 4 5 6 7 8 9");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::tree::Forest;
 use crate::wire::bits::DecodeResult;
 use crate::wire::control::{LogName, TreeRecord};
 use crate::wire::descriptor::LogDescriptor;
+use crate::wire::lineage::Succession;
 
 /// The peer on this link is a child, and is in `CHILD_ROOM` only.
 const CHILD: LinkId = LinkId(0);
@@ -36,7 +37,7 @@ impl Fixture {
         let (now, config) = (network.now, &network.configs[0]);
         let mut store = Store { error: None, storage: MemoryStorage::default() };
         let mut logs = Logs::load(config, &StoredState::load(&mut store).unwrap(), &mut store, || 1).unwrap();
-        let log = logs.find_or_add_log(LOG, LogDescriptor::default());
+        let log = logs.find_or_add_log(&mut store, LOG, LogDescriptor::default());
         for &(sequence, room) in messages {
             let (kind, priority, payload) = (MessageKind::Text, Priority::Normal, vec![1].into());
             let draft = Draft { room, kind, priority, user: "amina".into(), payload };
@@ -161,10 +162,32 @@ fn gap_lists_only_unstored_messages_and_precedes_all_answers() {
 }
 
 #[test]
+fn successor_names_a_log_only_if_it_rebuilds_the_header() {
+    for text_model in [LogDescriptor::default().text_model, 77] {
+        let (mut fixture, succession) = (Fixture::new(&[]), Succession { incarnation: 2, end: 9, is_final: true });
+        let id = MessageId { log: LogId { incarnation: 2, ..LOG }, sequence: 0 };
+        let payload = succession.build_header(LOG.incarnation, LogDescriptor::default());
+        let header = Draft::from_lineage(payload).into_message(id, 0, text_model);
+        let descriptor = LogDescriptor { text_model, ..LogDescriptor::default() };
+        fixture.log = fixture.logs.find_or_add_log(&mut fixture.store, id.log, descriptor);
+        fixture.logs.store_message(&mut fixture.store, fixture.log, &Arc::new(header.clone()));
+        let record = fixture.review_log().remove(0);
+        if descriptor != LogDescriptor::default() {
+            assert_eq!(record, LogRecord::Name { log: id.log, descriptor });
+            continue;
+        }
+        assert_eq!(record, LogRecord::Successor { predecessor: LogName { is_own: false, ..CHILD_NAME }, succession });
+        let resolved = fixture
+            .call(|replicator, view| replicator.peers[&CHILD].session.resolve_successor(view, CHILD_NAME, succession));
+        assert_eq!(resolved, Ok((header, descriptor)));
+    }
+}
+
+#[test]
 fn origin_declares_lost_only_what_has_no_known_copy() {
     let mut fixture = Fixture::new(&[]);
     let own_log = LogId { origin: ServerId(0), incarnation: 7 };
-    fixture.log = fixture.logs.find_or_add_log(own_log, LogDescriptor::default());
+    fixture.log = fixture.logs.find_or_add_log(&mut fixture.store, own_log, LogDescriptor::default());
     fixture.logs.raise_known_end(fixture.log, 3);
     fixture.review_log();
     fixture.advance_searches(1.0);

@@ -8,7 +8,7 @@ use super::tuning::{RECENT_MINUTES, SHORT_OUTAGE_MINUTES};
 use crate::config::Config;
 use crate::link::Links;
 use crate::log::{LogIndex, Logs};
-use crate::message::{LinkId, Message};
+use crate::message::{LinkId, Message, MessageId};
 use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
 use crate::storage::Store;
@@ -60,7 +60,11 @@ impl View<'_> {
     }
 
     pub fn is_stored(&self, log: LogIndex, sequence: u32) -> bool {
-        !self.read_messages(log, sequence..sequence.saturating_add(1), 1).is_empty()
+        self.has_message(MessageId { log: self.logs[log].id, sequence })
+    }
+
+    pub fn has_message(&self, id: MessageId) -> bool {
+        self.messages.0.borrow_mut().read_message(id).is_some()
     }
 
     pub fn find_unstored(&self, log: LogIndex, sequences: &RangeSet) -> RangeSet {

@@ -1,13 +1,14 @@
 //! A store in memory, for the simulator and for tests.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::relations::TargetIndex;
+use super::undo_map::UndoMap;
 use super::{Account, AcknowledgementState, Order, Relation, StateEntry, Storage, StorageError, StoredAcknowledgement};
 use crate::message::{Delivery, Gap, LogId, Message, MessageId, RoomId};
 
@@ -36,12 +37,12 @@ pub struct MemoryStorage {
     pub is_full: bool,
     /// The local accounts by name. They are not part of any transaction.
     pub accounts: BTreeMap<String, Account>,
-    directory: BTreeMap<Vec<u8>, Vec<u8>>,
-    /// The previous value of each directory entry that the open transaction has written.
-    directory_undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    directory: UndoMap<Vec<u8>>,
+    archived_logs: UndoMap<LogId>,
     /// The messages that were shown in each room that is not configured. A rollback or a deletion leaves stale IDs.
     shown_by_room: FxHashMap<RoomId, Vec<MessageId>>,
-    state: FxHashMap<Bytes, Bytes>,
+    /// A deleted key has the value `None`.
+    state: FxHashMap<Bytes, Option<Bytes>>,
     /// The rows of each log, in ascending order of sequence.
     logs: FxHashMap<LogId, Vec<Row>>,
     timeline: Vec<TimelineEntry>,
@@ -50,7 +51,7 @@ pub struct MemoryStorage {
     /// The values of `last_ranks` that the open transaction has replaced, oldest first.
     replaced_ranks: Vec<(RoomId, u64)>,
     /// The writes that are not in `state` yet, oldest first.
-    recent_state: Vec<(Bytes, Bytes)>,
+    recent_state: Vec<(Bytes, Option<Bytes>)>,
     committed_state_length: usize,
     uncommitted_messages: Vec<MessageId>,
     uncommitted_deletions: Vec<Row>,
@@ -108,13 +109,27 @@ fn find_first_row(rows: &[Row], sequence: u32) -> usize {
 impl Storage for MemoryStorage {
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
         let entries = self.state.iter().chain(self.recent_state.iter().map(|(key, value)| (key, value)));
-        let sorted: BTreeMap<_, _> = entries.map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
-        Ok(sorted.into_iter().collect())
+        let sorted: BTreeMap<_, _> = entries.map(|(key, value)| (key.to_vec(), value.as_ref())).collect();
+        Ok(sorted.into_iter().filter_map(|(key, value)| Some((key, value?.to_vec()))).collect())
     }
 
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
-        self.recent_state.push((Bytes::from_slice(key), Bytes::from_slice(value)));
+        self.recent_state.push((Bytes::from_slice(key), Some(Bytes::from_slice(value))));
         Ok(())
+    }
+
+    fn delete_state(&mut self, key: &[u8]) -> Result<(), StorageError> {
+        self.recent_state.push((Bytes::from_slice(key), None));
+        Ok(())
+    }
+
+    fn put_archived_log(&mut self, log: LogId, value: &[u8]) -> Result<(), StorageError> {
+        self.archived_logs.put_value(log, Some(value));
+        Ok(())
+    }
+
+    fn read_archived_logs(&mut self, logs: RangeInclusive<LogId>) -> Result<Vec<(LogId, Vec<u8>)>, StorageError> {
+        Ok(self.archived_logs.list_entries(logs))
     }
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
@@ -218,15 +233,11 @@ impl Storage for MemoryStorage {
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {
-        Ok(self.directory.clone().into_iter().collect())
+        Ok(self.directory.list_entries(..))
     }
 
     fn put_directory_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), StorageError> {
-        let previous = match value {
-            Some(value) => self.directory.insert(key.to_vec(), value.to_vec()),
-            None => self.directory.remove(key),
-        };
-        self.directory_undo_log.push((key.to_vec(), previous));
+        self.directory.put_value(key.to_vec(), value);
         Ok(())
     }
 
@@ -246,7 +257,8 @@ impl Storage for MemoryStorage {
     fn commit(&mut self) -> Result<(), StorageError> {
         let has_writes = self.recent_state.len() > self.committed_state_length
             || !self.uncommitted_messages.is_empty()
-            || !self.directory_undo_log.is_empty()
+            || self.directory.has_writes()
+            || self.archived_logs.has_writes()
             || !self.uncommitted_deletions.is_empty()
             || !self.replaced_messages.is_empty()
             || self.relations.has_writes()
@@ -260,7 +272,8 @@ impl Storage for MemoryStorage {
         }
         self.committed_state_length = self.recent_state.len();
         self.uncommitted_messages.clear();
-        self.directory_undo_log.clear();
+        self.directory.commit();
+        self.archived_logs.commit();
         self.replaced_ranks.clear();
         self.replaced_messages.clear();
         self.relations.commit();
@@ -274,12 +287,8 @@ impl Storage for MemoryStorage {
     }
 
     fn roll_back(&mut self) {
-        while let Some((key, previous)) = self.directory_undo_log.pop() {
-            match previous {
-                Some(value) => self.directory.insert(key, value),
-                None => self.directory.remove(&key),
-            };
-        }
+        self.directory.roll_back();
+        self.archived_logs.roll_back();
         self.recent_state.truncate(self.committed_state_length);
         self.last_ranks.extend(self.replaced_ranks.drain(..).rev());
         while let Some(row) = self.uncommitted_deletions.pop() {

@@ -5,8 +5,9 @@ mod latched;
 mod memory;
 mod relations;
 mod state;
+mod undo_map;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 pub use account::{ACCOUNT_ID_BITS, Account, AccountId};
@@ -36,7 +37,17 @@ pub trait Storage {
     /// Returns the latest value of every key, in ascending order of key.
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError>;
 
+    /// The first byte of `key` is below 255.
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError>;
+
+    /// Does nothing if `key` has no value.
+    fn delete_state(&mut self, key: &[u8]) -> Result<(), StorageError>;
+
+    /// Stores the state of a complete log, which [`Self::load_state`] does not return.
+    fn put_archived_log(&mut self, log: LogId, value: &[u8]) -> Result<(), StorageError>;
+
+    /// Returns the latest values of [`Self::put_archived_log`] within `logs`, in ascending order of ID.
+    fn read_archived_logs(&mut self, logs: RangeInclusive<LogId>) -> Result<Vec<(LogId, Vec<u8>)>, StorageError>;
 
     /// Returns `false`, and changes nothing, if a message with this ID is stored already.
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError>;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,22 @@ impl Store {
             let bytes = postcard::to_extend(value, bytes).map_err(describe_damage)?;
             storage.put_state(&bytes[..key_length], &bytes[key_length..])
         });
+    }
+
+    /// Replaces the values of `log` that a start loads by `value`, which [`Self::read_archived_logs`] returns.
+    pub fn archive_log(&mut self, log: LogId, value: &impl Serialize) {
+        self.run_operation(|storage| {
+            for key in [StateKey::Log(log), StateKey::LogExtension(log)] {
+                storage.delete_state(&postcard::to_extend(&key, Vec::new()).map_err(describe_damage)?)?;
+            }
+            storage.put_archived_log(log, &postcard::to_extend(value, Vec::new()).map_err(describe_damage)?)
+        });
+    }
+
+    pub fn read_archived_logs<T: DeserializeOwned>(&mut self, logs: RangeInclusive<LogId>) -> Vec<(LogId, T)> {
+        let decode_value =
+            |(log, bytes): (_, Vec<u8>)| Ok((log, postcard::from_bytes(&bytes).map_err(describe_damage)?));
+        self.run_operation(|storage| storage.read_archived_logs(logs)?.into_iter().map(decode_value).collect())
     }
 }
 

@@ -161,7 +161,9 @@ impl BatchCoder {
                 log: LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? },
                 descriptor: LogDescriptor::decode(reader)?,
             },
-            type_code::SUCCESSOR => LogRecord::Successor { predecessor: self.read_name(reader)?, succession: Succession::decode(reader)? },
+            type_code::SUCCESSOR => {
+                LogRecord::Successor { predecessor: self.read_name(reader)?, succession: Succession::decode(reader)? }
+            }
             type_code::CANCEL => LogRecord::Cancel { stream: self.read_stream(reader)? },
             type_code::SUMMARY..=type_code::CONFIRM
             | type_code::ABSENT

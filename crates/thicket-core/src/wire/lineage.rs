@@ -55,7 +55,11 @@ impl Succession {
     }
 
     pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
-        Ok(Self { incarnation: reader.read_bits(32)?, end: read_sequence(reader, 4, 0)?, is_final: reader.read_flag()? })
+        Ok(Self {
+            incarnation: reader.read_bits(32)?,
+            end: read_sequence(reader, 4, 0)?,
+            is_final: reader.read_flag()?,
+        })
     }
 }
 

@@ -66,7 +66,7 @@ async fn flag_is_set_if_event_receiver_lags() {
     let (context, id) = (hq.get_context(), id.parse().unwrap());
     let overflow_events = async || {
         let relay = deployment.start_server("relay").await;
-        let is_forwarded = async || context.node.inspect(move |node, _| node.is_forwarded(id)).await.unwrap();
+        let is_forwarded = async || context.node.call(move |node, _| node.is_forwarded(id)).await.unwrap();
         wait_until("the acknowledgement", is_forwarded).await;
         relay.stop().await.unwrap();
 

@@ -236,7 +236,8 @@ impl DelayTracer {
             // An earlier message can wait in a backlog, without being sent, for longer than the settling time.
             let mut earlier_offers_us =
                 self.last_offers_us[usize::from(id.log.origin.0)].iter().take(id.sequence as usize);
-            let is_earlier_arrival = |&(time_us, Reverse(sequence)): &(u64, Reverse<u32>)| time_us == now_us && sequence < id.sequence;
+            let is_earlier_arrival =
+                |&(time_us, Reverse(sequence)): &(u64, Reverse<u32>)| time_us == now_us && sequence < id.sequence;
             let may_be_held = trace.has_recent_predecessor
                 || !can_show_log
                 || self.record_arrivals.get(&(node, id.log)).is_some_and(is_earlier_arrival)

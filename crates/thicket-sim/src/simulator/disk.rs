@@ -2,14 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use thicket_core::{
-    Delivery, Gap, LogId, MemoryStorage, Message, MessageId, MessageKind, Order, Relation, StateEntry, Storage, StorageError,
-    StoredAcknowledgement,
+    Delivery, Gap, LogId, MemoryStorage, Message, MessageId, MessageKind, Order, Relation, StateEntry, Storage,
+    StorageError, StoredAcknowledgement,
 };
 
 use super::gaps::SEARCH_PERIOD_US;
@@ -34,6 +34,18 @@ impl Storage for Disk {
 
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
         self.contents.put_state(key, value)
+    }
+
+    fn delete_state(&mut self, key: &[u8]) -> Result<(), StorageError> {
+        self.contents.delete_state(key)
+    }
+
+    fn put_archived_log(&mut self, log: LogId, value: &[u8]) -> Result<(), StorageError> {
+        self.contents.put_archived_log(log, value)
+    }
+
+    fn read_archived_logs(&mut self, logs: RangeInclusive<LogId>) -> Result<Vec<(LogId, Vec<u8>)>, StorageError> {
+        self.contents.read_archived_logs(logs)
     }
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {

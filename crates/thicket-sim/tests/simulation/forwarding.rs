@@ -77,10 +77,10 @@ fn origin_that_restarts_before_acknowledgement_learns_that_message_was_forwarded
         let events = EventLog::attach_to(&mut simulator);
         run_until_second(&mut simulator, SEND_S + 99.0);
         let id = events.find_shown_id(1 - origin).unwrap();
-        assert!(!simulator.get_node(origin).unwrap().is_forwarded(id));
+        assert!(!simulator.call_node(origin, |core, _| core.is_forwarded(id)).unwrap().unwrap());
 
         run_until_second(&mut simulator, SEND_S + 400.0);
-        assert!(simulator.get_node(origin).unwrap().is_forwarded(id));
+        assert!(simulator.call_node(origin, |core, _| core.is_forwarded(id)).unwrap().unwrap());
         assert!(events.find_time_s(origin, |event| *event == Event::Forwarded(id)).is_some());
         assert_convergence(simulator);
     }

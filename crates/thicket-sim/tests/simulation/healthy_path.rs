@@ -88,7 +88,9 @@ fn fetch_of_offered_messages_does_not_throttle_link() {
         (0..2).for_each(|node| add_modem(&mut scenario, node, 1200));
         // If the origin is the root of its tree, nobody requests this room.
         scenario.rooms[EVEN_NODES_ROOM].nodes = vec![origin];
-        (0..60).for_each(|_| scenario.add_room_message(START_S, origin, EVEN_NODES_ROOM, Priority::Normal, "a local report"));
+        (0..60).for_each(|_| {
+            scenario.add_room_message(START_S, origin, EVEN_NODES_ROOM, Priority::Normal, "a local report")
+        });
         scenario.add_message(START_S + 25.0, origin, &"x".repeat(2000));
         let options = SimulatorOptions { tree_count: 2, ..build_options() };
         assert_convergence(Simulator::new(&scenario, options).unwrap());

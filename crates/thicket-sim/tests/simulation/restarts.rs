@@ -56,6 +56,43 @@ fn wiped_server_is_hardly_slower_for_an_origin_with_1000_starts() {
     assert_at_most(restarted_s, steady_s + 200.0);
 }
 
+/// Returns a chain of three servers, whose last restarts `start_count` times, once a minute, and sends a message in each start.
+fn build_restarting_chain(start_count: usize) -> Scenario {
+    let mut scenario = build_chain(3, 1200);
+    for index in 0..start_count {
+        let at_s = START_S + 60.0 * index as f64;
+        scenario.add_node_fault(at_s, Some(5.0), 2, NodeFault::Kill);
+        scenario.add_message(at_s + 35.0, 2, &format!("report {index}"));
+    }
+    scenario
+}
+
+#[test]
+fn heap_does_not_grow_with_the_starts_of_an_origin() {
+    let scenario = build_restarting_chain(2700);
+    let [initial_bytes, final_bytes] = [1000.0, 2700.0].map(|start_count| {
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S + 60.0 * start_count - 1.0);
+        assert!(simulator.get_disk(0).contents.get_timeline().len() as f64 > 0.99 * start_count);
+        [0, 1, 2].map(|node| -allocation_counter::measure(|| simulator.stop_node(node)).bytes_current as f64)
+    });
+    // A server that keeps running frees its logs after each 1,024 starts, so the first sample is near its maximum.
+    (0..3).for_each(|node| assert_at_most(final_bytes[node], initial_bytes[node] + 8000.0));
+}
+
+#[test]
+fn wiped_servers_get_their_history_from_archived_logs() {
+    let (mut scenario, end_s) = (build_restarting_chain(40), START_S + 2400.0);
+    for (round, node) in (0..3).flat_map(|round| (0..3).map(move |node| (round, node))) {
+        scenario.add_node_fault(end_s + 100.0 * f64::from(round), Some(5.0), node, NodeFault::Kill);
+    }
+    scenario.add_node_fault(end_s + 600.0, Some(5.0), 2, NodeFault::Wipe);
+    scenario.add_node_fault(end_s + 600.0, Some(5.0), 1, NodeFault::Wipe);
+    scenario.add_message(end_s + 1200.0, 2, "new");
+    let (result, _) = run_scenario(&scenario);
+    assert_eq!((result.lost_with_origin_disk, result.recovered_out_of_order), (0, 0));
+}
+
 /// Returns a grid of 36 servers under load.
 fn build_loaded_grid() -> Scenario {
     let right = (0..36).filter(|node| node % 6 < 5).map(|node| (node, node + 1));

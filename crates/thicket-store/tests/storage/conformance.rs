@@ -31,6 +31,26 @@ fn state_has_latest_values_in_key_order() {
 }
 
 #[test]
+fn archived_logs_are_read_by_range_and_are_not_part_of_the_state() {
+    check_both_stores(|storage| {
+        let logs = [(1, u32::MAX), (256, 0), (256, 300), (257, 0)]
+            .map(|(origin, incarnation)| LogId { origin: ServerId(origin), incarnation });
+        storage.put_state(&[2], b"state").unwrap();
+        logs.iter().for_each(|&log| storage.put_archived_log(log, b"old").unwrap());
+        storage.commit().unwrap();
+        storage.delete_state(&[2]).unwrap();
+        storage.put_archived_log(logs[2], b"new").unwrap();
+        assert_eq!(storage.load_state().unwrap(), []);
+        let expected = [(logs[1], b"old".to_vec()), (logs[2], b"new".to_vec())];
+        assert_eq!(storage.read_archived_logs(logs[1]..=logs[2]).unwrap(), expected);
+
+        storage.roll_back();
+        assert_eq!(storage.load_state().unwrap(), [(vec![2], b"state".to_vec())]);
+        assert_eq!(storage.read_archived_logs(logs[2]..=logs[2]).unwrap(), [(logs[2], b"old".to_vec())]);
+    });
+}
+
+#[test]
 fn read_is_ordered_and_respects_range_and_limit() {
     check_both_stores(|storage| {
         for sequence in [9, 1, 5, 3] {
@@ -168,7 +188,7 @@ prop_compose! {
 
 fn generate_operation() -> impl Strategy<Value = Operation> {
     let delivery = select(&[Delivery::InOrder, Delivery::Recovered, Delivery::History][..]);
-    let key = prop::collection::vec(select(&[0, 255][..]), 0..3);
+    let key = prop::collection::vec(select(&[0, 254][..]), 0..3);
     prop_oneof![
         2 => (key, any::<Vec<u8>>()).prop_map(|(key, value)| Operation::PutState(key, value)),
         6 => generate_message().prop_map(Operation::Insert),

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -34,6 +34,7 @@ pub fn build_draft(index: usize) -> Draft {
 /// One origin's view: its own protocol state, and the shared database for its messages.
 struct OriginStorage {
     state: BTreeMap<Vec<u8>, Vec<u8>>,
+    archived_logs: BTreeMap<LogId, Vec<u8>>,
     database: Rc<RefCell<SqliteStorage>>,
 }
 
@@ -45,6 +46,20 @@ impl Storage for OriginStorage {
     fn put_state(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
         self.state.insert(key.to_vec(), value.to_vec());
         Ok(())
+    }
+
+    fn delete_state(&mut self, key: &[u8]) -> Result<(), StorageError> {
+        self.state.remove(key);
+        Ok(())
+    }
+
+    fn put_archived_log(&mut self, log: LogId, value: &[u8]) -> Result<(), StorageError> {
+        self.archived_logs.insert(log, value.to_vec());
+        Ok(())
+    }
+
+    fn read_archived_logs(&mut self, logs: RangeInclusive<LogId>) -> Result<Vec<(LogId, Vec<u8>)>, StorageError> {
+        Ok(self.archived_logs.range(logs).map(|(&log, value)| (log, value.clone())).collect())
     }
 
     fn insert_message(&mut self, message: &Arc<Message>) -> Result<bool, StorageError> {
@@ -154,7 +169,8 @@ pub fn write_history(data_directory: &Path, roster: &Roster, message_count: usiz
         node.commit(now)?;
         Ok(node)
     };
-    let create_storage = |_| OriginStorage { state: BTreeMap::new(), database: database.clone() };
+    let create_storage =
+        |_| OriginStorage { state: BTreeMap::new(), archived_logs: BTreeMap::new(), database: database.clone() };
     let mut storages: Vec<_> = roster.servers.iter().skip(FIRST_ORIGIN.into()).map(create_storage).collect();
     for _ in 0..start_count {
         let mut nodes = storages.into_iter().zip(FIRST_ORIGIN..).map(start_node).collect::<Result<Vec<_>>>()?;

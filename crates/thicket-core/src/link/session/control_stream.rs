@@ -60,7 +60,9 @@ impl ControlSender {
             record.is_advisory()
                 || matches!(
                     record,
-                    Record::Log(LogRecord::Name { .. } | LogRecord::Successor { .. }) | Record::Tree(_, TreeRecord::Root(_)) | Record::Congestion(_)
+                    Record::Log(LogRecord::Name { .. } | LogRecord::Successor { .. })
+                        | Record::Tree(_, TreeRecord::Root(_))
+                        | Record::Congestion(_)
                 )
         };
         self.records.iter().rposition(|record| !is_announcement(record)).map_or(0, |index| index + 1)

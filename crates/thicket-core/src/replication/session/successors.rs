@@ -16,7 +16,8 @@ impl Session {
         let &[incarnation] = view.logs[log].state.predecessors.as_slice() else { return None };
         let predecessor = *self.names.get(&view.logs.find_log(LogId { incarnation, ..view.logs[log].id })?)?;
         let header = view.read_messages(log, 0..1, 1).pop().filter(|_| !view.logs[log].is_settled())?;
-        let LineageEntry::Predecessor { end, is_final, .. } = decode_lineage(&header.payload).ok()?.entries.pop()? else {
+        let LineageEntry::Predecessor { end, is_final, .. } = decode_lineage(&header.payload).ok()?.entries.pop()?
+        else {
             return None;
         };
         let succession = Succession { incarnation: header.id.log.incarnation, end, is_final };
