@@ -134,6 +134,8 @@ pub const ALTERNATION_S: f64 = 600.0;
 /// A run of losses in both directions adds 1 to that suspicion, and each delivery of content multiplies it by the decay.
 pub const COLLISION_THRESHOLD: f64 = 1.5;
 pub const COLLISION_DECAY: f64 = 0.75;
+/// With fewer deliveries for each loss while the stations take turns, the losses are not taken for collisions.
+pub const MIN_DELIVERIES_PER_ALTERNATING_LOSS: usize = 3;
 /// Losses count as simultaneous within this many response timeouts.
 pub const COLLISION_TIMEOUTS: f64 = 4.0;
 /// A station that hears no reply waits for one turn of its peer, and for a random time of up to this many more.

@@ -17,6 +17,8 @@ pub struct Turns {
     needs_turnaround: bool,
     collision_suspicion: f64,
     alternating_until: Instant,
+    /// Decaying counts of the frames with content that were delivered and lost while the stations alternated.
+    alternating_counts: [usize; 2],
     /// When an alternating station stops waiting for the peer's frame.
     reply_deadline: Instant,
 }
@@ -30,6 +32,7 @@ impl Turns {
             needs_turnaround: false,
             collision_suspicion: 0.0,
             alternating_until: now,
+            alternating_counts: [0; 2],
             reply_deadline: now,
         }
     }
@@ -43,7 +46,7 @@ impl Turns {
     }
 
     /// Records the frames with content that one acknowledgement resolves. `has_reverse_loss` if the peer's were lost at that time too.
-    /// Returns whether the stations start to alternate.
+    /// Returns whether the stations start to alternate, and can expect that to end the losses.
     pub fn record_outcomes(
         &mut self,
         now: Instant,
@@ -57,7 +60,13 @@ impl Turns {
         if is_suspected {
             (self.alternating_until, self.collision_suspicion) = (now.add_seconds(ALTERNATION_S), 0.0);
         }
-        is_suspected && !was_alternating
+        let [delivered_sum, lost_sum] = self.alternating_counts;
+        if was_alternating {
+            self.alternating_counts = [delivered_sum + delivered_count, lost_sum + lost_count];
+        } else if is_suspected {
+            self.alternating_counts = self.alternating_counts.map(|count| count.div_ceil(2));
+        }
+        is_suspected && !was_alternating && lost_sum * MIN_DELIVERIES_PER_ALTERNATING_LOSS <= delivered_sum
     }
 
     /// Makes an alternating station wait for the reply to the frame that it has just offered. `random` is from 0 to 1.
@@ -95,6 +104,23 @@ impl Turns {
             // The peer's lost frames took airtime too, and the margin lets a queue drain.
             let wait_s = (turn_s + path.get_turnaround_s()) * (YIELD_MARGIN + path.get_loss());
             self.busy_until = self.busy_until.add_seconds(wait_s).min(self.yield_deadline);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn losses_count_as_collisions_only_if_the_last_alternation_ended_them() {
+        for (alternating_counts, expected) in [([9, 1], true), ([5, 5], false)] {
+            let (start, mut turns) = (Instant::default(), Turns::new(Instant::default()));
+            assert!((0..2).any(|_| turns.record_outcomes(start, [0, 2], true)));
+            turns.record_outcomes(start.add_seconds(1.0), alternating_counts, false);
+            let later = start.add_seconds(2.0 * ALTERNATION_S);
+            assert_eq!((0..2).any(|_| turns.record_outcomes(later, [0, 2], true)), expected);
+            assert!(turns.is_alternating(later));
         }
     }
 }
