@@ -80,7 +80,6 @@ impl Engine {
             self.replicator.get_session_mut(link).zip(self.links[link].session.as_ref())
         {
             session.decompressor.settle_frames(link_session.get_first_unresolved_received());
-            session.clock_decoder.settle_frames(link_session.get_first_unresolved_received());
         }
         Ok(())
     }

@@ -212,7 +212,7 @@ impl Hints {
                 HintCode::Typing(room) => HintKind::Typing(resolve_room(view, link, room)?),
                 HintCode::Presence(presence) => HintKind::Presence(presence),
             };
-            let hint = Hint { origin, user: session.decompressor.decode_user(origin, user)?, kind, recipients };
+            let hint = Hint { origin, user: session.decompressor.users.decode_user(origin, user)?, kind, recipients };
             let (suppliers, _) = view.forest.find_suppliers(view.config.federation.get_tree(origin, 0), origin);
             if suppliers.first() == Some(&link) {
                 shown.extend(self.accept_hint(view, hint, age_steps, Some(link)));

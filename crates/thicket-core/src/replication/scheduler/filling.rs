@@ -268,7 +268,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             let encode_room = |room| {
                 RoomCode::from_room(&view.config.federation, room, |room| view.forest.find_peer_room_index(link, room))
             };
-            let clock_code = compressor.room_clocks.encode_clock(writer.frame.number, message);
+            let clock_code = compressor.encode_clock(writer.frame.number, message);
             let origin = message.id.log.origin;
             let body =
                 Body::from_message(message, encode_room, |name| compressor.encode_user(origin, name), clock_code);
@@ -285,8 +285,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         {
             return false;
         }
-        compressor.record_item(writer.frame.number, stream, sequences.end);
-        message.iter().for_each(|message| compressor.room_clocks.record_item(writer.frame.number, message));
+        compressor.record_item(writer.frame.number, stream, sequences.end, message.as_deref());
 
         let channel = self.subscriptions.get_channel(key.log);
         if let Some(message) = message {

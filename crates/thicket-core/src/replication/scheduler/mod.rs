@@ -154,9 +154,13 @@ impl Scheduler {
                 match item {
                     SentItem::Answer { answer, is_live, .. } if is_lost => lost_answers.push((answer, is_live)),
                     SentItem::Answer { answer, defined_user, .. } => {
-                        session.compressor.acknowledge_item(answer.stream, answer.sequences.end, defined_user);
+                        session.compressor.acknowledge_item(
+                            answer.stream,
+                            answer.sequences.end,
+                            answer.message.as_deref(),
+                            defined_user,
+                        );
                         if let Some(message) = answer.message {
-                            session.compressor.room_clocks.acknowledge_item(&message);
                             subscriptions.record_delivery(view, session, answer.key.log, message.id.sequence);
                         }
                     }

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::room_clocks::ClockEncoder;
+use super::references::{ReceivedReferences, SentReference};
 use crate::log::LogIndex;
-use crate::message::ServerId;
+use crate::message::{Message, RoomId, ServerId};
 use crate::range_set::OPEN_END;
 use crate::wire::bits::{DecodeError, DecodeResult, check_below};
 use crate::wire::frame::expand_number;
 use crate::wire::item::{ContextCode, ItemContext, NEAR_MINUTE_BITS, START_WINDOWS, StartCode, UserCode};
+use crate::wire::room_clock::{ClockCode, is_clock_reference};
 use crate::wire::user_table::{MAX_USER_COUNT, UserKey, UserTable};
 
 /// What an `Open` record defines.
@@ -40,19 +41,11 @@ impl FrameContext {
     }
 }
 
-struct SentStream {
-    target: StreamTarget,
-    /// The highest end of any acknowledged item, of any item, and of any item in frame `last_frame`.
-    acknowledged_end: u32,
-    sent_end: u32,
-    last_frame_end: u32,
-    last_frame: u64,
-}
-
 #[derive(Default)]
 pub struct Compressor {
-    pub room_clocks: ClockEncoder,
-    streams: Vec<SentStream>,
+    /// Each stream, with the reference for the starts of its items.
+    streams: Vec<(StreamTarget, SentReference)>,
+    room_clocks: FxHashMap<RoomId, SentReference>,
     context: FrameContext,
     acknowledged_context: Option<FrameContext>,
     users: UserTable,
@@ -62,7 +55,7 @@ pub struct Compressor {
 
 impl Compressor {
     pub fn add_stream(&mut self, target: StreamTarget) {
-        self.streams.push(SentStream { target, acknowledged_end: 0, sent_end: 0, last_frame_end: 0, last_frame: 0 });
+        self.streams.push((target, SentReference::default()));
     }
 
     pub fn get_stream_count(&self) -> usize {
@@ -70,7 +63,7 @@ impl Compressor {
     }
 
     pub fn get_target(&self, stream: u32) -> DecodeResult<StreamTarget> {
-        Ok(self.streams[check_below("stream", stream, self.streams.len())? as usize].target)
+        Ok(self.streams[check_below("stream", stream, self.streams.len())? as usize].0)
     }
 
     pub fn encode_context(&mut self, minute: u32) -> (FrameContext, ContextCode) {
@@ -88,15 +81,19 @@ impl Compressor {
     }
 
     pub fn encode_start(&self, frame: u64, stream: u32, start: u32) -> StartCode {
-        let stream = &self.streams[stream as usize];
-        let certain_end =
-            stream.acknowledged_end.max(if stream.last_frame == frame { stream.last_frame_end } else { 0 });
-        StartCode::Window(START_WINDOWS.find_code(start, certain_end..=stream.sent_end))
+        StartCode::Window(START_WINDOWS.find_code(start, self.streams[stream as usize].1.get_bounds(frame)))
     }
 
-    pub fn record_item(&mut self, frame: u64, stream: u32, end: u32) {
-        let stream = &mut self.streams[stream as usize];
-        (stream.sent_end, stream.last_frame_end, stream.last_frame) = (stream.sent_end.max(end), end, frame);
+    pub fn encode_clock(&self, frame: u64, message: &Message) -> ClockCode {
+        let references = self.room_clocks.get(&message.room).map_or(0..=0, |clock| clock.get_bounds(frame));
+        ClockCode::from_clock(message.room_clock, references)
+    }
+
+    pub fn record_item(&mut self, frame: u64, stream: u32, end: u32, message: Option<&Message>) {
+        self.streams[stream as usize].1.record_item(frame, end);
+        if let Some(message) = message.filter(|message| is_clock_reference(message)) {
+            self.room_clocks.entry(message.room).or_default().record_item(frame, message.room_clock);
+        }
     }
 
     pub fn encode_user(&mut self, origin: ServerId, name: &Arc<str>) -> UserCode {
@@ -121,29 +118,36 @@ impl Compressor {
     }
 
     /// `defined_user` is the entry that the item's user code defines.
-    pub fn acknowledge_item(&mut self, stream: u32, end: u32, defined_user: Option<UserKey>) {
-        let stream = &mut self.streams[stream as usize];
-        stream.acknowledged_end = stream.acknowledged_end.max(end);
+    pub fn acknowledge_item(
+        &mut self,
+        stream: u32,
+        end: u32,
+        message: Option<&Message>,
+        defined_user: Option<UserKey>,
+    ) {
+        self.streams[stream as usize].1.acknowledge_item(end);
+        if let Some(message) = message.filter(|message| is_clock_reference(message)) {
+            self.room_clocks.entry(message.room).or_default().acknowledge_item(message.room_clock);
+        }
         self.acknowledged_users.extend(defined_user);
     }
 }
 
 #[derive(Default)]
 pub struct Decompressor {
-    /// Each stream, with the highest end of its items in the frames before every frame that can still arrive.
-    streams: Vec<(StreamTarget, u32)>,
+    streams: Vec<StreamTarget>,
     streams_by_target: FxHashMap<StreamTarget, u32>,
-    /// The frame number, the stream and the end of each later item.
-    recent_items: Vec<(u64, u32, u32)>,
+    stream_ends: ReceivedReferences<u32>,
+    pub room_clocks: ReceivedReferences<RoomId>,
     /// Frame numbers and contexts in ascending order, from the last frame before every frame that can still arrive.
     contexts: VecDeque<(u64, FrameContext)>,
-    users: FxHashMap<UserKey, Arc<str>>,
+    pub users: UserDecoder,
 }
 
 impl Decompressor {
     pub fn add_stream(&mut self, target: StreamTarget) -> u32 {
         let stream = self.streams.len() as u32;
-        self.streams.push((target, 0));
+        self.streams.push(target);
         self.streams_by_target.insert(target, stream);
         stream
     }
@@ -163,7 +167,7 @@ impl Decompressor {
 
     /// `stream` is less than the `stream_count` of a decoded context.
     pub fn get_target(&self, stream: u32) -> StreamTarget {
-        self.streams[stream as usize].0
+        self.streams[stream as usize]
     }
 
     pub fn decode_context(&mut self, frame: u64, code: ContextCode) -> DecodeResult<FrameContext> {
@@ -191,41 +195,44 @@ impl Decompressor {
         code: StartCode,
         skipped_count: u32,
     ) -> DecodeResult<(u32, u32)> {
-        let earlier_items = self.recent_items.iter().filter(|item| item.0 <= frame && item.1 == stream);
-        let base = earlier_items.fold(self.streams[stream as usize].1, |base, item| base.max(item.2));
+        let base = self.stream_ends.get_reference(frame, stream);
         let start = match code {
             StartCode::Window(code) => {
                 check_below("start", START_WINDOWS.expand_code(code, base).cast_unsigned(), OPEN_END as usize)?
             }
-            StartCode::Continued => self.recent_items.last().map_or(0, |item| item.2),
+            StartCode::Continued => self.stream_ends.get_last_value(),
         };
         let last = check_below("sequence", u64::from(start) + u64::from(skipped_count), OPEN_END as usize - 2)?;
-        self.recent_items.push((frame, stream, last + 1));
+        self.stream_ends.record_item(frame, stream, last + 1);
         Ok((start, last))
-    }
-
-    pub fn decode_user(&mut self, origin: ServerId, code: UserCode) -> DecodeResult<Arc<str>> {
-        match code {
-            UserCode::Index(index) => {
-                let name = self.users.get(&UserKey::new(origin, index)).cloned();
-                name.ok_or(DecodeError::InvalidValue { field: "user index", value: index.into() })
-            }
-            UserCode::Literal { name, new_index } => {
-                self.users.extend(new_index.map(|index| (UserKey::new(origin, index), name.clone())));
-                check_below("user count", self.users.len() as u64, MAX_USER_COUNT + 1)?;
-                Ok(name)
-            }
-        }
     }
 
     /// Drops the history that no frame numbered `first_unresolved` or higher can refer to.
     pub fn settle_frames(&mut self, first_unresolved: u64) {
-        for (_, stream, end) in self.recent_items.extract_if(.., |item| item.0 < first_unresolved) {
-            let settled_end = &mut self.streams[stream as usize].1;
-            *settled_end = end.max(*settled_end);
-        }
+        self.stream_ends.settle_frames(first_unresolved);
+        self.room_clocks.settle_frames(first_unresolved);
         while self.contexts.get(1).is_some_and(|&(number, _)| number < first_unresolved) {
             self.contexts.pop_front();
+        }
+    }
+}
+
+/// The user names that the peer has defined.
+#[derive(Default)]
+pub struct UserDecoder(FxHashMap<UserKey, Arc<str>>);
+
+impl UserDecoder {
+    pub fn decode_user(&mut self, origin: ServerId, code: UserCode) -> DecodeResult<Arc<str>> {
+        match code {
+            UserCode::Index(index) => {
+                let name = self.0.get(&UserKey::new(origin, index)).cloned();
+                name.ok_or(DecodeError::InvalidValue { field: "user index", value: index.into() })
+            }
+            UserCode::Literal { name, new_index } => {
+                self.0.extend(new_index.map(|index| (UserKey::new(origin, index), name.clone())));
+                check_below("user count", self.0.len() as u64, MAX_USER_COUNT + 1)?;
+                Ok(name)
+            }
         }
     }
 }

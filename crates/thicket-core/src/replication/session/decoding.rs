@@ -9,6 +9,7 @@ use crate::replication::view::View;
 use crate::room_set::RoomSet;
 use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::item::{ContextCode, Item, RoomCode};
+use crate::wire::room_clock::is_clock_reference;
 
 /// The peer's statement that this node holds every message of `rooms` within `sequences`, once it has stored `message`.
 pub struct ReceivedAnswer {
@@ -59,20 +60,19 @@ impl Session {
             let id = MessageId { log: log.id, sequence: last };
             let decode_room = |code| resolve_room(view, self.link, code);
             let message = body.map(|body| {
-                let get_clock_reference = |room| self.clock_decoder.get_reference(frame_number, room);
+                let get_clock_reference = |room| decompressor.room_clocks.get_reference(frame_number, room);
                 body.into_message(
                     id,
                     log.state.text_model,
                     decode_room,
-                    |code| decompressor.decode_user(id.log.origin, code),
+                    |code| decompressor.users.decode_user(id.log.origin, code),
                     get_clock_reference,
                 )
             });
             let message = message.transpose()?;
-            message
-                .iter()
-                .filter(|_| !is_fragment)
-                .for_each(|message| self.clock_decoder.record_item(frame_number, message));
+            message.iter().filter(|message| !is_fragment && is_clock_reference(message)).for_each(|message| {
+                decompressor.room_clocks.record_item(frame_number, message.room, message.room_clock)
+            });
             arrivals.extend(message.iter().filter(|message| message.kind == MessageKind::Text).map(|_| id));
             let rooms = if target.is_unfiltered {
                 RoomSet::get_universal().clone()

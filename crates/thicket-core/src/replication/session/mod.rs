@@ -3,7 +3,7 @@
 mod compression;
 mod decoding;
 mod digests;
-mod room_clocks;
+mod references;
 mod successors;
 
 use std::collections::VecDeque;
@@ -11,7 +11,6 @@ use std::collections::VecDeque;
 use compression::Decompressor;
 pub use compression::{Compressor, FrameContext, StreamTarget};
 pub use decoding::{ReceivedAnswer, resolve_room};
-use room_clocks::ClockDecoder;
 use rustc_hash::FxHashMap;
 
 use super::fragments::Reassembler;
@@ -39,7 +38,6 @@ pub struct Session {
     awaits_digest_replies: bool,
     pub compressor: Compressor,
     pub decompressor: Decompressor,
-    pub clock_decoder: ClockDecoder,
     /// Passes to the link's next session, so that a long message resumes after a cut.
     pub reassembler: Reassembler,
     actions: Vec<Action>,
@@ -59,7 +57,6 @@ impl Session {
             awaits_digest_replies: false,
             compressor: Compressor::default(),
             decompressor: Decompressor::default(),
-            clock_decoder: ClockDecoder::default(),
             reassembler,
             actions: Vec::new(),
             queued_record_count: 0,
