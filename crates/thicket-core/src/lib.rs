@@ -15,7 +15,6 @@ pub mod fuzzing;
 mod health;
 mod hints;
 mod link;
-mod link_map;
 mod log;
 mod message;
 mod net;

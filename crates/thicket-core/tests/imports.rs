@@ -22,7 +22,7 @@ const LAYERS: &[&[&str]] = &[
     &["status", "storage", "trace"],
     &["config"],
     &["federation"],
-    &["link_map", "room_set", "token_bucket"],
+    &["room_set", "token_bucket"],
     &["config_error", "message", "range_set", "time"],
 ];
 

@@ -4,12 +4,13 @@
 //! nothing. A parent tells a child the queueing delay on the path from each root and toward it. From the former the child
 //! computes its own level, which spreads to all servers along one tree.
 
+use std::collections::BTreeMap;
+
 use smallvec::SmallVec;
 
 use super::general_price::{GeneralPrice, encode_price};
 use super::list_rates_bps;
 use super::tuning::*;
-use crate::link_map::LinkMap;
 use crate::message::{LinkId, ServerId};
 use crate::replication::Replicator;
 use crate::replication::View;
@@ -87,7 +88,7 @@ struct Exchange {
 /// interval of the urgent quota, and key 2T + 3 + s is the level of server s.
 pub struct Signal {
     tree_count: usize,
-    exchanges: LinkMap<Exchange>,
+    exchanges: BTreeMap<LinkId, Exchange>,
     /// By server index.
     server_levels: LevelTable,
     /// The queueing delay that this server's own messages meet on their way to the root.

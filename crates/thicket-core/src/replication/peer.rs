@@ -1,5 +1,6 @@
 //! The parts of replication that belong to one session with one neighbour.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::announcements::DeferredNames;
@@ -8,14 +9,13 @@ use super::scheduler::Scheduler;
 use super::session::{Session, StreamTarget};
 use super::subscriptions::{Needs, ScanKind, SubscriptionKey, Subscriptions};
 use super::view::View;
-use crate::link_map::LinkMap;
 use crate::log::LogIndex;
 use crate::message::{LinkId, Message, Priority};
 use crate::range_set::RangeSet;
 use crate::time::Instant;
 use crate::wire::control::{LogName, LogRecord};
 
-pub type Peers = LinkMap<Box<Peer>>;
+pub type Peers = BTreeMap<LinkId, Box<Peer>>;
 
 pub struct Peer {
     pub session: Session,

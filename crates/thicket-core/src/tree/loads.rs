@@ -6,7 +6,6 @@ use super::Forest;
 use super::metric::{Demand, INTERVAL_SCALE, Usage, estimate_frame_count};
 use super::profile::LinkProfiles;
 use super::tuning::*;
-use crate::link_map::LinkMap;
 use crate::message::LinkId;
 
 #[derive(Clone, Copy, Default)]
@@ -20,7 +19,7 @@ pub(super) struct LinkDemand {
 pub(super) struct Loads {
     /// What each tree puts on its parent link.
     pub trees: Vec<Demand>,
-    pub links: LinkMap<LinkDemand>,
+    pub links: BTreeMap<LinkId, LinkDemand>,
     /// The inbound and the outbound usage. The `bps` of the latter is a share of the airtime, since links differ in cost.
     modems: BTreeMap<usize, [Usage; 2]>,
 }

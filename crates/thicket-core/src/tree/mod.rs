@@ -30,6 +30,7 @@ mod tests;
 mod traffic;
 mod tuning;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use interest::Interest;
@@ -43,7 +44,6 @@ use traffic::TrafficEstimate;
 
 use crate::config::Config;
 use crate::federation::Federation;
-use crate::link_map::LinkMap;
 use crate::message::{LinkId, Message, MessageKind, RoomId, ServerId};
 use crate::room_set::RoomSet;
 use crate::status::TreeStatus;
@@ -115,7 +115,7 @@ struct Tree {
     /// The stream position of the first `Graft` on the parent. The previous parent supplies until it is acknowledged, because
     /// requests that precede the `DigestReply` would each need a `Name`.
     graft_position: u64,
-    children: LinkMap<Child>,
+    children: BTreeMap<LinkId, Child>,
     /// The interest of this node and its responsive children, and its rooms.
     interest: Interest,
     rooms: Arc<RoomSet>,
@@ -128,7 +128,7 @@ struct Tree {
     /// The estimated size of the messages that the parent owes.
     backlog_bits: f64,
     /// The interest that each parent has been sent.
-    sent_interests: LinkMap<Interest>,
+    sent_interests: BTreeMap<LinkId, Interest>,
     attachment: attachment::Attachment,
     /// No voluntary move happens before this time.
     hold_until: Instant,
@@ -153,7 +153,7 @@ pub struct Forest {
     attached: Interest,
     uplink: Option<crate::wire::net_frame::Path>,
     trees: Vec<Tree>,
-    neighbors: LinkMap<Neighbor>,
+    neighbors: BTreeMap<LinkId, Neighbor>,
     links: LinkProfiles,
     actions: Vec<Action>,
     absent_servers: Vec<absence::AbsentServer>,
@@ -202,8 +202,8 @@ impl Forest {
             attached: Interest::default(),
             uplink: None,
             trees: std::iter::repeat_with(make_tree).take(config.federation.tree_count).collect(),
-            neighbors: LinkMap::default(),
-            links: LinkMap::default(),
+            neighbors: BTreeMap::new(),
+            links: BTreeMap::new(),
             actions: Vec::new(),
             absent_servers: Vec::new(),
             absences_suspended_at: None,

@@ -1,6 +1,8 @@
 //! What the trees know of a link. The engine copies it from the link layer.
 
-use crate::link_map::LinkMap;
+use std::collections::BTreeMap;
+
+use crate::message::LinkId;
 use crate::wire::control::ModemSharing;
 
 /// The properties of one link that the choice of a parent depends on.
@@ -39,7 +41,7 @@ pub struct ModemProfile {
     pub link_count: usize,
 }
 
-pub(super) type LinkProfiles = LinkMap<LinkProfile>;
+pub(super) type LinkProfiles = BTreeMap<LinkId, LinkProfile>;
 
 impl LinkProfile {
     /// Returns the time for which an empty frame occupies a transmitter of `modem_bps`.
