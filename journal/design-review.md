@@ -77,3 +77,24 @@ in the simulator (`--nodes 30 --rate 0.5 --duration-s 1800`, seed 1). `history.j
 | Four test and benchmark targets each define `wait_until` | Sharing it needs a crate for test support |
 
 Of 89 pairs of places with six similar lines, 85 matched only in shape, mostly lists of constants and fields.
+
+## The third review
+
+A third model that wrote none of the code read `log/origin.rs`, `node`, `message`, `storage`, most of `engine`, the tuning constants and the control records, and the manual
+against them. For the rest it listed repeated lines, public items without a caller, unused dependencies, and every word of every identifier.
+Of 176 pairs of places with six similar lines, 169 matched only in shape, and the others were signatures and lists of fields. No item or dependency was unused,
+so this review removed nothing from the core.
+
+| Problem | Change |
+| --- | --- |
+| `matrix/sync.rs` held filters, the token's format, the wait and the response | One file for each |
+| `message.rs` also held the bit layout of room IDs, which nothing summarized | `message/room_id.rs`, with a table |
+| The link model also applied faults, and the operator's tables also rendered HTML and text | `link_model/faults.rs` and `operator/rendering.rs` |
+| `stranded`, `judge`, `provoke`, `rival` and `namesake` were everyday words | Renamed |
+| "Who has it?" did not cross radio nets | Fixed; see [rooms.md](rooms.md#delivery-status) |
+| Two tests had become weaker: one sent 60 bytes instead of 200, and one no longer counted lost sessions | Both earlier checks are restored, and pass |
+| The release archive lacked the changelog, and one anchor was broken | `scripts/check-links` runs in CI |
+| `cargo fuzz` made a neighbour report an end near 2^32 for an origin's current log. The origin appended there, and rejected its own state at the next start | The origin starts a new log. Ignoring the report would have reused IDs after a resumed snapshot of the process |
+
+233 variants of the federation file, its two spreadsheets, a staff list and a server's configuration were tried: other separators, line ends, encodings and title rows.
+One was misread silently: a Markdown fence around the list of camps becomes a camp with that name. It is not fixed, since `provision` prints each camp.

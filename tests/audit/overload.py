@@ -54,14 +54,14 @@ class OverloadClient:
         self.retry_until_accepted(dict(self.build_request(request["priority"], 40), key=request["key"]))
 
 
-def provoke_congestion(client):
+def trigger_congestion(client):
     """Offers several times the line rate at a time scale of 2. Coding the text limits the offer to about 10 kbit/s."""
     _, refused = client.send_until_busy("normal", 400, 0.5, "congestion")
     assert client.post_request(client.build_request("urgent", 40)) == 201, "an urgent send within the quota was refused"
     client.reuse_refused_key(refused)
 
 
-def provoke_origin_backlog(client, links):
+def trigger_origin_backlog(client, links):
     """Fills the backlog of a server whose `links` are cut, and restarts that server."""
     server = client.server
     for link in links:
@@ -93,8 +93,8 @@ def is_shedding(server):
 
 def run_overload(reason, servers, links, record, generator):
     if reason == "congestion":
-        provoke_congestion(OverloadClient(servers["a"], record, generator))
+        trigger_congestion(OverloadClient(servers["a"], record, generator))
     else:
         client = OverloadClient(servers["b"], record, generator)
-        provoke_origin_backlog(client, [link for link in links if "b" in link.ends])
+        trigger_origin_backlog(client, [link for link in links if "b" in link.ends])
     wait_until(lambda: not any(map(is_shedding, servers.values())), "shedding=false", 600)

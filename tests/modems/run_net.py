@@ -96,7 +96,7 @@ def start_stations(rig: Rig, station_count: int, log_level: str) -> list[Station
     return stations
 
 
-def judge_deliveries(messages: dict[str, Message], stations: list[Station]) -> dict[str, Any]:
+def check_deliveries(messages: dict[str, Message], stations: list[Station]) -> dict[str, Any]:
     """`stations` are those that still run. A killed station's message is due only if one of them has it."""
     indexes = {station.index for station in stations}
     known_ids = {message_id for station in stations for message_id, _, _ in station.shown}
@@ -171,7 +171,7 @@ def run_net(rig: Rig, arguments: argparse.Namespace) -> dict[str, Any]:
         offset_s += generator.expovariate(1 / arguments.interval_s)
 
     def is_complete() -> bool:
-        result = judge_deliveries(messages, stations)
+        result = check_deliveries(messages, stations)
         return bool(result["delivered"] >= result["expected"])
 
     wait_until(is_complete, arguments.timeout_s)
@@ -185,7 +185,7 @@ def run_net(rig: Rig, arguments: argparse.Namespace) -> dict[str, Any]:
     }
     (rig.directory / "history.json").write_text(json.dumps(history))
     idle_start_s = start_s + arguments.start_s
-    return judge_deliveries(messages, stations) | {
+    return check_deliveries(messages, stations) | {
         "refused": refused_count,
         "hidden_pairs": hidden_pairs,
         "killed_station": killed_station,

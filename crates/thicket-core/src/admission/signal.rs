@@ -322,7 +322,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn keeps_level_until_delay_reaches_neighbouring_level() {
+    fn keeps_level_until_delay_reaches_adjacent_level() {
         let level = update_level(0, 60.0);
         assert_eq!(get_delay_s(level), 56.0);
         assert_eq!([42.0, 77.0].map(|delay_s| update_level(level, delay_s)), [level; 2]);

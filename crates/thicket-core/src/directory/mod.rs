@@ -7,8 +7,8 @@
 //! The layers below know nothing of this. A message of a small room names its recipients, so no relay has state for that
 //! room. For a large room, the directory has its server *subscribe*, and the trees then filter by the room's ID.
 //!
-//! [`Directory`] is the only reconciler. Its inputs are requests (`changes`, `sending`), released messages (`receiving`)
-//! and the roster. After each it derives what else has to follow (`reconciliation`), and queues [`Action`]s.
+//! `Directory` is the only reconciler. Its inputs are requests (`changes`, `sending`), released messages (`receiving`)
+//! and the roster. After each it derives what else has to follow (`reconciliation`), and queues `Action`s.
 
 mod authority;
 mod changes;

@@ -173,7 +173,7 @@ pub struct Forest {
     rebalance_count: usize,
     /// A result of [`Self::get_outage_backlog_s`], and its time.
     outage_backlog: (f64, Instant),
-    /// Since when [`Self::is_in_minority`] holds, and when it last ended after more than [`LONG_PARTITION_S`].
+    /// Since when [`Self::is_in_minority`] holds, and when it last ended after more than [`tuning::LONG_PARTITION_S`].
     minority_since: Option<Instant>,
     rejoined_at: Instant,
     /// The share of all servers whose live messages are delayed, as `admission` knows it.

@@ -11,7 +11,7 @@ use super::events::{
     PRIORITY_KEY, format_entry, format_inferred_members, format_message, get_key_scope, get_message_id, list_senders,
 };
 use super::ids::{check_own_user_id, parse_room_id};
-use super::sync::parse_token_cursor;
+use super::sync::token::parse_token_cursor;
 use super::timeline::read_messages;
 use super::{Client, Reply, Routes, ServiceState, build_empty_reply, refuse_feature, relations};
 use crate::http::extract::{JsonBody, Path, Query, WRONG_JSON_REASON};

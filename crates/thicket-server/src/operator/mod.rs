@@ -5,6 +5,7 @@
 mod alerts;
 mod metrics;
 mod monitor;
+mod rendering;
 mod report;
 mod tables;
 

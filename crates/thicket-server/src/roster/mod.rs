@@ -36,7 +36,7 @@ pub struct Roster {
     pub redundancy: usize,
     /// A server's index is its [`ServerId`], so entries are never removed or reordered.
     pub servers: Vec<RosterServer>,
-    /// A room's index determines its [`RoomId`].
+    /// A room's index determines its [`thicket_core::RoomId`].
     pub rooms: Vec<RosterRoom>,
     /// By server name: the public keys that it had before, which verify its earlier messages in signed rooms.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

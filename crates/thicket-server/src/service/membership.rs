@@ -43,11 +43,11 @@ impl RoomChanges {
         let (user, mut viewer) = (session.get_user()?.clone(), session.clone());
         let operation = move |node: &mut SqliteNode, now| {
             viewer.table = node.get_room_table().unwrap_or(&viewer.table).clone();
-            let namesakes = viewer.table.list_rooms_by_name(&description.name);
+            let rooms_with_name = viewer.table.list_rooms_by_name(&description.name);
             // A seeded room's name is its identifier on every server.
-            let namesake = namesakes.into_iter().find(|room| room.is_seeded() || is_visible(&viewer, room));
+            let existing_room = rooms_with_name.into_iter().find(|room| room.is_seeded() || is_visible(&viewer, room));
             if let Some(other) =
-                namesake.and_then(|room| room.get_description()).filter(|_| description.access != Access::Direct)
+                existing_room.and_then(|room| room.get_description()).filter(|_| description.access != Access::Direct)
             {
                 return Ok(Err(
                     Error::Conflict(format!("a room with the name {:?} exists", other.name)).with_reason("name_taken")

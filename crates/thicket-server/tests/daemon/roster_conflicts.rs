@@ -9,7 +9,7 @@ use crate::federation::{build_chain, start_chain};
 use crate::support::*;
 
 /// Returns the updates that add `mesa` and `ford` to `list`, each signed from a copy of the founding directory.
-fn sign_rival_updates(deployment: &Deployment, chain: &str, list: &str) -> [String; 2] {
+fn sign_conflicting_updates(deployment: &Deployment, chain: &str, list: &str) -> [String; 2] {
     let founding_roster = deployment.read_file("roster.toml");
     let updates = ["mesa", "ford"].map(|name| {
         std::fs::write(deployment.get_path("roster.toml"), &founding_roster).unwrap();
@@ -44,7 +44,7 @@ async fn post_updates(server: &Server, updates: &str) -> (u16, String) {
 async fn id_given_twice_across_cut_is_disputed_until_rebuilt_directory_retires_it() {
     let chain = build_chain("");
     let deployment = Deployment::new(&chain);
-    let [mesa_update, ford_update] = sign_rival_updates(&deployment, &chain, "camps");
+    let [mesa_update, ford_update] = sign_conflicting_updates(&deployment, &chain, "camps");
     let [hq, relay, field] = start_chain(&deployment).await;
     relay.stop().await.unwrap();
     assert_eq!(post_updates(&hq, &mesa_update).await.0, 200);
@@ -72,7 +72,7 @@ async fn id_given_twice_across_cut_is_disputed_until_rebuilt_directory_retires_i
 async fn room_number_given_twice_across_cut_is_closed_until_rebuilt_directory_retires_it() {
     let chain = build_chain("");
     let deployment = Deployment::new(&chain);
-    let updates = sign_rival_updates(&deployment, &chain, "rooms");
+    let updates = sign_conflicting_updates(&deployment, &chain, "rooms");
     let (hq, field) = (deployment.start_server("hq").await, deployment.start_server("field").await);
     for (server, update) in [&hq, &field].into_iter().zip(&updates) {
         assert_eq!(post_updates(server, update).await.0, 200);

@@ -229,7 +229,10 @@ impl<'a> Checker<'a> {
             hint_dropped,
             lost_with_origin_disk,
             recovered_out_of_order: deliveries.recovered_count,
-            undelivered_count: servers.iter().map(|server| server.undelivered_count + server.stranded_count).sum(),
+            undelivered_count: servers
+                .iter()
+                .map(|server| server.undelivered_count + server.outgoing_undelivered_count)
+                .sum(),
             latency,
             servers,
             fault_targets: (0..context.scenario.faults.len()).map(|index| context.faults.get_target(index)).collect(),

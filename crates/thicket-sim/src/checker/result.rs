@@ -36,7 +36,8 @@ pub struct CheckResult {
 impl CheckResult {
     /// Returns [`Self::all_histogram`] with the pairs that had no path, as infinitely late.
     pub fn get_all_pairs(&self) -> LatencyHistogram {
-        let pair_count: u64 = self.servers.iter().map(|server| server.incoming.count + server.stranded_count).sum();
+        let pair_count: u64 =
+            self.servers.iter().map(|server| server.incoming.count + server.outgoing_undelivered_count).sum();
         let mut histogram = self.all_histogram.clone();
         histogram.add_samples(f64::INFINITY, pair_count - self.latency.all.count);
         histogram
@@ -65,7 +66,7 @@ pub struct ServerFigures {
     /// The messages that this server never showed.
     pub undelivered_count: u64,
     /// The pairs of this server's own messages that were never shown.
-    pub stranded_count: u64,
+    pub outgoing_undelivered_count: u64,
     pub replies: ReplyCounts,
     /// The time within `duration_s` for which the server was stopped, cut off or left without enough capacity.
     pub outage_s: f64,

@@ -128,7 +128,7 @@ struct ServerSamples {
     /// The undelivered pairs that count against this receiver, and those of them for which it had no path.
     undelivered_count: u64,
     unreachable_count: u64,
-    stranded_count: u64,
+    outgoing_undelivered_count: u64,
 }
 
 /// The histograms behind [`LatencyFigures`].
@@ -189,7 +189,8 @@ impl LatencyAggregate {
             if pair.shown_s.is_infinite() {
                 let cause = get_cause(node);
                 window.undelivered_count += 1;
-                self.servers[origin].stranded_count += u64::from(cause == UndeliveredCause::OriginUnreachable);
+                self.servers[origin].outgoing_undelivered_count +=
+                    u64::from(cause == UndeliveredCause::OriginUnreachable);
                 self.servers[node].undelivered_count += u64::from(cause != UndeliveredCause::OriginUnreachable);
                 self.servers[node].unreachable_count += u64::from(cause == UndeliveredCause::ReceiverUnreachable);
                 if cause != UndeliveredCause::Unexplained {
@@ -237,11 +238,11 @@ impl LatencyAggregate {
         let build_figures = |(node, samples): (usize, &ServerSamples)| ServerFigures {
             name: context.scenario.nodes[node].name.clone(),
             incoming: summarize_with_undelivered(&self.by_server[node], samples.unreachable_count),
-            outgoing: summarize_with_undelivered(&samples.outgoing, samples.stranded_count),
+            outgoing: summarize_with_undelivered(&samples.outgoing, samples.outgoing_undelivered_count),
             with_path: samples.with_path.compute_summary(),
             urgent_with_path: samples.urgent_with_path.compute_summary(),
             undelivered_count: samples.undelivered_count,
-            stranded_count: samples.stranded_count,
+            outgoing_undelivered_count: samples.outgoing_undelivered_count,
             replies: replies[node],
             outage_s: self.outages_by_node[node].iter().map(get_length_s).fold(0.0, |sum_s, length_s| sum_s + length_s),
         };

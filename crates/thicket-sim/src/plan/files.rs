@@ -47,8 +47,13 @@ impl Plan<'_> {
         let build_row = |camp: &CampVerdict| {
             let result = if camp.failures.is_empty() { "works" } else { "fails" };
             let latencies_s = [camp.urgent_p99_s, camp.incoming_p90_s, camp.incoming_p99_s, camp.outgoing_p99_s];
-            let counts =
-                [camp.received_count, camp.undelivered_count, camp.sent_count, camp.refused_count, camp.stranded_count];
+            let counts = [
+                camp.received_count,
+                camp.undelivered_count,
+                camp.sent_count,
+                camp.refused_count,
+                camp.outgoing_undelivered_count,
+            ];
             let cells =
                 [escape_formula(&camp.name), result.to_owned()].into_iter().chain(latencies_s.map(format_number));
             cells.chain(counts.map(|count| count.to_string())).chain([camp.explain_failure()]).collect()

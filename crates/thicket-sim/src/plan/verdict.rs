@@ -42,7 +42,7 @@ pub struct CampVerdict {
     pub received_count: u64,
     pub undelivered_count: u64,
     /// The pairs of this camp's own messages that were never shown.
-    pub stranded_count: u64,
+    pub outgoing_undelivered_count: u64,
     pub sent_count: u64,
     pub refused_count: u64,
     /// The link, net or modem at which this camp's late messages waited longest.
@@ -57,7 +57,11 @@ impl Verdict {
         let mut camps: Vec<_> = (0..node_count).map(|node| CampVerdict::new(reports, node, urgent_limit_s)).collect();
         camps.sort_by(|x, y| y.urgent_p99_s.unwrap_or(0.0).total_cmp(&x.urgent_p99_s.unwrap_or(0.0)));
         camps.sort_by_key(|camp| {
-            (!camp.is_disconnected, camp.undelivered_count + camp.stranded_count == 0, camp.failures.is_empty())
+            (
+                !camp.is_disconnected,
+                camp.undelivered_count + camp.outgoing_undelivered_count == 0,
+                camp.failures.is_empty(),
+            )
         });
         let (mut timely_count, mut pair_count, mut p99_s) = (0.0, 0.0, 0.0f64);
         for report in reports {
@@ -108,7 +112,7 @@ impl CampVerdict {
             outgoing_p99_s: find_worst_s(|server| get_percentile_s(&server.outgoing, server.outgoing.p99)),
             received_count: sum_counts(|server| server.incoming.count - server.undelivered_count),
             undelivered_count: sum_counts(|server| server.undelivered_count),
-            stranded_count: sum_counts(|server| server.stranded_count),
+            outgoing_undelivered_count: sum_counts(|server| server.outgoing_undelivered_count),
             sent_count: sum_counts(|server| server.replies.ack),
             refused_count: sum_counts(|server| server.replies.busy),
             bottleneck: None,
@@ -128,8 +132,8 @@ impl CampVerdict {
         let failures = [
             self.is_disconnected.then(|| "no link connects it to the other camps".to_owned()),
             (self.undelivered_count > 0).then(|| format!("{} messages never arrived", self.undelivered_count)),
-            (self.stranded_count > 0)
-                .then(|| format!("{} deliveries of its own messages never happened", self.stranded_count)),
+            (self.outgoing_undelivered_count > 0)
+                .then(|| format!("{} deliveries of its own messages never happened", self.outgoing_undelivered_count)),
             (self.refused_count > 0)
                 .then(|| format!("{} of {} sends refused", self.refused_count, self.refused_count + self.sent_count)),
             slow_p99_s.map(|p99_s| format!("urgent p99 {p99_s:.0} s")),

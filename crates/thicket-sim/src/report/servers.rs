@@ -23,7 +23,7 @@ const COLUMN_NAMES: [&str; 9] = [
 
 impl ServerFigures {
     pub fn has_undelivered(&self) -> bool {
-        self.undelivered_count + self.stranded_count > 0
+        self.undelivered_count + self.outgoing_undelivered_count > 0
     }
 }
 
@@ -36,7 +36,7 @@ pub(crate) fn get_p99_s(summary: &LatencySummary) -> f64 {
 pub(super) fn rank_servers<'a>(report: &'a Report) -> Vec<&'a ServerFigures> {
     let mut servers: Vec<_> = report.check.servers.iter().collect();
     servers.sort_by(|x, y| get_p99_s(&y.incoming).total_cmp(&get_p99_s(&x.incoming)));
-    servers.sort_by_key(|server| std::cmp::Reverse(server.undelivered_count + server.stranded_count));
+    servers.sort_by_key(|server| std::cmp::Reverse(server.undelivered_count + server.outgoing_undelivered_count));
     servers
 }
 
@@ -55,7 +55,7 @@ pub(super) fn render_servers(report: &Report) -> Markup {
                         @for summary in [server.incoming, server.urgent_with_path, server.outgoing] {
                             td.number { (format_latency(summary.p99, summary.count)) }
                         }
-                        @for count in [server.undelivered_count, server.stranded_count, server.replies.busy, server.replies.error] {
+                        @for count in [server.undelivered_count, server.outgoing_undelivered_count, server.replies.busy, server.replies.error] {
                             td.number { (format_count(count)) }
                         }
                         td.number { (format_count(server.outage_s as u64)) " s" }

@@ -1,222 +1,43 @@
-//! `/sync` and its filters.
+//! Builds the response of a sync from the feed's updates and the changes to the client's rooms.
 
 use std::collections::btree_map::Entry::Vacant;
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroUsize;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::Arc;
 
-use axum::extract::State;
-use axum::routing::{get, post};
-use axum::{Extension, Json};
-use lru::LruCache;
-use serde::Deserialize;
 use serde_json::{Value, json};
+use thicket_core::RoomId;
 use thicket_core::directory::{Access, Membership};
-use thicket_core::{Presence, RoomId};
-use thicket_store::history::HistoryCursor;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
 
-use super::events::{self, compute_hash};
-use super::ids::{format_address, format_room_id, parse_address};
-use super::messages::{DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT};
-use super::responses::{
+use super::token::{KnownRooms, MAX_TOKEN_ROOM_COUNT, SyncToken};
+use super::{Snapshot, SyncState};
+use crate::matrix::events::{self, compute_hash};
+use crate::matrix::ids::{format_address, format_room_id, parse_address};
+use crate::matrix::messages::DEFAULT_PAGE_LIMIT;
+use crate::matrix::responses::{
     EphemeralEvent, Event, EventList, JoinedRoom, KEY_COUNTS, Rooms, SyncResponse, Timeline, UnreadCounts,
 };
-use super::timeline::{SyncTimeline, read_incremental_timeline, read_initial_timeline};
-use super::{Client, Routes, ServiceState};
-use crate::http::extract::{JsonBody, Path, Query};
+use crate::matrix::timeline::{SyncTimeline, read_incremental_timeline, read_initial_timeline};
 use crate::service::{
-    Error, FeedPosition, MemberView, Notice, PresenceView, Result, RoomView, Service, Session, Updates, lock_mutex,
+    FeedPosition, MemberView, Notice, PresenceView, Result, RoomView, Service, Session, Updates, lock_mutex,
 };
 
-const MAX_TIMEOUT: Duration = Duration::from_secs(120);
-const PRESENCE_BATCHING_TIME: Duration = Duration::from_secs(1);
-/// Bounds the memory of responses with room state that are under construction when many clients connect at once.
-const MAX_CONCURRENT_RESPONSES: usize = 4;
 /// In an open room with more local users, a user appears in a sync only after writing. `/members` lists all.
 const MAX_SYNCED_MEMBER_COUNT: usize = 50;
-const SNAPSHOT_CAPACITY: NonZeroUsize = NonZeroUsize::new(2048).unwrap();
-/// Keeps a sync token below 7.5 kB, since it is sent in a URL.
-const MAX_TOKEN_ROOM_COUNT: usize = 500;
 
-/// For each room that a client knows, whether it is joined rather than invited.
-type KnownRooms = BTreeMap<RoomId, bool>;
-
-/// A hash of the state of each room that a client knows.
-type Snapshot = BTreeMap<RoomId, u64>;
-
-struct SyncState {
-    /// Distinguishes this process, whose counters start at 0, in sync tokens.
-    process_tag: u64,
-    /// By their hash. A client whose snapshot is absent gets the state of all its rooms again.
-    snapshots: Mutex<LruCache<u64, Snapshot>>,
-    response_permits: Semaphore,
-}
-
-pub(super) fn list_routes() -> Routes {
-    let process_tag = getrandom::u32().expect("the operating system has a random number generator").into();
-    let state = Arc::new(SyncState {
-        process_tag,
-        snapshots: Mutex::new(LruCache::new(SNAPSHOT_CAPACITY)),
-        response_permits: Semaphore::new(MAX_CONCURRENT_RESPONSES),
-    });
-    Routes::new()
-        .route("/sync", get(synchronize_client).layer(Extension(state)))
-        .route("/user/{user}/filter", post(create_filter))
-        .route("/user/{user}/filter/{filter}", get(get_filter))
-}
-
-/// Only a filter's timeline limit is applied, so the limit serves as the filter's ID. The ID 0 has no limit.
-fn get_timeline_limit(filter: &Value) -> Option<usize> {
-    let limit = filter.as_u64().filter(|&id| id > 0).or(filter["room"]["timeline"]["limit"].as_u64());
-    limit.map(|limit| limit.clamp(1, MAX_PAGE_LIMIT as u64) as usize)
-}
-
-async fn create_filter(_: Client, JsonBody(filter): JsonBody<Value>) -> Json<Value> {
-    Json(json!({"filter_id": get_timeline_limit(&filter).unwrap_or(0).to_string()}))
-}
-
-async fn get_filter(_: Client, Path((_, limit)): Path<(String, u64)>) -> Json<Value> {
-    Json(if limit == 0 { json!({}) } else { json!({"room": {"timeline": {"limit": limit}}}) })
-}
-
-/// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots. `rooms` is written as
-/// its length and, for each room, twice its ID plus 1 if it is joined.
-struct SyncToken {
-    position: FeedPosition,
-    process_tag: u64,
-    /// The hash of the session's access version when the snapshot was made.
-    version_hash: u64,
-    snapshot_hash: u64,
-    /// Unlike a snapshot, this outlasts the process and the disk. `None` above [`MAX_TOKEN_ROOM_COUNT`].
-    rooms: Option<KnownRooms>,
-}
-
-impl SyncToken {
-    fn parse(text: &str) -> Result<Self> {
-        let fields: Result<Vec<_>, _> = text.split('.').skip(1).map(|field| u64::from_str_radix(field, 16)).collect();
-        let describe_error = || Error::Invalid(format!("since is {text:?}, but must be a next_batch token"));
-        let Ok(&[notice_count, process_tag, version_hash, snapshot_hash, ref room_fields @ ..]) = fields.as_deref()
-        else {
-            return Err(describe_error());
-        };
-        let rooms = match room_fields {
-            [] => None,
-            [room_count, rooms @ ..] if *room_count == rooms.len() as u64 && rooms.len() <= MAX_TOKEN_ROOM_COUNT => {
-                Some(rooms.iter().map(|field| (RoomId(field >> 1), field & 1 == 1)).collect())
-            }
-            _ => return Err(describe_error()),
-        };
-        let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count };
-        Ok(Self { position, process_tag, version_hash, snapshot_hash, rooms })
-    }
-}
-
-impl std::fmt::Display for SyncToken {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { position: FeedPosition { cursor, notice_count }, process_tag, version_hash, snapshot_hash, rooms } =
-            self;
-        write!(formatter, "{cursor}.{notice_count:x}.{process_tag:x}.{version_hash:x}.{snapshot_hash:x}")?;
-        let Some(rooms) = rooms else { return Ok(()) };
-        write!(formatter, ".{:x}", rooms.len())?;
-        rooms.iter().try_for_each(|(room, &is_joined)| write!(formatter, ".{:x}", room.0 << 1 | u64::from(is_joined)))
-    }
-}
-
-/// Returns the cursor of a sync token or a pagination token.
-pub(super) fn parse_token_cursor(token: &str) -> Result<HistoryCursor> {
-    let cursor = token.split_once('.').map_or(token, |(cursor, _)| cursor);
-    cursor.parse::<HistoryCursor>().map_err(|error| Error::Invalid(error.to_string()))
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct SyncParameters {
-    since: String,
-    filter: String,
-    #[serde(rename = "timeout")]
-    timeout_ms: u64,
-    full_state: bool,
-    set_presence: Option<Presence>,
-}
-
-async fn synchronize_client(
-    State(service): ServiceState,
-    Extension(state): Extension<Arc<SyncState>>,
-    Client(mut session): Client,
-    Query(parameters): Query<SyncParameters>,
-) -> Result<Json<SyncResponse>> {
-    if let status @ (Presence::Online | Presence::Unavailable) = parameters.set_presence.unwrap_or(Presence::Online) {
-        service.hints.report_activity(&session, status).await?;
-    }
-    let (mut increment, mut known_rooms) = (None, Some(KnownRooms::new()));
-    if !parameters.since.is_empty() {
-        let mut since = SyncToken::parse(&parameters.since)?;
-        known_rooms =
-            since.rooms.take().or_else(|| lock_mutex(&state.snapshots).get(&since.snapshot_hash).map(list_known_rooms));
-        let is_same_process = since.process_tag == state.process_tag;
-        let is_current = is_same_process && since.version_hash == compute_hash(session.access_version);
-        let mut position =
-            if is_same_process { since.position } else { FeedPosition { notice_count: 0, ..since.position } };
-        let timeout =
-            Duration::from_millis(if is_current && !parameters.full_state { parameters.timeout_ms } else { 0 });
-        let updates = collect_updates(&service, &mut session, &mut position, timeout.min(MAX_TIMEOUT)).await;
-        // After a lost disk the client gets an initial sync, whose `limited` timelines replace those that it has.
-        if !matches!(updates, Err(Error::StaleCursor(_))) {
-            increment = Some((Some(since), position, updates?));
-        }
-    }
-    let (since, mut position, updates) = match increment {
-        Some(increment) => increment,
-        None => (None, service.feed.open_feed(None).await?, Updates::default()),
-    };
-    let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
-    // A client that sets a limit gets the latest events, and one that sets none gets all of them, over several syncs.
-    position.cursor = timeline_limit.and(updates.unreached_end).unwrap_or(position.cursor);
-    let builder = ResponseBuilder { service, session, since, known_rooms, position, updates, timeline_limit };
-    // Boxed, so that a waiting request does not hold the memory of this future.
-    Box::pin(builder.build_response(&state, parameters.full_state)).await.map(Json)
-}
-
-fn list_known_rooms(snapshot: &Snapshot) -> KnownRooms {
+pub fn list_known_rooms(snapshot: &Snapshot) -> KnownRooms {
     snapshot.iter().map(|(&room, &hash)| (room, hash != ResponseBuilder::INVITED)).collect()
 }
 
-/// Waits up to `timeout` for updates. Presence changes reach every client, so they are collected for a while.
-async fn collect_updates(
-    service: &Arc<Service>,
-    session: &mut Session,
-    position: &mut FeedPosition,
-    timeout: Duration,
-) -> Result<Updates> {
-    let mut deadline = Instant::now() + timeout;
-    let mut updates = service.feed.read_updates(session, position).await?;
-    while updates.entries.is_empty()
-        && !updates.has_room_changes
-        && updates.notices.iter().all(|notice| matches!(notice, Notice::Presence(_)))
-    {
-        if !updates.notices.is_empty() {
-            deadline = deadline.min(Instant::now() + PRESENCE_BATCHING_TIME);
-        }
-        let Ok(later) = timeout_at(deadline, service.feed.wait_for_updates(session, position)).await else { break };
-        let later = later?;
-        updates = Updates { notices: updates.notices.into_iter().chain(later.notices).collect(), ..later };
-    }
-    Ok(updates)
-}
-
-struct ResponseBuilder {
-    service: Arc<Service>,
-    session: Session,
+pub struct ResponseBuilder {
+    pub service: Arc<Service>,
+    pub session: Session,
     /// `None` for an initial sync.
-    since: Option<SyncToken>,
+    pub since: Option<SyncToken>,
     /// `None` if neither the client's token nor a snapshot lists them.
-    known_rooms: Option<KnownRooms>,
-    position: FeedPosition,
-    updates: Updates,
-    timeline_limit: Option<usize>,
+    pub known_rooms: Option<KnownRooms>,
+    pub position: FeedPosition,
+    pub updates: Updates,
+    pub timeline_limit: Option<usize>,
 }
 
 /// How the client's rooms differ from its snapshot.
@@ -237,7 +58,7 @@ impl ResponseBuilder {
     /// The value in a [`Snapshot`] for a room to which the user is invited.
     const INVITED: u64 = 0;
 
-    async fn build_response(&self, state: &SyncState, is_full_state: bool) -> Result<SyncResponse> {
+    pub async fn build_response(&self, state: &SyncState, is_full_state: bool) -> Result<SyncResponse> {
         let (process_tag, version_hash) = (state.process_tag, compute_hash(self.session.access_version));
         let (_permit, mut changes) = match &self.since {
             Some(since) if !is_full_state && (since.process_tag, since.version_hash) == (process_tag, version_hash) => {

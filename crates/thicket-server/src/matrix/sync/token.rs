@@ -1,0 +1,63 @@
+//! The `next_batch` token, with which a client continues a sync.
+
+use std::collections::BTreeMap;
+
+use thicket_core::RoomId;
+use thicket_store::history::HistoryCursor;
+
+use crate::service::{Error, FeedPosition, Result};
+
+/// Keeps a sync token below 7.5 kB, since it is sent in a URL.
+pub const MAX_TOKEN_ROOM_COUNT: usize = 500;
+
+/// For each room that a client knows, whether it is joined rather than invited.
+pub type KnownRooms = BTreeMap<RoomId, bool>;
+
+/// Its text form is a cursor, followed by the other fields in hexadecimal, separated by dots. `rooms` is written as
+/// its length and, for each room, twice its ID plus 1 if it is joined.
+pub struct SyncToken {
+    pub position: FeedPosition,
+    pub process_tag: u64,
+    /// The hash of the session's access version when the snapshot was made.
+    pub version_hash: u64,
+    pub snapshot_hash: u64,
+    /// Unlike a snapshot, this outlasts the process and the disk. `None` above [`MAX_TOKEN_ROOM_COUNT`].
+    pub rooms: Option<KnownRooms>,
+}
+
+impl SyncToken {
+    pub fn parse(text: &str) -> Result<Self> {
+        let fields: Result<Vec<_>, _> = text.split('.').skip(1).map(|field| u64::from_str_radix(field, 16)).collect();
+        let describe_error = || Error::Invalid(format!("since is {text:?}, but must be a next_batch token"));
+        let Ok(&[notice_count, process_tag, version_hash, snapshot_hash, ref room_fields @ ..]) = fields.as_deref()
+        else {
+            return Err(describe_error());
+        };
+        let rooms = match room_fields {
+            [] => None,
+            [room_count, rooms @ ..] if *room_count == rooms.len() as u64 && rooms.len() <= MAX_TOKEN_ROOM_COUNT => {
+                Some(rooms.iter().map(|field| (RoomId(field >> 1), field & 1 == 1)).collect())
+            }
+            _ => return Err(describe_error()),
+        };
+        let position = FeedPosition { cursor: parse_token_cursor(text)?.arrival, notice_count };
+        Ok(Self { position, process_tag, version_hash, snapshot_hash, rooms })
+    }
+}
+
+impl std::fmt::Display for SyncToken {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { position: FeedPosition { cursor, notice_count }, process_tag, version_hash, snapshot_hash, rooms } =
+            self;
+        write!(formatter, "{cursor}.{notice_count:x}.{process_tag:x}.{version_hash:x}.{snapshot_hash:x}")?;
+        let Some(rooms) = rooms else { return Ok(()) };
+        write!(formatter, ".{:x}", rooms.len())?;
+        rooms.iter().try_for_each(|(room, &is_joined)| write!(formatter, ".{:x}", room.0 << 1 | u64::from(is_joined)))
+    }
+}
+
+/// Returns the cursor of a sync token or a pagination token.
+pub fn parse_token_cursor(token: &str) -> Result<HistoryCursor> {
+    let cursor = token.split_once('.').map_or(token, |(cursor, _)| cursor);
+    cursor.parse::<HistoryCursor>().map_err(|error| Error::Invalid(error.to_string()))
+}
