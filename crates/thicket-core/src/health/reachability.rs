@@ -30,7 +30,7 @@ pub enum Route {
     /// It lies beyond this peer, which is heard.
     Beyond(ReportPeer),
     /// It lies beyond a link that is silent but still responsive. Where probes are minutes apart, random loss causes such a
-    /// silence, so it only starts the delay.
+    /// silence, so it starts the delay but changes no report.
     Silent,
     /// It is not in the tree, or lies beyond an unresponsive link.
     Broken,
@@ -107,7 +107,10 @@ impl Reachability {
                 }
             };
             self.deadlines.insert(server, deadline);
-            self.unreachable.extend((deadline <= now && route != Route::Silent).then_some((server, source)));
+            self.unreachable.extend(match route {
+                Route::Silent => previous_unreachable.iter().copied().find(|&(other, _)| other == server),
+                _ => (deadline <= now).then_some((server, source)),
+            });
         }
     }
 
@@ -162,6 +165,14 @@ mod tests {
             assert_eq!(update_route(&mut reachability, time_s, Route::Silent), [None, None]);
         }
         assert_eq!(update_route(&mut reachability, 2001.0, Route::Broken), [Some(vec![SERVER]), Some(vec![SERVER])]);
+    }
+
+    #[test]
+    fn silence_of_the_reporting_link_withdraws_no_report() {
+        let mut reachability = Reachability::new(Instant::default());
+        reachability.handle_report(PARENT, vec![SERVER]);
+        update_route(&mut reachability, 1000.0, Route::Beyond(PARENT));
+        assert_eq!(update_route(&mut reachability, 2000.0, Route::Silent), [None, None]);
     }
 
     #[test]
