@@ -70,29 +70,18 @@ fn acknowledgements_behind_long_frames_do_not_pause_link() {
 }
 
 #[test]
-fn peer_that_sends_one_full_frame_at_100_bps_stays_responsive() {
-    let edit_link = |link| Link { latency_ms: 0, frame_overhead_bytes: 0, mtu_bytes: 240, ..link };
-    let mut scenario = build_pair(100, edit_link);
-    for round in 0..4 {
-        let at_s = START_S + 600.0 * round as f64;
-        scenario.add_message(at_s, round % 2, "ok");
-        scenario.add_message(at_s + 1.0, 1 - round % 2, &"x".repeat(220));
-    }
-    assert_healthy(&scenario);
-}
-
-#[test]
 fn fetch_of_offered_messages_does_not_throttle_link() {
     for origin in 0..2 {
         let mut scenario = build_network(1200, [(0, 1), (0, 1)]);
         (0..2).for_each(|node| add_modem(&mut scenario, node, 1200));
         // If the origin is the root of its tree, nobody requests this room.
         scenario.rooms[EVEN_NODES_ROOM].nodes = vec![origin];
-        (0..60).for_each(|_| {
-            scenario.add_room_message(START_S, origin, EVEN_NODES_ROOM, Priority::Normal, "a local report")
-        });
-        scenario.add_message(START_S + 25.0, origin, &"x".repeat(2000));
-        let options = SimulatorOptions { tree_count: 2, ..build_options() };
+        for index in 0..40 {
+            let at_s = START_S + 0.01 * f64::from(index);
+            scenario.add_room_message(at_s, origin, EVEN_NODES_ROOM, Priority::Normal, "a local report");
+        }
+        (0..12).for_each(|index| scenario.add_message(START_S + f64::from(1 + 4 * index), origin, &"x".repeat(500)));
+        let options = SimulatorOptions { tree_count: 1, ..build_options() };
         assert_convergence(Simulator::new(&scenario, options).unwrap());
     }
 }

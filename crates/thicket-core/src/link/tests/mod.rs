@@ -8,7 +8,10 @@ use std::time::Duration;
 use pair::{Pair, make_config};
 
 use crate::config::{Budget, LinkConfig};
+use crate::link::congestion::PathEstimate;
+use crate::link::recovery::liveness::Liveness;
 use crate::status::BitClass;
+use crate::time::Instant;
 
 fn make_radio_config() -> LinkConfig {
     LinkConfig {
@@ -172,4 +175,17 @@ fn idle_link_sends_frame_within_each_keep_alive_interval() {
     };
     // An interval starts when the answer to the previous probe arrives, up to 5 s later.
     assert!(count_frames(Some(Duration::from_secs(25))) >= 3600 / 30 && count_frames(None) < 3600 / 60);
+}
+
+#[test]
+fn peer_stays_responsive_for_the_airtime_of_its_longest_frame() {
+    let config = LinkConfig { mtu_bytes: 240, frame_overhead_bytes: 0, ..make_config(100.0, 0) };
+    let path = PathEstimate::new(config, 100.0, f64::INFINITY, f64::INFINITY);
+    let (mut liveness, mut now) = (Liveness::new(Instant::default()), Instant::default());
+    liveness.record_control_batch();
+    while !liveness.is_verdict_pending() {
+        liveness.record_request(&path, 0, now, 0.5);
+        now = liveness.get_request_time(&path, Instant::NEVER, None);
+    }
+    assert!(now > Instant::default().add_seconds(path.get_peer_airtime_s(240)), "the verdict is at {now:?}");
 }
