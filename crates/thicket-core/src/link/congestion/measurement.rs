@@ -133,6 +133,7 @@ impl PathEstimate {
                 + self.get_preamble_s()
                 + transmit_wait_s
                 + receive_wait_s,
+            can_accumulate_waits: self.transmit_queue.unobserved_wait_s > 0.0 && self.config.bps < self.modem_line_bps,
             is_drained: frame.is_drained,
             loss: self.get_loss(),
         };

@@ -27,6 +27,8 @@ pub struct ArrivalSample {
     /// The range of the link's jitter, and the longest wait that other traffic can have caused.
     pub jitter_s: f64,
     pub max_wait_s: f64,
+    /// Whether those waits can add up. A link that is slower than its shared modem cannot make up for them while it is saturated.
+    pub can_accumulate_waits: bool,
     /// Whether all content was acknowledged when the frame was offered.
     pub is_drained: bool,
     /// The loss on the air. Frames that were lost beyond it overflowed the modem, and took no airtime.
@@ -180,7 +182,8 @@ impl RateEstimator {
             if !was_late && lateness_s < 2.0 * tolerance_s {
                 return lateness_s;
             }
-            self.reduce_rate(now, measured_bps.min(self.bps));
+            let is_confirmed = !sample.can_accumulate_waits || self.was_recently_reduced(now);
+            self.reduce_rate(now, if is_confirmed { measured_bps.min(self.bps) } else { self.bps });
             self.drained_at = now.add_seconds(lateness_s - sample.jitter_s / 2.0);
         } else if lateness_s > tolerance_s + sample.jitter_s + LATENESS_MARGIN_S {
             let (previous_bps, min_probe_delay_s) = (std::mem::replace(&mut self.bps, measured_bps), f64::INFINITY);
@@ -242,5 +245,41 @@ impl RateEstimator {
         let proven_bps = self.compute_min_bps(ended_at.add_seconds(2.0 * sample.jitter_s + LATENESS_MARGIN_S), 0.0);
         self.bps = (self.bps * factor).max(proven_bps.min((1.0 + MAX_RATE_INCREASE) * self.bps)).min(self.nominal_bps);
         self.verified_bps = self.verified_bps.max(self.bps);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queue_that_waits_can_explain_reduces_the_rate_only_if_it_returns() {
+        for (can_accumulate_waits, expected) in [(false, [true, true]), (true, [false, true])] {
+            let (mut estimator, mut now) = (RateEstimator::new(100.0), Instant::default());
+            let is_reduced = [(); 2].map(|()| {
+                now = now.max(estimator.drained_at);
+                // Each frame of 4 s is delayed by 1 s more than the last.
+                for delay_s in (0..10).map(f64::from) {
+                    let started_at = now;
+                    now = now.add_seconds(4.0);
+                    estimator.record_outcome(started_at, 50, false);
+                    let sample = ArrivalSample {
+                        started_at,
+                        nominal_airtime_s: 4.0,
+                        paced_airtime_s: 4.0,
+                        arrival_s: now.as_seconds() + delay_s,
+                        round_trip_excess_s: 0.0,
+                        jitter_s: 0.0,
+                        max_wait_s: 6.0,
+                        can_accumulate_waits,
+                        is_drained: false,
+                        loss: 0.0,
+                    };
+                    estimator.record_arrival(now, sample);
+                }
+                estimator.bps < 100.0
+            });
+            assert_eq!(is_reduced, expected);
+        }
     }
 }
