@@ -16,15 +16,41 @@ about 1,200 sends.
 | A generation number and a random part, in place of the lineage records | Rejected without a measurement. A wiped origin that is cut off takes a low generation, so its new messages would be shown in order before older ones, without the `recovered` mark. It also has no place for the end of a log or for a gap. `logs_without_a_known_order_are_marked_whichever_arrives_first` has that case |
 | No log for a start that sends nothing | Built. A crash loop then costs the others nothing. With it, `blackout` has 411, 427 and 440 s |
 | Headers that also name the 4th, 16th, ... log back | Built. An empty disk needs a logarithmic number of round trips to find all logs, where it needed two for each |
-| Forget settled logs | Not built. A start that does send still costs every server up to 500 bytes for ever |
+| Archive complete logs | Built; see [below](#memory) |
 
-The cost therefore still grows with the starts that send. In a star of four servers on 1,200 bps links, this is the time from a wipe until an origin's next message is shown:
+In a star of four servers on 1,200 bps links, this is the time from a wipe until an origin's next message is shown:
 
-| The origin's messages | Without restarts | With 1,000 restarts |
+| The origin's messages | Without restarts | With 1,000 restarts | The same with [final headers](#the-records-of-a-start) |
+|---|---|---|---|
+| 1 | 25 s | 28 s | |
+| 200, each in its own start | 47 s | 115 s | 114 s |
+| 1,000, each in its own start | 124 s | 288 s | 256 s |
+| The same, in a room without the wiped server | 27 s | | 182 s |
+
+**That time still grows with the starts that send.** Of the 132 s that 1,000 add, the link is nearly idle for about 50 s while the first headers are followed. That part is
+logarithmic, and overlaps between origins. The rest is about 100 bits a log. 32 of them are its random incarnation, which is part of each message's ID, so no design
+can go below 151 s in the third row. Two designs were estimated and not built:
+
+| Design | Estimate | Why not |
 |---|---|---|
-| 1 | 25 s | 28 s |
-| 200, each in its own start | 47 s | 115 s |
-| 1,000, each in its own start | 124 s | 288 s |
+| The supplier sends a chain of headers unasked | About 200 s | Still linear, for a new record and a guess at how far back the requester's disk is empty |
+| One range for all settled logs of an origin | About 160 s, and 27 s in the last row | It needs its own coverage, gaps, expiry, resumption and count of crossings, on links and on nets: a second replication protocol |
+
+## Memory
+
+Each start that sent cost every server up to 500 bytes for ever. A complete log now moves to an archive on disk, which no start loads.
+
+| Option | Decision |
+|---|---|
+| Free a log's index while the engine runs | Rejected. About 30 collections and each session's name and stream tables hold indexes, and a stale one would put a message into another log |
+| Leave a small placeholder | Rejected. With the session tables it still costs about 100 bytes a start |
+| Leave archived logs out at a start, and replace the engine after 64 of them for each server | Built. If 300 camps restart daily, a server that never does loses its sessions once in two months, as in a short restart. That also shortens its stream numbers again |
+
+In a chain of three whose last server restarts once a minute, the heaps after 1,000 and 2,700 starts are 485 and 283 kB, 538 and 353 kB, and at the origin 66 and 67 kB.
+A log with a gap stays in memory until the gap expires. Joining a room loads its origins' unexpired logs again.
+
+The test for `recovered` used to require a chain of lineage records to every log that had shown a message. It now clears that mark from the logs that it reaches, and
+reads the chain from the archive where it has to.
 
 ## Resuming the trees
 
@@ -60,9 +86,30 @@ At 51d0617 and full length, seeds 101 to 103 have 128, 152 and 110 s, with nothi
 
 The table's last two rows are from a later commit of main, and were not kept: the gain is near the spread, and we had not measured their cost at a cold start.
 
-**What remains** is mostly the new log of each origin: a `Name`, an `Open`, a `Want` and a header for every server, and a request for the end
-of the old log. That is about 350 bits for each pair of servers, or 6 minutes of a 300 bps link. A record that moves a stream on to the
-successor of its log should save about half. It was not built.
+## The records of a start
+
+What remained was mostly the new log of each origin: a `Name`, an `Open`, a `Want` and a header for every server, and a request for the end
+of the old log. Reading the code showed a further record. Since a start without messages writes no header, every header followed a message, so
+none was final and each was repeated 10 s later.
+
+`blackout --duration-s 3000`:
+
+| Variant | p99 on seeds 1 to 4 | Mean | Worst server, mean |
+|---|---|---|---|
+| Before | 157, 129, 178, 138 | 151 | 810 |
+| A header that is saved with the first message is final | 114, 99, 123, 102 | 110 | 631 |
+| Also, one `Successor` of about 60 bits replaces the `Name` and the header, which have 120 | 102, 92, 110, 89 | 98 | 441 |
+
+Every fourth header also names a checkpoint, and has no `Successor`. Moving the stream itself on to the new log was not built: no stream survives a blackout.
+
+We then removed older parts one at a time. Means over seeds 1 to 10:
+
+| Variant | p99 | Worst server | Decision |
+|---|---|---|---|
+| All | 104.8 | 505 | |
+| Without the saved coverage | 110.3 | 523 | Kept. It is better on all ten |
+| Without digests from the start | 127.0 | 650 | Kept |
+| The header does not go ahead of the first live message | 105.3 | 509 | Kept for the headers without a `Successor`, which this preset does not have |
 
 ## The size of the core
 
