@@ -68,3 +68,10 @@ messages, and 1,440 orders with 200 acknowledgements each.
 
 The worst gap was the Matrix page, at 83 ms for 4,000 reactions. A page now ends at about 1,000 of them. On a loaded machine a withdrawal had a p99 of 51 to 63 ms,
 because the truncation of the write-ahead log waited 50 ms for readers, and if that failed the text stayed there for up to an hour. It now waits 3 ms and retries every second.
+
+## A preview that Matrix never redacted
+
+`held_withdrawal_erases_a_preview_at_once` failed in 7 of 60 runs on a loaded machine, and had three causes. One was a fault: a withdrawal deletes the preview's row, so once the
+tombstone was released nothing showed that there had been a preview. A Matrix client that synced only then kept the withdrawn text. The redaction now names the preview of every
+message that can have had one, which costs an unused event for other urgent or local messages. The other two were races in the test. The write-ahead log is truncated up to
+1 s later if a reader blocks it, and the link could carry the backlog faster than the test coded it, so that nothing was held.

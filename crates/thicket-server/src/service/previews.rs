@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use thicket_core::{Message, MessageKind, Priority};
+use thicket_core::{Message, MessageKind, Priority, ServerId};
 use thicket_store::client::messages;
 use thicket_store::timeline;
 
@@ -16,6 +16,10 @@ use crate::ServerContext;
 const MAX_SCAN_COUNT: usize = 5000;
 const MAX_HELD_COUNT: usize = 100;
 const MAX_PREVIEW_COUNT: usize = 1000;
+
+pub(super) fn is_previewed_when_held(message: &Message, own_server: ServerId) -> bool {
+    message.priority == Priority::Urgent || message.id.log.origin == own_server
+}
 
 pub struct Previews {
     context: ServerContext,
@@ -30,7 +34,7 @@ impl Previews {
 
     pub(super) fn needs_preview(&self, message: &Message) -> bool {
         (message.kind.has_text() || message.kind == MessageKind::WITHDRAWAL)
-            && (message.priority == Priority::Urgent || message.id.log.origin == self.context.server_id)
+            && is_previewed_when_held(message, self.context.server_id)
     }
 
     /// Returns all held messages that need a preview, for a caller that has missed events.

@@ -8,6 +8,7 @@ use thicket_store::timeline::{self, TimelineItem, TimelineRow};
 
 use super::entries::convert_minute_to_ms;
 use super::history::find_row;
+use super::previews::is_previewed_when_held;
 use super::profiles::find_display_name;
 use super::{
     AcknowledgementBatch, AcknowledgementSummary, AcknowledgementView, CorrectionView, History, MessageView,
@@ -114,12 +115,15 @@ impl History {
         corrections.retain(|relation| (relation.kind, relation.room) == (MessageKind::CORRECTION, message.room));
         let mut previewed_ids = Vec::new();
         for id in [target].into_iter().chain(corrections.iter().map(|relation| relation.message)) {
-            // The withdrawal has deleted the preview of a message that is still held.
-            let was_previewed = match timeline::find_position(connection, id)? {
-                Some(position) => timeline::read_row(connection, position)?.preview_position.is_some(),
+            // A withdrawal deletes the preview of a held message, so the row that follows has no `preview_position`.
+            let may_have_preview = match timeline::find_position(connection, id)? {
+                Some(position) => matches!(
+                    timeline::read_row(connection, position)?.item,
+                    TimelineItem::Message(shown, ..) if is_previewed_when_held(&shown, self.context.server_id)
+                ),
                 None => messages::find_room(connection, id)?.is_some(),
             };
-            previewed_ids.extend(was_previewed.then(|| id.to_string()));
+            previewed_ids.extend(may_have_preview.then(|| id.to_string()));
         }
         Ok(Some(WithdrawalView {
             message_id: message.id.to_string(),

@@ -179,10 +179,14 @@ async fn held_withdrawal_erases_a_preview_at_once() {
     let (amina, jean) = (Client::add_user(&hq, "amina"), Client::add_user(&field, "jean"));
     amina.send_text("operations", "first").await;
     jean.wait_for_bodies("operations", &["first"]).await;
-    let mut stream = jean.open_stream("", "").await;
+    // On a loaded machine, the link would carry each long text faster than the next one is coded.
+    field.stop().await.unwrap();
     for _ in 0..3 {
         amina.send_text("operations", &String::from_iter((0..120).map(|_| hex::encode(generate_secret())))).await;
     }
+    let field = deployment.start_server("field").await;
+    let jean = Client::new(&field, &jean.token);
+    let mut stream = jean.open_stream("", "").await;
     let order = amina.send_urgent_text("evacuate").await;
     stream.read_event("preview").await.unwrap();
     post_relation(&amina, "operations", &order, "withdrawal", json!({})).await;
@@ -193,7 +197,16 @@ async fn held_withdrawal_erases_a_preview_at_once() {
     let sync = jean.fetch_json("/_matrix/client/v3/sync").await;
     let redacted_ids = list_strings(&sync["rooms"]["join"][OPERATIONS]["timeline"]["events"], "/redacts");
     assert_eq!(redacted_ids, [format!("${order}"), format!("$preview-{order}")]);
-    assert!(!sync.to_string().contains("evacuate") && !has_bytes_on_disk(&field, b"evacuate"));
+    assert!(!sync.to_string().contains("evacuate"));
+    // A reader can postpone the truncation of the write-ahead log.
+    wait_until("the erasure", async || !has_bytes_on_disk(&field, b"evacuate")).await;
+
+    // A client that has the preview may not sync again until the withdrawn message is in the timeline.
+    let _hq = deployment.start_server("hq").await;
+    jean.wait_for_reply("/v1/rooms/operations/messages", |page| page["messages"][4]["message_id"] == order).await;
+    let sync = jean.fetch_json("/_matrix/client/v3/sync").await;
+    let events = sync["rooms"]["join"][OPERATIONS]["timeline"]["events"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(events.iter().filter_map(|event| event["redacts"].as_str())), redacted_ids);
 }
 
 #[tokio::test]
