@@ -184,6 +184,8 @@ pub const METERED_OUTAGE_PROBE_SHARE: f64 = 0.25;
 pub const EMPTY_FRAME_BYTES: usize = 11;
 /// The assumed length of a full frame on another link of the peer, with an overhead that this link may not have.
 pub const FULL_FRAME_BYTES: usize = 270;
+/// One frame in a round of the peer's modem is assumed to be this long, because its link may have a larger MTU.
+pub const LONG_FRAME_BYTES: usize = 540;
 /// Added to the longest round trip that the configuration explains.
 pub const TIMEOUT_MARGIN_S: f64 = 0.5;
 /// Some modems drop shorter datagrams. After this many of them without an acknowledgement, a session pads its frames.

@@ -74,7 +74,9 @@ impl PathEstimate {
 
     /// Returns the time that the peer's shared modem needs to send a full frame on each of its links.
     pub fn get_longest_peer_round_s(&self) -> f64 {
-        self.get_modem_cycles_s(FULL_FRAME_BYTES.max(self.config.mtu_bytes))[1]
+        let full_bytes = FULL_FRAME_BYTES.max(self.config.mtu_bytes);
+        let excess_s = self.get_peer_modem_airtime_s(LONG_FRAME_BYTES) - self.get_peer_modem_airtime_s(full_bytes);
+        self.get_modem_cycles_s(full_bytes)[1] + excess_s.max(0.0)
     }
 
     /// Returns for how long after a request the peer can be unheard because it has just begun its longest frame.

@@ -12,6 +12,7 @@ use crate::link::congestion::PathEstimate;
 use crate::link::recovery::liveness::Liveness;
 use crate::status::BitClass;
 use crate::time::Instant;
+use crate::wire::control::ModemSharing;
 
 fn make_radio_config() -> LinkConfig {
     LinkConfig {
@@ -188,4 +189,12 @@ fn peer_stays_responsive_for_the_airtime_of_its_longest_frame() {
         now = liveness.get_request_time(&path, Instant::NEVER, None);
     }
     assert!(now > Instant::default().add_seconds(path.get_peer_airtime_s(240)), "the verdict is at {now:?}");
+}
+
+#[test]
+fn round_of_the_peers_modem_allows_for_a_link_with_a_larger_mtu() {
+    let config = LinkConfig { mtu_bytes: 240, ..make_config(1200.0, 1) };
+    let mut path = PathEstimate::new(config, 1200.0, f64::INFINITY, f64::INFINITY);
+    path.peer_modem = Some(ModemSharing { bps: 100, line_bps: 100, link_count: 2 });
+    assert!(path.get_longest_peer_round_s() > path.get_peer_modem_airtime_s(512) + path.get_peer_modem_airtime_s(240));
 }
