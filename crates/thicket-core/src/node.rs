@@ -342,6 +342,11 @@ impl<S: Storage + 'static> Node<S> {
         session.is_some_and(|session| session.control.has_pending_records())
     }
 
+    /// Returns whether a responsive peer has yet to acknowledge this node's query for messages of `log`, or its answer to one.
+    pub fn is_search_in_transit(&self, log: LogId) -> bool {
+        self.engine.as_ref().is_ok_and(|engine| engine.is_search_in_transit(log))
+    }
+
     /// Returns whether this node takes `server` for itself or a descendant in tree `index`.
     pub fn is_in_subtree(&self, index: usize, server: ServerId) -> bool {
         self.engine.as_ref().is_ok_and(|engine| engine.forest.is_in_subtree(index, server))

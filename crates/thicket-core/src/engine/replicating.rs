@@ -183,6 +183,10 @@ impl Engine {
         self.advance_searches(now, store);
     }
 
+    pub fn is_search_in_transit(&self, log: LogId) -> bool {
+        self.logs.find_log(log).is_some_and(|log| self.replicator.searches.has_record_in_transit(&self.links, log))
+    }
+
     pub(super) fn advance_searches(&mut self, now: Instant, store: &mut Store) {
         self.logs.declare_earlier_logs(store);
         self.exchange_net_queries(now, store);

@@ -14,6 +14,11 @@ const NEIGHBOR_SEARCH_PERIOD_US: u64 = 260 * MICROSECONDS_PER_SECOND;
 impl Simulator<'_> {
     /// It reads the nodes' disks, so it must be called at the time of the declaration.
     pub(super) fn check_declared_gap(&mut self, origin: usize, gap: Gap) {
+        // Promise 4 ends the wait after 5 minutes, also if slow links are then still carrying the query or its answer.
+        let mut nodes = (0..self.scenario.nodes.len()).filter_map(|node| self.get_node(node));
+        if nodes.any(|node| node.is_search_in_transit(gap.log)) {
+            return;
+        }
         let links = self.scenario.links.iter().filter(|link| link.get_ends().contains(&origin));
         let (clean_links, other_links): (Vec<_>, Vec<_>) = links.partition(|link| {
             link.net.is_none()

@@ -25,6 +25,8 @@ pub struct Exchange {
     pub fetching: RangeSet,
     /// The peer's last `Located`.
     pub located: RangeSet,
+    /// The position in the control stream of this node's last `Query`, `Have` or `Located`.
+    pub record_position: u64,
 }
 
 /// Returns a superset of `sequences` with a bounded number of ranges.
@@ -39,13 +41,14 @@ fn limit_ranges(sequences: &RangeSet) -> RangeSet {
 }
 
 /// Sends a `Have` for the next stored messages of `unannounced` that satisfy `is_needed`, and removes what it has examined.
+/// Returns whether it sent one.
 fn announce_batch(
     view: &View,
     peer: &mut Peer,
     log: LogIndex,
     unannounced: &mut RangeSet,
     is_needed: impl Fn(&Message) -> bool,
-) {
+) -> bool {
     let (mut sequences, mut remaining_count) = (RangeSet::default(), MAX_ANNOUNCED_MESSAGES);
     while let Some(range) = unannounced.get_first().filter(|_| remaining_count > 0) {
         let stored = view.read_messages(log, range.clone(), remaining_count);
@@ -55,9 +58,11 @@ fn announce_batch(
             &stored.iter().filter(|message| is_needed(message)).map(|message| message.id.sequence).collect(),
         );
     }
-    if !sequences.is_empty() {
+    let has_messages = !sequences.is_empty();
+    if has_messages {
         peer.send_named(view, log, |log| LogRecord::Have { log, sequences });
     }
+    has_messages
 }
 
 impl Exchange {
@@ -82,6 +87,7 @@ impl Exchange {
             self.offered.subtract(&self.offered.get_difference(&self.own_query).get_difference(&self.own_repairs));
             self.fetching = self.fetching.get_intersection(&self.own_query);
             peer.send_named(view, log, |log| LogRecord::Query { log, sequences: self.own_query.clone() });
+            self.record_position = peer.session.get_position(view);
         }
     }
 
@@ -108,7 +114,9 @@ impl Exchange {
     }
 
     pub fn announce_stored(&mut self, view: &View, peer: &mut Peer, log: LogIndex) {
-        announce_batch(view, peer, log, &mut self.unannounced, |_| true);
+        if announce_batch(view, peer, log, &mut self.unannounced, |_| true) {
+            self.record_position = peer.session.get_position(view);
+        }
         // A repair is for the peer itself. Of its rooms, only the configured ones are known here.
         let server = view.config.links[peer.session.link.0].peer;
         let rooms = view.config.federation.get_configured_rooms(server);
@@ -139,6 +147,7 @@ impl Exchange {
         if !self.sent_located.is_superset(&sequences) || !withdrawn.is_empty() {
             self.sent_located = sequences.clone();
             peer.send_named(view, log, |log| LogRecord::Located { log, sequences });
+            self.record_position = peer.session.get_position(view);
         }
     }
 }

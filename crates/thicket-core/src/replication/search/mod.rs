@@ -18,6 +18,7 @@ use super::peer::{Peer, Peers, collect_needs};
 use super::subscriptions::SubscriptionKey;
 use super::tuning::*;
 use super::view::View;
+use crate::link::Links;
 use crate::log::LogIndex;
 use crate::message::LinkId;
 use crate::range_set::{OPEN_END, RangeSet};
@@ -82,6 +83,13 @@ impl Searches {
     pub fn list_missing(&self) -> BTreeMap<LogIndex, RangeSet> {
         let searches = self.by_log.iter().filter(|(_, search)| !search.missing.is_empty());
         searches.map(|(&log, search)| (log, search.missing.clone())).collect()
+    }
+
+    /// Returns whether a responsive peer has yet to acknowledge a record of the search for `log`.
+    pub fn has_record_in_transit(&self, links: &Links, log: LogIndex) -> bool {
+        let mut exchanges = self.by_log.get(&log).into_iter().flat_map(|search| &search.exchanges);
+        exchanges
+            .any(|(&link, exchange)| links.is_responsive(link) && !links.is_processed(link, exchange.record_position))
     }
 
     /// Asks each neighbour once for `sequences`, which this node needs for itself.
