@@ -78,6 +78,10 @@ impl MemoryStorage {
     }
 
     /// Returns the number of logs of which a message has been inserted.
+    pub fn count_messages(&self) -> usize {
+        self.logs.values().map(Vec::len).sum()
+    }
+
     pub fn count_logs(&self) -> usize {
         self.logs.len()
     }

@@ -96,7 +96,10 @@ fn wait_for_idle_window(
     loop {
         let result = run_idle_window(simulator, max_frame_count).and_then(|()| check_settled(simulator));
         let (now_us, previous_count) = (simulator.get_time_us(), *sent_count);
-        *sent_count = simulator.compute_totals().sent_messages;
+        // Only links count their messages, so those that a net carries are counted where they are stored.
+        let disks = (0..simulator.get_scenario().nodes.len()).map(|node| simulator.get_disk(node));
+        let stored_count: usize = disks.map(|disk| disk.contents.count_messages()).sum();
+        *sent_count = simulator.compute_totals().sent_messages + stored_count as u64;
         if *sent_count != previous_count {
             *last_sent_us = now_us;
         }
