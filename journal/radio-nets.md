@@ -81,6 +81,10 @@ The fuzzer and `nets` itself found these. Each left a message undelivered, or de
 - Two groups that only a net joins both claimed the majority, since one had not heard of added camps, and neither attached to the other.
   The best path now needs a majority of the founding servers too. An identity in each frame would have cost about 10 bits.
 - A wiped origin behind a link searched its group, but the group's station did not ask its parent on the net.
+- A parent's query stopped at a child, although a server behind the child's links held the message.
+- A restarted server waited for a parent before it dropped its saved subtree, in which that parent was.
+- Each child that entered restarted a long message, which then never ended on a net with 30% loss.
+- A coordinator with a small budget spent it on frames that were too short for the reply that it owed.
 
 A station that heard its only possible parent, but was not heard, asked to join in every cycle for ever, and filled up to 38% of the channel.
 After a second failure it now asks only in its heartbeats.
@@ -114,6 +118,23 @@ seconds over 12 to 20 topologies, without and with a kill of the busiest station
 Repeating plans had seemed necessary, since a relayed plan arrived a cycle late. Under load they changed in nearly every cycle anyway,
 and the hidden station then transmitted over the others. With six stations the last design gives 10 to 55 s with the kill. With twelve,
 about 30 s go to detection and two cycles of 17 s to the new keys and sessions, because each Dire Wolf frame costs 0.4 s of keying.
+
+A log of every frame then showed that much of that time was avoidable. Median p90 with the kill, in seconds, over 32 topologies of twelve stations:
+
+| Change, each added to the kept ones above it | Median | Kept |
+|---|---|---|
+| None | 82 | |
+| The route is chosen before a term's first frame, which had advertised the dead parent. A station that has run for long takes a relay at once | 84 | Yes |
+| A child counts each requested message at its full length in its demand | 78 | Yes |
+| A parent tells a child the length of the child's log only if it is longer than the child has said. Every other child had answered each of those with a request | 67 | Yes |
+| Stations that pass the key on get longer slots in the first two cycles | 64 | Yes |
+| Longer first slots for all stations | 83 to 119, from 74 | No |
+| A net counts as dead after one silent cycle | 77, from 84; one false takeover without a kill | No |
+| A child's own backlog before its requests; a relay's stream to its parent first | 67 and 67, against 67 and 69 | No |
+| Less or no parity in advance, which would need a measurement of each child's loss | 61 to 66, from 67 | No |
+
+On 96 topologies the kept changes take the median from 76 to 59 s, and 44 still exceed 60 s. What remains is 30 s of detection, a cycle of 17 s
+in which all stations join, and the burst that carries their backlog. A station that is hidden from the new coordinator needs two cycles more.
 
 ## Catch-up
 

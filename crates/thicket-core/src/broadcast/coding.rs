@@ -55,6 +55,12 @@ impl Tables {
         }
     }
 
+    /// Returns the ID and the text model of message `sequence` of the log with `index`.
+    fn identify_message(&self, index: usize, sequence: u32) -> (MessageId, u32) {
+        let (&log, named) = self.logs.get_index(index).expect("the index is below the number of logs");
+        (MessageId { log, sequence }, named.text_model)
+    }
+
     fn predict_minute(&self, index: usize, is_continued: bool) -> u32 {
         if is_continued { self.requested_minute } else { self.minute.wrapping_add(self.logs[index].minute_offset) }
     }
@@ -105,25 +111,21 @@ impl Tables {
         &self,
         federation: &Federation,
         mut body: Body,
-        (index, sequence): (usize, u32),
+        (id, text_model): (MessageId, u32),
         base_minute: u32,
     ) -> DecodeResult<Arc<Message>> {
         body.envelope
             .iter_mut()
             .for_each(|envelope| envelope.sent_minute = envelope.sent_minute.wrapping_add(base_minute));
         let decode_room = |code: RoomCode| code.resolve(federation, |index| self.rooms.get_index(index).copied());
-        let (&log, named) = self.logs.get_index(index).expect("the index is below the number of logs");
         let decode_user = |code| match code {
             UserCode::Literal { name, .. } => Ok(name),
             UserCode::Index(index) => {
-                let name = self.users.get_name(UserKey::new(log.origin, index)).cloned();
+                let name = self.users.get_name(UserKey::new(id.log.origin, index)).cloned();
                 name.ok_or(DecodeError::InvalidValue { field: "user index", value: index.into() })
             }
         };
-        body.into_message(MessageId { log, sequence }, named.text_model, decode_room, decode_user, |room| {
-            self.get_clock_reference(room)
-        })
-        .map(Arc::new)
+        body.into_message(id, text_model, decode_room, decode_user, |room| self.get_clock_reference(room)).map(Arc::new)
     }
 }
 
@@ -255,8 +257,8 @@ pub struct ItemReader {
     tables: Tables,
     /// The start of an item whose end has not arrived.
     unread: Payload,
-    /// The log's index, the sequence number and the parts so far of a long message.
-    long_message: Option<((usize, u32), BitWriter)>,
+    /// The ID, the text model and the parts so far of a long message.
+    long_message: Option<((MessageId, u32), BitWriter)>,
 }
 
 impl ItemReader {
@@ -286,7 +288,7 @@ impl ItemReader {
     fn resolve_item(&mut self, federation: &Federation, item: NetItem) -> DecodeResult<Option<Statement>> {
         match item {
             NetItem::Padding => {}
-            NetItem::Reset => (self.tables, self.long_message) = (Tables::default(), None),
+            NetItem::Reset => self.tables = Tables::default(),
             NetItem::Tick(minutes) => self.tables.minute = self.tables.minute.wrapping_add(minutes),
             NetItem::Audience(stations) => self.tables.audience = stations,
             NetItem::Answer(answer) => return self.resolve_answer(federation, answer).map(Some),
@@ -317,8 +319,11 @@ impl ItemReader {
         let end = u64::from(start) + u64::from(skipped_count) + u64::from(body.is_some());
         let end = check_below("end of answer", end, OPEN_END as usize - 1)?;
         let base_minute = self.tables.predict_minute(index, log.is_none());
-        let message =
-            body.map(|body| self.tables.decode_body(federation, body, (index, end - 1), base_minute)).transpose()?;
+        let message = body
+            .map(|body| {
+                self.tables.decode_body(federation, body, self.tables.identify_message(index, end - 1), base_minute)
+            })
+            .transpose()?;
         self.tables.record_answer(index, is_live, end, message.as_deref());
         let audience = (!is_live).then_some(self.tables.audience);
         Ok(Statement::Answer { log: self.get_log(index), sequences: start..end, message, audience })
@@ -332,10 +337,10 @@ impl ItemReader {
         bits: &Payload,
     ) -> DecodeResult<Option<Statement>> {
         if let Some((index, sequence)) = first {
-            self.long_message = Some(((index as usize, sequence), BitWriter::default()));
+            self.long_message = Some((self.tables.identify_message(index as usize, sequence), BitWriter::default()));
         }
-        let (key, body) =
-            self.long_message.as_mut().ok_or(DecodeError::InvalidValue { field: "first part", value: 0 })?;
+        // The sender repeats a message whose first part preceded this receiver's entry.
+        let Some((key, body)) = &mut self.long_message else { return Ok(None) };
         body.write_payload(bits);
         check_below("body length", body.get_bit_count() as u64, 8 * MAX_BODY_BYTES)?;
         if !is_last {
@@ -344,6 +349,7 @@ impl ItemReader {
         let (key, body) = (*key, Body::decode(&mut BitReader::new(body.as_payload()), 0)?);
         self.long_message = None;
         let message = Some(self.tables.decode_body(federation, body, key, 0)?);
-        Ok(Some(Statement::Answer { log: self.get_log(key.0), sequences: key.1..key.1 + 1, message, audience: None }))
+        let (MessageId { log, sequence }, _) = key;
+        Ok(Some(Statement::Answer { log, sequences: sequence..sequence + 1, message, audience: None }))
     }
 }

@@ -182,7 +182,7 @@ impl Downstream {
             added.flat_map(|&server| view.logs.list_origin_logs(server)).filter(|&&log| !view.logs[log].is_settled());
         let logs = Vec::from_iter(logs.copied());
         child.reported_ends.extend(logs.iter().map(|&log| (log, view.logs[log].state.known_end)));
-        self.outgoing.control.extend(logs.into_iter().map(Control::Extent));
+        self.outgoing.control.extend(logs.into_iter().map(Control::ExtentForOrigin));
         self.outgoing
             .control
             .push_back(Control::Item(NetItem::Subscribed { station, count: child.subscription_count }));
@@ -252,9 +252,12 @@ impl Downstream {
         else {
             return;
         };
-        let is_longer = view.logs[log].needs_announcement() && end > child.incoming.get_known_end(id);
-        if is_longer && child.reported_ends.insert(log, end) != Some(end) {
-            self.outgoing.control.push_back(Control::Extent(log));
+        if child.incoming.get_known_end(id) >= end.max(1) {
+            self.outgoing
+                .control
+                .retain(|control| !matches!(control, &Control::ExtentForOrigin(other) if other == log));
+        } else if end > 0 && view.logs[log].needs_announcement() && child.reported_ends.insert(log, end) != Some(end) {
+            self.outgoing.control.push_back(Control::ExtentForOrigin(log));
         }
     }
 

@@ -107,8 +107,6 @@ pub struct Broadcaster {
     nets: Vec<NetState>,
     /// The requests that have arrived for logs that the node may only just have added.
     received_requests: Vec<receiving::ReceivedRequest>,
-    /// The messages that this server searches for over its links.
-    searched: BTreeMap<LogIndex, RangeSet>,
     have_children_changed: bool,
     catch_up_at: Option<Instant>,
     actions: Vec<Action>,
@@ -119,7 +117,6 @@ impl Broadcaster {
         Self {
             nets: std::iter::repeat_with(NetState::default).take(net_count).collect(),
             received_requests: Vec::new(),
-            searched: BTreeMap::new(),
             have_children_changed: false,
             catch_up_at: None,
             actions: Vec::new(),
@@ -238,6 +235,13 @@ impl Broadcaster {
             .collect()
     }
 
+    /// Returns the queries of the parent through which this server reaches the federation.
+    pub fn list_parent_queries(&self) -> Vec<(LogIndex, RangeSet)> {
+        let queries =
+            self.list_upstreams().filter(|upstream| upstream.is_subscribed()).flat_map(|upstream| &upstream.queries);
+        queries.map(|(&log, (sequences, _))| (log, sequences.clone())).collect()
+    }
+
     /// Returns when the last answer to one of this server's requests arrived.
     pub fn get_catch_up_time(&self) -> Option<Instant> {
         self.catch_up_at
@@ -268,9 +272,7 @@ impl Broadcaster {
             {
                 let is_supplied = view.logs[log].is_own || !upstream.supplies_origin(origin);
                 let mut needs = if is_supplied { find_needs() } else { origin_requests.clone() };
-                // An origin behind a link may have lost messages that only the parent still has.
-                let known = RangeSet::from(0..view.logs[log].state.known_end);
-                self.searched.get(&log).into_iter().for_each(|lost| needs.union_with(&lost.get_intersection(&known)));
+                needs.union_with(&upstream.take_lost_sequences(log));
                 request(&mut upstream.incoming, &mut upstream.outgoing, None, &needs);
             }
             if let Some(Downstream { outgoing, children, .. }) = downstream
@@ -284,10 +286,10 @@ impl Broadcaster {
 
     /// Answers the parents' queries, and asks the children for `missing` and for what those queries still lack.
     pub fn update_queries(&mut self, view: &View, mut missing: BTreeMap<LogIndex, RangeSet>) {
-        let changed = missing.iter().filter(|&(log, sequences)| self.searched.get(log) != Some(sequences));
-        self.actions.extend(changed.map(|(&log, _)| Action::Review(log)));
-        self.searched.clone_from(&missing);
-        self.nets.iter_mut().filter_map(|net| net.upstream.as_mut()).for_each(|upstream| upstream.answer_queries(view));
+        for upstream in self.nets.iter_mut().filter_map(|net| net.upstream.as_mut()) {
+            upstream.answer_queries(view);
+            self.actions.extend(upstream.update_lost_sequences(view, &missing).into_iter().map(Action::Review));
+        }
         if self.list_downstreams().next().is_none() {
             return;
         }

@@ -37,6 +37,8 @@ pub struct Upstream {
     /// For each log of which this station knows more than the parent has said: its length at the last audit, and whether the
     /// parent has been told.
     unconfirmed_ends: BTreeMap<LogIndex, (u32, bool)>,
+    /// What origins behind this station search for of their own logs, and the part of it that the parent has not been asked for.
+    lost_sequences: BTreeMap<LogIndex, (RangeSet, RangeSet)>,
 }
 
 impl Upstream {
@@ -52,6 +54,7 @@ impl Upstream {
             is_confirmed: false,
             queries: BTreeMap::new(),
             unconfirmed_ends: BTreeMap::new(),
+            lost_sequences: BTreeMap::new(),
         }
     }
 
@@ -154,6 +157,27 @@ impl Upstream {
             self.outgoing.control.extend(is_due.then_some(Control::Extent(log)));
             self.unconfirmed_ends.insert(log, (end, is_due || previous == Some(&(end, true))));
         }
+    }
+
+    /// Takes the `missing` messages of this server's searches, which only the parent may still have. Returns the logs with new ones.
+    pub fn update_lost_sequences(&mut self, view: &View, missing: &BTreeMap<LogIndex, RangeSet>) -> Vec<LogIndex> {
+        self.lost_sequences.retain(|log, _| missing.contains_key(log));
+        let mut changed_logs = Vec::new();
+        for (&log, sequences) in missing {
+            if !view.logs[log].is_own && self.supplies_origin(view.logs[log].id.origin) {
+                let (lost, unrequested) = self.lost_sequences.entry(log).or_default();
+                let added =
+                    sequences.get_intersection(&(0..view.logs[log].state.known_end).into()).get_difference(lost);
+                lost.union_with(&added);
+                unrequested.union_with(&added);
+                changed_logs.extend((!added.is_empty()).then_some(log));
+            }
+        }
+        changed_logs
+    }
+
+    pub fn take_lost_sequences(&mut self, log: LogIndex) -> RangeSet {
+        self.lost_sequences.get_mut(&log).map(|(_, unrequested)| std::mem::take(unrequested)).unwrap_or_default()
     }
 
     /// Sends what this station has stored, now or later, of each query whose time has come.

@@ -30,7 +30,10 @@ impl Engine {
         net: NetId,
         datagram: &[u8],
     ) -> Option<Vec<MessageId>> {
-        self.nets.handle_datagram(now, net, datagram, &mut self.rng).then(|| self.handle_net_events(now, store))
+        self.nets.handle_datagram(now, net, datagram, &mut self.rng).then(|| {
+            self.forest.start_resumption_timeout(now);
+            self.handle_net_events(now, store)
+        })
     }
 
     /// Returns the text messages that have arrived, whether or not they were stored already.
@@ -145,9 +148,6 @@ impl Engine {
             self.broadcaster.reconsider_filtered();
         }
         self.forest.set_uplink(uplink);
-        if self.broadcaster.has_ready_peer() {
-            self.forest.start_resumption_timeout(now);
-        }
         if let Some(attached) = self.broadcaster.take_attached_interest() {
             self.forest.set_attached(attached);
         }
@@ -182,6 +182,7 @@ impl Engine {
         if !self.config.nets.is_empty() {
             let view = build_view!(self, now, store);
             self.replicator.searches.set_origin_requests(now, self.broadcaster.list_origin_requests(&view));
+            self.replicator.searches.set_parent_queries(self.broadcaster.list_parent_queries());
             let NetProgress { has_ready_peer, is_catching_up, .. } = self.start_recovery.nets;
             self.replicator.searches.is_net_idle = has_ready_peer && !is_catching_up;
             self.broadcaster.update_queries(&view, self.replicator.searches.list_missing());

@@ -143,9 +143,10 @@ impl Election {
         }
     }
 
-    /// Returns whether this station has followed its term for long enough to have heard the coordinator, if it can.
+    /// Returns whether this station has listened for long enough to have heard the coordinator, if it can.
     pub fn has_listened(&self, now: Instant, medium: &Medium) -> bool {
         now.get_seconds_since(self.followed_since) >= self.get_silence_timeout_s(medium) / 2.0
+            || now.get_seconds_since(self.started_at) >= medium.get_heartbeat_interval_s()
     }
 
     /// Returns the first turn that ends after `time_s`, unless only the next plan can tell it.

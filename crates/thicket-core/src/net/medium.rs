@@ -117,7 +117,9 @@ impl Medium {
     /// Returns the interval between the reports of an idle station.
     pub fn get_heartbeat_interval_s(&self) -> f64 {
         let round_s = (self.count_stations() - 1) as f64 * self.estimate_transmission_s(0);
-        (round_s / HEARTBEAT_SHARE).max(REPORT_INTERVAL_S)
+        // Long guard times can make a cycle last longer than that.
+        let cycle_s = self.count_stations() as f64 * self.get_slot_s(0);
+        (round_s / HEARTBEAT_SHARE).max(REPORT_INTERVAL_S).max(2.0 * cycle_s)
     }
 }
 

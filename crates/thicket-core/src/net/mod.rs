@@ -140,7 +140,7 @@ impl Nets {
         }
     }
 
-    /// Reviews the sessions and the route if that is due.
+    /// Starts terms, and reviews the sessions and the route, if that is due.
     pub fn apply_changes(
         &mut self,
         now: Instant,
@@ -148,6 +148,11 @@ impl Nets {
         is_in_subtree: impl Fn(ServerId) -> bool,
         rng: &mut impl Rng,
     ) {
+        // The first frame of a term has to advertise the path that the other stations are to join.
+        for station in self.stations.iter_mut().filter(|station| station.is_term_due(now)) {
+            station.start_term(now, rng);
+            self.review_at = now;
+        }
         // Among servers without links, the one that schedules a net is the best source for it.
         let is_coordinator = self.stations.iter().any(|station| station.election.is_coordinator());
         if let Backbone::Minority { capacity_class: class @ 0, .. } = &mut local_path.backbone {

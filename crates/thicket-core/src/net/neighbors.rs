@@ -24,6 +24,10 @@ pub struct Neighbor {
 }
 
 impl Neighbor {
+    pub fn is_orphan(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.is_orphan)
+    }
+
     /// Returns how many stations it has reported to hear.
     pub fn count_heard(&self) -> u32 {
         self.report.as_ref().map_or(0, |report| report.heard_stations.count_ones())

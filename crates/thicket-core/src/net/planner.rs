@@ -39,11 +39,18 @@ impl Planner {
     ) -> Schedule {
         self.cycle_count += 1;
         let cycle_s = previous.map_or(0.0, |schedule| schedule.cycle_s);
-        let classes = choose_classes(medium, neighbors.list_demand_classes(now, cycle_s));
+        let hidden_stations = neighbors.get_hidden_stations(now, medium);
+        let mut classes = neighbors.list_demand_classes(now, cycle_s);
+        if self.cycle_count < STARTUP_CYCLES {
+            // A station that grants the key to a hidden one would have no time left to join.
+            for (class, heard_stations) in classes.iter_mut().zip(neighbors.list_reported_stations()) {
+                *class = u8::from(heard_stations & hidden_stations != 0).max(*class);
+            }
+        }
+        let classes = choose_classes(medium, classes);
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
-        let hidden_stations = neighbors.get_hidden_stations(now, medium);
         // All but the first of a chain of hidden stations get the plan in time only in some orders.
         if !is_idle && neighbors.has_relayed_stations(now, medium) && hidden_stations.count_ones() > 1 {
             (self.order, self.heard_stations) = (self.order.wrapping_add(1), Vec::new());

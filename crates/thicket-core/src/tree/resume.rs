@@ -104,7 +104,7 @@ impl Forest {
         }
     }
 
-    /// Call it when a net connects this node, whose links may never return.
+    /// Call it when a station on a net is heard by this node, whose links may never return.
     pub fn start_resumption_timeout(&mut self, now: Instant) {
         if let Some(resumption) = &mut self.resumption {
             resumption.deadline.get_or_insert(now.add_seconds(RESUME_TIMEOUT_S));

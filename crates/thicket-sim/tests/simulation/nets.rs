@@ -58,6 +58,50 @@ fn idle_net_takes_at_most_a_tenth_of_the_channel() {
     assert_at_most((measure_airtime_s(START_S + 3600.0) - initial_s) / 3600.0, 0.1);
 }
 
+/// Promise 7: a hop takes at most two cycles and the longest delay of a frame.
+#[test]
+fn lossless_net_meets_healthy_path_bound() {
+    for (station_count, bps, latency_ms) in [(2, 2000, 0), (4, 100, 4000), (6, 300, 1500), (12, 1200, 3000)] {
+        let mut scenario = build_nets(&[list_pairs(&Vec::from_iter(0..station_count))], &[]);
+        for link in &mut scenario.links {
+            (link.bps, link.latency_ms, link.jitter, link.loss, link.fade) = (bps, latency_ms, 0.4, 0.0, None);
+        }
+        // An origin's first message follows the start of its log, and so has something queued ahead of it.
+        (0..station_count).for_each(|node| scenario.add_message(START_S, node, "first"));
+        let sends = (0..40).map(|index| (START_S + 1500.0 + 307.3 * index as f64, index % station_count));
+        sends.clone().for_each(|(time_s, node)| scenario.add_message(time_s, node, "copy"));
+        let mut simulator = start_simulator(&scenario);
+        for (index, (sent_s, origin)) in sends.enumerate() {
+            let (mut cycle_s, mut elapsed_s) = (0.0_f64, 0.0);
+            let mut waiting_nodes = Vec::from_iter(0..station_count);
+            while !waiting_nodes.is_empty() {
+                elapsed_s += 0.25;
+                run_until_second(&mut simulator, sent_s + elapsed_s);
+                let status = get_net_status(&simulator, origin);
+                cycle_s = cycle_s.max(status.cycle_s);
+                let hop_s = 2.0 * cycle_s + 1.4 * f64::from(latency_ms) / 1000.0;
+                waiting_nodes
+                    .retain(|&node| simulator.get_disk(node).contents.get_timeline().len() <= station_count + index);
+                for &node in &waiting_nodes {
+                    let is_direct = [origin, node].contains(&status.coordinator.unwrap().0.into());
+                    assert_at_most(elapsed_s, if is_direct { hop_s } else { 2.0 * hop_s });
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn long_message_arrives_although_a_station_keeps_restarting() {
+    let mut scenario = build_fed_net();
+    scenario.add_message(START_S, 2, &"long ".repeat(1600));
+    (0..20).for_each(|index| scenario.add_node_fault(START_S + 60.0 * f64::from(index), Some(1.0), 7, NodeFault::Kill));
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 500.0);
+    assert_eq!(simulator.get_disk(3).contents.get_timeline().len(), 1);
+    assert_convergence(simulator);
+}
+
 #[test]
 fn standby_continues_stream_of_dead_feeder() {
     let mut scenario = build_fed_net();
@@ -166,7 +210,7 @@ fn station_that_hears_most_others_coordinates_and_is_succeeded_once() {
 fn fixed_fuzz_seeds_pass() {
     assert_seeds_pass(0..24, FuzzMode::Nets);
     // Each of these left messages undelivered or not restored. In the last, a station that nobody heard filled its net.
-    for seed in [4150, 8_007_078, 8_009_217, 8_010_134, 8_004_229, 8_000_734] {
+    for seed in [4150, 8_007_078, 8_009_217, 8_010_134, 8_004_229, 8_006_591, 8_011_208, 8_010_436, 8_000_734] {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Nets);
     }
 }

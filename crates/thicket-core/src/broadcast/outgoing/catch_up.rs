@@ -52,7 +52,7 @@ impl Outgoing {
         if let Some(message) = message.take_if(|message| message.payload.bit_count > PART_BITS) {
             sequences.end -= 1;
             self.remove_requested(log, sequences.end..sequences.end + 1);
-            self.transfers.push_back(Transfer { log, message, is_live: false, rest: None });
+            self.transfers.push_back(Transfer::new(log, message, false));
         }
         if !sequences.is_empty() {
             self.write_answer(view, log, sequences, message.as_deref(), Some(audience));
@@ -74,6 +74,8 @@ impl Outgoing {
         self.writer.write_item(&NetItem::Part { first, is_last: transfer.rest.is_none(), bits });
         if transfer.rest.is_some() {
             self.transfers.push_front(transfer);
+        } else if std::mem::take(&mut transfer.needs_repetition) {
+            self.transfers.push_back(transfer);
         } else {
             self.record_answer(view, log, sequence..sequence + 1, Some(&transfer.message), transfer.is_live);
         }

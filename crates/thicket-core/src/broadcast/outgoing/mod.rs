@@ -14,7 +14,7 @@ use super::answers::LiveRange;
 use super::coding::ItemWriter;
 use super::tuning::*;
 use crate::log::LogIndex;
-use crate::message::{Message, MessageId, Payload};
+use crate::message::{Message, MessageId, Payload, TYPICAL_MESSAGE_BITS};
 use crate::net::Backlog;
 use crate::range_set::RangeSet;
 use crate::replication::View;
@@ -36,6 +36,8 @@ pub enum Control {
     Item(NetItem),
     /// Names a log with its known length.
     Extent(LogIndex),
+    /// The same for a child whose origin may have lost messages. It is withdrawn if that child shows that it has not.
+    ExtentForOrigin(LogIndex),
 }
 
 /// A message that is sent in parts.
@@ -45,9 +47,15 @@ struct Transfer {
     is_live: bool,
     /// What is left of the body, once the first part is sent.
     rest: Option<Payload>,
+    /// A receiver has entered the stream after the first part.
+    needs_repetition: bool,
 }
 
 impl Transfer {
+    fn new(log: LogIndex, message: Arc<Message>, is_live: bool) -> Self {
+        Self { log, message, is_live, rest: None, needs_repetition: false }
+    }
+
     fn count_remaining_bits(&self) -> usize {
         self.rest.as_ref().unwrap_or(&self.message.payload).bit_count
     }
@@ -194,9 +202,11 @@ impl Outgoing {
 
     pub fn get_backlog(&self, view: &View) -> Backlog {
         let count_requested = |&log: &LogIndex| {
-            self.requests
-                .get(&log)
-                .map_or(0, |request| request.sequences.count_below(view.logs[log].state.known_end) as usize)
+            self.requests.get(&log).map_or(0, |request| {
+                // A parent's request has no audience, and is for all rooms.
+                let answer_bits = if request.audience == 0 { TYPICAL_MESSAGE_BITS } else { TYPICAL_REQUESTED_BITS };
+                answer_bits * request.sequences.count_below(view.logs[log].state.known_end) as usize
+            })
         };
         let item_count = self.control.len() + self.due_logs.len() + usize::from(!self.writer.is_aligned());
         Backlog {
@@ -204,7 +214,7 @@ impl Outgoing {
                 + item_count * TYPICAL_ITEM_BITS
                 + self.transfers.iter().map(Transfer::count_remaining_bits).sum::<usize>(),
             catch_up_bits: (self.unannounced_logs.len() + self.requests_to_send.len()) * TYPICAL_ITEM_BITS
-                + self.requested_logs.iter().map(count_requested).sum::<usize>() * TYPICAL_REQUESTED_BITS,
+                + self.requested_logs.iter().map(count_requested).sum::<usize>(),
         }
     }
 }

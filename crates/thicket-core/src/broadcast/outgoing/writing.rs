@@ -20,7 +20,8 @@ impl Outgoing {
         self.writer.pad_symbol();
         self.needs_reset = true;
         self.reported_unavailable.clear();
-        self.transfers.iter_mut().for_each(|transfer| transfer.rest = None);
+        // If each entry restarted a transfer, frequent ones would keep it from ever ending.
+        self.transfers.iter_mut().for_each(|transfer| transfer.needs_repetition = transfer.rest.is_some());
         // Sending a lone header again is cheaper than answering a request for it.
         for (&log, live) in self.live.iter_mut().filter(|(_, live)| live.sent_end == 1 && live.queued.is_empty()) {
             live.unresolved.insert(0..1);
@@ -62,7 +63,7 @@ impl Outgoing {
     fn write_control(&mut self, view: &View) -> bool {
         match self.control.pop_front() {
             Some(Control::Item(item)) => self.writer.write_item(&item),
-            Some(Control::Extent(log)) => {
+            Some(Control::Extent(log) | Control::ExtentForOrigin(log)) => {
                 self.writer.write_name(&view.logs[log], view.logs[log].state.known_end, false)
             }
             None => return false,
@@ -86,7 +87,7 @@ impl Outgoing {
         let Some((log, message)) = self.queue.pop_message(priority, count_earlier) else { return false };
         if message.payload.bit_count > PART_BITS {
             let index = if priority == Priority::Urgent { self.transfers.len().min(1) } else { self.transfers.len() };
-            self.transfers.insert(index, Transfer { log, message, is_live: true, rest: None });
+            self.transfers.insert(index, Transfer::new(log, message, true));
             return true;
         }
         self.announce_log(view, log);

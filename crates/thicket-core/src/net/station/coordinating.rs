@@ -10,13 +10,10 @@ use crate::net::tuning::*;
 use crate::time::Instant;
 
 impl NetStation {
-    /// Starts a term or a cycle if one is due.
+    /// Starts a cycle if one is due.
     pub(super) fn update_schedule(&mut self, now: Instant, source: &dyn StreamSource, rng: &mut impl Rng) {
         if !self.election.is_coordinator() {
-            if now < self.election.get_claim_time(&self.medium, &self.neighbors, now) {
-                return;
-            }
-            self.start_term(now, rng);
+            return;
         }
         let time_s = self.election.clock.get_time_s(now);
         let start_s = match &self.election.schedule {
@@ -27,7 +24,13 @@ impl NetStation {
         self.start_cycle(now, start_s, source, rng);
     }
 
-    fn start_term(&mut self, now: Instant, rng: &mut impl Rng) {
+    pub fn is_term_due(&self, now: Instant) -> bool {
+        !self.election.is_coordinator()
+            && now >= self.ready_at
+            && now >= self.election.get_claim_time(&self.medium, &self.neighbors, now)
+    }
+
+    pub fn start_term(&mut self, now: Instant, rng: &mut impl Rng) {
         let own = self.neighbors.own;
         self.election
             .start_term(now, self.keys.start_term(rng.random(), own, self.election.get_claim_rank(now, &self.medium)));

@@ -49,7 +49,10 @@ impl NetStation {
             replies: Vec::new(),
             segment: None,
         };
-        let Some(spare_bits) = self.count_spare_bits(&frame, limits.available_bytes) else {
+        // Frames that are too short for a reply would spend a small budget as fast as it refills.
+        let awaits_budget = self.children.has_new_replies() && limits.available_bytes < self.medium.max_datagram_bytes;
+        let spare_bits = self.count_spare_bits(&frame, limits.available_bytes);
+        let Some(spare_bits) = spare_bits.filter(|&bit_count| !awaits_budget || bit_count >= MAX_REPLY_BITS) else {
             self.poll_at = self.poll_at.min(self.pacer.get_ready_time().max(now.add_seconds(1.0)));
             return None;
         };

@@ -6,6 +6,7 @@ use super::NetStation;
 use crate::message::Payload;
 use crate::net::NetEvent;
 use crate::net::keys::{Opened, Term};
+use crate::net::neighbors::Neighbor;
 use crate::time::Instant;
 use crate::wire::bits::BitReader;
 use crate::wire::net_frame::{NetFrame, Path};
@@ -56,9 +57,10 @@ impl NetStation {
             return false;
         }
         self.counters.received_frames += 1;
+        let was_orphan = self.neighbors.get(frame.sender).is_some_and(Neighbor::is_orphan);
         let is_newest = self.neighbors.record_frame(now, &self.medium, term, &frame);
         if is_newest {
-            self.handle_access(now, term, &frame, has_plans);
+            self.handle_access(now, term, &frame, has_plans, was_orphan);
             if own_path.add_hop().is_some_and(|path| path.get_rank() > frame.path.get_rank()) {
                 self.request_report();
             }
@@ -69,7 +71,7 @@ impl NetStation {
         true
     }
 
-    fn handle_access(&mut self, now: Instant, term: Term, frame: &NetFrame, has_plans: bool) {
+    fn handle_access(&mut self, now: Instant, term: Term, frame: &NetFrame, has_plans: bool, was_orphan: bool) {
         let previous_term = self.election.term;
         let mut is_inferior = previous_term != Some(term) && self.election.is_coordinator();
         if let Some(plan) = &frame.plan {
@@ -80,6 +82,8 @@ impl NetStation {
         if is_orphan {
             self.election.handle_orphan(now, frame.sender);
         }
+        // Most orphans have only lost some plans, and hear the coordinator's answer.
+        let needs_plan = is_orphan && (was_orphan || self.election.is_coordinator());
         if self.election.term != previous_term {
             self.grants.cancel_request();
             let hidden_stations = self.election.get_hidden_stations();
@@ -89,7 +93,7 @@ impl NetStation {
             self.announced = None;
         } else if has_plans
             && (is_inferior
-                || is_orphan && !self.election.is_term_new(now) && !self.election.is_orphan(now, &self.medium))
+                || needs_plan && !self.election.is_term_new(now) && !self.election.is_orphan(now, &self.medium))
         {
             self.grants.owed_stations |= 1 << frame.sender;
             self.owed_plan_count = self.owed_plan_count.max(if is_inferior { OWED_PLAN_COUNT } else { 1 });

@@ -31,6 +31,8 @@ struct Search {
     unsupplied_since: Option<Instant>,
     /// Whether this node searches for its own needs, besides passing on the search of its supplier.
     is_top: bool,
+    /// What this node's parent on a net searches for.
+    parent_query: RangeSet,
     /// What is searched for, and the part of it that is not stored.
     scope: RangeSet,
     missing: RangeSet,
@@ -77,6 +79,12 @@ impl Searches {
     pub fn set_origin_requests(&mut self, now: Instant, requests: BTreeMap<LogIndex, RangeSet>) {
         requests.keys().for_each(|&log| self.record_supply(now, log, false));
         self.origin_requests = requests;
+    }
+
+    /// This node passes the `queries` of its parent on a net on to its subtree.
+    pub fn set_parent_queries(&mut self, queries: Vec<(LogIndex, RangeSet)>) {
+        self.by_log.values_mut().for_each(|search| search.parent_query = RangeSet::default());
+        queries.into_iter().for_each(|(log, sequences)| self.by_log.entry(log).or_default().parent_query = sequences);
     }
 
     /// Returns the messages that are searched for and not stored.
@@ -195,6 +203,7 @@ impl Search {
         let (suppliers, tree_links) =
             (view.forest.find_suppliers(tree, view.logs[log].id.origin).0, view.forest.list_tree_links(tree));
         let mut scope = if self.is_top { needs.clone() } else { RangeSet::default() };
+        scope.union_with(&self.parent_query);
         suppliers
             .iter()
             .filter_map(|link| self.exchanges.get(link))
