@@ -144,7 +144,8 @@ impl Forest {
 
         self.break_loop(now, index);
         self.inherit_root(now, index);
-        let has_candidates = self.attach_to_better_root(now, index);
+        self.leave_replaced_root(now, index);
+        let has_candidates = self.attach_to_better_root(now, index) && !self.is_lost_root_dead(index);
         let is_root = self.is_root(index);
         let tree = &mut self.trees[index];
         let detached_s = now.get_seconds_since(tree.attachment.detached_at);
@@ -173,6 +174,31 @@ impl Forest {
         let since = &mut tree.attachment.in_own_subtree_since;
         *since = (is_in_own_subtree && tree.parent.is_some()).then(|| since.unwrap_or(now));
         if since.take_if(|since| now.get_seconds_since(*since) >= LOOP_TIMEOUT_S).is_some() {
+            tree.list_parents().into_iter().for_each(|link| self.abandon_link(now, index, link));
+        }
+    }
+
+    /// Returns whether the root that this node lost last is a silent neighbour, and all other routes have an outage too.
+    pub(super) fn is_lost_root_dead(&self, index: usize) -> bool {
+        let Some(&root) = self.trees[index].attachment.lost_roots.first() else { return false };
+        self.neighbors.values().any(|neighbor| neighbor.server == root && neighbor.silent_since.is_some())
+            && self.list_candidates(index).all(|candidate| self.has_outage(index, candidate.link))
+    }
+
+    /// Leaves a parent whose path has an outage, if a neighbour's working path leads to another root with a majority.
+    /// A thin link takes minutes to declare a dead root unresponsive, and until then that root would outrank its successor.
+    fn leave_replaced_root(&mut self, now: Instant, index: usize) {
+        let tree = &self.trees[index];
+        let Some(root) = tree.root.filter(|_| tree.parent.is_some_and(|parent| self.has_outage(index, parent))) else {
+            return;
+        };
+        let is_successor = |candidate: Candidate| {
+            candidate.root.has_majority
+                && candidate.root.server != root.server
+                && !tree.attachment.lost_roots.contains(&candidate.root.server)
+                && !self.has_outage(index, candidate.link)
+        };
+        if self.list_candidates(index).any(is_successor) {
             tree.list_parents().into_iter().for_each(|link| self.abandon_link(now, index, link));
         }
     }
@@ -219,7 +245,10 @@ impl Forest {
         let is_infeasible =
             |candidate: &Candidate| has_same_root(candidate) && !self.is_feasible(index, candidate.link);
         let is_trusted = |candidate: &Candidate| {
-            is_orphan && has_same_root(candidate) && candidate.depth < tree.depth
+            is_orphan
+                && has_same_root(candidate)
+                && candidate.depth < tree.depth
+                && !self.has_outage(index, candidate.link)
                 || !tree.attachment.lost_roots.contains(&candidate.root.server)
                 || tree.attachment.confirmations.iter().any(|(link, _)| *link == candidate.link)
         };
@@ -230,19 +259,19 @@ impl Forest {
             self.request_feasibility(index, link);
         }
 
-        let tree = &mut self.trees[index];
         let mut is_waiting = false;
         for candidate in preferred {
-            let verifications = &mut tree.attachment.verifications;
+            let may_be_confirmed = !self.has_outage(index, candidate.link);
+            let verifications = &mut self.trees[index].attachment.verifications;
             let sent_at = verifications.iter().find(|(link, _)| *link == candidate.link).map(|(_, time)| *time);
             if sent_at.is_none() {
                 verifications.push((candidate.link, now));
                 self.actions.push(Action::Send(candidate.link, Record::Tree(index, TreeRecord::Verify)));
             }
-            is_waiting |= now.get_seconds_since(sent_at.unwrap_or(now)) < VERIFY_TIMEOUT_S / 2.0;
+            is_waiting |= may_be_confirmed && now.get_seconds_since(sent_at.unwrap_or(now)) < VERIFY_TIMEOUT_S / 2.0;
         }
         if let Some(trusted_index) = trusted_index.filter(|_| !is_waiting || !is_orphan) {
-            let link = candidates[trusted_index].link;
+            let (link, tree) = (candidates[trusted_index].link, &mut self.trees[index]);
             // The old parent is next to switch. Passing it the fresh `Confirm` saves a round trip to the root for each hop.
             if let Some(old_parent) = tree.parent.filter(|_| tree.attachment.new_confirmations.contains(&link)) {
                 tree.attachment.record_verify(old_parent);

@@ -52,6 +52,7 @@ impl Forest {
         let capacity_class = if planned_root == Some(self.server) { PLANNED_ROOT_CLASS } else { self.capacity_class };
         let mut claim = Root { uplink: self.uplink, ..Root::new(self.server, capacity_class) };
         let may_replace_root = self.trees[index].root.is_some_and(|root| self.may_replace_root(now, root));
+        let verify_timeout_s = if self.is_lost_root_dead(index) { 0.0 } else { VERIFY_TIMEOUT_S };
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let attachment = &mut tree.attachment;
         match tree.root {
@@ -101,7 +102,7 @@ impl Forest {
                         _ => 0.0,
                     }
                 } else {
-                    VERIFY_TIMEOUT_S
+                    verify_timeout_s
                         + (LOST_ROOT_DELAY_S
                             * f64::from(priority_deficit.saturating_sub(LOST_ROOT_EXEMPT_PRIORITY_STEPS)))
                         .min(MAX_LOST_ROOT_DELAY_S)

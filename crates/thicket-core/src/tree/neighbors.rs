@@ -44,8 +44,6 @@ pub(super) struct Neighbor {
     pub remaining_silence_s: f64,
     /// When the last silence ended.
     pub heard_again_at: Instant,
-    /// The node's time with traffic when the session began.
-    pub added_busy_s: f64,
     /// When `is_usable` last changed.
     pub changed_at: Instant,
     /// By tree: the peer's routes, this node's routes as the peer knows them, and this node's grafts on the peer.
@@ -90,7 +88,6 @@ impl Forest {
             silent_since: None,
             remaining_silence_s: 0.0,
             heard_again_at: now,
-            added_busy_s: self.traffic.busy_s,
             changed_at: now,
             routes: vec![Route::default(); self.trees.len()],
             advertised_routes: vec![Route::default(); self.trees.len()],

@@ -49,10 +49,8 @@ impl Forest {
             if has_traffic || is_unresponsive { silence_s.max(profile.mean_outage_s) } else { 0.0 };
         let timeout_s = if profile.outage_share > MIN_FADING_SHARE {
             (FADE_TIMEOUT_OUTAGES * profile.mean_outage_s).clamp(MIN_FADE_TIMEOUT_S, MAX_FADE_TIMEOUT_S)
-        } else if self.traffic.busy_s - neighbor.added_busy_s < OBSERVATION_S {
-            UNOBSERVED_FADE_TIMEOUT_S
         } else {
-            0.0
+            STEADY_LINK_TIMEOUT_S
         };
         if is_unresponsive && silence_s >= timeout_s {
             self.set_usable(now, link, false);

@@ -2,6 +2,9 @@
 //!
 //! A `Summary` describes the usual delay of a path and can wait for airtime. A stall is large and brief, so it has a short
 //! record of its own that is sent at once. Every node below the stall can then use its spare links in the same seconds.
+//!
+//! Hubs notice a dead relay first, and soon find another path over their fast links. Their slower neighbours would leave them meanwhile,
+//! often for a path through that same relay, so a hub reports an outage to those only once it has lasted.
 
 use smallvec::SmallVec;
 
@@ -33,6 +36,12 @@ impl Forest {
         let failover_s = if self.links[&link].is_dedicated() { DEDICATED_FAILOVER_S } else { FAILOVER_S };
         let silence_stall_s = SILENCE_STALL_FACTOR * (neighbor.remaining_silence_s - failover_s);
         decode_stall_s(neighbor.routes[index].stall.level).max(silence_stall_s)
+    }
+
+    /// Returns whether a silent link stalls the path from the root of tree `index` through the neighbour on `link`.
+    pub(super) fn has_outage(&self, index: usize, link: LinkId) -> bool {
+        let neighbor = &self.neighbors[&link];
+        neighbor.routes[index].stall.is_outage || neighbor.remaining_silence_s > 0.0
     }
 
     /// Returns the length of the outage that stalls this node's path in tree `index`, or 0.
@@ -101,11 +110,15 @@ impl Forest {
     }
 
     pub(super) fn advertise_stalls(&mut self, now: Instant) {
-        let get_own_stall_s =
-            |index: usize| self.trees[index].parent.map_or(0.0, |parent| self.get_stall_s(index, parent));
-        let stalls_s: SmallVec<[(f64, bool); 16]> = (0..self.trees.len())
-            .map(|index| (get_own_stall_s(index), self.estimate_path_outage_s(index) > 0.0))
-            .collect();
+        let get_own_stall = |index: usize| match self.trees[index].parent {
+            Some(parent) => (self.get_stall_s(index, parent), self.estimate_path_outage_s(index) > 0.0),
+            None if self.is_root(index) => (0.0, false),
+            None => (ORPHAN_STALL_S, true),
+        };
+        let stalls_s: SmallVec<[(f64, bool); 16]> = (0..self.trees.len()).map(get_own_stall).collect();
+        let hub_links = self.links.values().filter(|_| self.capacity_class >= MIN_HUB_CLASS);
+        let min_backbone_bps =
+            MIN_BACKBONE_RATE_SHARE * hub_links.map(|profile| profile.sustained_bps).fold(0.0, f64::max);
         // In a general overload a move only shifts a queue, and costs bytes.
         let queue_factor = QUEUE_STALL_FACTOR * (1.0 - self.delayed_share / MAX_QUEUE_STALL_DELAYED_SHARE).max(0.0);
         for (&link, neighbor) in self.neighbors.iter_mut() {
@@ -118,6 +131,8 @@ impl Forest {
                 neighbor.advertised_routes.iter_mut().enumerate().filter(|(_, route)| route.root.is_some())
             {
                 let (stall_s, is_outage) = stalls_s[index];
+                let is_withheld = is_outage && stall_s < MIN_HUB_STALL_S && profile.sustained_bps < min_backbone_bps;
+                let (stall_s, is_outage) = if is_withheld { (0.0, false) } else { (stall_s, is_outage) };
                 let level = update_level(route.stall.level, stall_s.max(queue_stall_s));
                 let stall = Stall { level, is_outage: is_outage && level > 0 };
                 if std::mem::replace(&mut route.stall, stall) != stall {

@@ -43,7 +43,7 @@ pub struct TrafficEstimate {
     created: FxHashMap<RoomId, RoomRate>,
     trees: Vec<TreeRate>,
     /// The time that was not quiet, up to `last_message_at`.
-    pub busy_s: f64,
+    busy_s: f64,
     pub last_message_at: Option<Instant>,
 }
 

@@ -216,9 +216,8 @@ pub const MIN_FADING_SHARE: f64 = 0.01;
 pub const FADE_TIMEOUT_OUTAGES: f64 = 10.0;
 pub const MIN_FADE_TIMEOUT_S: f64 = 300.0;
 pub const MAX_FADE_TIMEOUT_S: f64 = 850.0;
-/// Any other link may fade too until it has seen this much time with traffic. Until then it has the shorter timeout.
-pub const OBSERVATION_S: f64 = 600.0;
-pub const UNOBSERVED_FADE_TIMEOUT_S: f64 = 150.0;
+/// Any other link stays for this long. A stalled subtree keeps its root while it moves, which is faster than rejoining as orphans.
+pub const STEADY_LINK_TIMEOUT_S: f64 = 150.0;
 /// A link's mean wait for the end of an outage counts as delay with this factor, beyond a part that may be chance.
 pub const OUTAGE_DELAY_FACTOR: f64 = 0.7;
 pub const IGNORED_OUTAGE_WAIT_S: f64 = 3.0;
@@ -247,6 +246,13 @@ pub const STALL_ENTRY_SHARE: f64 = 0.85;
 pub const STALL_EXIT_SHARE: f64 = 0.6;
 /// A node leaves a stalled path only for one with at most this share of the stall.
 pub const MAX_STALL_RATIO: f64 = 0.6;
+/// A node of at least this capacity class, 5,800 bps, is a hub. It withholds an outage's stall below `MIN_HUB_STALL_S`, which is
+/// 52 s of silence, from the links that have less than the given share of its fastest link's rate.
+pub const MIN_HUB_CLASS: u8 = 25;
+pub const MIN_HUB_STALL_S: f64 = 170.0;
+pub const MIN_BACKBONE_RATE_SHARE: f64 = 0.75;
+/// The stall of a node that keeps its root without a parent.
+pub const ORPHAN_STALL_S: f64 = 100.0;
 /// An outage explains a queueing delay of this multiple of its length, which then falls by the decay in each second.
 pub const OUTAGE_BACKLOG_FACTOR: f64 = 1.3;
 pub const OUTAGE_BACKLOG_DECAY: f64 = 0.15;
