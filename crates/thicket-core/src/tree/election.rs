@@ -50,6 +50,7 @@ impl Forest {
     pub(super) fn run_election(&mut self, now: Instant, index: usize) {
         let planned_root = self.federation.get_layout().map(|layout| ServerId(layout.roots[index]));
         let capacity_class = if planned_root == Some(self.server) { PLANNED_ROOT_CLASS } else { self.capacity_class };
+        let capacity_class = self.probation.reduce_class(capacity_class);
         let mut claim = Root { uplink: self.uplink, ..Root::new(self.server, capacity_class) };
         let may_replace_root = self.trees[index].root.is_some_and(|root| self.may_replace_root(now, root));
         let verify_timeout_s = if self.is_lost_root_dead(index) { 0.0 } else { VERIFY_TIMEOUT_S };

@@ -4,7 +4,7 @@
 //! relay it would delay the others twice, spend its own short contact on their traffic, and take messages away with it.
 
 use super::Forest;
-use super::tuning::{DELAY_PER_PROBATION_S, LONG_PARTITION_S, MAX_PROBATION_S};
+use super::tuning::{DELAY_PER_PROBATION_S, LONG_PARTITION_S, MAX_PROBATION_S, RESTARTED_CLASS_REDUCTION};
 use crate::time::Instant;
 use crate::wire::control::Root;
 
@@ -30,6 +30,14 @@ impl Probation {
         }
         (self.has_restarted, self.is_isolated) = (false, false);
         self.update_delay(now);
+    }
+
+    /// Returns the class with which a node of `capacity_class` claims a tree. Only a minority's root receives the messages
+    /// for servers outside the partition, so it should be a server that stays up until the partition heals.
+    pub fn reduce_class(&self, capacity_class: u8) -> u8 {
+        let reduction = if self.has_restarted { RESTARTED_CLASS_REDUCTION } else { 0 };
+        // Class 0 stands for a server without links.
+        capacity_class - reduction.min(capacity_class.saturating_sub(1))
     }
 
     /// Called periodically.

@@ -309,5 +309,7 @@ pub const LONG_PARTITION_S: f64 = 300.0;
 pub const MAX_PROBATION_S: f64 = 3600.0;
 /// A restarted node waits this long for its neighbours' roots before it claims a tree.
 pub const RESTARTED_CLAIM_DELAY_S: f64 = 45.0;
+/// Until it has been in a majority, its capacity class counts as this much lower, even that of a planned root.
+pub const RESTARTED_CLASS_REDUCTION: u8 = 10;
 /// The least delay that a node which was isolated advertises, for each second of probation that remains.
 pub const DELAY_PER_PROBATION_S: f64 = 0.03;
