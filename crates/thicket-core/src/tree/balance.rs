@@ -43,7 +43,7 @@ impl Forest {
             let hold_until = self.trees[index].hold_until;
             let is_due = now.add_seconds(RANK_REQUEST_LEAD_S) >= hold_until && self.may_move(now, index);
             let Some(current) = estimate.filter(|_| is_due) else { continue };
-            let relative_gain = MIN_RELATIVE_GAIN + OVERLOAD_GAIN * self.delayed_share;
+            let relative_gain = self.get_required_gain() + OVERLOAD_GAIN * self.delayed_share;
             let Some(&(gain, link)) = self.list_moves(loads, index, &current, relative_gain).first() else { continue };
             if !self.is_feasible(index, link) {
                 self.request_feasibility(index, link);
@@ -68,6 +68,16 @@ impl Forest {
             let lead_s = (QUEUE_LEAD_SHARE * self.links[&link].queue_delay_s).min(max_lead_s);
             self.actions.push(Action::SetBacklogLead(link, lead_s));
         }
+    }
+
+    fn estimate_tree_log_count(&self) -> f64 {
+        self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64
+    }
+
+    /// Returns the least share of its cost that a move onto a full-duplex link must save.
+    pub(super) fn get_required_gain(&self) -> f64 {
+        let size_factor = (self.estimate_tree_log_count() / REFERENCE_TREE_LOG_COUNT).sqrt();
+        (MIN_RELATIVE_GAIN * size_factor).clamp(MIN_RELATIVE_GAIN, MAX_RELATIVE_GAIN)
     }
 
     /// Returns the useful moves in tree `index`, the best first, each with what it saves beyond the required gain.
@@ -97,8 +107,7 @@ impl Forest {
         relative_gain: f64,
         link: LinkId,
     ) -> Option<f64> {
-        let move_bits = MOVE_BITS_PER_LOG
-            * self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64;
+        let move_bits = MOVE_BITS_PER_LOG * self.estimate_tree_log_count();
         let relative_gain = if self.links[&link].is_half_duplex {
             MIN_RADIO_GAIN + RADIO_OVERLOAD_GAIN * self.delayed_share
         } else {
