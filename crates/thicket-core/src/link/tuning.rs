@@ -99,7 +99,11 @@ pub const OUTAGE_MEMORY_S: f64 = 7200.0;
 /// The share of outages is taken over at least this time.
 pub const MIN_OBSERVATION_S: f64 = 600.0;
 /// One unanswered request makes a peer silent if this many of its frames are missing at their recent mean interval.
-pub const SILENT_FRAME_COUNT: f64 = 8.0;
+pub const SILENT_FRAME_COUNT: f64 = 4.0;
+/// Such a link sends that request once this many frames are missing, but not before half of its keep-alive interval, if the
+/// node saw a message at most `MAX_BUSY_IDLE_S` before the last frame.
+pub const KEEP_ALIVE_FRAME_COUNT: f64 = 3.0;
+pub const MAX_BUSY_IDLE_S: f64 = 20.0;
 /// That mean covers about this many frames, and has this value at the start of a session.
 pub const ARRIVAL_MEMORY_FRAMES: f64 = 16.0;
 pub const INITIAL_ARRIVAL_INTERVAL_S: f64 = 30.0;

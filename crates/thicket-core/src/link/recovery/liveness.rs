@@ -88,7 +88,11 @@ impl Liveness {
             return if self.is_verdict_pending() { self.get_verdict_time(path, series) } else { series.retry_at };
         }
         let idle_s = traffic_at.map_or(f64::INFINITY, |time| self.last_received_at.get_seconds_since(time));
-        self.last_received_at.add_seconds(path.get_keep_alive_interval_s(idle_s)).min(content_request_at)
+        let mut interval_s = path.get_keep_alive_interval_s(idle_s);
+        if idle_s < MAX_BUSY_IDLE_S && path.has_own_transmitter() {
+            interval_s = (KEEP_ALIVE_FRAME_COUNT * self.mean_interval_s).clamp(interval_s / 2.0, interval_s);
+        }
+        self.last_received_at.add_seconds(interval_s).min(content_request_at)
     }
 
     fn get_verdict_time(&self, path: &PathEstimate, series: &Series) -> Instant {
