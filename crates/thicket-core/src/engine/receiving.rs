@@ -127,7 +127,7 @@ impl Engine {
                 self.forest.handle_record(now, link, tree, record)?;
                 if let Some(old_rooms) = old_rooms {
                     self.call_replicator(now, store, |replicator, view| {
-                        replicator.handle_added_rooms(view, link, tree, &old_rooms)
+                        replicator.handle_changed_rooms(view, link, tree, &old_rooms)
                     });
                 }
             }

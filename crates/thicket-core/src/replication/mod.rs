@@ -106,8 +106,7 @@ impl Replicator {
         actions
     }
 
-    /// Brings the requests and the answers up to date with `changed_logs`, which are in ascending order, and with the bit set
-    /// `changed_trees`.
+    /// Brings the requests and the answers up to date with `changed_logs`, and with the bit set `changed_trees`.
     pub fn review_logs(&mut self, view: &View, mut changed_logs: Vec<LogIndex>, changed_trees: u32) {
         self.pauses.resume_links(view, &mut self.peers);
         for peer in self.peers.values_mut() {
@@ -119,9 +118,10 @@ impl Replicator {
                 self.peers.values_mut().for_each(|peer| peer.subscriptions.schedule_due_scans(view, log, true));
                 changed_logs.push(log);
             }
-            changed_logs.sort_unstable();
-            changed_logs.dedup();
         }
+        // A digest names a tree's logs in this order, and a name or a stream that follows the previous one takes a single bit.
+        changed_logs.sort_unstable_by_key(|&log| (view.get_tree(log, 0), view.logs[log].id));
+        changed_logs.dedup();
         for log in changed_logs {
             self.announce_log(view, log);
             let unavailable = view.logs[log].get_unavailable();
@@ -197,9 +197,12 @@ impl Replicator {
     }
 
     /// `old_rooms` are the rooms of the child on `link` in `tree` before the `Graft` that has just been applied.
-    pub fn handle_added_rooms(&mut self, view: &View, link: LinkId, tree: usize, old_rooms: &RoomSet) {
-        let has_grown = view.forest.get_child_rooms(tree, link).is_some_and(|rooms| !old_rooms.is_superset(rooms));
-        let Some(peer) = self.peers.get_mut(&link).filter(|_| has_grown) else { return };
+    pub fn handle_changed_rooms(&mut self, view: &View, link: LinkId, tree: usize, old_rooms: &RoomSet) {
+        let Some(peer) = self.peers.get_mut(&link) else { return };
+        peer.scheduler.drop_filtered_messages(view, &peer.subscriptions);
+        if view.forest.get_child_rooms(tree, link).is_none_or(|rooms| old_rooms.is_superset(rooms)) {
+            return;
+        }
         for log in view.list_tree_logs(1 << tree) {
             let replica = view.list_replicas().find(|&replica| view.get_tree(log, replica) == tree).unwrap_or(0);
             let subscription = peer.subscriptions.find_channel(log).map(|channel| &channel.subscriptions[replica]);

@@ -114,9 +114,9 @@ impl FairQueue {
         self.messages.iter().position(|queued| queued.key == key && queued.message.id.sequence == sequence)
     }
 
-    pub fn remove_subscription(&mut self, key: SubscriptionKey) {
+    pub fn remove_messages(&mut self, is_obsolete: impl Fn(&QueuedMessage) -> bool) {
         for index in (0..self.messages.len()).rev() {
-            if self.messages[index].key == key {
+            if is_obsolete(&self.messages[index]) {
                 self.remove_at(index);
             }
         }

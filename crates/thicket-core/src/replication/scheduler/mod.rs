@@ -125,7 +125,16 @@ impl Scheduler {
 
     /// Drops the messages of a subscription that the peer has cancelled, so that they no longer count as congestion.
     pub fn cancel_subscription(&mut self, key: SubscriptionKey) {
-        self.live.remove_subscription(key);
+        self.live.remove_messages(|queued| queued.key == key);
+    }
+
+    /// Drops the messages of rooms that have left the peer's subtree. Filtered ranges answer their sequence numbers.
+    pub fn drop_filtered_messages(&mut self, view: &View, subscriptions: &Subscriptions) {
+        self.live.remove_messages(|queued| {
+            let channel = subscriptions.find_channel(queued.key.log);
+            let rooms = channel.and_then(|channel| channel.get_filter(view, queued.key.replica));
+            rooms.is_some_and(|rooms| !rooms.matches(&queued.message))
+        });
     }
 
     /// Iterates over the sequence numbers of `log` that unresolved frames answer.
