@@ -135,14 +135,20 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         if kind == ScanKind::CatchUp && self.subscriptions.is_paused {
             return true;
         }
-        for _ in 0..turn_count {
+        let prefers_oldest =
+            kind == ScanKind::CatchUp && !self.writer.frame.number.is_multiple_of(ROUND_ROBIN_PERIOD_FRAMES);
+        let mut written_bits = 0;
+        for turn_index in 0..turn_count {
+            if prefers_oldest && (turn_index == 0 || written_bits > 0) {
+                self.subscriptions.promote_oldest_scan();
+            }
             let Some(key) = self.subscriptions.scans[kind as usize].pop_front() else { break };
             let start_bits = self.writer.get_bit_count();
             let mut outcome = self.write_next_answer(key, kind);
             while kind == ScanKind::CatchUp && outcome == ScanOutcome::Written {
                 outcome = self.write_next_answer(key, kind);
             }
-            let written_bits = self.writer.get_bit_count() - start_bits;
+            written_bits = self.writer.get_bit_count() - start_bits;
             if outcome == ScanOutcome::FrameFull && written_bits == 0 {
                 self.subscriptions.scans[kind as usize].push_front(key);
                 return false;
@@ -203,6 +209,9 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             self.subscriptions.schedule_urgent_scan(view.now, key, OPEN_END);
         }
         let Some(answer) = answer else { return ScanOutcome::Exhausted };
+        if let Some(message) = answer.message.as_ref().filter(|_| kind == ScanKind::CatchUp) {
+            self.subscriptions.get_channel(key.log).subscriptions[key.replica].catch_up_minute = message.sent_minute;
+        }
         // A live message that the scan reaches first stays live, or the next hop would send it after its backlog.
         let live_index = self.scheduler.live.find_message(key, answer.sequences.end - 1);
         if !self.write_answer(answer, kind == ScanKind::Repair || live_index.is_some(), false) {

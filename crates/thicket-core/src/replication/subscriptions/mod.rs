@@ -86,6 +86,19 @@ impl Subscriptions {
         }
     }
 
+    /// Moves the catch-up scan that is furthest behind in time to the head of its queue. With equal turns, a contact that is too
+    /// short for the backlog would leave hours of the busiest origin's messages, instead of the last minutes of all.
+    pub fn promote_oldest_scan(&mut self) {
+        let get_minute = |key: &SubscriptionKey| {
+            self.find_channel(key.log).map(|channel| channel.subscriptions[key.replica].catch_up_minute)
+        };
+        let oldest = self.scans[ScanKind::CatchUp as usize].iter().map(get_minute).zip(0..).min();
+        let scans = &mut self.scans[ScanKind::CatchUp as usize];
+        if let Some(key) = oldest.and_then(|(_, index)| scans.remove(index)) {
+            scans.push_front(key);
+        }
+    }
+
     pub fn handle_pause(&mut self, now: Instant, is_paused: bool) {
         self.is_paused = is_paused;
         self.waiting_since.get_or_insert(now);
