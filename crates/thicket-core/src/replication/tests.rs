@@ -79,6 +79,14 @@ impl Fixture {
         self.receive(LogRecord::Want { stream: 0, missing: missing.into() }).unwrap();
     }
 
+    /// Adds `server` to the child's interest, or removes it.
+    fn toggle_descendant(&mut self, server: ServerId) {
+        let old_rooms = self.forest.get_child_rooms(0, CHILD).unwrap().clone();
+        let graft = TreeRecord::Graft { servers: vec![server], rooms: Vec::new() };
+        self.forest.handle_record(self.now, CHILD, 0, graft).unwrap();
+        self.call(|replicator, view| replicator.handle_changed_rooms(view, CHILD, 0, &old_rooms));
+    }
+
     fn take_records(&mut self) -> Vec<LogRecord> {
         let actions = self.replicator.take_actions().into_iter();
         actions.filter_map(|action| if let Action::Send(_, record) = action { Some(record) } else { None }).collect()
@@ -207,4 +215,14 @@ fn records_with_undefined_indexes_are_rejected() {
     assert!(fixture.receive(LogRecord::Extent { log: NAME, end: 1 }).is_err());
     assert!(fixture.receive(LogRecord::Open { log: CHILD_NAME, replica: 1, is_unfiltered: false }).is_err());
     assert!(fixture.receive(LogRecord::DigestReply { is_match: true }).is_err());
+}
+
+#[test]
+fn queued_message_is_dropped_when_its_room_leaves_subtree() {
+    let mut fixture = Fixture::new(&[(1, CHILD_ROOM)]);
+    fixture.receive_want(1..OPEN_END);
+    fixture.toggle_descendant(ServerId(7));
+    assert!(fixture.replicator.peers[&CHILD].scheduler.count_queued_bits() > 0);
+    fixture.toggle_descendant(ServerId(1));
+    assert_eq!(fixture.replicator.peers[&CHILD].scheduler.count_queued_bits(), 0);
 }

@@ -64,3 +64,16 @@ fn long_fades_are_bypassed_if_spare_link_can_carry_traffic() {
 fn short_fades_do_not_overload_thin_spare_link() {
     assert_at_most(run_periodic_cuts(100, 60.0).latency.all.max, 150.0);
 }
+
+#[test]
+fn catch_up_sends_old_messages_of_busy_origin_before_recent_ones_of_quiet_origins() {
+    let mut scenario = build_network(9600, [(0, 1)].into_iter().chain((2..12).map(|origin| (1, origin))));
+    scenario.links[0].bps = 300;
+    let end_s = START_S + 7200.0;
+    scenario.add_cut(START_S, 9000.0, 0);
+    scenario.add_load(START_S..end_s, 6.0, 3..12);
+    (0..1200).for_each(|index| scenario.add_message(START_S + 6.0 * f64::from(index), 2, &format!("busy {index}")));
+    scenario.add_message(end_s, 3, "last");
+    let (_, events) = run_scenario(&scenario);
+    assert_at_most(events.find_shown_time_s(0, "busy 600"), events.find_shown_time_s(0, "last").unwrap());
+}

@@ -140,7 +140,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let mut written_bits = 0;
         for turn_index in 0..turn_count {
             if prefers_oldest && (turn_index == 0 || written_bits > 0) {
-                self.subscriptions.promote_oldest_scan();
+                self.subscriptions.promote_oldest_scan(self.view.minute.saturating_sub(2 * RECENT_MINUTES));
             }
             let Some(key) = self.subscriptions.scans[kind as usize].pop_front() else { break };
             let start_bits = self.writer.get_bit_count();
@@ -208,10 +208,11 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             // A scan for urgent messages stops while the subscription is blocked.
             self.subscriptions.schedule_urgent_scan(view.now, key, OPEN_END);
         }
-        let Some(answer) = answer else { return ScanOutcome::Exhausted };
-        if let Some(message) = answer.message.as_ref().filter(|_| kind == ScanKind::CatchUp) {
-            self.subscriptions.get_channel(key.log).subscriptions[key.replica].catch_up_minute = message.sent_minute;
+        if kind == ScanKind::CatchUp {
+            let minute = answer.as_ref().and_then(|answer| Some(answer.message.as_ref()?.sent_minute));
+            self.subscriptions.get_channel(key.log).subscriptions[key.replica].catch_up_minute = minute;
         }
+        let Some(answer) = answer else { return ScanOutcome::Exhausted };
         // A live message that the scan reaches first stays live, or the next hop would send it after its backlog.
         let live_index = self.scheduler.live.find_message(key, answer.sequences.end - 1);
         if !self.write_answer(answer, kind == ScanKind::Repair || live_index.is_some(), false) {

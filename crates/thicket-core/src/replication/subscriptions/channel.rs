@@ -43,8 +43,8 @@ pub struct Subscription {
     pub is_scheduled: [bool; 3],
     /// Where the scan for urgent messages continues, or `OPEN_END` if it has finished.
     pub urgent_start: u32,
-    /// The `sent_minute` of the last message that a catch-up scan has found.
-    pub catch_up_minute: u32,
+    /// The `sent_minute` of the last message that the current catch-up scan has found.
+    pub catch_up_minute: Option<u32>,
 }
 
 pub struct Channel {

@@ -1,4 +1,5 @@
 mod absence;
+mod deaths;
 mod network;
 mod outages;
 

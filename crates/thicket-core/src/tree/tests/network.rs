@@ -22,6 +22,8 @@ struct Direction {
     link: LinkId,
     profile: LinkProfile,
     cut_at: Option<Instant>,
+    /// Added to the time after which the cut link is unresponsive.
+    verdict_delay_s: f64,
     queued: Vec<Record>,
     sent_count: u64,
 }
@@ -53,7 +55,16 @@ impl Network {
             };
             for (sender, receiver) in [(left, right), (right, left)] {
                 let (link, queued) = (LinkId(index), Vec::new());
-                directions.push(Direction { sender, receiver, link, profile, cut_at: None, queued, sent_count: 0 });
+                directions.push(Direction {
+                    sender,
+                    receiver,
+                    link,
+                    profile,
+                    cut_at: None,
+                    verdict_delay_s: 0.0,
+                    queued,
+                    sent_count: 0,
+                });
             }
         }
         let now = Instant::default();
@@ -82,6 +93,13 @@ impl Network {
         }
     }
 
+    /// Cuts a link that becomes unresponsive `delay_s` later than usual.
+    pub fn cut_slow_link(&mut self, link_index: usize, delay_s: f64) {
+        for direction in self.directions.iter_mut().filter(|direction| direction.link.0 == link_index) {
+            (direction.cut_at, direction.verdict_delay_s) = (Some(self.now), delay_s);
+        }
+    }
+
     /// Makes both ends believe that the link spends `outage_share` of the time in outages of `mean_outage_s`.
     pub fn set_outages(&mut self, link_index: usize, outage_share: f64, mean_outage_s: f64) {
         for direction in self.directions.iter().filter(|direction| direction.link.0 == link_index) {
@@ -93,7 +111,8 @@ impl Network {
     fn report_silences(&mut self) {
         for direction in &self.directions {
             let cut_s = direction.cut_at.map_or(0.0, |time| self.now.get_seconds_since(time));
-            let [is_silent, is_unresponsive] = SILENCE_TIMEOUTS_S.map(|timeout_s| cut_s >= timeout_s);
+            let is_silent = cut_s >= SILENCE_TIMEOUTS_S[0];
+            let is_unresponsive = cut_s >= SILENCE_TIMEOUTS_S[1] + direction.verdict_delay_s;
             let silence_s = if is_silent { cut_s } else { 0.0 };
             self.forests[direction.sender].set_silence(self.now, direction.link, silence_s, is_unresponsive);
         }
