@@ -45,9 +45,6 @@ impl Replicator {
                 check_below("stream", stream, session.decompressor.get_stream_count())?;
                 let key = get_key(session.decompressor.get_target(stream));
                 subscriptions.handle_skipped(view, session, key, &sequences, &rooms);
-                for peer in self.peers.values_mut() {
-                    peer.subscriptions.forward_skipped(view, &mut peer.session, key, &sequences, &rooms);
-                }
             }
             LogRecord::Pause { is_paused } => subscriptions.handle_pause(view.now, is_paused),
             LogRecord::Flush { tree } => subscriptions.handle_flush(view, session, tree),

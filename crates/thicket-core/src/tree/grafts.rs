@@ -115,11 +115,6 @@ impl Forest {
             .fold(0.0, |sum, weight| sum + weight)
     }
 
-    /// Returns whether the peer on `link` is a child in tree `index` and has children of its own.
-    pub fn has_descendants(&self, index: usize, link: LinkId) -> bool {
-        self.trees[index].children.get(&link).is_some_and(|child| child.interest.count_servers() > 1)
-    }
-
     pub fn get_child_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {
         self.trees[index].children.get(&link).map(|child| &child.rooms)
     }
