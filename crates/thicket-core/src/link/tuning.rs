@@ -246,6 +246,8 @@ pub const BUSY_KEEP_ALIVE_INTERVALS: f64 = 12.0;
 /// The same for a peer from which no traffic is expected.
 pub const IDLE_KEEP_ALIVE_S: f64 = 120.0;
 pub const IDLE_KEEP_ALIVE_INTERVALS: f64 = 250.0;
+/// The idle interval is lengthened by a random share of up to this.
+pub const IDLE_KEEP_ALIVE_JITTER: f64 = 0.3;
 /// Each unanswered handshake multiplies the interval to the next by this.
 pub const DIAL_BACKOFF_FACTOR: f64 = 1.3;
 /// In saturation intervals: the limit of that backoff while the node has traffic, and while it has none.

@@ -143,10 +143,12 @@ impl PathEstimate {
     }
 
     /// Returns how long the peer may be silent before it is probed. `idle_s` is the time since traffic was expected.
-    pub fn get_keep_alive_interval_s(&self, idle_s: f64) -> f64 {
+    /// `random` is between 0 and 1. It keeps idle links of one rate, which all started together, from probing together.
+    pub fn get_keep_alive_interval_s(&self, idle_s: f64, random: f64) -> f64 {
         let saturation_s = self.get_upkeep_interval_s(EMPTY_FRAME_BYTES);
         let minimum_s = BUSY_KEEP_ALIVE_S + BUSY_KEEP_ALIVE_INTERVALS * saturation_s;
-        let maximum_s = IDLE_KEEP_ALIVE_S + IDLE_KEEP_ALIVE_INTERVALS * saturation_s;
+        let maximum_s =
+            (IDLE_KEEP_ALIVE_S + IDLE_KEEP_ALIVE_INTERVALS * saturation_s) * (1.0 + IDLE_KEEP_ALIVE_JITTER * random);
         let limit_s = self.get_config().keep_alive.map_or(f64::INFINITY, |interval| interval.as_secs_f64());
         (idle_s / 2.0).clamp(minimum_s, maximum_s).min(limit_s)
     }

@@ -26,6 +26,8 @@ pub struct Liveness {
     last_received_at: Instant,
     /// The mean time between the recent frames of the peer.
     mean_interval_s: f64,
+    /// Between 0 and 1, and drawn anew at each request.
+    keep_alive_random: f64,
     started_at: Instant,
     has_control_batch: bool,
     series: Option<Series>,
@@ -36,6 +38,7 @@ impl Liveness {
         Self {
             last_received_at: now,
             mean_interval_s: INITIAL_ARRIVAL_INTERVAL_S,
+            keep_alive_random: 0.0,
             started_at: now,
             has_control_batch: false,
             series: None,
@@ -88,7 +91,7 @@ impl Liveness {
             return if self.is_verdict_pending() { self.get_verdict_time(path, series) } else { series.retry_at };
         }
         let idle_s = traffic_at.map_or(f64::INFINITY, |time| self.last_received_at.get_seconds_since(time));
-        let mut interval_s = path.get_keep_alive_interval_s(idle_s);
+        let mut interval_s = path.get_keep_alive_interval_s(idle_s, self.keep_alive_random);
         if idle_s < MAX_BUSY_IDLE_S && path.has_own_transmitter() {
             interval_s = (KEEP_ALIVE_FRAME_COUNT * self.mean_interval_s).clamp(interval_s / 2.0, interval_s);
         }
@@ -116,6 +119,7 @@ impl Liveness {
 
     /// `random` is between 0 and 1. It keeps the probes of two half-duplex stations from colliding every time.
     pub fn record_request(&mut self, path: &PathEstimate, number: u64, ends_at: Instant, random: f64) {
+        self.keep_alive_random = random;
         let series = self.series.get_or_insert_with(|| {
             let failure_probability = 1.0 - (1.0 - path.get_loss().clamp(MIN_ASSUMED_LOSS, MAX_ASSUMED_LOSS)).powi(2);
             let length = FALSE_ALARM_PROBABILITY.log(failure_probability).min(MAX_SERIES_LENGTH).ceil() as u32;
