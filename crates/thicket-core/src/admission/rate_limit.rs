@@ -51,14 +51,21 @@ impl SendHistory {
         self.0.push_back(Send { sent_at: now, user, room, weight: compute_weight(draft).min(max_weight) });
     }
 
-    /// Returns the debt for a room at `price_s`. Sends that `max_debt_s` would have refused at that price add nothing.
-    fn compute_debt_s(&self, now: Instant, price_s: f64, max_debt_s: f64, get_price_s: impl Fn(RoomId) -> f64) -> f64 {
+    /// Returns the debt for a room at `price_s`. A send adds nothing if the limit for its user, `get_max_debt_s`, would have
+    /// refused it at that price.
+    fn compute_debt_s(
+        &self,
+        now: Instant,
+        price_s: f64,
+        get_max_debt_s: impl Fn(&Arc<str>) -> f64,
+        get_price_s: impl Fn(RoomId) -> f64,
+    ) -> f64 {
         let mut paid_at = Instant::default();
         for send in &self.0 {
             // With a linear share, the sends to a cheap room could keep an expensive room closed for ever.
             let share = (get_price_s(send.room) / price_s).min(1.0).powi(2);
             let cost_s = (send.weight * share * price_s).min(get_max_cost_s(price_s));
-            let debt_s = paid_at.get_seconds_since(send.sent_at).min(max_debt_s);
+            let debt_s = paid_at.get_seconds_since(send.sent_at).min(get_max_debt_s(&send.user));
             paid_at = paid_at.max(send.sent_at.add_seconds(debt_s + cost_s));
         }
         paid_at.get_seconds_since(now)
@@ -85,7 +92,11 @@ impl RateLimiter {
         let price_s = get_price_s(draft.room);
         if price_s >= MIN_PRICE_S {
             let max_debt_s = MAX_DEBT_S.min(MAX_DEBT_WEIGHT * price_s);
-            let wait_s = self.priced_sends.compute_debt_s(now, price_s, max_debt_s, get_price_s)
+            // After a rise of the price, the earlier sends of a dominant user would otherwise use up the others' limit.
+            let last_user = self.priced_sends.0.back().map(|send| &send.user).filter(|user| **user != draft.user);
+            let dominant_user = last_user.filter(|user| 2 * self.count_halvings(now, user) > MAX_HALVING_COUNT);
+            let get_max_debt_s = |user: &Arc<str>| if Some(user) == dominant_user { 0.0 } else { max_debt_s };
+            let wait_s = self.priced_sends.compute_debt_s(now, price_s, get_max_debt_s, get_price_s)
                 - max_debt_s / f64::from(1 << self.count_halvings(now, &draft.user));
             if wait_s > 0.0 {
                 return Err(wait_s);
@@ -112,7 +123,7 @@ impl RateLimiter {
         }
         self.quota_debts_by_user.retain(|_, debt| debt.get_deficit_s(now) > 0.0);
         let user_debt = self.quota_debts_by_user.entry(draft.user.clone()).or_default();
-        let server_debt_s = self.quota_sends.compute_debt_s(now, interval_s, SERVER_QUOTA_BURST_S, |_| interval_s);
+        let server_debt_s = self.quota_sends.compute_debt_s(now, interval_s, |_| SERVER_QUOTA_BURST_S, |_| interval_s);
         let wait_s = (server_debt_s - SERVER_QUOTA_BURST_S).max(user_debt.get_deficit_s(now) - USER_QUOTA_BURST_S);
         if wait_s > 0.0 {
             return Err(wait_s);
@@ -165,6 +176,16 @@ mod tests {
             Err(MAX_UNPRICED_WEIGHT * 50.0 - 10.0 - MAX_DEBT_S)
         );
         assert_eq!(limiter.charge_draft(get_time(10), &draft, |_| 0.0), Ok(()));
+    }
+
+    #[test]
+    fn rise_of_price_during_flood_refuses_only_its_sender() {
+        let mut limiter = RateLimiter::default();
+        let mut is_accepted = |second, user, price_s| {
+            limiter.charge_draft(get_time(second), &build_draft(CHEAP_ROOM, user, TYPICAL_BYTES), |_| price_s).is_ok()
+        };
+        assert!((0..100).all(|second| is_accepted(second, "noisy", 0.5)));
+        assert_eq!(["noisy", "amina"].map(|user| is_accepted(100, user, 5.0)), [false, true]);
     }
 
     #[test]
