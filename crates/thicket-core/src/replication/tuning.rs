@@ -67,6 +67,8 @@ pub const LIVE_BITS_PER_CATCH_UP_BIT: i64 = 4;
 pub const INITIAL_DEBT_BITS: i64 = 8192;
 /// Catch-up serves the log that is furthest behind in time. One frame in this many serves the logs in turn, so none starves.
 pub const ROUND_ROBIN_PERIOD_FRAMES: u64 = 4;
+/// All frames do while no log is this far behind, since live messages are then held for each of the short backlogs.
+pub const MIN_ORDERED_BACKLOG_MINUTES: u32 = 20;
 /// The share of the link at which a log's virtual clock keeps up with real time.
 pub const ORIGIN_SHARE: f64 = 0.25;
 /// A room change is queued as if it were at most this long. It holds all later messages of its origin, and with the keys of

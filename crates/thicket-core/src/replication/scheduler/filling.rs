@@ -140,7 +140,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let mut written_bits = 0;
         for turn_index in 0..turn_count {
             if prefers_oldest && (turn_index == 0 || written_bits > 0) {
-                self.subscriptions.promote_oldest_scan(self.view.minute.saturating_sub(2 * RECENT_MINUTES));
+                self.subscriptions.promote_oldest_scan(self.view.minute.saturating_sub(MIN_ORDERED_BACKLOG_MINUTES));
             }
             let Some(key) = self.subscriptions.scans[kind as usize].pop_front() else { break };
             let start_bits = self.writer.get_bit_count();

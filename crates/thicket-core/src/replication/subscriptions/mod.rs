@@ -89,14 +89,12 @@ impl Subscriptions {
     /// Moves the catch-up scan that is furthest behind in time to the head of its queue. With equal turns, a contact that is too
     /// short for the backlog would leave hours of the busiest origin's messages, instead of the last minutes of all.
     ///
-    /// Scans that have reached `max_minute` keep their order, since live messages are held for each of them.
+    /// A scan of unknown age goes first. The order stays if none is known to be before `max_minute`.
     pub fn promote_oldest_scan(&mut self, max_minute: u32) {
-        let get_minute = |key: &SubscriptionKey| {
-            let minute =
-                self.find_channel(key.log).and_then(|channel| channel.subscriptions[key.replica].catch_up_minute);
-            minute.unwrap_or(max_minute).min(max_minute)
-        };
-        let oldest = self.scans[ScanKind::CatchUp as usize].iter().map(get_minute).zip(0..).min();
+        let get_minute = |key: &SubscriptionKey| self.find_channel(key.log)?.subscriptions[key.replica].catch_up_minute;
+        let minutes = self.scans[ScanKind::CatchUp as usize].iter().map(get_minute);
+        let has_old_scan = minutes.clone().flatten().any(|minute| minute < max_minute);
+        let oldest = minutes.zip(0..).min().filter(|_| has_old_scan);
         let scans = &mut self.scans[ScanKind::CatchUp as usize];
         if let Some(key) = oldest.and_then(|(_, index)| scans.remove(index)) {
             scans.push_front(key);
