@@ -42,7 +42,7 @@ fn session_survives_fade_and_resumes_within_seconds() {
 
 #[test]
 fn cut_of_busy_link_is_noticed_after_one_request() {
-    for (interval_s, fade_s, is_expected_silent) in [(1.0, 25.0, true), (1.0, 19.0, true), (20.0, 25.0, false)] {
+    for (interval_s, fade_s, is_expected_silent) in [(1.0, 25.0, true), (1.0, 22.0, true), (20.0, 25.0, false)] {
         let mut pair = run_traffic(make_config(1200.0, 4), 0.0, interval_s);
         pair.ends[1].link.set_traffic_time(Some(pair.now));
         fade_link(&mut pair, fade_s);

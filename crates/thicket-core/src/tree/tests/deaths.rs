@@ -12,8 +12,9 @@ fn build_network(server_count: usize, links: &[(usize, usize, f64)]) -> Network 
 
 #[test]
 fn camp_leaves_stalled_hub_only_if_outage_lasts() {
-    // Camp 3 is a child of hub 1 on link 2, and has a spare link to hub 2.
-    let mut network = build_network(4, &[(0, 1, 9600.0), (0, 2, 9600.0), (1, 3, 1200.0), (2, 3, 150.0)]);
+    // Camp 3 is a child of hub 1 on link 2, and has a spare link to hub 2. Hub 1 loses its parent 4.
+    let mut network =
+        build_network(5, &[(4, 1, 9600.0), (0, 2, 9600.0), (1, 3, 1200.0), (2, 3, 100.0), (0, 4, 9600.0)]);
     network.set_link_cut(0, true);
     for (duration_s, expected_count) in [(50.0, TREE_COUNT), (25.0, 0)] {
         network.advance_time(duration_s);
@@ -26,6 +27,7 @@ fn build_network_with_dead_root() -> Network {
     let mut network = build_network(5, &[(0, 1, 9600.0), (0, 4, 600.0), (1, 2, 600.0), (1, 3, 600.0), (3, 4, 100.0)]);
     assert_eq!(network.count_trees_on_link(4, 1), TREE_COUNT);
     network.set_link_cut(0, true);
+    network.forests[4].traffic.last_message_at = Some(network.now);
     network.cut_slow_link(1, 600.0);
     network
 }
