@@ -116,19 +116,23 @@ impl Channel {
     /// Marks the entries of `peer_holds` for expiry, and returns whether expiry would free memory. If the log
     /// `is_settled`, even one entry keeps the whole channel in memory.
     pub fn mark_holdings(&mut self, is_settled: bool) -> bool {
-        self.expiring_holds = self.peer_holds.clone();
-        self.subscriptions.iter().for_each(|subscription| self.expiring_holds.subtract(&subscription.pending));
+        self.expiring_holds = self.exclude_requested(self.peer_holds.clone());
         self.expiring_holds.iter().len() > usize::from(!is_settled)
     }
 
     /// Forgets the marked entries of `peer_holds`, except those that a request lists or that are in `unresolved` answers.
     pub fn expire_holdings(&mut self, unresolved: impl Iterator<Item = Range<u32>>) {
-        let mut expired = std::mem::take(&mut self.expiring_holds);
-        self.subscriptions.iter().for_each(|subscription| expired.subtract(&subscription.pending));
+        let marked = std::mem::take(&mut self.expiring_holds);
+        let mut expired = self.exclude_requested(marked);
         unresolved.for_each(|sequences| expired.remove(sequences));
-        expired.subtract(&self.peer_fetches);
-        expired.subtract(&self.in_flight);
         self.peer_holds.subtract(&expired);
+    }
+
+    /// Removes from `sequences` those that a request lists or that are in flight.
+    fn exclude_requested(&self, mut sequences: RangeSet) -> RangeSet {
+        let pending = self.subscriptions.iter().map(|subscription| &subscription.pending);
+        pending.chain([&self.peer_fetches, &self.in_flight]).for_each(|requested| sequences.subtract(requested));
+        sequences
     }
 
     /// Returns whether neither end has a request, and nothing is kept to prevent a second crossing.
@@ -149,5 +153,19 @@ impl Channel {
             .iter_mut()
             .flat_map(|subscription| [&mut subscription.requested, &mut subscription.pending]);
         sets.chain([&mut self.peer_holds, &mut self.in_flight]).for_each(RangeSet::shrink_to_fit);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holdings_that_cannot_expire_need_no_further_barrier() {
+        let mut channel = Channel::new(LinkId(0), 0, 1);
+        (channel.peer_holds, channel.in_flight, channel.peer_fetches) = ((1..4).into(), (1..2).into(), (2..3).into());
+        assert!(channel.mark_holdings(true));
+        channel.expire_holdings(std::iter::empty());
+        assert_eq!((channel.mark_holdings(true), channel.peer_holds), (false, (1..3).into()));
     }
 }
