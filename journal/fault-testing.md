@@ -261,6 +261,8 @@ That campaign had 14 failures in 40,000 seeds, and 8 in 20,000 healthy ones. The
 | 6013010, healthy | Waits behind a radio added up to a 30 s queue on a saturated 100 bps link of the same 200 bps modem, whose rate was then cut | The first such queue is only drained |
 | 6009927, healthy | An error of the check. The message was held for an earlier room change that the server only relays, which caused no event | The check sees each stored change. It is also stricter: a later change no longer exempts a message |
 | 7246154, 7255834 | `false_gap` demanded more than promise 4 allows. At 100 bps the `Query` or the `Have` was still on its way after the 270 s | The check passes over a gap while a responsive link has such a record of that log unacknowledged. That exempts more |
+| 7302063 | The same check took a link for a path although its allowance was spent | Such a link counts as cut. That exempts more |
+| 7010851, nearly not idle | Holdings that a paused transfer or a `Fetch` kept caused a `Barrier` every hour | They cause none |
 
 Two of the first regression tests also passed without their fixes, and were replaced. Listing the seeds that need over 3 of the 6 hours to become idle finds
 more cases of that kind than failures alone do.

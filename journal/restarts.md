@@ -111,6 +111,13 @@ We then removed older parts one at a time. Means over seeds 1 to 10:
 | Without digests from the start | 127.0 | 650 | Kept |
 | The header does not go ahead of the first live message | 105.3 | 509 | Kept for the headers without a `Successor`, which this preset does not have |
 
+On `relay-death`, as means of the bystanders' worst window and p99:
+
+| Variant | Seeds | With it | Without | Decision |
+|---|---|---|---|---|
+| The wait for a `DigestReply` | 1 to 9 | 118 s | 118 s | Kept. It is meant for 1,000 servers, which we did not run |
+| `Flush` | 1 to 10 | 114 s, 51.4 s | 107 s, 52.5 s | Kept. It is meant for voluntary moves near capacity, which we did not run |
+
 ## The size of the core
 
 The aim was a core that is 2,000 lines smaller. The 15 commits that delete and restructure removed 818 lines of `thicket-core` on balance, or 824 without tests.

@@ -108,10 +108,12 @@ impl<'a> FaultTimeline<'a> {
 
     /// Returns the components of the links that have no fades, and no fault in `period_s`. Nets are left out, and so are links
     /// whose share of a modem is below [`MIN_SEARCH_BPS`]: a search over those can take longer than an origin may wait.
-    pub(super) fn find_fault_free_components(&self, period_s: &Range<f64>) -> Components {
+    /// The same holds for the links that satisfy `is_spent`.
+    pub(super) fn find_fault_free_components(&self, period_s: &Range<f64>, is_spent: &[bool]) -> Components {
         let mut network = Network::new(self.scenario);
         for (index, link) in self.scenario.links.iter().enumerate() {
             let is_slow = link.net.is_some()
+                || is_spent[index]
                 || link.get_ends().iter().any(|&node| self.get_modem_share_bps(link, node) < MIN_SEARCH_BPS);
             if is_slow || link.fade.is_some() || self.count_faults_during(index, &link.get_ends(), period_s) > 0 {
                 network.link_bps[index] = None;

@@ -169,8 +169,8 @@ impl<'a> Checker<'a> {
     }
 
     /// Returns the nodes to which `node` has had a path without faults or fades throughout `period_s`.
-    pub(crate) fn list_reachable_nodes(&self, node: usize, period_s: &Range<f64>) -> Vec<usize> {
-        let components = self.context.faults.find_fault_free_components(period_s);
+    pub(crate) fn list_reachable_nodes(&self, node: usize, period_s: &Range<f64>, is_spent: &[bool]) -> Vec<usize> {
+        let components = self.context.faults.find_fault_free_components(period_s, is_spent);
         (0..self.context.scenario.nodes.len()).filter(|&other| components.are_connected(node, other)).collect()
     }
 

@@ -10,6 +10,8 @@ use crate::scenario::{Link, MICROSECONDS_PER_SECOND, convert_us_to_seconds};
 pub(super) const SEARCH_PERIOD_US: u64 = 1200 * MICROSECONDS_PER_SECOND;
 /// The same for a neighbour's copy, on a link without loss or budget. The origin waits a little longer than this.
 const NEIGHBOR_SEARCH_PERIOD_US: u64 = 260 * MICROSECONDS_PER_SECOND;
+/// With less of an allowance left, a node sends only a frame every few minutes, and the trees take the link as cut.
+const MIN_BUDGET_SHARE: f64 = 0.35;
 
 impl Simulator<'_> {
     /// It reads the nodes' disks, so it must be called at the time of the declaration.
@@ -34,11 +36,32 @@ impl Simulator<'_> {
         self.check_holders(origin, gap, SEARCH_PERIOD_US, |_| true);
     }
 
+    /// Returns whether an end of link `index` has less than [`MIN_BUDGET_SHARE`] of its smaller allowance left.
+    fn is_budget_spent(&self, index: usize) -> bool {
+        let link = &self.scenario.links[index];
+        let get_remaining_share = |node: usize| {
+            let modem =
+                self.scenario.nodes[node].find_modem(link).map(|modem| &self.scenario.nodes[node].modems[modem]);
+            let budgets = link.budget.iter().chain(modem.and_then(|modem| modem.budget.as_ref()));
+            let budget_bytes = budgets.map(|budget| budget.bytes).min().filter(|_| link.net.is_none())?;
+            let status = self.get_status(node)?;
+            Some(
+                status.links.get(self.hosts[node].get_link_id(index).0)?.remaining_budget_bytes? as f64
+                    / budget_bytes as f64,
+            )
+        };
+        link.get_ends().into_iter().filter_map(get_remaining_share).any(|share| share < MIN_BUDGET_SHARE)
+    }
+
     fn check_holders(&mut self, origin: usize, gap: Gap, period_us: u64, is_checked: impl Fn(usize) -> bool) {
         let start_us = self.now_us.saturating_sub(period_us);
+        let is_spent = Vec::from_iter((0..self.scenario.links.len()).map(|link| self.is_budget_spent(link)));
         let period_s = convert_us_to_seconds(start_us)..convert_us_to_seconds(self.now_us);
-        for node in
-            self.get_checker_mut().list_reachable_nodes(origin, &period_s).into_iter().filter(|&node| is_checked(node))
+        for node in self
+            .get_checker_mut()
+            .list_reachable_nodes(origin, &period_s, &is_spent)
+            .into_iter()
+            .filter(|&node| is_checked(node))
         {
             let disk = self.get_disk(node);
             let is_recent =
