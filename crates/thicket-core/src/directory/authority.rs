@@ -5,10 +5,37 @@
 
 use super::marks::{Mark, MarkKind};
 use super::state::{Member, RoomState};
-use super::{Room, UserId};
-use crate::message::ServerId;
+use super::{Directory, Room, UserId};
+use crate::message::{LogId, MessageId, RoomId, ServerId};
+
+impl Directory {
+    /// Returns whether `origin` reports the exit of a local user from `room`, in a record that waits for its authority.
+    /// Its messages wait too, since that user would read them.
+    pub(super) fn has_unauthorized_exit(&self, room: RoomId, origin: ServerId) -> bool {
+        let first_id = MessageId { log: LogId { origin, incarnation: 0 }, sequence: 0 };
+        let entry = self.unauthorized_exits.range((room, first_id)..).next();
+        entry.is_some_and(|&(other, id)| (other, id.log.origin) == (room, origin))
+    }
+}
 
 impl Room {
+    /// Returns whether merging `state` would end the membership of a user of `server`.
+    pub(super) fn would_lose_user(&self, server: ServerId, state: &RoomState) -> bool {
+        state.get_difference(&self.state).list_server_members(server).any(|member| {
+            member.marks.has_active(&MarkKind::EXITS)
+                && self.state.find_member(&member.user).is_none_or(|known| !known.marks.has_active(&MarkKind::EXITS))
+        })
+    }
+
+    /// Without a named administrator every member is one. If that holds before or after the change to `state`, this marks
+    /// the room's servers there, so that what one of them changes during its own removal still takes effect.
+    pub(super) fn mark_administering_servers(&self, state: &mut RoomState) {
+        let unadministered = [&self.state, &*state].into_iter().filter(|state| !state.has_named_administrator());
+        for server in unadministered.flat_map(RoomState::list_servers).filter(|_| self.is_signed()).collect::<Vec<_>>() {
+            state.edit_member(&UserId::from_server(server)).marks.add(MarkKind::ADMINISTRATOR, 0);
+        }
+    }
+
     /// Returns whether `server` has created the room, or has or had one of its administrators.
     pub(super) fn is_administering_server(&self, server: ServerId) -> bool {
         let is_named = |member: &Member| member.marks.count(&[MarkKind::ADMINISTRATOR]) > 0;

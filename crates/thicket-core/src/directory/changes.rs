@@ -412,9 +412,7 @@ impl Directory {
         {
             // The user administers the room only while nobody is named. Receivers need a lasting record of that.
             let mut plan = Plan { priority: draft.priority, ..Plan::new(Room::clone(&room), &draft.user) };
-            for is_granted in [true, false] {
-                self.set_role(&mut plan.state, &user, Role::Administrator, is_granted);
-            }
+            room.mark_administering_servers(&mut plan.state);
             return Ok(Some(plan));
         }
         let peer = room.find_peer(self.server, Some(&draft.user)).filter(|_| draft.kind.has_text());

@@ -27,7 +27,8 @@ impl Directory {
         } else if message.addressing.is_encrypted() {
             let (plaintext, secret) = self.decrypt_message(message, &Envelope::parse(message)?)?;
             let verdict = self.verify_plaintext(message, &plaintext, Some(&secret));
-            Some((Arc::new(plaintext), verdict))
+            let is_withheld = self.has_unauthorized_exit(plaintext.room, message.id.log.origin);
+            (!is_withheld).then(|| (Arc::new(plaintext), verdict))
         } else {
             let wire_message = message;
             let message = &match message.kind.is_acknowledgement() {

@@ -98,6 +98,8 @@ pub(crate) struct Directory {
     comparisons: VecDeque<(Instant, RoomId, comparison::StateDigest)>,
     /// The stored messages that this server cannot use yet, by [`pending::Obstacle::get_hint`].
     pending_messages: BTreeMap<(u8, MessageId), pending::PendingMessage>,
+    /// The pending records that would end the membership of a local user.
+    unauthorized_exits: BTreeSet<(RoomId, MessageId)>,
     /// The hints whose pending messages may have become usable.
     stale_hints: BTreeSet<u8>,
     key_request_at: Instant,

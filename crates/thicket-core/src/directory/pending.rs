@@ -9,7 +9,7 @@ use super::keys::{Envelope, RoomKey, get_fingerprint};
 use super::persistence::{EntryKey, put_entry};
 use super::record::Record;
 use super::{Action, Directory, Outgoing, Room};
-use crate::message::{Delivery, MessageId, Priority, RoomId};
+use crate::message::{Delivery, MessageId, MessageKind, Priority, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -79,7 +79,10 @@ impl Directory {
     ) {
         while let Some(hint) = self.stale_hints.pop_first() {
             let pending = self.pending_messages.range((hint, MessageId::MIN)..);
-            for id in pending.take_while(|(key, _)| key.0 == hint).map(|(key, _)| key.1).collect::<Vec<_>>() {
+            let mut ids = Vec::from_iter(pending.take_while(|(key, _)| key.0 == hint).map(|(key, _)| key.1));
+            // The records decide who may read the other messages.
+            ids.sort_by_cached_key(|&id| store.read_message(id).map(|message| message.kind != MessageKind::Directory));
+            for id in ids {
                 let delivery = if is_recovered(id) { Delivery::Recovered } else { Delivery::History };
                 let message = store.read_message(id);
                 let obstacle = message.and_then(|message| self.process_message(now, store, &message, delivery).err());

@@ -138,6 +138,7 @@ impl Directory {
                 .iter()
                 .map(|&key| (key, PendingMessage { request_at, is_requested: false }))
                 .collect(),
+            unauthorized_exits: Default::default(),
             stale_hints: Default::default(),
             key_request_at: if stored.pending_messages.is_empty() { Instant::NEVER } else { request_at },
             introduced_authors: Default::default(),

@@ -98,6 +98,9 @@ impl Directory {
         let Some(delivery) = verdict.select_delivery(message, delivery)? else {
             return Ok(());
         };
+        if !is_record && self.has_unauthorized_exit(room.id, origin) {
+            return Err(Obstacle::Authority(room.id));
+        }
 
         let key =
             room.keys.iter_mut().find(|key| key.secret == secret).expect("the room has the key or was granted it");
@@ -130,6 +133,11 @@ impl Directory {
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
         self.merge_private_state(room, message, state.description.is_some(), difference);
+        if obstacle.is_some() && room.would_lose_user(self.server, state) {
+            self.unauthorized_exits.insert((room.id, message.id));
+        } else {
+            self.unauthorized_exits.remove(&(room.id, message.id));
+        }
         // A pending record is processed repeatedly, so it gets no answer.
         let is_final = obstacle.is_none() && room.get_description().is_some();
         if is_final

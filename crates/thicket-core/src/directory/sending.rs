@@ -147,9 +147,8 @@ impl Directory {
 
     /// Makes the change of `plan`.
     pub fn commit_plan(&mut self, now: Instant, store: &mut Store, plan: Plan) {
-        let Plan { mut room, state, author, priority } = plan;
-        let difference = state.get_difference(&room.state);
-        if difference.is_empty() {
+        let Plan { mut room, mut state, author, priority } = plan;
+        if state.get_difference(&room.state).is_empty() {
             return;
         }
         let is_new = room.get_description().is_none();
@@ -161,6 +160,8 @@ impl Directory {
             return self.save_room(now, store, room);
         }
 
+        room.mark_administering_servers(&mut state);
+        let difference = state.get_difference(&room.state);
         // The servers that were in the room get the change under the old key, so that a removed one learns of it too.
         let previous_servers = room.state.list_servers();
         room.local.unsent.merge(&difference);

@@ -178,6 +178,11 @@ impl RoomState {
         self.members.iter().filter(|member| !member.is_server())
     }
 
+    /// An administrator whose account is lost or disabled counts, so the room does not pass to everybody.
+    pub fn has_named_administrator(&self) -> bool {
+        self.list_users().any(|member| member.is_present() && member.has_role(Role::Administrator))
+    }
+
     pub fn has_server(&self, server: ServerId) -> bool {
         self.list_server_members(server).any(Member::is_present)
     }

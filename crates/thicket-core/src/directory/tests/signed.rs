@@ -114,6 +114,38 @@ fn change_that_overtakes_its_authors_promotion_takes_effect_with_it() {
 }
 
 #[test]
+fn members_of_room_without_administrator_remove_each_other() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::InviteOnly, &["amina@1", "jean@1", "jean@2"]);
+    cluster.change_room("amina@0", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    cluster.change_room("jean@1", room, Change::Remove(get_user("jean@2"))).unwrap();
+    cluster.change_room("jean@2", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.send_text("jean@2", room, "later").unwrap();
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Removed));
+    assert_eq!(cluster.list_texts(1), ["later"]);
+}
+
+#[test]
+fn text_waits_for_earlier_removal_that_lacks_authority() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::InviteOnly, &["amina@1", "jean@1"]);
+    cluster.change_room("amina@0", room, Change::Invite(get_user("jean@2"))).unwrap();
+    let promotion = Change::SetRole { user: get_user("jean@2"), role: Role::Administrator, is_granted: true };
+    cluster.change_room("amina@0", room, promotion).unwrap();
+    cluster.synchronize_servers(&[0, 2]);
+    cluster.change_room("jean@2", room, Change::Join).unwrap();
+    cluster.change_room("jean@2", room, Change::Remove(get_user("jean@1"))).unwrap();
+    cluster.send_text("jean@2", room, "later").unwrap();
+    cluster.synchronize_servers(&[1, 2]);
+    assert_eq!((cluster.get_membership(1, room, "jean@1"), cluster.list_texts(1)), (Some(Membership::Joined), vec![]));
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Removed));
+    assert_eq!(cluster.list_texts(1), ["later"]);
+}
+
+#[test]
 fn removed_server_can_neither_return_nor_supply_the_next_key() {
     let mut cluster = Cluster::new();
     let room = cluster.create_signed_room(Access::InviteOnly, &["jean@1", "jean@2"]);
