@@ -32,3 +32,10 @@ needs only two words of `User-Agent`, so it comes from a table of 15 entries ins
 
 A restore keeps the passwords and tokens of the database that it replaces. If that is lost, nothing on the server knows who has changed a password. Voiding them all
 would lock a camp out just after a disaster, so the restore revokes the tokens, says that old passwords work again, and names `thicket user reset-all`.
+
+## Passwords after a restore
+
+A restore that cannot read the previous database revoked the tokens and kept the backup's passwords, so a user who had been disabled since could
+sign in again. It now locks them. Deleting them was rejected: after most disk failures nothing has changed, and the operator would have to hand a new
+password to everybody. A rollback that a neighbour reveals, or that an automatic repair causes, still only revokes tokens. No operator need be
+present then, and a lock would cut an unattended camp off.

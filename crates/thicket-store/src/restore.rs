@@ -30,7 +30,7 @@ pub struct RestoreSummary {
     pub message_count: u64,
     /// Where the previous database was moved, if there was one.
     pub replaced_directory: Option<PathBuf>,
-    /// Whether the accounts are those of the previous database. Otherwise they are the backup's, without any token.
+    /// Whether the accounts are those of the previous database. Otherwise they are the backup's, and nobody can sign in.
     pub has_current_accounts: bool,
 }
 
@@ -87,7 +87,8 @@ fn open_replaced_database(data_directory: &Path) -> Result<Connection, OpenError
     Ok(connection)
 }
 
-/// Returns whether the accounts of `replaced` were carried over. If they cannot be, every token is revoked.
+/// Returns whether the accounts of `replaced` were carried over. If they cannot be, every token is revoked and
+/// every password is locked, since its user may have changed it or been disabled since the backup.
 fn secure_restored_database(replaced: Option<Connection>, restored: &mut Connection) -> rusqlite::Result<bool> {
     let mut carry_over = |replaced: Connection| {
         let transaction = restored.transaction()?;
@@ -97,6 +98,7 @@ fn secure_restored_database(replaced: Option<Connection>, restored: &mut Connect
     let is_current = replaced.is_some_and(|replaced| carry_over(replaced).unwrap_or(false));
     if !is_current {
         recovery::revoke_all_tokens(restored)?;
+        crate::client::accounts::lock_all_passwords(restored)?;
         crate::client::rooms::carry_over_rooms(None, restored)?;
     }
     recovery::begin_recovery(restored)?;

@@ -31,7 +31,8 @@ impl Room {
     /// the room's servers there, so that what one of them changes during its own removal still takes effect.
     pub(super) fn mark_administering_servers(&self, state: &mut RoomState) {
         let unadministered = [&self.state, &*state].into_iter().filter(|state| !state.has_named_administrator());
-        for server in unadministered.flat_map(RoomState::list_servers).filter(|_| self.is_signed()).collect::<Vec<_>>() {
+        for server in unadministered.flat_map(RoomState::list_servers).filter(|_| self.is_signed()).collect::<Vec<_>>()
+        {
             state.edit_member(&UserId::from_server(server)).marks.add(MarkKind::ADMINISTRATOR, 0);
         }
     }

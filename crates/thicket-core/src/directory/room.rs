@@ -162,7 +162,11 @@ impl Room {
             Some(Access::Open) if self.state.list_users().any(is_named) => self.find_user(user).is_some_and(is_named),
             Some(Access::Open) => self.id.get_creator() == Some(user.server) && !self.is_removed(user),
             Some(Access::InviteOnly) => self.find_user(user).is_some_and(|member| {
-                if is_named(member) { member.is_present() } else { is_joined(member) && !self.state.has_named_administrator() }
+                if is_named(member) {
+                    member.is_present()
+                } else {
+                    is_joined(member) && !self.state.has_named_administrator()
+                }
             }),
             Some(Access::Direct) | None => false,
         }

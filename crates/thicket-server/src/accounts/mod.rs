@@ -149,6 +149,11 @@ impl Accounts {
         self.edit_user(name, |connection, user| replace_password(connection, &user.name, &password_hash))
     }
 
+    /// Makes the passwords that a restore has locked valid again. Returns their number.
+    pub fn unlock_passwords(&mut self) -> Result<usize> {
+        Ok(accounts::unlock_all_passwords(&self.connection)?)
+    }
+
     /// A blank `display_name` removes it.
     pub fn set_display_name(&mut self, name: &str, display_name: &str) -> Result<()> {
         let display_name = normalize_label("the display name", display_name)?;

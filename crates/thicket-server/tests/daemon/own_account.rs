@@ -132,3 +132,24 @@ async fn restore_brings_back_neither_a_signed_out_device_nor_an_old_password() {
     }
     assert_eq!([try_login(&server, PASSWORD).await, try_login(&server, NEW_PASSWORD).await], [403, 200]);
 }
+
+#[tokio::test]
+async fn restore_without_previous_database_locks_the_passwords_of_the_backup() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let (server, backup_path) = (deployment.start_server("hq").await, deployment.get_path("backup.db"));
+    let config = server.get_context().config.clone();
+    let [amina, _] = ["amina", "jean"].map(|name| Client::add_user(&server, name));
+    create_backup(&config.data_directory, &backup_path).unwrap();
+    amina.call_api("PUT /v1/me/password", build_change(PASSWORD, NEW_PASSWORD)).await;
+    server.stop().await.unwrap();
+
+    std::fs::remove_dir_all(&config.data_directory).unwrap();
+    restore_backup(&backup_path, &config.data_directory, &deployment.load_identity("hq"), UnsentPolicy::Protect)
+        .unwrap();
+    let server = deployment.start_server("hq").await;
+    assert_eq!(try_login(&server, PASSWORD).await, 403);
+    let mut accounts = thicket_server::accounts::Accounts::open(&config).unwrap();
+    accounts.reset_password("jean", NEW_PASSWORD).unwrap();
+    assert_eq!(accounts.unlock_passwords().unwrap(), 1);
+    assert_eq!(try_login(&server, PASSWORD).await, 200);
+}

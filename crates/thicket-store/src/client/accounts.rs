@@ -45,6 +45,16 @@ pub fn set_password_hash(connection: &Connection, name: &str, password_hash: &st
     connection.execute("UPDATE users SET password_hash = ? WHERE name = ?", [password_hash, name]).map(drop)
 }
 
+/// Makes every password fail until it is replaced or unlocked. As in `/etc/shadow`, a leading `!` invalidates a hash.
+pub(crate) fn lock_all_passwords(connection: &Connection) -> Result<usize> {
+    connection.execute("UPDATE users SET password_hash = '!' || password_hash WHERE password_hash NOT LIKE '!%'", [])
+}
+
+/// Returns the number of passwords that were locked.
+pub fn unlock_all_passwords(connection: &Connection) -> Result<usize> {
+    connection.execute("UPDATE users SET password_hash = substr(password_hash, 2) WHERE password_hash LIKE '!%'", [])
+}
+
 pub fn find_display_name(connection: &Connection, name: &str) -> Result<Option<String>> {
     let mut statement = connection.prepare_cached("SELECT display_name FROM users WHERE name = ?")?;
     statement.query_row([name], |row| row.get(0)).optional().map(Option::flatten)

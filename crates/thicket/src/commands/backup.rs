@@ -10,9 +10,11 @@ use super::operator_client::ConfigArgument;
 use crate::output::print_line;
 
 const ACCOUNTS_KEPT: &str = "kept the current users, tokens, memberships and idempotency keys";
-const ACCOUNTS_REVERTED: &str = "the current accounts could not be read, so they are those of the backup and every token \
-    is revoked. Repeat any later `thicket user disable`, `reset` or `leave` before you start the server. The passwords \
-    are those of the backup too, even where users have changed them since; `thicket user reset-all` replaces them";
+const ACCOUNTS_REVERTED: &str = "the current accounts could not be read, so they are those of the backup. Every token is \
+    revoked and every password is locked. To let users sign in again:\n\
+    1. Repeat any `thicket user disable`, `reset` or `leave` that followed the backup.\n\
+    2. Run `thicket user reset-all` to issue new passwords, or `thicket user unlock-passwords` to accept those of the \
+    backup, including any that users have changed since.";
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -36,6 +36,8 @@ pub enum Command {
     },
     /// Replace every enabled user's password, revoke their tokens, and print the new passwords as CSV
     ResetAll(PasswordSheet),
+    /// Accept the backup's passwords after a restore has locked them; repeat any later `disable` or `reset` first
+    UnlockPasswords(ConfigArgument),
     /// List the devices on which a user is signed in
     Devices(Target),
     /// Replace a user's password and revoke the user's tokens
@@ -159,6 +161,10 @@ impl Command {
                 let user_count =
                     Accounts::open(&sheet.config.load_config()?)?.reset_all_passwords(sheet.create_printer())?;
                 eprintln!("passwords replaced: {user_count}");
+                Ok(())
+            }
+            Self::UnlockPasswords(config) => {
+                eprintln!("passwords unlocked: {}", Accounts::open(&config.load_config()?)?.unlock_passwords()?);
                 Ok(())
             }
             Self::DisplayName { target, display_name } => {
