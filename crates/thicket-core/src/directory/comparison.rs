@@ -9,9 +9,8 @@ use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
 
-use super::marks::MarkKind;
 use super::record::{Record, encode_value};
-use super::state::{RoomState, get_digest_prefix};
+use super::state::{Member, get_digest_prefix};
 use super::{Action, Directory, Outgoing, Room};
 use crate::message::{Priority, RoomId, ServerId};
 use crate::storage::Store;
@@ -29,12 +28,6 @@ impl Room {
         let content = (self.id, &self.state.description, &self.state.marks, Vec::from_iter(marked_members));
         get_digest_prefix(Sha256::new_with_prefix(encode_value(&content))).to_be_bytes()
     }
-
-    /// Returns whether `difference` invites a user, or ends an exit.
-    fn has_invitation(difference: &RoomState) -> bool {
-        let mut marks = difference.members.iter().flat_map(|member| member.marks.iter());
-        marks.any(|mark| mark.kind == MarkKind::INVITED || mark.is_cancelled && MarkKind::EXITS.contains(&mark.kind))
-    }
 }
 
 impl Directory {
@@ -42,7 +35,7 @@ impl Directory {
     pub(super) fn schedule_comparison(&mut self, now: Instant, room: &mut Room, previous: Option<&Room>) {
         if let Some(previous) = previous.filter(|previous| previous.is_private() && previous.state != room.state) {
             room.local.is_compared |= previous.get_description().is_some()
-                && Room::has_invitation(&room.state.get_difference(&previous.state));
+                && room.state.get_difference(&previous.state).members.iter().any(Member::has_invitation_mark);
             // A server's own exit needs no comparison, but what it learns afterwards may reveal a server that missed it.
             let is_own_exit = previous.has_server(self.server) && !room.has_server(self.server);
             room.local.is_comparison_due = room.local.is_compared && !is_own_exit;

@@ -191,7 +191,10 @@ impl Directory {
         if was_origin_absent && origin != self.server && room.has_server(origin) && room.has_server(self.server) {
             room.local.outdated_servers.insert(origin);
         }
-        if has_lost_subscription {
+        // An inviter that took this server for a subscriber sends it no history.
+        let has_interrupted_subscription =
+            message.room == room.id && !previous_servers.contains(&self.server) && room.has_server(self.server);
+        if has_lost_subscription || has_interrupted_subscription {
             room.recover_subscription(&mut self.actions);
         }
         let mut dependent_servers = room.local.sponsored_servers.clone();

@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 use super::keys::{Encryption, RoomKey, UNUSABLE_EPOCH, derive_epoch};
 use super::marks::MarkKind;
 use super::record::{KeyGrant, Record, encode_value};
-use super::state::RoomState;
+use super::state::{Member, RoomState};
 use super::{Access, Action, Directory, Plan, Room, RoomError};
 use crate::message::{Draft, Hint, HintKind, Message, MessageId, MessageKind, Priority, RoomId, ServerId};
 use crate::storage::Store;
@@ -66,6 +66,13 @@ fn split_state(state: RoomState) -> Vec<RoomState> {
 }
 
 impl Room {
+    /// Such a server may have left, and ended its subscription, while the invitation was on its way.
+    fn has_unanswered_invitation(&self, server: ServerId) -> bool {
+        let is_unanswered = |member: &Member| !member.is_server() && member.is_present() && !member.is_bound();
+        self.state.list_server_members(server).any(is_unanswered)
+            || self.local.unsent.list_server_members(server).any(Member::has_invitation_mark)
+    }
+
     /// Returns whether `server` wrote `message` of this room, or was sent it.
     pub(super) fn is_recipient(&self, server: ServerId, message: &Message) -> bool {
         server == message.id.log.origin
@@ -100,9 +107,10 @@ impl Directory {
         if room.is_seeded() {
             return (room.id, Vec::new());
         }
-        let (subscribers, recipients): (Vec<_>, Vec<_>) =
-            self.list_other_servers(room).into_iter().partition(|&server| room.state.is_subscribed(server));
-        (if room.is_private() && subscribers.is_empty() { RoomId::UNDISCLOSED } else { room.id }, recipients)
+        let mut recipients = self.list_other_servers(room);
+        let has_subscribers = recipients.iter().any(|&server| room.state.is_subscribed(server));
+        recipients.retain(|&server| !room.state.is_subscribed(server) || room.has_unanswered_invitation(server));
+        (if room.is_private() && !has_subscribers { RoomId::UNDISCLOSED } else { room.id }, recipients)
     }
 
     fn list_other_servers(&self, room: &Room) -> Vec<ServerId> {
@@ -200,7 +208,7 @@ impl Directory {
     }
 
     fn send_unsent_state(&mut self, room: &mut Room, priority: Priority) {
-        let unsent = std::mem::take(&mut room.local.unsent);
+        let unsent = room.local.unsent.clone();
         for part in if unsent.is_empty() { Vec::new() } else { split_state(unsent) } {
             let outgoing = if room.is_private() {
                 let record = Outgoing::from_record(room.id, &Record::Private(part), priority, Vec::new());
@@ -212,6 +220,8 @@ impl Directory {
             };
             self.actions.push_back(Action::Send(outgoing));
         }
+        // Until here it has also selected the recipients.
+        room.local.unsent = RoomState::default();
     }
 
     /// Returns `draft` for all servers of the private room `room`, after sending the key to those that may lack it.

@@ -92,6 +92,12 @@ impl Member {
         by_precedence.into_iter().find(|(kind, _)| self.marks.has_active(&[*kind])).map(|(_, membership)| membership)
     }
 
+    /// For a member of a difference between two states: returns whether that invites the user, or ends an exit.
+    pub fn has_invitation_mark(&self) -> bool {
+        let mut marks = self.marks.iter();
+        marks.any(|mark| mark.kind == MarkKind::INVITED || mark.is_cancelled && MarkKind::EXITS.contains(&mark.kind))
+    }
+
     pub fn is_bound(&self) -> bool {
         self.marks.has_active(&[MarkKind::ACCOUNT])
     }

@@ -21,6 +21,7 @@ struct SentText {
     is_private: bool,
     is_signed: bool,
     servers: BTreeSet<ServerId>,
+    reachable_users: Vec<UserId>,
     /// The users who had left or were removed, each with the revision of that state.
     former_users: Vec<(UserId, u32)>,
 }
@@ -36,6 +37,7 @@ pub(super) struct RoomChecker {
     /// The servers that were ever invited to each room or joined it, and those of them that had a leave or a removal.
     entered_servers: BTreeSet<(RoomId, ServerId)>,
     exited_servers: BTreeSet<(RoomId, ServerId)>,
+    exited_users: BTreeSet<(RoomId, UserId)>,
 }
 
 pub(super) fn find_room<'a>(simulator: &'a Simulator, server: ServerId, room: RoomId) -> Option<&'a Arc<Room>> {
@@ -92,6 +94,7 @@ impl RoomChecker {
             _ => return,
         };
         self.exited_servers.insert((room.get_id(), exited_user.server));
+        self.exited_users.insert((room.get_id(), exited_user.clone()));
         self.final_exits.extend(record.map(|record| ((room.get_id(), exited_user), record)));
     }
 
@@ -109,7 +112,10 @@ impl RoomChecker {
             room.is_private() && matches!(member.membership, Some(Membership::Left | Membership::Removed))
         });
         let former_users = former_members.map(|member| (member.user, member.revision)).collect();
+        let mut reachable_members = room.list_members();
+        reachable_members.retain(|member| member.membership.is_some_and(Membership::is_reachable));
         let text = SentText {
+            reachable_users: reachable_members.into_iter().map(|member| member.user).collect(),
             room: room.get_id(),
             is_private: room.is_private(),
             is_signed: room.is_signed(),
@@ -155,8 +161,11 @@ impl RoomChecker {
             let is_due = |(id, text): &(&MessageId, &SentText)| {
                 let is_large =
                     self.entered_servers.iter().filter(|entry| entry.0 == text.room).count() >= MAX_ADDRESSED_SERVERS;
-                let may_be_unsubscribed =
-                    is_large && (self.exited_servers.contains(&(text.room, server)) || !gap_origins.is_empty());
+                let has_stayed =
+                    |user: &UserId| user.server == server && !self.exited_users.contains(&(text.room, user.clone()));
+                let may_have_left =
+                    self.exited_servers.contains(&(text.room, server)) && !text.reachable_users.iter().any(has_stayed);
+                let may_be_unsubscribed = is_large && (may_have_left || !gap_origins.is_empty());
                 let may_lack_key = text.is_private && self.may_key_be_destroyed(simulator, **id, &gap_origins);
                 let may_be_erased = text.is_signed && erasable_ids.contains(id);
                 text.servers.contains(&server)

@@ -1,6 +1,6 @@
 //! A server that lost its disk gets the messages of its run-time rooms back.
 
-use thicket_core::directory::{Access, Change, Description, UserId};
+use thicket_core::directory::{Access, Change, Description, Role, UserId};
 use thicket_core::{
     Delivery, Draft, Gap, MessageId, MessageKind, Priority, RoomId, SendError, ServerId, TimelineEntry,
 };
@@ -21,11 +21,11 @@ fn create_room(simulator: &mut Simulator, access: Access, invited_nodes: &[u16])
 }
 
 fn join_room(simulator: &mut Simulator, node: usize, room: RoomId) {
-    simulator
-        .call_node(node, |core, now| core.change_room(now, room, &USER.into(), Change::Join))
-        .unwrap()
-        .unwrap()
-        .unwrap()
+    change_room(simulator, node, room, Change::Join);
+}
+
+fn change_room(simulator: &mut Simulator, node: usize, room: RoomId, change: Change) {
+    simulator.call_node(node, |core, now| core.change_room(now, room, &USER.into(), change)).unwrap().unwrap().unwrap()
 }
 
 fn send_room_text(simulator: &mut Simulator, node: usize, room: RoomId) -> MessageId {
@@ -155,6 +155,29 @@ fn small_room_works_between_stations_of_a_net_and_servers_with_links() {
     scenario.add_node_fault(START_S + 900.0, Some(30.0), 4, NodeFault::Wipe);
     let (result, _) = run_scenario(&scenario);
     assert_eq!((result.replies.ack, result.replies.error), (7, 0));
+}
+
+#[test]
+fn server_that_leaves_large_room_while_another_user_is_invited_misses_nothing() {
+    let mut scenario = build_network(2000, (1..14).map(|node| (0, node)));
+    scenario.add_cut(START_S + 900.0, 300.0, 0);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S);
+    let room = create_room(&mut simulator, Access::InviteOnly, &Vec::from_iter(1..14)).unwrap();
+    let user = UserId { server: ServerId(1), name: USER.into() };
+    change_room(&mut simulator, 0, room, Change::SetRole { user, role: Role::Administrator, is_granted: true });
+    run_until_second(&mut simulator, START_S + 600.0);
+    (1..4).for_each(|node| join_room(&mut simulator, node, room));
+
+    // The inviter, node 1, is cut off.
+    run_until_second(&mut simulator, START_S + 910.0);
+    change_room(&mut simulator, 2, room, Change::Leave);
+    change_room(&mut simulator, 1, room, Change::Invite(UserId { server: ServerId(2), name: "jean".into() }));
+    let ids = [1, 3].map(|node| send_room_text(&mut simulator, node, room));
+    run_until_second(&mut simulator, START_S + 1800.0);
+    let timeline = simulator.get_disk(2).contents.get_timeline();
+    let is_shown = |id| timeline.iter().any(|entry| matches!(entry, TimelineEntry::Message(other, _) if *other == id));
+    assert_eq!(ids.map(is_shown), [true; 2]);
 }
 
 #[test]
