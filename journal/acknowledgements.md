@@ -56,6 +56,10 @@ At `bdae197` the last row is 34.5 / 46.0 / 40.4 s. The baselines of seeds 101 an
 Every message climbs to its tree's root anyway, so merging there costs no detour, and both legs are ordinary messages. The root is the one new point of failure.
 A sender repeats its acknowledgement directly if its root changes within 15 minutes. Repeating all of a day's at each change of root would have cost more than merging saves.
 
+That lost an acknowledgement whose collector died later, with every copy of its list. A confirmation from the order's origin would cost a message for each acknowledgement, more than
+merging saves. The sender therefore remembers the collector, and repeats its older acknowledgements, one every 30 s, only once that server has been unreachable for 15 minutes.
+This costs nothing while the collectors live, and at most one direct message for each acknowledgement otherwise.
+
 A root first collected its own acknowledgements. A test that wipes the collector showed that these returned from a neighbour as already handled, and were never
 passed on. A root now sends its own directly.
 

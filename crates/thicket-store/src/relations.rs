@@ -82,7 +82,8 @@ fn query_acknowledgements(
         let entry = Acknowledgement { server: ServerId(row.get(5)?), user: row.get(6)?, sent_minute: row.get(7)? };
         let state = match row.get(8)? {
             0 => AcknowledgementState::Pending,
-            1 => AcknowledgementState::Forwarded,
+            1 => AcknowledgementState::Delegated,
+            2 => AcknowledgementState::Forwarded,
             _ => AcknowledgementState::Confirmed,
         };
         Ok((order, StoredAcknowledgement { entry, carrier: decode_id(row, 0)?, state }))
@@ -100,8 +101,12 @@ pub fn list_acknowledgements(connection: &Connection, order: Order) -> Result<Ve
     Ok(rows.into_iter().map(|(_, stored)| stored).collect())
 }
 
-pub(crate) fn list_pending_acknowledgements(connection: &Connection) -> Result<Vec<(Order, StoredAcknowledgement)>> {
-    query_acknowledgements(connection, "state = 0", [])
+pub(crate) fn list_acknowledgements_by_state(
+    connection: &Connection,
+    state: AcknowledgementState,
+) -> Result<Vec<(Order, StoredAcknowledgement)>> {
+    // SQLite chooses the partial index only for a literal.
+    query_acknowledgements(connection, &format!("state = {}", state as u8), [])
 }
 
 /// Returns the acknowledgements that arrived first in the message `carrier`.

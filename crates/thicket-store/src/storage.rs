@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use rusqlite::{Connection, params};
 use thicket_core::directory::Account;
 use thicket_core::{
-    Delivery, Gap, LogId, Message, MessageId, MessageKind, Order, Priority, Relation, RoomId, ServerId, StateEntry,
-    Storage, StorageError, StoredAcknowledgement,
+    AcknowledgementState, Delivery, Gap, LogId, Message, MessageId, MessageKind, Order, Priority, Relation, RoomId,
+    ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
 
 use crate::client::{accounts, rooms};
@@ -414,8 +414,11 @@ impl Storage for SqliteStorage {
         self.read(|connection| relations::list_acknowledgements(connection, order))
     }
 
-    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
-        self.read(relations::list_pending_acknowledgements)
+    fn list_acknowledgements_by_state(
+        &mut self,
+        state: AcknowledgementState,
+    ) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
+        self.read(|connection| relations::list_acknowledgements_by_state(connection, state))
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {

@@ -108,7 +108,7 @@ impl Engine {
                     put_acknowledgements(store, order, message.id, &[entry], state);
                 } else if !list_acknowledgements(store, order).iter().any(has_entry) {
                     // It has returned after a disk loss.
-                    put_acknowledgements(store, order, message.id, &[entry], AcknowledgementState::Forwarded);
+                    put_acknowledgements(store, order, message.id, &[entry], AcknowledgementState::Delegated);
                 }
             }
             AcknowledgementBody::List { entries, ends_answer }

@@ -202,6 +202,7 @@ impl Engine {
         }
         self.update_directory(now, store);
         self.review_collection(now, store);
+        self.repeat_delegated_acknowledgement(now, store);
         self.send_next_answer(now, store);
         if std::mem::take(&mut self.logs.have_rooms_changed) {
             self.forest.set_joined_rooms(self.logs.list_room_changes());

@@ -202,6 +202,10 @@ impl Logs {
         self.retired_servers.len()
     }
 
+    pub fn list_retired_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.retired_servers.iter().copied()
+    }
+
     pub fn is_server_retired(&self, server: ServerId) -> bool {
         self.retired_servers.contains(&server)
     }

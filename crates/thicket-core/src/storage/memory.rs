@@ -228,12 +228,14 @@ impl Storage for MemoryStorage {
         Ok(list.map(|(_, stored)| stored.clone()).collect())
     }
 
-    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
-        let pending =
-            self.acknowledgements.iter_values().filter(|(_, stored)| stored.state == AcknowledgementState::Pending);
-        let mut pending = Vec::from_iter(pending.cloned());
-        pending.sort_by_key(|(order, _)| *order);
-        Ok(pending)
+    fn list_acknowledgements_by_state(
+        &mut self,
+        state: AcknowledgementState,
+    ) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
+        let mut rows =
+            Vec::from_iter(self.acknowledgements.iter_values().filter(|(_, stored)| stored.state == state).cloned());
+        rows.sort_by_key(|(order, _)| *order);
+        Ok(rows)
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {

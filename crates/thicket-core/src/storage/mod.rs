@@ -94,8 +94,11 @@ pub trait Storage {
     /// Returns the acknowledgements of `order`, oldest first.
     fn list_acknowledgements(&mut self, order: Order) -> Result<Vec<StoredAcknowledgement>, StorageError>;
 
-    /// Returns the acknowledgements whose state is [`AcknowledgementState::Pending`], by order and then oldest first.
-    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError>;
+    /// Returns the acknowledgements that have `state`, by order and then oldest first.
+    fn list_acknowledgements_by_state(
+        &mut self,
+        state: AcknowledgementState,
+    ) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError>;
 
     /// Returns the entries of the directory, in any order.
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError>;

@@ -39,6 +39,8 @@ impl Order {
 pub enum AcknowledgementState {
     /// This server may yet have to send it to the order's origin.
     Pending,
+    /// Its collector has had time to pass it on. This server sends it again only if that collector disappears.
+    Delegated,
     /// It is at the order's origin, or on its way there.
     Forwarded,
     /// The order's origin has listed it in an answer.

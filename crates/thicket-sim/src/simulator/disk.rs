@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use thicket_core::{
-    Delivery, Gap, LogId, MemoryStorage, Message, MessageId, MessageKind, Order, Relation, StateEntry, Storage,
-    StorageError, StoredAcknowledgement,
+    AcknowledgementState, Delivery, Gap, LogId, MemoryStorage, Message, MessageId, MessageKind, Order, Relation,
+    StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
 
 use super::gaps::SEARCH_PERIOD_US;
@@ -110,8 +110,11 @@ impl Storage for Disk {
         self.contents.list_acknowledgements(order)
     }
 
-    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
-        self.contents.list_pending_acknowledgements()
+    fn list_acknowledgements_by_state(
+        &mut self,
+        state: AcknowledgementState,
+    ) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
+        self.contents.list_acknowledgements_by_state(state)
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {

@@ -334,7 +334,8 @@ fn collectors_merge_acknowledgements_and_long_answer_arrives_in_parts() {
     clients.advance_time(200.0);
     assert_eq!(clients.list_acknowledging_nodes(20, order), Vec::from_iter(1..40));
     for node in 0..40 {
-        assert_eq!(clients.simulator.get_disk(node).contents.clone().list_pending_acknowledgements(), Ok(Vec::new()));
+        let mut disk = clients.simulator.get_disk(node).contents.clone();
+        assert_eq!(disk.list_acknowledgements_by_state(thicket_core::AcknowledgementState::Pending), Ok(Vec::new()));
     }
 }
 
@@ -353,6 +354,37 @@ fn acknowledgements_survive_restart_disk_loss_and_death_of_their_collector() {
         clients.advance_time(3000.0);
         assert_eq!(clients.list_acknowledging_nodes(0, order), Vec::from_iter(1..40), "{fault:?} {duration_s:?}");
     }
+}
+
+#[test]
+fn acknowledgements_survive_collector_that_dies_long_after_them() {
+    let mut scenario = build_large_mesh();
+    let (_, collectors) = acknowledge_everywhere(&mut Clients::start_in_configured_room(&scenario, START_S));
+    let count_clients = |node| collectors.iter().filter(|&&collector| collector == node).count();
+    let collector = (1..40).max_by_key(|&node| count_clients(node)).unwrap();
+    // The order's origin is down until the collector has died with every server that has its list.
+    scenario.add_node_fault(START_S + 101.0, Some(3000.0), 0, NodeFault::Kill);
+    let mut clients = Clients::start_in_configured_room(&scenario, START_S);
+    acknowledge_everywhere(&mut clients);
+    clients.advance_time(2000.0);
+    let list_ids =
+        Vec::from_iter(clients.simulator.get_disk(collector).contents.get_timeline().iter().filter_map(|entry| {
+            match entry {
+                TimelineEntry::Message(id, _) if usize::from(id.log.origin.0) == collector => Some(*id),
+                _ => None,
+            }
+        }));
+    let has_list = |&node: &usize| list_ids.iter().any(|&id| clients.simulator.get_disk(node).contents.has_message(id));
+    let (holders, survivors): (Vec<_>, Vec<_>) = (1..40).partition(has_list);
+    drop(clients);
+
+    holders.iter().for_each(|&node| scenario.add_node_fault(START_S + 2100.0, None, node, NodeFault::Kill));
+    let mut clients = Clients::start_in_configured_room(&scenario, START_S);
+    let (order, _) = acknowledge_everywhere(&mut clients);
+    clients.advance_time(5000.0);
+    let mut acknowledging_nodes = clients.list_acknowledging_nodes(0, order);
+    acknowledging_nodes.retain(|node| survivors.contains(node));
+    assert_eq!(acknowledging_nodes, survivors);
 }
 
 #[test]

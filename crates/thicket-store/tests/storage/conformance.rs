@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use thicket_core::AcknowledgementState::{Confirmed, Forwarded, Pending};
+use thicket_core::AcknowledgementState::{Confirmed, Delegated, Forwarded, Pending};
 use thicket_core::{
     Acknowledgement, AcknowledgementState, Gap, MemoryStorage, Order, Relation, StoredAcknowledgement, TimelineEntry,
 };
@@ -147,7 +147,7 @@ fn apply_operation(storage: &mut dyn Storage, operation: &Operation) -> String {
                 storage.put_relation(target, Relation { message: id, kind, room: order.room }).unwrap();
                 storage.put_acknowledgement(order, &StoredAcknowledgement { entry, carrier: id, state }).unwrap();
             }
-            let pending = storage.list_pending_acknowledgements();
+            let pending = [Pending, Delegated].map(|state| storage.list_acknowledgements_by_state(state));
             format!("{:?} {:?} {pending:?}", storage.list_relations(target), storage.list_acknowledgements(order))
         }
         Operation::Commit => format!("{:?}", storage.commit()),
@@ -196,7 +196,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         1 => generate_id().prop_map(|id| Operation::ShowGap(Gap { log: id.log, start: id.sequence, end: u32::MAX })),
         3 => generate_id().prop_map(Operation::DeleteText),
         2 => generate_id().prop_map(Operation::Erase),
-        4 => (generate_id(), 0..2u32, select(&["amina", "jean"][..]), select(&[Pending, Forwarded, Confirmed][..])).prop_map(
+        4 => (generate_id(), 0..2u32, select(&["amina", "jean"][..]), select(&[Pending, Delegated, Forwarded, Confirmed][..])).prop_map(
             |(id, sequence, user, state)| Operation::Refer(id, MessageId { log: LOG, sequence }, user, state)
         ),
         3 => Just(Operation::Commit),

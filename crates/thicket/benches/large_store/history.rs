@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use thicket_core::{
-    Config, Delivery, Draft, Gap, Instant, LogId, Message, MessageId, MessageKind, Node, Order, Priority, Relation,
-    RoomId, ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
+    AcknowledgementState, Config, Delivery, Draft, Gap, Instant, LogId, Message, MessageId, MessageKind, Node, Order,
+    Priority, Relation, RoomId, ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
 use thicket_server::keys::generate_secret;
 use thicket_server::roster::Roster;
@@ -115,8 +115,11 @@ impl Storage for OriginStorage {
         self.database.borrow_mut().list_acknowledgements(order)
     }
 
-    fn list_pending_acknowledgements(&mut self) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
-        self.database.borrow_mut().list_pending_acknowledgements()
+    fn list_acknowledgements_by_state(
+        &mut self,
+        state: AcknowledgementState,
+    ) -> Result<Vec<(Order, StoredAcknowledgement)>, StorageError> {
+        self.database.borrow_mut().list_acknowledgements_by_state(state)
     }
 
     fn load_directory_entries(&mut self) -> Result<Vec<StateEntry>, StorageError> {

@@ -23,11 +23,11 @@ CREATE TABLE acknowledgements (
     user TEXT NOT NULL,
     sent_minute INTEGER NOT NULL,
     carrier INTEGER NOT NULL, -- messages.id of the first message that had the acknowledgement
-    state INTEGER NOT NULL -- 0 pending, 1 forwarded, 2 confirmed
+    state INTEGER NOT NULL -- 0 pending, 1 delegated, 2 forwarded, 3 confirmed
 ) STRICT;
 CREATE UNIQUE INDEX acknowledgements_by_target ON acknowledgements (target_log, target_sequence, room, server, user);
 CREATE INDEX acknowledgements_by_carrier ON acknowledgements (carrier);
-CREATE INDEX pending_acknowledgements ON acknowledgements (state) WHERE state = 0;
+CREATE INDEX pending_acknowledgements ON acknowledgements (state) WHERE state = 0 OR state = 1;
 
 CREATE TRIGGER related_message_deleted AFTER DELETE ON messages WHEN old.kind > 0 BEGIN
     DELETE FROM relations WHERE message = old.id;
