@@ -128,7 +128,8 @@ fn update_marks(member: &mut Member) {
 pub(super) fn finish_import(server: ServerId, room: &mut Room) {
     if room.has_server(server) {
         let backfilled_origins = room.state.list_known_servers().into_iter().collect();
-        room.local.subscription = Some(Subscription { backfilled_origins, is_recovering: room.is_private() });
+        room.local.subscription = Some(Subscription { backfilled_origins });
+        room.local.has_skipped_messages = room.is_private();
         room.local.has_history = true;
     }
 }

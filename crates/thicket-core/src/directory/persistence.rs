@@ -106,9 +106,8 @@ pub fn carry_over_entries(
         room.local.has_legacy_messages |= later.local.has_legacy_messages;
         let new_keys = later.keys.iter().filter(|key| room.keys.iter().all(|known| known.secret != key.secret));
         room.keys.extend(new_keys.map(|key| key.without_holders()).collect::<Vec<_>>());
-        if room.local.subscription.is_none() && later.local.subscription.is_some() && room.is_private() {
-            room.recover_subscription(&mut Default::default());
-        }
+        room.local.has_skipped_messages |=
+            room.local.subscription.is_none() && later.local.subscription.is_some() && room.is_private();
         entries.push((encode_value(&EntryKey::Room(id)), encode_value(&room)));
     }
     Ok(entries)

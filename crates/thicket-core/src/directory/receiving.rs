@@ -77,7 +77,10 @@ impl Directory {
             None => self.decrypt_grant(message, envelope, PeerKeys::All).ok_or(Obstacle::WrappedKey(envelope.hint))?,
         };
         let (origin, is_record) = (message.id.log.origin, message.kind == MessageKind::Directory);
-        let (mut room, state) = match is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten() {
+        let record = is_record.then(|| Record::decode(&plaintext.payload.bytes)).flatten();
+        // A request for the invitation behind an exit notice would get another such notice.
+        let is_exit_notice = matches!(&record, Some(Record::Grant(grant, _)) if grant.epoch == UNUSABLE_EPOCH);
+        let (mut room, state) = match record {
             Some(Record::Grant(mut grant, state)) => {
                 // Whoever has stolen a replaced key must not choose the key for later messages.
                 if !is_current_grant {
@@ -111,7 +114,7 @@ impl Directory {
             room.state.edit_member(&UserId { server: origin, name: plaintext.user.clone() });
         }
         let obstacle = self.apply_private_record(&mut room, message, &state);
-        let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty();
+        let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty() && !is_exit_notice;
         if message.kind.is_chat() && origin != self.server && !self.is_recovering() {
             self.forward_to_invitees(&mut room, message, &secret);
         }
@@ -194,9 +197,7 @@ impl Directory {
         // An inviter that took this server for a subscriber sends it no history.
         let has_interrupted_subscription =
             message.room == room.id && !previous_servers.contains(&self.server) && room.has_server(self.server);
-        if has_lost_subscription || has_interrupted_subscription {
-            room.recover_subscription(&mut self.actions);
-        }
+        room.local.has_skipped_messages |= has_lost_subscription || has_interrupted_subscription;
         let mut dependent_servers = room.local.sponsored_servers.clone();
         // This is an own record that the disk had lost. The grant that followed an invitation in it may be destroyed.
         if origin == self.server {

@@ -1,6 +1,5 @@
 //! Derives what has to follow from a room's state: answers to invitations, subscriptions and deferred records.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::keys::PairwiseKeys;
@@ -32,12 +31,6 @@ impl Room {
     pub(super) fn apply_own_state(&mut self, state: RoomState) {
         self.local.unsent.merge(&state.get_difference(&self.state));
         self.state = state;
-    }
-
-    /// Subscribes again, to a room whose messages have been skipped since a disk loss.
-    pub(super) fn recover_subscription(&mut self, actions: &mut VecDeque<Action>) {
-        actions.push_back(Action::SetSubscription { room: self.id, is_subscribed: true });
-        self.local.subscription.get_or_insert_default().is_recovering = true;
     }
 }
 
@@ -141,8 +134,9 @@ impl Directory {
         };
         if is_needed != room.local.subscription.is_some() {
             self.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: is_needed });
-            let is_recovering = !is_open && (room.local.has_legacy_messages || self.table.are_private_rooms_closed);
-            room.local.subscription = is_needed.then(|| Subscription { is_recovering, ..Subscription::default() });
+            room.local.has_skipped_messages |=
+                is_needed && !is_open && (room.local.has_legacy_messages || self.table.are_private_rooms_closed);
+            room.local.subscription = is_needed.then(Subscription::default);
         }
         self.request_history(now, room, is_requested);
         let may_declare = is_present && is_large && !(is_private && self.table.are_private_rooms_closed);
@@ -160,7 +154,7 @@ impl Directory {
         let Some(subscription) = &mut room.local.subscription else { return };
         // A server's messages in an open room follow its own record, so one that is learned of later needs no fetch.
         let is_first_request = !is_private && !room.local.has_history && subscription.backfilled_origins.is_empty();
-        if !is_first_request && !subscription.is_recovering {
+        if !is_first_request && !room.local.has_skipped_messages {
             return;
         }
         let is_limited = !is_private && (is_requested || is_seeded);

@@ -16,8 +16,6 @@ use crate::message::{RoomId, ServerId};
 pub(super) struct Subscription {
     /// The origins whose earlier messages have been requested.
     pub backfilled_origins: Vec<ServerId>,
-    /// Whether origins that become known later need that too, as they do when a disk loss has erased the subscription.
-    pub is_recovering: bool,
 }
 
 /// What a server records about a room for itself.
@@ -30,6 +28,9 @@ pub(super) struct LocalState {
     /// The servers that are to be sent the room's whole state.
     pub outdated_servers: BTreeSet<ServerId>,
     pub subscription: Option<Subscription>,
+    /// Whether origins have relied on a subscription that this server lacked, as after a disk loss. Every origin's earlier
+    /// messages are then requested. It outlasts a subscription, since the records that justify one return in any order.
+    pub has_skipped_messages: bool,
     /// Whether the room may have messages of wire version 6, which name no recipients.
     pub has_legacy_messages: bool,
     /// Whether this server has fetched the room's earlier messages since it joined.

@@ -49,6 +49,14 @@ impl Outgoing {
     }
 }
 
+/// For the protocol log. It shows no user and no text.
+impl std::fmt::Display for Outgoing {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let record_type = self.draft.payload.bytes.first().filter(|_| self.draft.kind == MessageKind::Directory);
+        write!(formatter, "record_type={record_type:x?} room={:x} recipients={:?}", self.real_room.0, self.recipients)
+    }
+}
+
 /// Splits `state` into parts that each fit in a record. The description is in the last, so a room is complete once described.
 fn split_state(state: RoomState) -> Vec<RoomState> {
     let (mut parts, mut part, mut byte_count) = (Vec::new(), RoomState::default(), 0);

@@ -1,5 +1,6 @@
 //! Directories that exchange messages without links or logs, in an order that each test chooses.
 
+mod concurrency;
 mod signed;
 
 use std::sync::Arc;
@@ -22,6 +23,8 @@ struct Server {
     incarnation: u32,
     /// The indexes in [`Cluster::messages`] that this disk has.
     received: BTreeSet<usize>,
+    /// The indexes that the logs have passed while they were not for this server.
+    skipped: BTreeSet<usize>,
     subscriptions: BTreeSet<RoomId>,
     shown: Vec<(Arc<Message>, Delivery)>,
 }
@@ -70,8 +73,8 @@ impl Cluster {
         let incarnation = self.servers.get(index).map_or(0, |previous| previous.incarnation + 1);
         let rng = ChaCha12Rng::seed_from_u64((index as u64) << 32 | u64::from(incarnation));
         let directory = Directory::load(self.now, &config, &mut *store, rng).unwrap();
-        let (received, subscriptions, shown) = Default::default();
-        Server { directory, store, private_key, incarnation, received, subscriptions, shown }
+        let (received, skipped, subscriptions, shown) = Default::default();
+        Server { directory, store, private_key, incarnation, received, skipped, subscriptions, shown }
     }
 
     /// Starts server `index` on an empty disk that has only its accounts.
@@ -112,7 +115,10 @@ impl Cluster {
                 }
                 Action::SetSubscription { room, is_subscribed: true } => drop(server.subscriptions.insert(room)),
                 Action::SetSubscription { room, .. } => drop(server.subscriptions.remove(&room)),
-                Action::Show(..) | Action::Report(_) | Action::Enclose { .. } | Action::Backfill { .. } => {}
+                Action::Backfill { origin, .. } => {
+                    server.skipped.retain(|&other| self.messages[other].id.log.origin != origin)
+                }
+                Action::Show(..) | Action::Report(_) | Action::Enclose { .. } => {}
             }
         }
         output
@@ -136,18 +142,29 @@ impl Cluster {
         });
     }
 
+    fn is_missing(&self, index: usize, message_index: usize) -> bool {
+        let (server, id, message) = (&self.servers[index], ServerId(index as u16), &self.messages[message_index]);
+        let is_due = message.id.log.origin == id
+            || message.room == RoomId::FEDERATION
+            || message.addressing.recipients.contains(&id)
+            || server.subscriptions.contains(&message.room);
+        is_due && !server.received.contains(&message_index) && !server.skipped.contains(&message_index)
+    }
+
     /// Lists the messages that are for server `index` and that it lacks.
     fn list_missing(&self, index: usize) -> Vec<usize> {
-        let (server, id) = (&self.servers[index], ServerId(index as u16));
-        let is_due = |message: &Message| {
-            message.id.log.origin == id
-                || message.room == RoomId::FEDERATION
-                || message.addressing.recipients.contains(&id)
-                || server.subscriptions.contains(&message.room)
-        };
-        (0..self.messages.len())
-            .filter(|other| !server.received.contains(other) && is_due(&self.messages[*other]))
-            .collect()
+        (0..self.messages.len()).filter(|&other| self.is_missing(index, other)).collect()
+    }
+
+    /// Makes server `index` receive or skip each message of `origin` whose index is below `end`, in order.
+    fn pass_log(&mut self, index: usize, origin: ServerId, end: usize) {
+        for other in Vec::from_iter((0..end).filter(|&other| self.messages[other].id.log.origin == origin)) {
+            if self.is_missing(index, other) {
+                self.deliver_message(index, other);
+            } else {
+                self.servers[index].skipped.insert(other);
+            }
+        }
     }
 
     /// Delivers messages among `indexes`, and runs their timers, until nothing is left to do.

@@ -107,7 +107,14 @@ impl Engine {
     pub(super) fn run_directory_actions(&mut self, now: Instant, store: &mut Store) {
         while let Some(action) = self.directory.poll_action() {
             match action {
-                Action::Send(outgoing) => drop(self.append_outgoing(store, outgoing, None)),
+                Action::Send(outgoing) => {
+                    tracing::trace!(
+                        "t_ms={} server={} directory sends {outgoing}",
+                        now.as_micros() / 1000,
+                        self.config.server.0
+                    );
+                    self.append_outgoing(store, outgoing, None);
+                }
                 Action::Show(message, delivery) => self.show_message(now, store, message, delivery),
                 Action::Report(message) => self.events.push(Event::ServerMessage(message)),
                 Action::Store { message, plaintext } => {

@@ -1,0 +1,248 @@
+//! Random changes to one private room, whose messages are delayed for much longer than the simulator's links delay them.
+
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+
+use super::*;
+
+const STEP_COUNT: usize = 150;
+const ACTOR_COUNT: usize = 4;
+/// The timers run this often after the last message, at intervals of 1,000 s.
+const QUIET_ROUND_COUNT: usize = 4;
+const MAX_MESSAGE_COUNT: usize = 600;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Faults {
+    Delays,
+    DiskLosses,
+    DiskAndKeyLosses,
+}
+
+struct SentText {
+    id: MessageId,
+    origin_view: Room,
+}
+
+struct Run {
+    cluster: Cluster,
+    rng: ChaCha12Rng,
+    room: RoomId,
+    server_count: usize,
+    faults: Faults,
+    texts: Vec<SentText>,
+    /// The users who have left or were removed, and whether an invitation has followed.
+    exits: BTreeMap<UserId, bool>,
+    steps: Vec<String>,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let (mut cluster, mut rng) = (Cluster::new(), ChaCha12Rng::seed_from_u64(seed));
+        let (server_count, is_signed) = (if rng.random_bool(0.2) { 15 } else { ACTOR_COUNT }, rng.random_bool(0.3));
+        let invitees = (1..server_count).filter(|&index| index >= ACTOR_COUNT || rng.random_bool(0.6));
+        let invitees = Vec::from_iter(invitees.map(|index| get_user(&format!("amina@{index}"))));
+        let faults = [Faults::Delays, Faults::Delays, Faults::DiskLosses, Faults::DiskAndKeyLosses][seed as usize % 4];
+        let steps = vec![format!("{faults:?} is_signed={is_signed} invitees={invitees:?}")];
+        let description = Description { name: "medical".to_owned(), access: Access::InviteOnly, is_urgent: false };
+        let room = cluster.commit_plan("amina@0", |directory, store, name| {
+            directory.plan_creation(store, name, description, invitees, is_signed)
+        });
+        Self {
+            cluster,
+            rng,
+            room: room.unwrap(),
+            server_count,
+            faults,
+            texts: Vec::new(),
+            exits: BTreeMap::new(),
+            steps,
+        }
+    }
+
+    fn find_view(&self, server: ServerId) -> Option<&Room> {
+        self.cluster.servers[usize::from(server.0)].directory.get_table().get_room(self.room).map(|room| &**room)
+    }
+
+    fn is_shown(&self, server: ServerId, id: MessageId) -> bool {
+        self.cluster.servers[usize::from(server.0)].shown.iter().any(|(message, _)| message.id == id)
+    }
+
+    fn draw_user(&mut self) -> UserId {
+        let server = ServerId(self.rng.random_range(0..ACTOR_COUNT) as u16);
+        UserId { server, name: (*["amina", "jean"].choose(&mut self.rng).unwrap()).into() }
+    }
+
+    fn perform_step(&mut self) {
+        let (action, target, first_index) =
+            (self.rng.random_range(0..20), self.draw_user(), self.cluster.messages.len());
+        let candidates = [(); 6].map(|()| self.draw_user());
+        let is_administrator =
+            |user: &&UserId| self.find_view(user.server).is_some_and(|room| room.is_administrator(user));
+        let author = candidates.iter().find(is_administrator).filter(|_| action <= 5).unwrap_or(&candidates[0]).clone();
+        let (index, address) = (usize::from(author.server.0), format!("{}@{}", author.name, author.server.0));
+        let step = match action {
+            0..=3 => self.change_room(author, Change::Invite(target)),
+            4 => self.change_room(author, Change::Remove(target)),
+            5 => {
+                self.change_room(author, Change::SetRole { user: target, role: Role::Administrator, is_granted: true })
+            }
+            6..=8 => self.change_room(author, Change::Join),
+            9..=10 => self.change_room(author, Change::Leave),
+            11..=12 => self.cluster.send_text(&address, self.room, "text").ok().map(|message| {
+                self.texts
+                    .push(SentText { id: message.id, origin_view: self.cluster.get_room(index, self.room).clone() });
+                "text".to_owned()
+            }),
+            13 => {
+                self.cluster.now = self.cluster.now.add_seconds(100.0);
+                self.run_timers(index);
+                Some("timeout".to_owned())
+            }
+            14 if self.faults != Faults::Delays && self.rng.random_bool(0.3) => {
+                self.wipe_server(index);
+                Some("wipe".to_owned())
+            }
+            _ => {
+                let end = (0..=first_index).rev().take(8).choose(&mut self.rng).unwrap();
+                self.cluster.pass_log(index, target.server, end);
+                Some(format!("passes the messages of server {} below {end}", target.server.0))
+            }
+        };
+        let indexes = first_index..self.cluster.messages.len();
+        self.steps.extend(step.map(|step| format!("{address}: {step}, sends {indexes:?}")));
+    }
+
+    fn change_room(&mut self, author: UserId, change: Change) -> Option<String> {
+        let previous = self.find_view(author.server)?.clone();
+        self.cluster.change_room(&format!("{}@{}", author.name, author.server.0), self.room, change.clone()).ok()?;
+        if previous.has_same_state(self.find_view(author.server)?) {
+            return None;
+        }
+        match change.clone() {
+            Change::Invite(user) => drop(self.exits.entry(user).and_modify(|is_invited| *is_invited = true)),
+            Change::Remove(user) => drop(self.exits.insert(user, false)),
+            Change::Leave => drop(self.exits.insert(author, false)),
+            _ => {}
+        }
+        Some(format!("{change:?}"))
+    }
+
+    /// No user reads a text whose origin knew of an exit that the user's server lacks.
+    fn check_readers(&self) -> Result<(), String> {
+        for SentText { id, origin_view } in &self.texts {
+            for former in origin_view.state.list_users().filter(|member| !member.is_present()) {
+                let Some(member) =
+                    self.find_view(former.user.server).and_then(|room| room.state.find_member(&former.user))
+                else {
+                    continue;
+                };
+                let lacks_exit = former.marks.get_difference(&member.marks).has_active(&marks::MarkKind::EXITS);
+                let is_joined = member.get_membership(Access::InviteOnly) == Some(Membership::Joined);
+                if lacks_exit && is_joined && self.is_shown(member.user.server, *id) {
+                    return Err(format!("{:?} reads message {id}", member.user));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_convergence(&self) -> Result<(), String> {
+        for server in (0..self.server_count as u16).map(ServerId) {
+            let Some(room) = self.find_view(server).filter(|room| room.has_server(server)) else { continue };
+            let is_present = |user| room.get_membership(user).is_some_and(Membership::is_reachable);
+            if let Some((user, _)) = self.exits.iter().find(|(user, is_invited)| !**is_invited && is_present(user)) {
+                return Err(format!("{user:?} is still a member at {server:?}"));
+            }
+            let differs = |&peer: &ServerId| self.find_view(peer).is_none_or(|other| !other.has_same_state(room));
+            if let Some(peer) = room.list_servers().into_iter().find(differs) {
+                return Err(format!(
+                    "the states differ: {server:?} has {room:?}\n{peer:?} has {:?}",
+                    self.find_view(peer)
+                ));
+            }
+            for SentText { id, origin_view } in &self.texts {
+                let has_stayed = |member: &state::Member| member.is_present() && !self.exits.contains_key(&member.user);
+                if origin_view.state.list_server_members(server).any(has_stayed) && !self.is_shown(server, *id) {
+                    return Err(format!("{server:?} lacks message {id}"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Delivers all messages and runs the timers, until no server has sent anything for `quiet_round_count` rounds.
+    fn synchronize_servers(&mut self, quiet_round_count: usize) -> Result<(), String> {
+        let mut quiet_count = 0;
+        while quiet_count < quiet_round_count {
+            let message_count = self.cluster.messages.len();
+            if message_count > MAX_MESSAGE_COUNT {
+                return Err("the servers never stop sending".to_owned());
+            }
+            let mut origins = Vec::from_iter((0..self.server_count as u16).map(ServerId));
+            self.cluster.now = self.cluster.now.add_seconds(1000.0);
+            for index in 0..self.server_count {
+                origins.shuffle(&mut self.rng);
+                origins.iter().for_each(|&origin| self.cluster.pass_log(index, origin, message_count));
+                self.run_timers(index);
+            }
+            self.check_readers()?;
+            quiet_count = if self.cluster.messages.len() == message_count { quiet_count + 1 } else { 0 };
+        }
+        Ok(())
+    }
+
+    fn run_timers(&mut self, index: usize) {
+        let is_own = |&other: &usize| usize::from(self.cluster.messages[other].id.log.origin.0) == index;
+        let has_own_messages = !self.cluster.list_missing(index).iter().any(is_own);
+        self.cluster.call_directory(index, |directory, now, store| {
+            if directory.is_recovering() && has_own_messages {
+                directory.finish_recovery(now, store);
+            }
+            directory.handle_timeout(now, store, || false)
+        });
+    }
+
+    fn wipe_server(&mut self, index: usize) {
+        if self.faults == Faults::DiskAndKeyLosses {
+            let private_key = self.rng.random();
+            self.cluster.servers[index].private_key = private_key;
+            self.cluster.wipe_server(index);
+            self.cluster.edit_roster(|roster| {
+                roster.replaced_keys.push((ServerId(index as u16), roster.servers[index].public_key));
+                roster.servers[index].public_key = derive_public_key(&private_key);
+                roster.servers[index].version += 1;
+            });
+        }
+        self.cluster.wipe_server(index);
+        self.cluster.call_directory(index, |directory, _, store| directory.handle_rollback(store));
+    }
+
+    fn run_to_convergence(&mut self) -> Result<(), String> {
+        if self.rng.random_bool(0.7) {
+            self.synchronize_servers(1)?;
+            self.steps.push(format!("all servers pass the messages below {}", self.cluster.messages.len()));
+        }
+        for _ in 0..STEP_COUNT {
+            self.perform_step();
+            self.check_readers()?;
+        }
+        self.synchronize_servers(QUIET_ROUND_COUNT)?;
+        // A record is destroyed if its origin and its recipients all lose their keys.
+        if self.faults == Faults::DiskAndKeyLosses { Ok(()) } else { self.check_convergence() }
+    }
+}
+
+/// `THICKET_SEED_COUNT` sets the number of seeds.
+#[test]
+fn concurrent_changes_converge_without_leak_or_loss() {
+    let seed_count = std::env::var("THICKET_SEED_COUNT").map_or(300, |count| count.parse().unwrap());
+    let describe_failure = |seed| {
+        let mut run = Run::new(seed);
+        let cause = run.run_to_convergence().err()?;
+        let describe_message =
+            |message: &Arc<Message>| format!("{} to {:?}", message.id, message.addressing.recipients);
+        let messages = Vec::from_iter(run.cluster.messages.iter().map(describe_message));
+        Some(format!("seed {seed}: {cause}\n{}\n{}", run.steps.join("\n"), messages.join("; ")))
+    };
+    let failures = Vec::from_iter((0..seed_count).filter_map(describe_failure));
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
