@@ -157,6 +157,8 @@ pub struct Logs {
     /// The logs whose timeline may be able to advance, and what has been released from them.
     ready: Vec<LogIndex>,
     releases: VecDeque<Release>,
+    /// The logs whose lost header is to be passed once nothing else of their origin can advance.
+    lost_headers: BTreeSet<LogIndex>,
     /// The logs that `replication` has to examine.
     changed: Vec<LogIndex>,
     unsaved: Vec<LogIndex>,

@@ -1,5 +1,6 @@
 //! Releases each origin's messages in send order, across its rooms and its logs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -27,9 +28,13 @@ impl Logs {
     /// No log advances past a directory record until the next call, so the caller can join the room that it announces.
     pub fn poll_release(&mut self, store: &mut Store) -> Option<Release> {
         while self.releases.is_empty() {
-            let index = self.ready.pop()?;
-            self.advance_backfill(store, index);
-            self.advance_log(store, index);
+            if let Some(index) = self.ready.pop() {
+                self.advance_backfill(store, index);
+                self.advance_log(store, index, false);
+            } else {
+                let index = self.take_next_lost_header()?;
+                self.advance_log(store, index, true);
+            }
         }
         self.releases.pop_front()
     }
@@ -73,10 +78,10 @@ impl Logs {
     }
 
     /// Passes one run of messages or one gap.
-    fn advance_log(&mut self, store: &mut Store, index: LogIndex) {
+    fn advance_log(&mut self, store: &mut Store, index: LogIndex, may_pass_header: bool) {
         let start = self[index].state.shown_end;
         let (messages, mut end) = self.read_complete_run(store, index, start..self[index].state.known_end);
-        if end == start && self.may_pass_gap(store, index, start) {
+        if end == start && (may_pass_header || self.may_pass_gap(store, index, start)) {
             end = self.pass_gap(store, index, start).unwrap_or(start);
         }
         for message in &messages {
@@ -117,9 +122,50 @@ impl Logs {
             self.wait_for_log(index, first_stripe, 1);
             return false;
         }
-        // A lost header may have named predecessors, so it is passed only when a later log has reached this one in its order.
+        // A lost header may have named predecessors, so it is queued only when a later log has reached this one in its order.
         let mut waiters = self[index].waiters.clone().into_iter();
-        self.is_retired(index) || waiters.any(|(waiter, _)| self.find_stripe(store, waiter, 0) != index)
+        let is_reached =
+            self.is_retired(index) || waiters.any(|(waiter, _)| self.find_stripe(store, waiter, 0) != index);
+        self.lost_headers.extend(is_reached.then_some(index));
+        false
+    }
+
+    /// Returns a log whose lost header is next in its origin's order. That header may have named any log that is still arriving.
+    /// Of several, the first is the one which the logs that name it have reached.
+    fn take_next_lost_header(&mut self) -> Option<LogIndex> {
+        let count_unreached = |&index: &LogIndex| {
+            let (id, dependents) = (self[index].id, self.list_dependent_logs(index));
+            let others = self.list_origin_logs(id.origin).iter().filter(|other| !dependents.contains(other));
+            let states = others.map(|&other| &self[other].state);
+            states
+                .filter(|state| state.shown_end < state.known_end && state.predecessors.contains(&id.incarnation))
+                .count()
+        };
+        let candidates =
+            self.lost_headers.iter().copied().filter(|&index| !self.has_arriving_log(self[index].id.origin));
+        let index = candidates.min_by_key(count_unreached)?;
+        self.lost_headers.take(&index)
+    }
+
+    /// Returns whether a log of `origin` waits for its own messages, and not for another log or at a lost header.
+    fn has_arriving_log(&self, origin: ServerId) -> bool {
+        let indexes = self.list_origin_logs(origin);
+        let waiting =
+            FxHashSet::from_iter(indexes.iter().flat_map(|&index| &self[index].waiters).map(|waiter| waiter.0));
+        indexes.iter().filter(|index| !waiting.contains(index)).map(|&index| &self[index].state).any(|state| {
+            let is_at_lost_header = state.shown_end == 0 && state.gaps.iter().any(|gap| gap.start == 0);
+            state.shown_end < state.known_end && !is_at_lost_header
+        })
+    }
+
+    /// Lists the logs that wait for log `index`, directly or through others.
+    fn list_dependent_logs(&self, index: LogIndex) -> BTreeSet<LogIndex> {
+        let (mut dependents, mut frontier) = (BTreeSet::new(), vec![index]);
+        while let Some(other) = frontier.pop() {
+            frontier
+                .extend(self[other].waiters.iter().map(|waiter| waiter.0).filter(|&waiter| dependents.insert(waiter)));
+        }
+        dependents
     }
 
     fn wait_for_log(&mut self, index: LogIndex, other: LogIndex, required_end: u32) {

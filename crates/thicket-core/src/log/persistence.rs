@@ -50,6 +50,7 @@ impl Logs {
             retired_servers: stored.get_value(StateKey::RetiredServers)?.unwrap_or_default(),
             ready: Vec::new(),
             releases: Default::default(),
+            lost_headers: Default::default(),
             changed: Vec::new(),
             unsaved: Vec::new(),
             room_digests: Default::default(),
