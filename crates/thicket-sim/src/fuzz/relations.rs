@@ -64,7 +64,7 @@ impl RoomDriver<'_, '_> {
         } else if kind == MessageKind::WITHDRAWAL {
             let is_public = !room.is_private() && !room.is_signed();
             self.relations.withdrawals.insert(id, SentWithdrawal { target: order.id, is_public });
-            self.checker.record_message(&room, id);
+            self.checker.record_message(&room, id, user.server != author.server);
         }
         if kind.has_text() {
             self.record_text(user, order.room, id);

@@ -20,10 +20,18 @@ struct SentText {
     room: RoomId,
     is_private: bool,
     is_signed: bool,
+    /// A withdrawal of another server's message takes effect in a signed room only with the record that names its administrator.
+    needs_authority: bool,
     servers: BTreeSet<ServerId>,
     reachable_users: Vec<UserId>,
     /// The users who had left or were removed, each with the revision of that state.
     former_users: Vec<(UserId, u32)>,
+}
+
+struct SentExit {
+    record: MessageId,
+    /// The servers that were sent the record, and have not had their key replaced since.
+    key_holders: BTreeSet<ServerId>,
 }
 
 #[derive(Default)]
@@ -33,7 +41,7 @@ pub(super) struct RoomChecker {
     pub has_new_keys: bool,
     texts: BTreeMap<MessageId, SentText>,
     /// The record of each leave or removal that no invitation or join has followed. An empty name stands for the server.
-    final_exits: BTreeMap<(RoomId, UserId), MessageId>,
+    final_exits: BTreeMap<(RoomId, UserId), SentExit>,
     /// The servers that were ever invited to each room or joined it, and those of them that had a leave or a removal.
     entered_servers: BTreeSet<(RoomId, ServerId)>,
     exited_servers: BTreeSet<(RoomId, ServerId)>,
@@ -95,7 +103,13 @@ impl RoomChecker {
         };
         self.exited_servers.insert((room.get_id(), exited_user.server));
         self.exited_users.insert((room.get_id(), exited_user.clone()));
-        self.final_exits.extend(record.map(|record| ((room.get_id(), exited_user), record)));
+        let exit = record.map(|record| SentExit { record, key_holders: room.list_servers() });
+        self.final_exits.extend(exit.map(|exit| ((room.get_id(), exited_user), exit)));
+    }
+
+    pub fn record_new_key(&mut self, server: ServerId) {
+        self.has_new_keys = true;
+        self.final_exits.values_mut().for_each(|exit| _ = exit.key_holders.remove(&server));
     }
 
     pub fn record_text(&mut self, room: &Room, author: &UserId, id: MessageId) {
@@ -103,11 +117,11 @@ impl RoomChecker {
         if let Some(peer) = room.find_peer(author.server, Some(&author.name)) {
             self.record_entry(room.get_id(), peer);
         }
-        self.record_message(room, id);
+        self.record_message(room, id, false);
     }
 
     /// Records a message that is due at all servers of `room`.
-    pub fn record_message(&mut self, room: &Room, id: MessageId) {
+    pub fn record_message(&mut self, room: &Room, id: MessageId, needs_authority: bool) {
         let former_members = room.list_members().into_iter().filter(|member| {
             room.is_private() && matches!(member.membership, Some(Membership::Left | Membership::Removed))
         });
@@ -119,6 +133,7 @@ impl RoomChecker {
             room: room.get_id(),
             is_private: room.is_private(),
             is_signed: room.is_signed(),
+            needs_authority,
             servers: room.list_servers(),
             former_users,
         };
@@ -213,13 +228,24 @@ impl RoomChecker {
         if !is_open && !room.has_server(server) {
             return Ok(());
         }
-        for ((_, user), record) in self.final_exits.iter().filter(|((other, _), _)| *other == id) {
+        for ((_, user), SentExit { record, key_holders }) in
+            self.final_exits.iter().filter(|((other, _), _)| *other == id)
+        {
             let is_present = match user.name.is_empty() {
                 true => room.has_server(user.server),
                 false if is_open => !room.is_removed(user),
                 false => room.get_membership(user).is_some_and(Membership::is_reachable),
             };
-            if is_present && !is_destroyed(simulator, *record) && (gap_origins.is_empty() || is_open) {
+            // A record that no server has applied, and none can decrypt, is destroyed too. A room of one server then suspends its users.
+            let is_applied =
+                |other: &Arc<Room>| matches!(other.get_membership(user), Some(Membership::Left | Membership::Removed));
+            let is_unreadable = !is_open
+                && key_holders.is_empty()
+                && room.count_servers() > 1
+                && count_disk_losses(simulator.get_scenario(), record.log.origin.0.into()) > 0
+                && !list_servers(simulator).filter_map(|holder| find_room(simulator, holder, id)).any(is_applied);
+            if is_present && !is_unreadable && !is_destroyed(simulator, *record) && (gap_origins.is_empty() || is_open)
+            {
                 return Err(format!("at {server:?}, {user:?} is back in room {:x} after the exit in {record}", id.0));
             }
         }
@@ -252,7 +278,8 @@ impl RoomChecker {
                 }
                 let has_exit = self.exited_servers.contains(&(text.room, server));
                 // A signed room shows a tombstone only once its withdrawal has arrived.
-                let may_be_late = may_be_late || text.is_signed && withdrawn_ids.contains(&id);
+                let may_be_late =
+                    may_be_late || text.is_signed && (withdrawn_ids.contains(&id) || text.needs_authority);
                 if text.servers.contains(&server) && delivery != Delivery::InOrder && !may_be_late && !has_exit {
                     return Err(format!("{server:?} shows message {id} as {delivery:?}, although no disk was lost"));
                 }

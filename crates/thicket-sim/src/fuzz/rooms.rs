@@ -112,7 +112,7 @@ impl RoomDriver<'_, '_> {
             if self.simulator.get_node(node).is_none() && self.key_rng.random_bool(REKEYING_PROBABILITY) {
                 tracing::trace!("t_ms={} node {node} gets a new key", self.simulator.get_time_us() / 1000);
                 self.simulator.replace_server_key(node)?;
-                self.checker.has_new_keys = true;
+                self.checker.record_new_key(ServerId(node as u16));
             }
         }
         Ok(())
