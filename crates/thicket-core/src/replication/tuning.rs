@@ -114,6 +114,8 @@ pub const SEARCH_START_INTERVAL_S: f64 = 10.0;
 pub const GAP_TIMEOUT_S: f64 = 270.0;
 /// The same at the root, for a retired origin. No user of that server waits, so a slow branch gets more time.
 pub const RETIRED_GAP_TIMEOUT_S: f64 = 3600.0;
+/// After this part of [`GAP_TIMEOUT_S`], an origin also queries the neighbours outside its tree, which may be broken or slow.
+pub const TREE_SEARCH_TIMEOUT_S: f64 = 60.0;
 /// A neighbour that connects within this time is also asked for expired or damaged messages.
 pub const REPAIR_TIMEOUT_S: f64 = 3600.0;
 /// A `Query` or a `Located` with more ranges than this is widened to fewer.

@@ -40,6 +40,8 @@ struct Search {
     repairs: RangeSet,
     repairs_until: Instant,
     wait: GapWait,
+    /// The missing messages of this server that its tree has not located in time. All neighbours are queried for them.
+    overdue: RangeSet,
     exchanges: BTreeMap<LinkId, Exchange>,
 }
 
@@ -188,6 +190,9 @@ impl Searches {
                 unlocated.subtract(&if is_own { view.logs[log].get_gaps() } else { view.logs[log].get_unavailable() });
                 let timeout_s = if is_own { GAP_TIMEOUT_S } else { RETIRED_GAP_TIMEOUT_S };
                 let expired = search.wait.advance_time(elapsed_s, &unlocated, timeout_s);
+                if is_own {
+                    search.overdue.union_with(&search.wait.list_overdue(TREE_SEARCH_TIMEOUT_S));
+                }
                 lost.extend((!expired.is_empty()).then_some((log, expired)));
             }
             !(needs.is_empty() && search.repairs.is_empty() && search.exchanges.is_empty())
@@ -211,14 +216,16 @@ impl Search {
         self.missing = self.missing.get_intersection(&scope);
         self.missing.union_with(&view.find_unstored(log, &scope.get_difference(&self.scope)));
         self.scope = scope;
+        self.overdue = self.overdue.get_intersection(&self.missing);
         if view.now >= self.repairs_until {
             self.repairs = RangeSet::default();
         }
 
-        let (mut unassigned, mut located, nothing) = (self.missing.clone(), RangeSet::default(), RangeSet::default());
+        let (mut unassigned, mut located) = (self.missing.clone(), RangeSet::default());
         unassigned.union_with(&self.repairs);
         for (&link, peer) in peers.iter_mut() {
-            let query = if tree_links.contains(&link) && !suppliers.contains(&link) { &self.missing } else { &nothing };
+            let is_downstream = tree_links.contains(&link) && !suppliers.contains(&link);
+            let query = if is_downstream { &self.missing } else { &self.overdue };
             if query.is_empty() && self.repairs.is_empty() && !self.exchanges.contains_key(&link) {
                 continue;
             }
@@ -228,7 +235,10 @@ impl Search {
             if view.links.is_responsive(link) {
                 unassigned.subtract(&exchange.fetching);
                 located.union_with(&exchange.offered.get_intersection(query));
-                located.union_with(&exchange.located.get_intersection(query));
+                // Any other peer does not pass the query on, and never withdraws an earlier `Located`.
+                if is_downstream {
+                    located.union_with(&exchange.located.get_intersection(query));
+                }
             }
         }
         // A root's open search for an absent origin leads to no gap, so it needs no `Located`.

@@ -7,6 +7,16 @@ use crate::range_set::RangeSet;
 pub struct GapWait(Vec<(f64, RangeSet)>);
 
 impl GapWait {
+    /// Returns the messages that have waited for at least `timeout_s`.
+    pub fn list_overdue(&self, timeout_s: f64) -> RangeSet {
+        let mut overdue = RangeSet::default();
+        self.0
+            .iter()
+            .filter(|(waited_s, _)| *waited_s >= timeout_s)
+            .for_each(|(_, sequences)| overdue.union_with(sequences));
+        overdue
+    }
+
     /// Returns the messages that have been in `unlocated` at every call for `timeout_s`. The time between two calls is the
     /// `elapsed_s` of the second.
     pub fn advance_time(&mut self, elapsed_s: f64, unlocated: &RangeSet, timeout_s: f64) -> RangeSet {
