@@ -217,7 +217,7 @@ impl Directory {
 
     fn send_unsent_state(&mut self, room: &mut Room, priority: Priority) {
         let unsent = room.local.unsent.clone();
-        for part in if unsent.is_empty() { Vec::new() } else { split_state(unsent) } {
+        for part in if unsent.is_empty() { Vec::new() } else { split_state(unsent.clone()) } {
             let outgoing = if room.is_private() {
                 let record = Outgoing::from_record(room.id, &Record::Private(part), priority, Vec::new());
                 self.encrypt_for_room(room, record.draft, true)
@@ -228,7 +228,14 @@ impl Directory {
             };
             self.actions.push_back(Action::Send(outgoing));
         }
-        // Until here it has also selected the recipients.
+        // The record of a removal that a restore has carried over may be destroyed, and its server is no recipient now.
+        for server in unsent.list_known_servers() {
+            if server != self.server && room.is_private() && !room.has_server(server) && unsent.count_exits(server) > 0
+            {
+                self.send_exit_notice(room, server);
+            }
+        }
+        // It is cleared last, because it also selects the recipients.
         room.local.unsent = RoomState::default();
     }
 

@@ -629,3 +629,19 @@ fn server_whose_inviter_is_cut_off_gets_concurrent_change_through_comparison() {
     (0..8).for_each(|_| cluster.synchronize_servers(&[1, 2]));
     assert!(cluster.messages.len() <= message_count + 3, "only the last digests and one request may follow");
 }
+
+#[test]
+fn removal_that_restore_carries_over_reaches_the_removed_server() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
+    let (mut backup, message_count) = (cluster.servers[0].store.storage.clone(), cluster.messages.len());
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@2"))).unwrap();
+    cluster.messages.truncate(message_count);
+    let replaced = cluster.servers[0].store.storage.load_directory_entries().ok();
+    for (key, value) in carry_over_entries(backup.load_directory_entries().unwrap(), replaced).unwrap() {
+        backup.put_directory_entry(&key, Some(&value)).unwrap();
+    }
+    cluster.servers[0] = cluster.start_server(0, cluster.servers[0].private_key, backup);
+    cluster.synchronize_all();
+    assert_eq!([1, 2].map(|index| cluster.get_membership(index, room, "jean@2")), [Some(Membership::Removed); 2]);
+}
