@@ -55,6 +55,24 @@ The checker gained three exemptions, which apply only in runs with a new key: a 
 marked as history, and a room of which no server has the description is destroyed. I first took the last case for a key request that had
 overtaken its sender's invitation. That was wrong for this seed, but possible, so such a request now stays pending.
 
+### Rare interleavings
+
+`sim fuzz --rooms` failed 14 of the 25,000 seeds from 7,000,000, and one more never ended. Its links deliver a record within seconds, so few changes are concurrent.
+`directory/tests/concurrency.rs` therefore runs the directories alone, with arbitrary delays, at 20 ms a seed instead of 200.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A removed user read a text, came back, or states differed | In a signed room without a named administrator, two members removed each other. Each refused the other's record, since its origin was no longer a member | A change that leaves or finds no administrator marks the room's servers as administering. Trusting every former member was rejected: a stolen server could empty the room |
+| The same leak until a promotion arrived | A text overtook its origin's removal, which waited for authority | At the removed user's server the text waits too |
+| Endless records | An exit notice has no description, so its receiver requested the key, and got another notice | An exit notice is not pending |
+| A wiped server lacked messages | Its own subscription record returned before the description, and the need for history was forgotten with the subscription | The flag outlasts the subscription |
+| Out of order, 7 seeds | A lost header was passed as soon as any log waited for it, even one from the same lost disk | It waits for the origin's other logs. Giving recovered messages no position in the checker would also have passed, and left whole logs marked as recovered |
+| A false gap, 2 seeds | The search followed a tree that was broken or slow | After 60 s an origin queries every neighbour. Doing so at once could fetch a whole history over a 100 bps link |
+
+A server that left a large room just as another of its users was invited missed the invitation until the next comparison, and the messages for good. Staying subscribed
+until every origin knows of the leave would never end in a room with a silent server. A fetch at every return would bring months of messages instead of the last 100.
+It now fetches only if the record that brings it back still took it for a subscriber.
+
 ## 20,000 rooms
 
 `cargo bench --bench many_rooms -- --access KIND` runs three real servers in a chain, on a loaded machine. The two outer ones are in

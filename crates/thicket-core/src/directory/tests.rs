@@ -645,3 +645,17 @@ fn removal_that_restore_carries_over_reaches_the_removed_server() {
     cluster.synchronize_all();
     assert_eq!([1, 2].map(|index| cluster.get_membership(index, room, "jean@2")), [Some(Membership::Removed); 2]);
 }
+
+#[test]
+fn wiped_server_of_large_room_fetches_history_although_its_own_records_return_first() {
+    let mut cluster = Cluster::new();
+    let members = Vec::from_iter((1..SERVER_COUNT).map(|index| format!("jean@{index}")));
+    let room = cluster.create_joined_room(&Vec::from_iter(members.iter().map(String::as_str)));
+    cluster.send_text("jean@2", room, "earlier").unwrap();
+    cluster.wipe_server(1);
+    for origin in [2, 1, 0] {
+        cluster.pass_log(1, ServerId(origin), cluster.messages.len());
+    }
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(1), ["earlier"]);
+}

@@ -333,3 +333,22 @@ fn only_different_content_after_the_header_is_a_conflict() {
         assert_eq!(conflicts_with_stored(&mut store, &build_message(received_byte)), expected);
     }
 }
+
+#[test]
+fn log_behind_lost_header_waits_for_older_log_that_is_still_arriving() {
+    let (mut first, old_messages) = run_starts(1);
+    let mut destroyed = Run::start(ORIGIN, 2, first.copy_disk());
+    destroyed.send_text(2);
+    let surviving_messages = Run::start(ORIGIN, 3, destroyed.copy_disk()).send_text(3);
+    let mut restored = Run::start(ORIGIN, 4, first.copy_disk());
+    restored.receive_messages(&surviving_messages);
+    restored.logs.write_header(&mut restored.store, restored.logs.get_current());
+    let destroyed_log = restored.find_origin_log(2);
+    restored.logs.declare_gaps(&mut restored.store, destroyed_log, &(0..2).into());
+
+    let mut reader = Run::start_reader();
+    for messages in [surviving_messages, restored.send_text(4), old_messages] {
+        reader.receive_messages(&messages);
+    }
+    assert_eq!(reader.describe_timeline(), "1 1..2 3r 4");
+}

@@ -247,3 +247,10 @@ fn exit_stays_in_force_when_disk_and_server_key_are_lost_together() {
 fn withdrawal_by_acting_administrator_of_signed_room_survives_lost_disk() {
     assert_seeds_pass(12_209..12_210, FuzzMode::Rooms);
 }
+
+#[test]
+fn origin_asks_neighbor_outside_its_tree_before_declaring_gap() {
+    for seed in [7_020_231, 7_020_849] {
+        assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
+    }
+}
