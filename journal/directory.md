@@ -66,6 +66,8 @@ overtaken its sender's invitation. That was wrong for this seed, but possible, s
 | The same leak until a promotion arrived | A text overtook its origin's removal, which waited for authority | At the removed user's server the text waits too |
 | Endless records | An exit notice has no description, so its receiver requested the key, and got another notice | An exit notice is not pending |
 | A wiped server lacked messages | Its own subscription record returned before the description, and the need for history was forgotten with the subscription | The flag outlasts the subscription |
+| States differed | A digest went only to the next server, and two servers can disagree on the ring | A server answers a whole state that lacks its marks with its own digest |
+| A user who had left read a text | Their server had lost its disk and key, and could read the room's first key but not its own leave | Every exit at a re-keyed server changes the room key, whose grant lists the exits |
 | Out of order, 7 seeds | A lost header was passed as soon as any log waited for it, even one from the same lost disk | It waits for the origin's other logs. Giving recovered messages no position in the checker would also have passed, and left whole logs marked as recovered |
 | A false gap, 2 seeds | The search followed a tree that was broken or slow | After 60 s an origin queries every neighbour. Doing so at once could fetch a whole history over a 100 bps link |
 

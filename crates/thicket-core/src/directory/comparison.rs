@@ -10,8 +10,8 @@ use std::sync::Arc;
 use sha2::{Digest, Sha256};
 
 use super::record::{Record, encode_value};
-use super::state::{Member, get_digest_prefix};
-use super::{Action, Directory, Outgoing, Room};
+use super::state::{Member, RoomState, get_digest_prefix};
+use super::{Access, Action, Directory, Outgoing, Room};
 use crate::message::{Priority, RoomId, ServerId};
 use crate::storage::Store;
 use crate::time::Instant;
@@ -85,6 +85,17 @@ impl Directory {
         if let Some(mut room) = self.find_room_by_digest(origin, digest).map(|room| Room::clone(room)) {
             room.local.outdated_servers.insert(origin);
             self.save_room(now, store, room);
+        }
+    }
+
+    /// Sends `origin` a digest if its `state` lacks marks of `room`. The two may disagree on the ring, which then need not
+    /// lead back to `origin`.
+    pub(super) fn answer_whole_state(&mut self, room: &Room, origin: ServerId, state: &RoomState) {
+        if room.get_access() == Some(Access::InviteOnly) && state.description.is_some() && room.has_server(origin) {
+            let difference = room.state.get_difference(state).get_difference(&room.local.unsent);
+            if !difference.marks.is_empty() || difference.members.iter().any(|member| !member.marks.is_empty()) {
+                self.send_comparison_record(origin, &Record::StateDigest(room.compute_digest()));
+            }
         }
     }
 

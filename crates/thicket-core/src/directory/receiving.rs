@@ -88,7 +88,8 @@ impl Directory {
                     grant.other_keys.iter_mut().for_each(|key| key.epoch = UNUSABLE_EPOCH);
                 }
                 let Some(room) = self.find_granted_room(message, &grant, &state) else { return Ok(()) };
-                (accept_grant(room, message, grant, secret).ok_or(Obstacle::Key(envelope.hint))?, state)
+                let obstacle = if is_exit_notice { Obstacle::Authority(room.id) } else { Obstacle::Key(envelope.hint) };
+                (accept_grant(room, message, grant, secret).ok_or(obstacle)?, state)
             }
             _ if plaintext.room == RoomId::UNDISCLOSED => return Ok(()),
             Some(Record::Private(state)) => (self.copy_room(plaintext.room), state),
@@ -130,7 +131,7 @@ impl Directory {
 
     /// Merges the authorized part of `state`, which is empty unless `message` is a record. Returns what the rest waits for.
     fn apply_private_record(&mut self, room: &mut Room, message: &Message, state: &RoomState) -> Option<Obstacle> {
-        let origin = message.id.log.origin;
+        let (origin, was_described) = (message.id.log.origin, room.get_description().is_some());
         let mut difference = state.get_difference(&room.state);
         let obstacle = room
             .remove_unauthorized_changes(self.server, origin, &mut difference)
@@ -149,6 +150,8 @@ impl Directory {
             && !room.has_server(origin)
         {
             self.send_exit_notice(room, origin);
+        } else if is_final && was_described && message.addressing.recipients == [self.server] {
+            self.answer_whole_state(room, origin, state);
         }
         obstacle
     }

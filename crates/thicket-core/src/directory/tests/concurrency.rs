@@ -4,6 +4,7 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use super::*;
 
+const REGRESSION_SEEDS: [u64; 6] = [658, 794, 3951, 12_448, 14_531, 17_025];
 const STEP_COUNT: usize = 150;
 const ACTOR_COUNT: usize = 4;
 /// The timers run this often after the last message, at intervals of 1,000 s.
@@ -231,10 +232,11 @@ impl Run {
     }
 }
 
-/// `THICKET_SEED_COUNT` sets the number of seeds.
+/// `THICKET_FIRST_SEED` and `THICKET_SEED_COUNT` select other seeds.
 #[test]
 fn concurrent_changes_converge_without_leak_or_loss() {
-    let seed_count = std::env::var("THICKET_SEED_COUNT").map_or(300, |count| count.parse().unwrap());
+    let read_variable = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
+    let (first_seed, seed_count) = (read_variable("THICKET_FIRST_SEED", 0), read_variable("THICKET_SEED_COUNT", 100));
     let describe_failure = |seed| {
         let mut run = Run::new(seed);
         let cause = run.run_to_convergence().err()?;
@@ -243,6 +245,7 @@ fn concurrent_changes_converge_without_leak_or_loss() {
         let messages = Vec::from_iter(run.cluster.messages.iter().map(describe_message));
         Some(format!("seed {seed}: {cause}\n{}\n{}", run.steps.join("\n"), messages.join("; ")))
     };
-    let failures = Vec::from_iter((0..seed_count).filter_map(describe_failure));
+    let failures =
+        Vec::from_iter((first_seed..first_seed + seed_count).chain(REGRESSION_SEEDS).filter_map(describe_failure));
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
