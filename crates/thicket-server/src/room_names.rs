@@ -55,9 +55,11 @@ pub fn find_room(
     text: &str,
     is_visible: impl Fn(&Room) -> bool,
 ) -> Result<RoomId, LookupError> {
-    let identified = parse_identifier(roster, text).and_then(|room| table.get_room(room));
-    if let Some(room) = identified.filter(|room| is_visible(room)) {
-        return Ok(room.get_id());
+    match parse_identifier(roster, text) {
+        Some(id) if table.get_room(id).is_some_and(|room| is_visible(room)) => return Ok(id),
+        // Anybody can give an open room the identifier of a private one as its name.
+        Some(id) if !id.is_seeded() => return Err(LookupError::Unknown(text.to_owned())),
+        _ => {}
     }
     let peer = roster.parse_user(text).ok();
     let has_peer = |room: &&Arc<Room>| room.find_peer(server, user) == peer.as_ref() && is_visible(room);

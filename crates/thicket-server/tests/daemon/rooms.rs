@@ -139,3 +139,14 @@ async fn sender_in_an_urgent_room_learns_which_servers_have_the_message() {
     let delivery = amina.wait_for_reply(&path, |delivery| delivery["in_progress"] == false).await;
     assert_eq!(delivery["confirmed"], json!(["hq", "field"]));
 }
+
+#[tokio::test]
+async fn identifier_of_left_private_room_does_not_select_open_room_with_that_name() {
+    let deployment = Deployment::new(SINGLE_CAMP);
+    let server = deployment.start_server("hq").await;
+    let amina = Client::add_user(&server, "amina");
+    let room = create_room(&amina, json!({"name": "security"})).await;
+    create_room(&amina, json!({"name": room, "access": "open"})).await;
+    assert_eq!(amina.fetch_status_code(&format!("POST /v1/rooms/{room}/leave")).await, 204);
+    assert_eq!(amina.send_request(&format!("POST /v1/rooms/{room}/messages"), json!({"body": "secret"})).await.0, 404);
+}
