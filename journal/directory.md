@@ -67,7 +67,7 @@ overtaken its sender's invitation. That was wrong for this seed, but possible, s
 | Endless records | An exit notice has no description, so its receiver requested the key, and got another notice | An exit notice is not pending |
 | A wiped server lacked messages | Its own subscription record returned before the description, and the need for history was forgotten with the subscription | The flag outlasts the subscription |
 | States differed | A digest went only to the next server, and two servers can disagree on the ring | A server answers a whole state that lacks its marks with its own digest |
-| A user who had left read a text | Their server had lost its disk and key, and could read the room's first key but not its own leave | Every exit at a re-keyed server changes the room key, whose grant lists the exits |
+| A user who had left read a text | Their server could not read its own leave after losing its key, or was rolled back together with its only neighbour | Each origin repeats a leave to its server before its next message. A new key for each leave would cost a grant from every origin to every server |
 | Out of order, 7 seeds | A lost header was passed as soon as any log waited for it, even one from the same lost disk | It waits for the origin's other logs. Giving recovered messages no position in the checker would also have passed, and left whole logs marked as recovered |
 | A false gap, 2 seeds | The search followed a tree that was broken or slow | After 60 s an origin queries every neighbour. Doing so at once could fetch a whole history over a 100 bps link |
 

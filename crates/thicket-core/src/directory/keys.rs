@@ -88,23 +88,17 @@ pub(super) fn derive_bytes<const LENGTH: usize>(secret: &[u8], context: &[&[u8]]
     output
 }
 
-/// Covers every removal, the exits of each absent server, and the version and the exits of each server whose key was
-/// replaced. Such a server may be unable to read its own records, and then learns of a leave with the next key.
+/// Covers every removal, the exits of each absent server, and the version of each server whose key was replaced.
 pub(super) fn derive_epoch(state: &RoomState, roster: &Roster) -> Epoch {
     let mut hasher = Sha256::new();
     for server in state.list_known_servers() {
-        let replaced_entry = roster.get_server(server).filter(|entry| entry.version > 0);
-        let kinds = if state.has_server(server) && replaced_entry.is_none() {
-            &[MarkKind::REMOVED][..]
-        } else {
-            &MarkKind::EXITS
-        };
+        let kinds = if state.has_server(server) { &[MarkKind::REMOVED][..] } else { &MarkKind::EXITS };
         for member in state.list_server_members(server) {
             for mark in member.marks.iter().filter(|mark| kinds.contains(&mark.kind)) {
                 hasher.update(postcard::to_stdvec(&(&member.user, mark.tag)).expect("the value is serializable"));
             }
         }
-        if let Some(entry) = replaced_entry {
+        if let Some(entry) = roster.get_server(server).filter(|entry| entry.version > 0) {
             hasher.update([server.0.to_be_bytes(), entry.version.to_be_bytes()].as_flattened());
         }
     }

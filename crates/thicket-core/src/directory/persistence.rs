@@ -100,7 +100,7 @@ pub fn carry_over_entries(
         });
         restrictions.description = None;
         room.local.unsent.merge(&restrictions);
-        room.state.merge(&later.state);
+        room.merge_difference(&later.state.get_difference(&room.state));
         room.local.is_compared |= room.is_private() || later.is_private();
         room.local.is_comparison_due = room.local.is_compared;
         room.local.has_legacy_messages |= later.local.has_legacy_messages;

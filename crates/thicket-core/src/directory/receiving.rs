@@ -189,7 +189,7 @@ impl Directory {
         let has_lost_subscription = own_entry.is_some_and(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]));
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
         let previous_servers = room.list_servers();
-        room.state.merge(&difference);
+        room.merge_difference(&difference);
         // Only a room's creation goes to all of its servers, so this one was invited later.
         room.local.is_compared |=
             is_whole_state && room.list_servers().into_iter().any(|server| !room.is_recipient(server, message));

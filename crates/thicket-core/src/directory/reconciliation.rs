@@ -32,6 +32,13 @@ impl Room {
         self.local.unsent.merge(&state.get_difference(&self.state));
         self.state = state;
     }
+
+    /// Merges `difference`, which has only new marks, into a private room.
+    pub(super) fn merge_difference(&mut self, difference: &RoomState) {
+        self.state.merge(difference);
+        let leavers = difference.list_users().filter(|member| member.marks.has_active(&[MarkKind::LEFT]));
+        self.local.leave_recipients.extend(leavers.map(|member| member.user.server));
+    }
 }
 
 impl Directory {

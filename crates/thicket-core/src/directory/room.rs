@@ -27,6 +27,9 @@ pub(super) struct LocalState {
     pub sponsored_servers: BTreeSet<ServerId>,
     /// The servers that are to be sent the room's whole state.
     pub outdated_servers: BTreeSet<ServerId>,
+    /// The servers that are to be sent their own users' leaves before this one's next message. After a disk loss, that
+    /// message may reach them before their own records do.
+    pub leave_recipients: BTreeSet<ServerId>,
     pub subscription: Option<Subscription>,
     /// Whether origins have relied on a subscription that this server lacked, as after a disk loss. Every origin's earlier
     /// messages are then requested. It outlasts a subscription, since the records that justify one return in any order.

@@ -251,7 +251,27 @@ impl Directory {
         }
         let (wire_room, recipients) = self.get_destination(room);
         let encryption = Encryption { secret: room.keys[key_index].secret, wraps_key: false, is_author_known };
+        if draft.kind.is_chat() {
+            self.repeat_leaves(room, &encryption, draft.priority);
+        }
         Outgoing::new(room.id, Draft { room: wire_room, ..draft }, recipients, Some(encryption))
+    }
+
+    /// Sends each of the room's `leave_recipients` the exits of its own users.
+    fn repeat_leaves(&mut self, room: &mut Room, encryption: &Encryption, priority: Priority) {
+        let mut servers = std::mem::take(&mut room.local.leave_recipients);
+        servers.retain(|&server| server != self.server && room.has_server(server));
+        for server in servers {
+            let mut exits = select_exits(room);
+            exits.members.retain(|member| member.user.server == server);
+            self.actions.extend(split_state(exits).into_iter().map(|part| {
+                Action::Send(Outgoing {
+                    real_room: room.id,
+                    encryption: Some(Encryption { is_author_known: true, ..*encryption }),
+                    ..Outgoing::from_record(RoomId::UNDISCLOSED, &Record::Private(part), priority, vec![server])
+                })
+            }));
+        }
     }
 
     /// Returns the index of the key to send with, and whether it is new.

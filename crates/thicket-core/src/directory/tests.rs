@@ -659,3 +659,23 @@ fn wiped_server_of_large_room_fetches_history_although_its_own_records_return_fi
     cluster.synchronize_all();
     assert_eq!(cluster.list_texts(1), ["earlier"]);
 }
+
+#[test]
+fn rolled_back_server_learns_of_its_users_leave_before_the_next_text() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["amina@1", "jean@1"]);
+    let snapshot = cluster.servers[1].store.storage.clone();
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
+    cluster.send_text("amina@0", room, "later").unwrap();
+    cluster.pass_log(1, ServerId(0), cluster.messages.len());
+    assert_eq!(
+        (cluster.get_membership(1, room, "jean@1"), cluster.list_texts(1)),
+        (Some(Membership::Left), vec!["later"])
+    );
+
+    let message_count = cluster.messages.len();
+    cluster.send_text("amina@0", room, "last").unwrap();
+    assert_eq!(cluster.messages.len(), message_count + 1);
+}
