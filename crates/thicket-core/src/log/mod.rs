@@ -383,7 +383,8 @@ impl Logs {
     /// Forgets the coverage that only requesters of log `index` could use, as a restart does. It must have none on links.
     pub fn release_coverage(&mut self, index: LogIndex) {
         // An origin has no supplier to ask again.
-        if !self[index].is_own && self[index].relayed_needs.is_empty() {
+        let log = &self[index];
+        if !log.is_own && log.relayed_needs.is_empty() && log.absent_needs.count_below(log.state.known_end) == 0 {
             self.logs[index].coverage.restrict_rooms(&self.own_rooms);
         }
     }

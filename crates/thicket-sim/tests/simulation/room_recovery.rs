@@ -254,3 +254,8 @@ fn origin_asks_neighbor_outside_its_tree_before_declaring_gap() {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Rooms);
     }
 }
+
+#[test]
+fn relay_requests_gap_for_absent_server_only_once() {
+    assert_seeds_pass(7_103_217..7_103_218, FuzzMode::Rooms);
+}
