@@ -114,7 +114,14 @@ impl Directory {
         if !plaintext.user.is_empty() {
             room.state.edit_member(&UserId { server: origin, name: plaintext.user.clone() });
         }
+        let was_local = room.is_local(self.server);
         let obstacle = self.apply_private_record(&mut room, message, &state);
+        // A former member has answered a key request, and knows nothing of what followed its own exit.
+        let is_outdated =
+            origin != self.server && state.description.is_some() && !was_local && room.is_local(self.server);
+        if is_outdated && self.has_unreadable_local_grant(store) {
+            self.suspend_users(&mut room);
+        }
         let lacks_invitation = room.get_description().is_none() && !envelope.wrapped_keys.is_empty() && !is_exit_notice;
         if message.kind.is_chat() && origin != self.server && !self.is_recovering() {
             self.forward_to_invitees(&mut room, message, &secret);

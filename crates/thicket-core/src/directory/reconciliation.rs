@@ -248,30 +248,29 @@ impl Directory {
 
     pub fn finish_recovery(&mut self, now: Instant, store: &mut Store) {
         if self.table.are_private_rooms_closed && self.has_unreadable_local_grant(store) {
-            self.suspend_local_rooms(now, store);
+            for room in self.table.clone().list_rooms() {
+                if room.is_local(self.server) {
+                    let mut room = Room::clone(room);
+                    self.suspend_users(&mut room);
+                    self.save_room(now, store, room);
+                }
+            }
         }
         self.open_private_rooms(now, store);
         self.is_carried_over = false;
         put_entry::<()>(store, &EntryKey::CarriedOver, None);
     }
 
-    /// Suspends the users of each private room that has no other server, since nobody can say who has left it.
-    fn suspend_local_rooms(&mut self, now: Instant, store: &mut Store) {
-        let is_local = |room: &&Arc<Room>| room.is_private() && room.list_servers() == [self.server].into();
-        for mut room in self.table.list_rooms().filter(is_local).map(|room| Room::clone(room)).collect::<Vec<_>>() {
-            tracing::warn!(
-                room = room.id.0,
-                "records of a private room were lost with this server's key; its users need `thicket user restore-rooms`"
-            );
-            let (mut state, tag) = (room.state.clone(), self.draw_tag());
-            state
-                .members
-                .iter_mut()
-                .filter(|member| member.is_present())
-                .for_each(|member| member.marks.add(MarkKind::DISABLED, tag));
-            room.apply_own_state(state);
-            self.save_room(now, store, room);
-        }
+    /// Suspends the users of a local room whose records may be unreadable, since nobody can say who has left it.
+    pub(super) fn suspend_users(&mut self, room: &mut Room) {
+        tracing::warn!(
+            room = room.id.0,
+            "records of a private room were lost with this server's key; its users need `thicket user restore-rooms`"
+        );
+        let (mut state, tag) = (room.state.clone(), self.draw_tag());
+        let members = state.members.iter_mut().filter(|member| member.is_present());
+        members.for_each(|member| member.marks.add(MarkKind::DISABLED, tag));
+        room.apply_own_state(state);
     }
 
     /// Also keeps the rollback that the server is recovering from, or is yet to notice, from closing them again.

@@ -113,6 +113,14 @@ impl Room {
         self.get_access().map_or(!self.keys.is_empty(), |access| access != Access::Open)
     }
 
+    /// Returns whether this is a known private room of `server` alone.
+    pub(super) fn is_local(&self, server: ServerId) -> bool {
+        self.get_description().is_some()
+            && self.is_private()
+            && self.has_server(server)
+            && self.state.members.iter().all(|member| member.user.server == server || !member.is_present())
+    }
+
     pub fn has_server(&self, server: ServerId) -> bool {
         self.seed.as_ref().map_or_else(|| self.state.has_server(server), |seed| seed.servers.contains(&server))
     }

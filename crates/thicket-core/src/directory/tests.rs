@@ -679,3 +679,20 @@ fn rolled_back_server_learns_of_its_users_leave_before_the_next_text() {
     cluster.send_text("amina@0", room, "last").unwrap();
     assert_eq!(cluster.messages.len(), message_count + 1);
 }
+
+#[test]
+fn state_from_former_member_does_not_undo_leave_that_was_lost_with_the_server_key() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    for user in ["amina@0", "jean@1"] {
+        cluster.change_room(user, room, Change::Leave).unwrap();
+        cluster.synchronize_all();
+    }
+    cluster.edit_roster(|roster| {
+        roster.servers[1] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
+    });
+    cluster.servers[1].private_key = [99; 32];
+    cluster.wipe_server(1);
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Disabled));
+}
