@@ -213,8 +213,10 @@ impl Directory {
         if origin == self.server {
             dependent_servers.extend(room.list_servers().difference(&previous_servers));
         }
-        let missed_servers: Vec<_> =
-            dependent_servers.into_iter().filter(|&server| !room.is_recipient(server, message)).collect();
+        let missed_servers: Vec<_> = dependent_servers
+            .into_iter()
+            .filter(|&server| room.has_server(server) && !room.is_recipient(server, message))
+            .collect();
         room.local.outdated_servers.extend(missed_servers);
     }
 

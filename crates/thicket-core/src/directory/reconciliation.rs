@@ -84,10 +84,11 @@ impl Directory {
             self.review_local_members(store, room);
         }
         self.update_subscription(now, room, false);
-        if !is_closed && (!room.local.unsent.is_empty() || !room.local.outdated_servers.is_empty()) {
+        let has_outdated_server = room.local.outdated_servers.iter().any(|&server| room.has_server(server));
+        if !is_closed && (!room.local.unsent.is_empty() || has_outdated_server) {
             let is_negative =
                 |member: &Member| member.marks.count(&MarkKind::EXITS) + member.marks.count(&MarkKind::SUSPENSIONS) > 0;
-            let is_due = !room.local.outdated_servers.is_empty() || room.local.unsent.members.iter().any(is_negative);
+            let is_due = has_outdated_server || room.local.unsent.members.iter().any(is_negative);
             self.deadlines.insert((now.add_seconds(if is_due { 0.0 } else { ANSWER_DELAY_S }), room.id));
         }
     }

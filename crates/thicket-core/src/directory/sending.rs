@@ -207,8 +207,9 @@ impl Directory {
 
     pub(super) fn send_deferred_records(&mut self, room: &mut Room, priority: Priority) {
         self.send_unsent_state(room, priority);
-        let mut servers = Vec::from_iter(std::mem::take(&mut room.local.outdated_servers));
-        servers.retain(|&server| room.has_server(server));
+        // A server that seems to have left keeps its entry, since it does not repeat its request.
+        let mut servers =
+            Vec::from_iter(room.local.outdated_servers.extract_if(.., |&server| room.state.has_server(server)));
         if !servers.is_empty() {
             servers.retain(|&server| server != self.server);
             self.send_whole_state(room, &servers, priority);

@@ -84,6 +84,13 @@ impl Cluster {
         self.servers[index] = self.start_server(index, self.servers[index].private_key, storage);
     }
 
+    fn replace_key_and_disk(&mut self, index: usize) {
+        let entry = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false };
+        self.edit_roster(|roster| roster.servers[index] = entry);
+        self.servers[index].private_key = [99; 32];
+        self.wipe_server(index);
+    }
+
     fn set_account(&mut self, address: &str, id: u32, is_disabled: bool) {
         let user = get_user(address);
         let accounts = &mut self.servers[usize::from(user.server.0)].store.storage.accounts;
@@ -487,11 +494,7 @@ fn wiped_server_with_new_key_gets_its_history_and_old_key_reads_nothing_new() {
     }
     cluster.synchronize_all();
     let stolen = cluster.start_server(1, cluster.servers[1].private_key, cluster.servers[1].store.storage.clone());
-    cluster.edit_roster(|roster| {
-        roster.servers[1] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
-    });
-    cluster.servers[1].private_key = [99; 32];
-    cluster.wipe_server(1);
+    cluster.replace_key_and_disk(1);
     cluster.synchronize_all();
     assert_eq!(cluster.list_texts(1), ["before"; 3]);
 
@@ -688,11 +691,32 @@ fn state_from_former_member_does_not_undo_leave_that_was_lost_with_the_server_ke
         cluster.change_room(user, room, Change::Leave).unwrap();
         cluster.synchronize_all();
     }
-    cluster.edit_roster(|roster| {
-        roster.servers[1] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
-    });
-    cluster.servers[1].private_key = [99; 32];
-    cluster.wipe_server(1);
+    cluster.replace_key_and_disk(1);
     cluster.synchronize_all();
     assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Disabled));
+}
+
+#[test]
+fn key_request_is_answered_although_its_server_is_removed_and_invited_meanwhile() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1", "jean@2", "jean@3"]);
+    cluster.change_room("jean@3", room, Change::Leave).unwrap();
+    cluster.synchronize_servers(&[2, 3]);
+    cluster.send_text("jean@2", room, "own key").unwrap();
+    cluster.replace_key_and_disk(1);
+    for change in [Change::Remove, Change::Invite] {
+        cluster.change_room("amina@0", room, change(get_user("jean@1"))).unwrap();
+    }
+    cluster.pass_log(1, ServerId(2), cluster.messages.len());
+    cluster.synchronize_servers(&[1]);
+    cluster.pass_log(2, ServerId(1), cluster.messages.len());
+    for end in 0..cluster.messages.len() {
+        if cluster.get_room(2, room).has_server(ServerId(1)) {
+            cluster.pass_log(2, ServerId(0), end);
+        }
+    }
+    cluster.synchronize_servers(&[2]);
+    cluster.pass_log(2, ServerId(0), cluster.messages.len());
+    cluster.synchronize_servers(&[1, 2]);
+    assert_eq!(cluster.list_texts(1), ["own key"]);
 }
