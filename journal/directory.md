@@ -69,7 +69,12 @@ overtaken its sender's invitation. That was wrong for this seed, but possible, s
 | States differed | A digest went only to the next server, and two servers can disagree on the ring | A server answers a whole state that lacks its marks with its own digest |
 | A user who had left read a text | Their server could not read its own leave after losing its key, or was rolled back together with its only neighbour | Each origin repeats a leave to its server before its next message. A new key for each leave would cost a grant from every origin to every server |
 | Out of order, 7 seeds | A lost header was passed as soon as any log waited for it, even one from the same lost disk | It waits for the origin's other logs. Giving recovered messages no position in the checker would also have passed, and left whole logs marked as recovered |
+| A server caught up for ever | The only record that named a log with a lost header filled a gap, so no log waited for it | Being named is enough |
+| A re-keyed server lacked a key | Its request was dropped when a removal overtook the answer | The answer waits for the next invitation |
 | A false gap, 2 seeds | The search followed a tree that was broken or slow | After 60 s an origin queries every neighbour. Doing so at once could fetch a whole history over a 100 bps link |
+
+Two first attempts were wrong. A lost header that registered as another log's waiter looked like that log's successor. And a query outside the tree revived that neighbour's stale
+`Located`, so that no gap was ever declared.
 
 A server that left a large room just as another of its users was invited missed the invitation until the next comparison, and the messages for good. Staying subscribed
 until every origin knows of the leave would never end in a room with a silent server. A fetch at every return would bring months of messages instead of the last 100.

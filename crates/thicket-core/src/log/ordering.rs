@@ -122,11 +122,9 @@ impl Logs {
             self.wait_for_log(index, first_stripe, 1);
             return false;
         }
-        // A lost header may have named predecessors, so it is queued only when a later log has reached this one in its order.
-        let mut waiters = self[index].waiters.clone().into_iter();
-        let is_reached =
-            self.is_retired(index) || waiters.any(|(waiter, _)| self.find_stripe(store, waiter, 0) != index);
-        self.lost_headers.extend(is_reached.then_some(index));
+        // A lost header may have named predecessors, so it is queued only when a later log has given this one a position.
+        let has_position = self[index].state.ordered_end > 0 || self.is_retired(index);
+        self.lost_headers.extend(has_position.then_some(index));
         false
     }
 

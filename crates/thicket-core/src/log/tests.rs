@@ -352,3 +352,17 @@ fn log_behind_lost_header_waits_for_older_log_that_is_still_arriving() {
     }
     assert_eq!(reader.describe_timeline(), "1 1..2 3r 4");
 }
+
+#[test]
+fn lost_header_is_passed_although_the_record_that_names_its_log_was_recovered_late() {
+    let (mut run, messages) = run_starts(2);
+    let mut run = Run::start(ORIGIN, 3, run.copy_disk());
+    run.logs.write_header(&mut run.store, run.logs.get_current());
+    let mut reader = Run::start_reader();
+    for (incarnation, late_messages) in [(2, &messages[2..3]), (1, &[])] {
+        let index = run.find_origin_log(incarnation);
+        run.logs.declare_gaps(&mut run.store, index, &(0..2).into());
+        reader.receive_messages(&[&run.send_text(3), late_messages].concat());
+    }
+    assert_eq!(reader.logs.count_missing(), 0);
+}
