@@ -13,7 +13,7 @@ use thicket_core::{
     ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
 
-use crate::client::{accounts, rooms};
+use crate::client::{accounts, room_requests, rooms};
 use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space};
 use crate::history::{OriginRanks, get_last_rank};
 use crate::identity::claim_database;
@@ -431,7 +431,8 @@ impl Storage for SqliteStorage {
 
     fn find_account(&mut self, name: &str) -> Result<Option<Account>, StorageError> {
         let user = self.read(|connection| accounts::find_user(connection, name))?;
-        Ok(user.map(|user| Account { id: user.account_id, is_disabled: user.is_disabled }))
+        let is_reclaiming = self.read(|connection| room_requests::has_reclaim_request(connection, name))?;
+        Ok(user.map(|user| Account { id: user.account_id, is_disabled: user.is_disabled, is_reclaiming }))
     }
 
     fn read_room_history(&mut self, room: RoomId, limit: usize) -> Result<Vec<Arc<Message>>, StorageError> {

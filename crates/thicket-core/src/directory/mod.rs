@@ -134,7 +134,11 @@ impl Directory {
     }
 
     fn find_account(&self, store: &mut Store, name: &str) -> Option<Account> {
-        let shared = self.accepts_any_user.then_some(Account { id: AccountId::SHARED, is_disabled: false });
+        let shared = self.accepts_any_user.then_some(Account {
+            id: AccountId::SHARED,
+            is_disabled: false,
+            is_reclaiming: false,
+        });
         store.run_operation(|storage| storage.find_account(name)).or(shared)
     }
 

@@ -98,7 +98,7 @@ impl Directory {
         let is_user = |member: &&Member| member.is_present() && !member.is_server() && room.get_description().is_some();
         for mut member in room.state.list_server_members(self.server).filter(is_user).cloned().collect::<Vec<_>>() {
             let account = self.find_account(store, &member.user.name);
-            if let Some(account) = account.filter(|_| !member.is_bound()) {
+            if let Some(account) = account.filter(|account| account.is_reclaiming || !member.is_bound()) {
                 member.bind_account(account.id);
             }
             let problem = match account.filter(|account| member.belongs_to(account.id)) {

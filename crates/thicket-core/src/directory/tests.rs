@@ -94,7 +94,7 @@ impl Cluster {
     fn set_account(&mut self, address: &str, id: u32, is_disabled: bool) {
         let user = get_user(address);
         let accounts = &mut self.servers[usize::from(user.server.0)].store.storage.accounts;
-        accounts.insert(user.name.to_string(), Account { id: AccountId(id), is_disabled });
+        accounts.insert(user.name.to_string(), Account { id: AccountId(id), is_disabled, is_reclaiming: false });
     }
 
     fn edit_roster(&mut self, edit: impl FnOnce(&mut Roster)) {

@@ -15,4 +15,6 @@ impl AccountId {
 pub struct Account {
     pub id: AccountId,
     pub is_disabled: bool,
+    /// Whether the operator's request to give it the private rooms of earlier accounts with its name is still queued.
+    pub is_reclaiming: bool,
 }

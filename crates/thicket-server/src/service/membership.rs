@@ -99,16 +99,19 @@ impl RoomChanges {
             return Ok(true);
         }
         let operation = move |node: &mut SqliteNode, now| {
-            let mut deferred_users = Vec::new();
+            let (mut deferred_users, mut is_finished) = (Vec::new(), true);
             for request in &requests {
                 // One user's requests keep their order.
                 if deferred_users.contains(&&request.user) || is_temporary(apply_request(node, now, request)) {
                     deferred_users.push(&request.user);
+                } else if request.action == RoomAction::Reclaim && node.is_catching_up() {
+                    // More of the user's rooms may return. A server with an empty disk closes them only at its first contact.
+                    is_finished = false;
                 } else {
                     node.get_storage_mut().write(|connection| room_requests::delete_request(connection, request.id))?;
                 }
             }
-            let mut is_finished = deferred_users.is_empty();
+            is_finished &= deferred_users.is_empty();
             for room in absent_rooms {
                 for name in node.get_storage_mut().read(|connection| rooms::list_room_users(connection, room))? {
                     is_finished &= !is_temporary(node.change_room(now, room, &name.into(), Change::Join));
@@ -158,10 +161,8 @@ fn apply_request(
     RoomRequest { user, action, .. }: &RoomRequest,
 ) -> Result<(), SendError> {
     let is_closed = node.get_room_table().is_some_and(|table| table.are_private_rooms_closed());
-    let has_rooms = node.get_room_table().is_some_and(|table| table.list_user_rooms(user).next().is_some());
     match *action {
-        // The rooms that the user had may not be known yet. A server with an empty disk closes them only at its first contact.
-        RoomAction::Reclaim if is_closed || !has_rooms && node.is_catching_up() => return Err(RoomError::Closed.into()),
+        RoomAction::Reclaim if is_closed => return Err(RoomError::Closed.into()),
         RoomAction::Reclaim => node.update_account(now, user, AccountChange::Reclaimed(None)),
         RoomAction::Disable => node.update_account(now, user, AccountChange::Disabled),
         RoomAction::Enable => node.update_account(now, user, AccountChange::Enabled),

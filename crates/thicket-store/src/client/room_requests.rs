@@ -72,6 +72,10 @@ pub fn list_pending_leaves(connection: &Connection, user: &str) -> Result<Vec<Ro
     statement.query_map([user], |row| Ok(RoomId(row.get::<_, i64>(0)? as u64)))?.collect()
 }
 
+pub fn has_reclaim_request(connection: &Connection, user: &str) -> Result<bool> {
+    connection.prepare_cached("SELECT 1 FROM room_requests WHERE action = 'reclaim' AND user = ?")?.exists([user])
+}
+
 pub fn delete_request(connection: &Connection, id: i64) -> Result<()> {
     connection.prepare_cached("DELETE FROM room_requests WHERE id = ?")?.execute([id]).map(drop)
 }
