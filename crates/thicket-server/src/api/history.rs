@@ -90,6 +90,7 @@ async fn list_messages(
     let catching_up = service.feed.is_catching_up();
     let earlier = service.room_history.find_earlier_messages(&session, room).await?;
     let (entries, mut page) = read_entries(&service, &session, room, parameters).await?;
+    service.authenticator.confirm_access(&session, room).await?;
     let build_view = |message: &MessageView| service.unread.add_unread_flag(&session, message.clone());
     for entry in &entries {
         match &entry.item {
@@ -218,5 +219,6 @@ struct HeldList {
 #[utoipa::path(get, path = "/v1/held", responses((status = OK, body = HeldList)))]
 async fn list_held_messages(State(service): ServiceState, session: Session) -> Result<Json<HeldList>> {
     let held = service.previews.list_held_messages(&session).await?;
+    let held = service.authenticator.filter_readable_messages(&session, held).await?;
     Ok(Json(HeldList { held: held.into_iter().map(|view| service.unread.add_unread_flag(&session, view)).collect() }))
 }

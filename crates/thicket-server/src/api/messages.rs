@@ -109,6 +109,7 @@ async fn get_message(
 ) -> Result<Json<MessageView>> {
     let room = service.rooms.resolve_room(&session, &path.room)?;
     let message = service.history.find_message(&session, room, &path.message_id).await?;
+    service.authenticator.confirm_access(&session, room).await?;
     Ok(Json(service.unread.add_unread_flag(&session, message)))
 }
 

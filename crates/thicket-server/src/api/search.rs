@@ -80,8 +80,9 @@ async fn search_messages(
         predicate: Box::new(|_| true),
     };
     let page = service.search.search_messages(&session, request).await?;
+    let messages = service.authenticator.filter_readable_messages(&session, page.messages).await?;
     let next = page.next.map(|cursor| cursor.to_string());
-    Ok(Json(SearchResults { messages: page.messages, next, unsearched_count: page.unsearched_count }))
+    Ok(Json(SearchResults { messages, next, unsearched_count: page.unsearched_count }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -130,6 +130,7 @@ async fn list_messages(
         HistoryRequest { from, to, is_backward, limit, has_acknowledgements: true },
     )
     .await?;
+    service.authenticator.confirm_access(&session, room.id).await?;
     let mut reply = json!({"start": page.start.to_string()});
     reply["chunk"] =
         json!(Vec::from_iter(page.entries.iter().flat_map(|entry| format_entry(&session, room.id, entry, 0))));
@@ -147,6 +148,7 @@ async fn get_event(
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
     let message = service.history.find_message(&session, room, event_id.trim_start_matches('$')).await?;
+    service.authenticator.confirm_access(&session, room).await?;
     Ok(Json(json!(format_message(&session, &message, false))))
 }
 
@@ -158,6 +160,7 @@ async fn list_edits(
 ) -> Reply {
     let room = parse_room_id(&service, &session, &room_id)?;
     let message = service.history.find_message(&session, room, get_message_id(&event_id)).await?;
+    service.authenticator.confirm_access(&session, room).await?;
     Ok(Json(json!({"chunk": Vec::from_iter(relations::format_corrections(&message).into_iter().rev())})))
 }
 

@@ -75,6 +75,7 @@ async fn search_messages(
         }),
     };
     let page = service.search.search_messages(&session, request).await?;
+    let messages = service.authenticator.filter_readable_messages(&session, page.messages).await?;
     let format_result = |message: &MessageView| {
         let event = format_message(&session, message, false);
         let sender = UserAddress { user: message.user.clone(), server: message.origin.clone() };
@@ -82,11 +83,10 @@ async fn search_messages(
             json!({&event.sender: {"displayname": format_display_name(&sender, message.display_name.as_deref())}});
         json!({"rank": 1, "result": event, "context": {"events_before": [], "events_after": [], "profile_info": profiles}})
     };
-    let mut reply =
-        json!({"results": page.messages.iter().map(format_result).collect::<Value>(), "highlights": highlights});
+    let mut reply = json!({"results": messages.iter().map(format_result).collect::<Value>(), "highlights": highlights});
     match page.next {
         Some(cursor) => reply["next_batch"] = cursor.to_string().into(),
-        None if from.is_none() => reply["count"] = page.messages.len().into(),
+        None if from.is_none() => reply["count"] = messages.len().into(),
         None => {}
     }
     Ok(Json(json!({"search_categories": {"room_events": reply}})))

@@ -4,13 +4,14 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use thicket_core::RoomId;
 use thicket_core::directory::{MAX_NAME_BYTES, normalize_user_name};
 use thicket_store::client::accounts::UserRow;
 use thicket_store::client::{accounts, room_requests, rooms, unread};
 use thicket_store::rusqlite::{self, Connection};
 
 use super::session::{AccessVersion, AccountAccess};
-use super::{Database, Devices, Error, Result, Rooms, Session, lock_mutex};
+use super::{Database, Devices, Error, MessageView, Result, Rooms, Session, lock_mutex};
 use crate::accounts::{Credentials, PasswordChecker, TemporaryTokens, TokenHash, hash_token};
 
 fn normalize_name(name: &str) -> Result<String> {
@@ -83,6 +84,33 @@ impl Authenticator {
             *session = self.load_session(session.token_hash, session.user.clone()).await?;
         }
         Ok(())
+    }
+
+    /// Returns `session` as of a time after every read so far.
+    ///
+    /// A request's session is older than the data that it reads, which may include messages that follow the user's removal.
+    pub async fn fetch_current_session(self: &Arc<Self>, session: &Session) -> Result<Session> {
+        let version = self.database.read_with(&self.rooms, |rooms, connection| {
+            Ok(AccessVersion { accounts: accounts::get_access_version(connection)?, directory: rooms.wait_for_table() })
+        });
+        let mut session = session.clone();
+        self.refresh_session(&mut session, version.await?).await?;
+        Ok(session)
+    }
+
+    /// Fails unless `session` is still in `room`. Call it after reading the room's messages.
+    pub async fn confirm_access(self: &Arc<Self>, session: &Session, room: RoomId) -> Result<()> {
+        self.rooms.describe_joined_room(&self.fetch_current_session(session).await?, room).map(drop)
+    }
+
+    /// Returns those of `messages` whose room `session` is still in.
+    pub async fn filter_readable_messages(
+        self: &Arc<Self>,
+        session: &Session,
+        messages: Vec<MessageView>,
+    ) -> Result<Vec<MessageView>> {
+        let session = self.fetch_current_session(session).await?;
+        Ok(messages.into_iter().filter(|message| session.has_joined(message.room_id)).collect())
     }
 
     async fn load_session(self: &Arc<Self>, token_hash: TokenHash, acting_user: Option<Arc<str>>) -> Result<Session> {

@@ -46,15 +46,15 @@ pub fn export_messages(
     }
     let header = BYTE_ORDER_MARK.to_owned() + &format_row(COLUMNS, delimiter);
     let state = (service, session, pending_rooms, header);
-    Ok(futures_util::stream::try_unfold(state, async |(service, mut session, mut pending_rooms, mut chunk)| {
+    Ok(futures_util::stream::try_unfold(state, async |(service, session, mut pending_rooms, mut chunk)| {
         while chunk.is_empty() {
             let Some(room) = pending_rooms.pop() else { return Ok(None) };
-            service.authenticator.refresh_session(&mut session, service.feed.get_access_version()).await?;
-            service.rooms.describe_joined_room(&session, room.query.room)?;
+            let room_id = room.query.room;
             let batch = service
                 .database
                 .read_with(&service.history, |history, connection| room.write_batch(history, connection));
             let (text, rest) = batch.await?;
+            service.authenticator.confirm_access(&session, room_id).await?;
             pending_rooms.extend(rest);
             chunk = text;
         }

@@ -33,6 +33,11 @@ impl Rooms {
         self.context.node.get_room_table()
     }
 
+    /// Blocks until [`Self::get_table`] is at least as recent as every read of the database so far, and returns its version.
+    pub(super) fn wait_for_table(&self) -> u64 {
+        self.context.node.wait_for_room_table()
+    }
+
     fn find_room(&self, room: RoomId) -> Option<Arc<Room>> {
         self.get_table().0.get_room(room).cloned()
     }

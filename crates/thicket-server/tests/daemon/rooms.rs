@@ -2,6 +2,8 @@
 
 use serde_json::{Value, json};
 use thicket_server::Server;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::client::*;
 use crate::federation::{build_chain, start_chain_servers};
@@ -116,10 +118,49 @@ async fn rooms_that_the_operator_restores_before_the_first_contact_return() {
 
     let field = deployment.start_server("field").await;
     let new_jean = Client::add_user(&field, "jean");
+    create_room(&new_jean, json!({"name": "notes"})).await;
     open_accounts(&field).restore_rooms("jean").unwrap();
     wait_for_hours(&field, 0.05).await;
     let _relay = deployment.start_server("relay").await;
-    new_jean.wait_for_bodies(&room, &["before the loss"]).await;
+    let watch_membership = async {
+        loop {
+            assert_eq!(amina.fetch_json(&format!("/v1/rooms/{room}")).await["peer_membership"], "joined");
+        }
+    };
+    let recover_room = async {
+        new_jean.wait_for_bodies(&room, &["before the loss"]).await;
+        new_jean.send_text(&room, "after the loss").await;
+        amina.wait_for_bodies(&room, &["before the loss", "after the loss"]).await;
+    };
+    tokio::select! { () = watch_membership => {}, () = recover_room => {} }
+}
+
+#[tokio::test]
+async fn request_that_began_before_a_removal_gets_no_later_message() {
+    let deployment = Deployment::new(&build_chain(""));
+    let (servers, [amina, ..]) = start_camps(&deployment).await;
+    let omar = Client::add_user(&servers[0], "omar");
+    let room = create_room(&amina, json!({"name": "medical", "invite": ["omar@hq"]})).await;
+    assert_eq!(omar.fetch_status_code("POST /v1/rooms/medical/join").await, 204);
+    let body = json!({"search_categories": {"room_events": {"search_term": "removal"}}}).to_string();
+    let header = format!(
+        "POST /_matrix/client/v3/search HTTP/1.1\r\nHost: hq\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\
+         Expect: 100-continue\r\nConnection: close\r\n\r\n",
+        omar.token,
+        body.len()
+    );
+    let mut connection = TcpStream::connect(servers[0].get_client_address()).await.unwrap();
+    connection.write_all(header.as_bytes()).await.unwrap();
+    // The server asks for the body once it has authenticated the request.
+    connection.read_u8().await.unwrap();
+
+    amina.call_api("POST /v1/rooms/medical/remove", json!({"user": "omar@hq"})).await;
+    amina.send_text(&room, "after the removal").await;
+    amina.wait_for_reply("/v1/search?query=removal", |page| page["messages"][0].is_object()).await;
+    connection.write_all(body.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    connection.read_to_string(&mut response).await.unwrap();
+    assert!(response.contains("200 OK") && !response.contains("after the removal"), "{response}");
 }
 
 #[tokio::test]

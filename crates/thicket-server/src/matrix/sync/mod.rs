@@ -96,7 +96,11 @@ async fn synchronize_client(
     }
     let (since, mut position, updates) = match increment {
         Some(increment) => increment,
-        None => (None, service.feed.open_feed(None).await?, Updates::default()),
+        None => {
+            let position = service.feed.open_feed(None).await?;
+            session = service.authenticator.fetch_current_session(&session).await?;
+            (None, position, Updates::default())
+        }
     };
     let timeline_limit = get_timeline_limit(&parameters.filter.parse().unwrap_or_default());
     // A client that sets a limit gets the latest events, and one that sets none gets all of them, over several syncs.
