@@ -4,7 +4,9 @@ The server under test is usually f, whose only link is `links[-1]`, to e.
 """
 
 import contextlib
+import http.client
 import itertools
+import json
 import random
 import resource
 import shutil
@@ -12,10 +14,12 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from pathlib import Path
 
 from clients import submit_http_message
 from federation import USER, build_parser, run_federation, wait_until
+from links import LOOPBACK
 from matrix import MATRIX_PREFIX, find_matrix_room_id
 
 BODIES = [f"Send 100 litres to camp {index}." for index in range(20)]
@@ -319,6 +323,68 @@ def test_former_member_gets_no_message_after_wipe_and_restart(servers, links):
     server.start_process()
     wait_until(lambda: get_status(server), "restart")
     assert "after the leave" not in read_stream(server), "streamed after the restart"
+
+
+def test_request_that_began_before_removal_gets_no_later_message(servers, _links):
+    servers["f"].create_account("kofi")
+    room, guest = create_room(servers["a"], "private"), servers["f"].create_client("kofi")
+    change_room(servers["a"], room, "invite", {"user": "kofi@f"})
+    for client in (servers["f"], guest):
+        change_room(client, room, "join")
+    body = json.dumps({"search_categories": {"room_events": {"search_term": "removal"}}}).encode()
+    connection = http.client.HTTPConnection(LOOPBACK, guest.port, timeout=60)
+    headers = {"Authorization": f"Bearer {guest.tokens[guest.user]}", "Content-Length": len(body)}
+    connection.request("POST", f"{MATRIX_PREFIX}/search", headers=headers)
+    change_room(servers["a"], room, "remove", {"user": "kofi@f"})
+    servers["a"].send_request("POST", f"/rooms/{room}/messages", {"body": "after the removal"})
+    wait_until(lambda: list_bodies(servers["f"], room) == ["after the removal"], "delivery at f")
+    connection.send(body)
+    assert b"after the removal" not in connection.getresponse().read(), "the search found the later message"
+
+
+def test_restore_rooms_waits_for_old_rooms_although_user_has_new_one(servers, links):
+    creator, server, room = servers["e"], servers["f"], create_room(servers["e"], "private")
+    change_room(server, room, "join")
+    post_bodies(server, room)
+    wait_until(lambda: list_bodies(creator, room) == BODIES, "delivery at e")
+    links[-1].cut_count = 1
+    wipe_server(server)
+    wait_until(lambda: server.send_request("POST", "/rooms", {"name": "notes"})[0] == 201, "creation of a room")
+    wait_until(lambda: "f" in get_status(creator)["unreachable_servers"], "detection of the cut")
+    links[-1].cut_count = 0
+    wait_for_catch_up(server)
+    wait_until(lambda: list_bodies(server, room) == BODIES, "access to the old room", 20)
+
+
+def test_account_with_pending_restore_rooms_is_not_reported_as_unknown(servers, _links):
+    sender, server = servers["e"], servers["f"]
+    room = sender.send_request("POST", "/rooms", {"name": "", "access": "direct", "invite": [f"{USER}@f"]})[1]["room"]
+    wait_until(lambda: list_bodies(server, room) == [], "invitation")
+    post_bodies(server, room)
+    wait_until(lambda: list_bodies(sender, room) == BODIES, "delivery at e")
+    wipe_server(server)
+    wait_for_catch_up(server)
+    for _ in range(100):
+        membership = sender.send_request("GET", f"/rooms/{room}")[1]["peer_membership"]
+        assert membership == "joined", f"peer_membership is {membership}"
+        time.sleep(0.05)
+
+
+def test_removal_that_restore_carried_over_reaches_removed_server(servers, links):
+    creator, server, room = servers["e"], servers["f"], create_room(servers["e"], "private")
+    change_room(server, room, "join")
+    wait_for_catch_up(creator)
+    path, creator_links = creator.create_backup(), [link for link in links if "e" in link.ends]
+    for link in creator_links:
+        link.cut_count = 1
+    change_room(creator, room, "remove", {"user": f"{USER}@f"})
+    creator.kill_process()
+    creator.run_command("restore", "--discard-unsent", path)
+    creator.start_process()
+    for link in creator_links:
+        link.cut_count = 0
+    wait_for_catch_up(creator)
+    wait_until(lambda: list_bodies(server, room) is None, "removal at f")
 
 
 def test_last_message_of_retired_neighbour_reaches_other_neighbour(servers, links):
