@@ -109,11 +109,17 @@ impl Coverage {
     }
 
     /// Bounds the memory used for the sequence numbers below `settled_end`, by forgetting rooms. Returns whether it did.
-    pub fn compact(&mut self, settled_end: u32) -> bool {
-        let initial_count = self.0.len();
-        while self.0.len() > MAX_SETTLED_SEGMENTS && self.0[1].sequences.end <= settled_end {
-            let oldest = self.0.remove(0);
-            let next = &mut self.0[0];
+    /// It forgets nothing about `gaps`, which would be requested again.
+    pub fn compact(&mut self, settled_end: u32, gaps: &[Range<u32>]) -> bool {
+        let (initial_count, mut index) = (self.0.len(), 0);
+        while self.0.len() - index > MAX_SETTLED_SEGMENTS && self.0[index + 1].sequences.end <= settled_end {
+            let (start, end) = (self.0[index].sequences.start, self.0[index + 1].sequences.end);
+            if gaps.iter().any(|gap| gap.start < end && start < gap.end) {
+                index += 1;
+                continue;
+            }
+            let oldest = self.0.remove(index);
+            let next = &mut self.0[index];
             if oldest.sequences.end == next.sequences.start {
                 next.sequences.start = oldest.sequences.start;
                 if next.rooms.is_superset(&oldest.rooms) {
@@ -149,6 +155,16 @@ mod tests {
             .filter(|index| mask >> index & 1 == 1)
             .for_each(|index| rooms.insert(RoomId::from_configured_index(index)));
         Arc::new(rooms)
+    }
+
+    #[test]
+    fn compaction_keeps_the_coverage_of_gaps() {
+        let mut coverage = Coverage::default();
+        (0..40).for_each(|index| coverage.insert(2 * index..2 * index + 1, &make_rooms(1)));
+        assert!(coverage.compact(100, &[0..1, 10..13]));
+        let mut uncovered = RangeSet::from_iter([0, 4, 10, 12, 20]);
+        coverage.remove_covered(&mut uncovered, &make_rooms(1));
+        assert_eq!(uncovered, RangeSet::from_iter([4, 20]));
     }
 
     proptest! {

@@ -376,7 +376,7 @@ impl Logs {
     pub fn compact_coverage(&mut self) {
         for (index, log) in self.logs.iter_mut().enumerate() {
             // A requester may be waiting for what was forgotten, which then has to be requested again.
-            self.changed.extend(log.coverage.compact(log.state.shown_end).then_some(index));
+            self.changed.extend(log.coverage.compact(log.state.shown_end, &log.state.gaps).then_some(index));
         }
     }
 
