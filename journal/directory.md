@@ -73,6 +73,9 @@ overtaken its sender's invitation. That was wrong for this seed, but possible, s
 | A re-keyed server lacked a key | Its request was dropped when a removal overtook the answer | The answer waits for the next invitation |
 | A false gap, 2 seeds | The search followed a tree that was broken or slow | After 60 s an origin queries every neighbour. Doing so at once could fetch a whole history over a 100 bps link |
 
+Three checks asked for the impossible, and were narrowed. A signed room can apply an administrator's withdrawal only after the appointment, which another origin sends. It cannot apply
+a removal at all once every copy of that appointment is destroyed. And nobody can apply a leave whose recipients have all lost their keys.
+
 Two first attempts were wrong. A lost header that registered as another log's waiter looked like that log's successor. And a query outside the tree revived that neighbour's stale
 `Located`, so that no gap was ever declared.
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use thicket_core::directory::{Access, AccountId, Change, Membership, Room, UserId};
+use thicket_core::directory::{Access, AccountId, Change, Membership, Role, Room, UserId};
 use thicket_core::{Delivery, MessageId, RoomId, ServerId, Storage, TimelineEntry};
 
 use super::convergence::count_disk_losses;
@@ -46,6 +46,8 @@ pub(super) struct RoomChecker {
     entered_servers: BTreeSet<(RoomId, ServerId)>,
     exited_servers: BTreeSet<(RoomId, ServerId)>,
     exited_users: BTreeSet<(RoomId, UserId)>,
+    /// The records that name an administrator at each server.
+    promotions: BTreeMap<(RoomId, ServerId), Vec<MessageId>>,
 }
 
 pub(super) fn find_room<'a>(simulator: &'a Simulator, server: ServerId, room: RoomId) -> Option<&'a Arc<Room>> {
@@ -97,6 +99,9 @@ impl RoomChecker {
             Change::Invite(user) => return self.record_entry(room.get_id(), &user),
             // In a private room a join cannot undo an exit, even one that the author's server has not heard of.
             Change::Join if !room.is_private() => return self.record_entry(room.get_id(), &author),
+            Change::SetRole { user, role: Role::Administrator, is_granted: true } if record.is_some() => {
+                return self.promotions.entry((room.get_id(), user.server)).or_default().extend(record);
+            }
             Change::Remove(user) => user,
             Change::Leave => author,
             _ => return,
@@ -244,7 +249,19 @@ impl RoomChecker {
                 && room.count_servers() > 1
                 && count_disk_losses(simulator.get_scenario(), record.log.origin.0.into()) > 0
                 && !list_servers(simulator).filter_map(|holder| find_room(simulator, holder, id)).any(is_applied);
-            if is_present && !is_unreadable && !is_destroyed(simulator, *record) && (gap_origins.is_empty() || is_open)
+            // A signed room cannot tell a removal from a forgery once every proof of its origin's authority is destroyed.
+            let promotions = self.promotions.get(&(id, record.log.origin));
+            let is_unprovable = is_open
+                && room.is_signed()
+                && !user.name.is_empty()
+                && id.get_creator() != Some(record.log.origin)
+                && promotions
+                    .is_some_and(|records| records.iter().all(|&promotion| is_destroyed(simulator, promotion)));
+            if is_present
+                && !is_unprovable
+                && !is_unreadable
+                && !is_destroyed(simulator, *record)
+                && (gap_origins.is_empty() || is_open)
             {
                 return Err(format!("at {server:?}, {user:?} is back in room {:x} after the exit in {record}", id.0));
             }
