@@ -152,3 +152,32 @@ minutes, and the camp's new messages are held for much of that.
 Longer bursts (60 s) and a third of the stream for catch-up gained nothing. A second stream for catch-up, which only the returning
 camp would have to receive, was not built. It would cut the repair on those bits from 30% to 15%, but live traffic would then pay
 for its parity alone.
+
+Once the other children no longer answered a returning camp's join with requests, seeds 21 to 24 had 192, 193, 201 and 190 s. Each of these was tried alone:
+
+| Change | Bystander p99, s | Decision |
+|---|---|---|
+| Catch-up limited to 13 s | 196, 189, 197, 217 | No gain |
+| Half a frame of parity in place of one; parity of 0.3 in place of 0.2 | 206, 194, 178, 182; 202, 178, 197, 207 | No gain |
+| Overlap until a burst times the slots reaches 800 s, in place of 550 | 189, 180, 178, 191 | Rejected: `nets` seed 23 went from 117 to 140 s |
+| The same with 1,100 s | 202, 304, 215, 216 | Rejected |
+
+## Where the bits go
+
+On the 1,200 bps nets of seed 21, a cycle lasts 27 s. The coordinator sends 360 bit/s of data, 246 of repair and 101 of frame headers. A live message
+takes 116 bits of text and 29.5 of header. An adaptive arithmetic code for that header would save about 5 bits, computed from the log, and was not built.
+
+The scenarios use the same 40 user names at every camp. With 12,000 distinct names of 12 characters, from a cold start, seeds 21 and 22 give:
+
+| | Header bits on links | p99 of `peak`, s | p99 of `nets`, s |
+|---|---|---|---|
+| One table of names for each session | 69.8, 68.6 | 44.8, 38.2 | 184, 167 |
+| Indexes by origin, which is kept | 65.6, 64.4 | 44.1, 37.7 | 184, 161 |
+
+In the first hour most of the cost is spelling each name once. An index then takes 10 bits where it took up to 24. A net forgets its names whenever a child
+enters its stream, so names that outlive a session are the next thing to build.
+
+## What the fuzzer still finds
+
+About one seed in a thousand delivers everything but does not become idle. Those examined are nets of 100 bps with many relays, and nets with 30% loss on
+which a hidden station keeps changing its parent (`sim fuzz --nets`, seeds 8012042, 8021029, 8030109 and 8031018).
