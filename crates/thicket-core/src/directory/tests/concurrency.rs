@@ -236,7 +236,7 @@ impl Run {
 #[test]
 fn concurrent_changes_converge_without_leak_or_loss() {
     let read_variable = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
-    let (first_seed, seed_count) = (read_variable("THICKET_FIRST_SEED", 0), read_variable("THICKET_SEED_COUNT", 100));
+    let (first_seed, seed_count) = (read_variable("THICKET_FIRST_SEED", 0), read_variable("THICKET_SEED_COUNT", 300));
     let describe_failure = |seed| {
         let mut run = Run::new(seed);
         let cause = run.run_to_convergence().err()?;
