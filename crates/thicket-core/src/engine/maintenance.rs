@@ -69,7 +69,7 @@ impl Engine {
     fn compact_logs(&mut self, now: Instant, store: &mut Store) {
         let unused_logs = self.call_replicator(now, store, Replicator::compact_channels);
         unused_logs.iter().for_each(|&log| self.logs.release_coverage(log));
-        self.logs.compact_coverage();
+        self.logs.compact_coverage(|tree| self.forest.get_absent_rooms(tree));
         self.logs.archive_logs(store);
         let limit = MIN_ARCHIVED_LOG_LIMIT.max(ARCHIVED_LOGS_PER_SERVER * self.count_roster_servers());
         self.needs_restart = unused_logs.iter().filter(|&&log| self.logs[log].is_archived).count() > limit;

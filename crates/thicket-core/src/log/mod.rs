@@ -373,8 +373,13 @@ impl Logs {
         states.map(|state| u64::from(state.known_end - state.shown_end) + state.backfill.len() as u64).sum()
     }
 
-    pub fn compact_coverage(&mut self) {
+    /// `get_absent_rooms` returns the rooms of the absent servers in a tree. Their needs end once they are covered, or they
+    /// would be requested again after each compaction.
+    pub fn compact_coverage<'a>(&mut self, get_absent_rooms: impl Fn(usize) -> Option<&'a RoomSet>) {
         for (index, log) in self.logs.iter_mut().enumerate() {
+            if let Some(rooms) = get_absent_rooms(log.get_tree(&self.federation, 0)) {
+                log.coverage.remove_covered(&mut log.absent_needs, rooms);
+            }
             // A requester may be waiting for what was forgotten, which then has to be requested again.
             self.changed.extend(log.coverage.compact(log.state.shown_end, &log.state.gaps).then_some(index));
         }

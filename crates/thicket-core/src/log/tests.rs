@@ -312,6 +312,16 @@ fn unavailable_messages_release_later_ones_and_stay_needed_after_restart() {
 }
 
 #[test]
+fn covered_needs_of_absent_servers_end_before_their_coverage_is_compacted() {
+    let (mut reader, (_, messages)) = (Run::start_reader(), run_four_texts());
+    reader.receive_messages(&messages);
+    let index = reader.find_origin_log(1);
+    reader.logs.get_absent_needs(index).insert(2..OPEN_END);
+    reader.logs.compact_coverage(|_| Some(RoomSet::get_universal()));
+    assert_eq!(reader.logs[index].absent_needs, (5..OPEN_END).into());
+}
+
+#[test]
 fn origin_keeps_unsent_messages_past_their_expiry() {
     let (mut run, messages) = run_four_texts();
     run.write_timeline();
