@@ -170,6 +170,10 @@ pub const PACED_PEER_INTERVALS: f64 = 8.0;
 pub const MIN_PACED_SHARE: f64 = 0.02;
 /// The bound that the neighbours store is this share ahead of the spending, and is renewed when half of that is left.
 pub const ANNOUNCED_LEAD_SHARE: f64 = 0.02;
+/// The lead is at least this many frames of the least MTU, up to this share. With loss, an announcement costs each end about five
+/// frames, so a shorter lead would make it cause the next one.
+pub const MIN_LEAD_FRAMES: f64 = 16.0;
+pub const MAX_LEAD_SHARE: f64 = 0.08;
 /// On a shared modem the lead is at least this for each link. Announcements of about 50 bytes then take at most a fifth of the
 /// spending. Without this limit they could use up the lead themselves, and no message would ever be covered.
 pub const MIN_LEAD_BYTES_PER_LINK: f64 = 500.0;

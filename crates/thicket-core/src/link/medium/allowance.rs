@@ -96,14 +96,15 @@ pub struct Allowance {
 
 impl Allowance {
     /// Returns `None` if `budget` has so short a window, or so few bytes, that it is spent at a steady rate instead.
-    pub fn new(now: Instant, budget: Budget, max_frame_bytes: usize) -> Option<Self> {
+    pub fn new(now: Instant, budget: Budget, min_frame_bytes: usize, max_frame_bytes: usize) -> Option<Self> {
         let is_allowance = budget.window.as_secs_f64() > MAX_STEADY_WINDOW_S
             && budget.bytes >= MIN_ALLOWANCE_FRAMES * max_frame_bytes as u64;
         is_allowance.then(|| Self {
             budget_bytes: budget.bytes as f64,
             window_s: budget.window.as_secs_f64() / RATE_MARGIN,
             max_frame_bytes: max_frame_bytes as f64,
-            lead_bytes: ANNOUNCED_LEAD_SHARE * budget.bytes as f64,
+            lead_bytes: (MIN_LEAD_FRAMES * min_frame_bytes as f64)
+                .clamp(ANNOUNCED_LEAD_SHARE * budget.bytes as f64, MAX_LEAD_SHARE * budget.bytes as f64),
             ledger: Ledger::default(),
             updated_at: now,
             prepaid_bytes: 0,
@@ -305,5 +306,21 @@ impl Allowance {
             bps
         });
         rates.fold(f64::INFINITY, f64::min).max(MIN_PACED_SHARE * self.get_mean_bps())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_of_one_announcement_do_not_cause_the_next() {
+        let (now, budget) =
+            (Instant::default(), Budget { bytes: 25_000, window: std::time::Duration::from_secs(7200) });
+        let mut allowance = Allowance::new(now, budget, 96, 96).unwrap();
+        allowance.confirm_ledger(now, true);
+        let announcement = allowance.get_announcement();
+        (0..10).for_each(|_| allowance.record_offer(now, 64));
+        assert_eq!(allowance.get_announcement(), announcement);
     }
 }

@@ -76,7 +76,8 @@ impl Pacer {
         min_frame_bytes: usize,
         max_frame_bytes: usize,
     ) -> Self {
-        let allowance = budget.and_then(|budget| Allowance::new(now, budget, max_frame_bytes)).map(Box::new);
+        let allowance =
+            budget.and_then(|budget| Allowance::new(now, budget, min_frame_bytes, max_frame_bytes)).map(Box::new);
         let pacer = Self::new(now, bps, budget.filter(|_| allowance.is_none()), min_frame_bytes, max_frame_bytes);
         Self { allowance, ..pacer }
     }
