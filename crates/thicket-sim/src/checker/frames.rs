@@ -16,6 +16,8 @@ use crate::scenario::{FaultKind, Media, Medium, NodeFault, Scenario, convert_sec
 
 /// The number of disk losses that the margin of a long budget covers.
 const MAX_COVERED_DISK_LOSSES: usize = 2;
+/// A peer that loses its own disk within this time may not yet have returned its record of the node's spending.
+const RECORD_RETURN_S: f64 = 600.0;
 
 #[derive(Default)]
 struct MessageTrace {
@@ -184,14 +186,14 @@ impl FrameChecker {
             _ => 0,
         };
         let end_s = fault.get_end_s();
-        let count_disk_losses = |node| {
-            let kinds = faults.iter_faults_near(node, end_s, f64::INFINITY);
+        let count_disk_losses = |node, until_s| {
+            let kinds = faults.iter_faults_near(node, until_s, f64::INFINITY);
             kinds.filter(|kind| matches!(kind, NodeFault::Wipe | NodeFault::Restore { .. })).count()
         };
         self.meters.forget_unrecorded_offers(scenario, &self.media, node, |index| {
             let (link, peer) = (&scenario.links[index], scenario.links[index].get_peer(node));
-            let is_recorded = count_disk_losses(node) <= MAX_COVERED_DISK_LOSSES
-                && count_disk_losses(peer) == 0
+            let is_recorded = count_disk_losses(node, end_s) <= MAX_COVERED_DISK_LOSSES
+                && count_disk_losses(peer, end_s + RECORD_RETURN_S) == 0
                 && faults.count_faults_during(index, &[peer], &(end_s..end_s + FAULT_LEAD_S)) == 0;
             snapshot_us.max(if is_recorded { self.arrived_offer_us[index][link.get_direction(node)] } else { 0 })
         });
