@@ -27,7 +27,7 @@ impl Content {
 pub(super) struct SentMessage {
     pub(super) content: Content,
     pub(super) sent_s: f64,
-    /// Later than `sent_s` only for a send that waited for a join.
+    /// Later than `sent_s` only for a send that waited for a join, or for the end of a pause.
     pub(super) saved_s: f64,
     pub(super) is_urgent: bool,
     /// The number of earlier acknowledgements, which defines send order. `None` if it was not acknowledged.

@@ -75,7 +75,7 @@ impl ReplyChecker {
             return None;
         }
         while self.open_lines_by_node[node].pop_front_if(|line| self.is_line_answered[*line]).is_some() {}
-        if context.scenario.rooms[send.content.room].created_at_s.is_some() {
+        if matches!(reply, Reply::Ack { .. }) || context.scenario.rooms[send.content.room].created_at_s.is_some() {
             send.saved_s = convert_us_to_seconds(time_us);
         }
         let ack_index = self.totals.ack as u32;
