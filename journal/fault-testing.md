@@ -264,6 +264,7 @@ That campaign had 14 failures in 40,000 seeds, and 8 in 20,000 healthy ones. The
 | 7302063 | The same check took a link for a path although its allowance was spent | Such a link counts as cut. That exempts more |
 | 7010851, nearly not idle | Holdings that a paused transfer or a `Fetch` kept caused a `Barrier` every hour | They cause none |
 | 7012225 | Compaction forgot the coverage of an absent server's needs, which were then requested every hour | Covered needs end |
+| 7012261 | The record that ordered a log with a lost header arrived late, in a gap. No log ever waited for that one, so it was held for ever | A lost header needs only a position, not a waiting log |
 | 7013183 | On 25 kB in two hours, with 64 bytes a frame and 30% loss, each announcement of spending caused the next, and messages starved | The announced lead is at least 16 frames |
 | 7330479, 7359004 | An error of the check. Both ends lost their disks before a session had returned the spending, which promise 6 excludes | A peer's disk loss within 600 s counts. That exempts more |
 | 7405360 | An error of the check. A send during a pause counted as part of a snapshot from before it was saved | It is saved at its acknowledgement |

@@ -227,6 +227,21 @@ fn message_that_origin_never_lost_precedes_later_logs_whose_header_was_destroyed
 }
 
 #[test]
+fn lost_header_is_passed_if_the_record_that_orders_it_fills_a_gap() {
+    let (mut run, messages) = run_starts(3);
+    let [_, first_text, second_header, later_messages @ ..] = &messages[..] else { panic!("{messages:?}") };
+    let mut reader = Run::start_reader();
+    reader.receive_messages(later_messages);
+    for (incarnation, number, late_message) in [(2, 4, second_header), (1, 5, first_text)] {
+        let index = run.find_origin_log(incarnation);
+        run.logs.declare_gaps(&mut run.store, index, &(0..1).into());
+        reader.receive_messages(&[run.send_text(number), vec![late_message.clone()]].concat());
+    }
+    assert!(reader.describe_timeline().ends_with(" 1r"));
+    assert_eq!(reader.logs.count_missing(), 0);
+}
+
+#[test]
 fn gap_in_a_stripe_is_not_passed_before_the_earlier_logs() {
     // The disk is restored to the end of log 1, which loses the stripes 10 and 11.
     let (mut run, old_messages) = run_starts(1);
