@@ -17,10 +17,9 @@ impl Simulator<'_> {
     /// It reads the nodes' disks, so it must be called at the time of the declaration.
     pub(super) fn check_declared_gap(&mut self, origin: usize, gap: Gap) {
         // Promise 4 ends the wait after 5 minutes, also if slow links are then still carrying the query or its answer.
-        let mut nodes = (0..self.scenario.nodes.len()).filter_map(|node| self.get_node(node));
-        if nodes.any(|node| node.is_search_in_transit(gap.log)) {
-            return;
-        }
+        let nodes = (0..self.scenario.nodes.len()).map(|node| self.get_node(node));
+        let is_in_transit =
+            Vec::from_iter(nodes.map(|node| node.is_some_and(|node| node.is_search_in_transit(gap.log))));
         let links = self.scenario.links.iter().filter(|link| link.get_ends().contains(&origin));
         let (clean_links, other_links): (Vec<_>, Vec<_>) = links.partition(|link| {
             link.net.is_none()
@@ -28,12 +27,14 @@ impl Simulator<'_> {
                 && link.budget.is_none()
                 && link.loss + link.bit_error_rate + link.corrupt == 0.0
         });
-        let is_clean_neighbor = |node| {
+        let is_clean_neighbor = |node: usize| {
             let has_link = |links: &[&Link]| links.iter().any(|link| link.get_peer(origin) == node);
-            has_link(&clean_links) && !has_link(&other_links)
+            has_link(&clean_links) && !has_link(&other_links) && !is_in_transit[origin] && !is_in_transit[node]
         };
         self.check_holders(origin, gap, NEIGHBOR_SEARCH_PERIOD_US, is_clean_neighbor);
-        self.check_holders(origin, gap, SEARCH_PERIOD_US, |_| true);
+        if !is_in_transit.contains(&true) {
+            self.check_holders(origin, gap, SEARCH_PERIOD_US, |_| true);
+        }
     }
 
     /// Returns whether an end of link `index` has less than [`MIN_BUDGET_SHARE`] of its smaller allowance left.
