@@ -196,7 +196,8 @@ impl Signal {
             let general_price = self.general_price.get_or_insert_with(|| GeneralPrice::new(view.now).into());
             let connected =
                 (0..founder_count as u16).filter(|&index| view.forest.is_in_subtree(SIGNAL_TREE, ServerId(index)));
-            general_price.traffic.connected_share = connected.count() as f64 / founder_count.max(1) as f64;
+            let factor = if view.forest.are_all_trees_in_majority() { 1.0 } else { ELECTION_CONNECTED_FACTOR };
+            general_price.traffic.connected_share = factor * connected.count() as f64 / founder_count.max(1) as f64;
             let prices_s = general_price.update_prices(view.now, delays_s, founder_count, link_bps);
             [0, 1].map(|index| encode_price(self.price_levels[index], prices_s[index]))
         } else {

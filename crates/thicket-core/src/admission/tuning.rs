@@ -98,6 +98,8 @@ pub const MAX_SEQUENCE_STEP: u32 = 32;
 /// There is no surge while the share of servers that are connected exceeds its mean over this time by this much.
 pub const REJOIN_MEMORY_S: f64 = 120.0;
 pub const REJOIN_SHARE: f64 = 0.025;
+/// That share counts with this factor while a tree elects a new root, so the backlog of the repair is no surge either.
+pub const ELECTION_CONNECTED_FACTOR: f64 = 0.5;
 /// A smaller federation ignores surges, since its few origins are limited by slow start and learn of delays soon.
 pub const MIN_SURGE_SERVER_COUNT: usize = 30;
 /// In a surge the recent rate of messages is at least this multiple of the mean, and at least this many a second.
