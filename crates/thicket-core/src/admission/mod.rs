@@ -187,7 +187,9 @@ impl Admission {
             } else if wait_s > 0.0 {
                 Err(wait_s)
             } else {
-                self.limiter.charge_draft(now, draft, |room| self.prices.get_price_s(federation, room))
+                let is_quiet = member_count < LARGE_ROOM_SIZE && self.limiter.is_room_quiet(now, draft);
+                let get_price_s = if is_quiet { Prices::get_base_price_s } else { Prices::get_price_s };
+                self.limiter.charge_draft(now, draft, |room| get_price_s(&self.prices, federation, room))
             };
             result.inspect_err(|_| self.prices.record_refusal(now)).map_err(|wait_s| wait_s.min(quota_wait_s))?;
         }
@@ -195,5 +197,28 @@ impl Admission {
             self.slow_start.record_send(now, &draft.user, draft.payload.estimate_item_bits());
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::message::{MessageKind, RoomId, ServerId};
+    use crate::storage::{MemoryStorage, StoredState};
+
+    #[test]
+    fn small_room_with_late_member_accepts_few_messages_and_refuses_flood() {
+        let federation = Arc::new(Federation::new(vec![vec![ServerId(0), ServerId(1)]], 1, 1).unwrap());
+        let (config, now) = (crate::fuzzing::build_config(0, &federation), Instant::default());
+        let mut store = Store { error: None, storage: MemoryStorage::default() };
+        let logs = Logs::load(&config, &StoredState::load(&mut store).unwrap(), &mut store, || 1).unwrap();
+        let mut admission = Admission::load(now, &config, &logs, &mut store);
+        admission.prices.update_rooms(now, &federation, logs.get_own_rooms(), &[(ServerId(1), 600.0)]);
+        let (room, payload) = (RoomId::from_configured_index(0), vec![0; 14].into());
+        let draft = Draft { room, kind: MessageKind::Text, priority: Priority::Normal, user: "amina".into(), payload };
+        let accepted_count = (0..100).filter(|_| admission.admit_draft(now, &federation, &draft).is_ok()).count();
+        assert!((6..=9).contains(&accepted_count), "accepted_count={accepted_count}");
     }
 }

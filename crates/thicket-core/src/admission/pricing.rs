@@ -148,11 +148,16 @@ impl Prices {
     }
 
     pub fn get_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
+        let room_price_s = self.congested_rooms.get(&room).map_or(0.0, |state| state.price_s);
+        room_price_s.max(self.get_base_price_s(federation, room))
+    }
+
+    /// Returns the price that `room` has even if it is not congested itself.
+    pub fn get_base_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
         let full_size = (FULL_PRICE_ROOM_SHARE * federation.get_founder_count() as f64).min(FULL_PRICE_ROOM_SIZE);
         let size_share = (self.count_members(federation, room) as f64 / full_size).min(1.0);
         let factor = (size_share.powf(ROOM_SIZE_EXPONENT) * self.get_tail_factor(room)).min(MAX_ROOM_PRICE_FACTOR);
-        let room_price_s = self.congested_rooms.get(&room).map_or(0.0, |state| state.price_s);
-        room_price_s.max(self.outbound_price_s).max(factor * self.general_price_s)
+        self.outbound_price_s.max(factor * self.general_price_s)
     }
 
     /// Returns the general price for a child on a net. It knows of no delays, so it pays as this server's median wide room does.

@@ -107,6 +107,14 @@ impl RateLimiter {
         Ok(())
     }
 
+    /// Returns whether `draft` and the recent sends to its room together are within [`MAX_QUIET_ROOM_WEIGHT`].
+    pub fn is_room_quiet(&self, now: Instant, draft: &Draft) -> bool {
+        let sends = self.priced_sends.0.iter().rev();
+        let recent = sends.take_while(|send| now.get_seconds_since(send.sent_at) < RECENT_SEND_TIMEOUT_S);
+        let weight: f64 = recent.filter(|send| send.room == draft.room).map(|send| send.weight).sum();
+        weight + compute_weight(draft) <= MAX_QUIET_ROOM_WEIGHT
+    }
+
     /// Returns how often the debt limit of `user` is halved, which grows with the user's share of the recent sends.
     fn count_halvings(&self, now: Instant, user: &Arc<str>) -> usize {
         let sends = self.priced_sends.0.iter().rev().take(RECENT_SEND_COUNT);

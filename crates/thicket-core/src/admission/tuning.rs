@@ -69,6 +69,9 @@ pub const MAX_TARGET_RATIO: f64 = 20.0;
 pub const MAX_BEHIND_SHARE: f64 = 0.35;
 /// In a room of this size, the slowest member is ignored, and one more for each hundred.
 pub const LARGE_ROOM_SIZE: usize = 8;
+/// In a smaller room, a server may send this many typical messages in `RECENT_SEND_TIMEOUT_S` without the room's own price.
+/// One member that has fallen behind sets that price, and refusing 2 bps would not help it.
+pub const MAX_QUIET_ROOM_WEIGHT: f64 = 8.0;
 /// The price of all rooms rises to its maximum as the delay toward the root passes through this range.
 pub const OUTBOUND_DELAY_RANGE_S: Range<f64> = 180.0..900.0;
 
