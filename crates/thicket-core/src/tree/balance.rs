@@ -76,7 +76,7 @@ impl Forest {
 
     /// Returns the least share of its cost that a move onto a full-duplex link must save.
     pub(super) fn get_required_gain(&self) -> f64 {
-        let size_factor = (self.estimate_tree_log_count() / REFERENCE_TREE_LOG_COUNT).sqrt();
+        let size_factor = (self.estimate_tree_log_count() / REFERENCE_TREE_LOG_COUNT).powf(LOG_COUNT_EXPONENT);
         (MIN_RELATIVE_GAIN * size_factor).clamp(MIN_RELATIVE_GAIN, MAX_RELATIVE_GAIN)
     }
 

@@ -144,10 +144,11 @@ pub const MIN_SPARE_SHARE: f64 = 0.1;
 
 /// A move must save this share of the present cost, plus the time that its requests take on the new link.
 pub const MIN_RELATIVE_GAIN: f64 = 0.18;
-/// The share grows with the square root of a tree's logs beyond this count, up to the limit. Each log costs requests and filtered
+/// The share grows with a power of a tree's logs beyond this count, up to the limit. Each log costs requests and filtered
 /// ranges on every link of the new path, and a node cannot see the thin links above its parent.
 pub const REFERENCE_TREE_LOG_COUNT: f64 = 19.0;
-pub const MAX_RELATIVE_GAIN: f64 = 0.4;
+pub const LOG_COUNT_EXPONENT: f64 = 0.77;
+pub const MAX_RELATIVE_GAIN: f64 = 0.45;
 /// No move raises a link or modem above this share of its usable rate, unless the present one is fuller.
 pub const MAX_MOVE_UTILIZATION: f64 = 1.4;
 /// On a radio, the estimates are older and a move costs more.
