@@ -151,10 +151,9 @@ impl Forest {
                 * (resource.compute_queueing_s(demand.bps + step_bps) - resource.compute_queueing_s(demand.bps))
                 / step_bps
         };
-        let cost = demand.weight * delay_s
-            + external_cost
-            + backlog_cost
-            + UPSTREAM_PRICE_FACTOR * marginal_bps * upstream_price;
+        let price_factor = UPSTREAM_PRICE_FACTOR * self.get_size_factor();
+        let cost =
+            demand.weight * delay_s + external_cost + backlog_cost + price_factor * marginal_bps * upstream_price;
         // The messages of the subtree's own origins take this path upward, and every other server waits for them.
         let origin_weight = ORIGIN_WEIGHT_FACTOR * self.trees[index].origin_weight;
         let cost = cost + origin_weight * (DELAY_SCALE.decode(summary.delay) + transit_s);
@@ -164,7 +163,7 @@ impl Forest {
             utilization: resources.iter().map(|resource| resource.compute_utilization(demand.bps)).fold(0.0, f64::max),
             cost: cost * (1.0 + loads.get_dispersal_penalty(&self.links, link)),
             price: resources.iter().map(get_price).sum::<f64>()
-                + backlog_cost / (UPSTREAM_PRICE_FACTOR * demand.bps.max(1.0))
+                + backlog_cost / (price_factor * demand.bps.max(1.0))
                 + marginal_share.max(MIN_INHERITED_PRICE_SHARE) * upstream_price,
         }
     }

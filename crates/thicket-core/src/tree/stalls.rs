@@ -88,7 +88,7 @@ impl Forest {
             let (loads, mut best) = (self.compute_loads(), None);
             for index in stalled {
                 let Some(current) = self.estimate_current_parent(&loads, index) else { continue };
-                let mut moves = self.list_moves(&loads, index, &current, self.get_required_gain());
+                let mut moves = self.list_moves(&loads, index, &current, MIN_RELATIVE_GAIN * self.get_size_factor());
                 let stall_s = self.trees[index].parent.map_or(0.0, |parent| self.get_stall_s(index, parent));
                 moves.retain(|(_, target)| self.get_stall_s(index, *target) < MAX_STALL_RATIO * stall_s);
                 if let Some(&(_, target)) = moves.first().filter(|(_, target)| !self.is_feasible(index, *target)) {

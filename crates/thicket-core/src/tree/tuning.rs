@@ -144,11 +144,11 @@ pub const MIN_SPARE_SHARE: f64 = 0.1;
 
 /// A move must save this share of the present cost, plus the time that its requests take on the new link.
 pub const MIN_RELATIVE_GAIN: f64 = 0.18;
-/// The share grows with a power of a tree's logs beyond this count, up to the limit. Each log costs requests and filtered
-/// ranges on every link of the new path, and a node cannot see the thin links above its parent.
+/// That share and `UPSTREAM_PRICE_FACTOR` grow with a power of a tree's logs beyond this count, by at most `MAX_SIZE_FACTOR`. Each
+/// log costs requests and filtered ranges on every link of the new path, so a wrong move onto a thin one is expensive.
 pub const REFERENCE_TREE_LOG_COUNT: f64 = 19.0;
 pub const LOG_COUNT_EXPONENT: f64 = 0.77;
-pub const MAX_RELATIVE_GAIN: f64 = 0.45;
+pub const MAX_SIZE_FACTOR: f64 = 2.5;
 /// No move raises a link or modem above this share of its usable rate, unless the present one is fuller.
 pub const MAX_MOVE_UTILIZATION: f64 = 1.4;
 /// On a radio, the estimates are older and a move costs more.
