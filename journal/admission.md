@@ -209,3 +209,13 @@ A surge test for each room at its origins, which see all of its traffic.
 
 Shortest-first order. Queueing
 is 2.7 s of the slowest 1%'s 45.6 s on peak, which bounds what any order of the live queue can gain.
+
+## Three needless refusals
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 479 refusals on `relay-death` seed 7 | After a root's death, the rate at tree 0's root fell to a sixth for 20 s and then doubled, with too small a change of its connected share | That share counts half while a tree has no majority, which gives 0. Seed 5 still refuses about 550, and was not traced |
+| One refusal on `flapping-links` seed 22 | A room of two servers, one of them late, refused its third message in 101 s | A small room's own price spares 8 messages in 10 minutes, which gives 0 |
+| A quiet user beside a flood was refused in 2 of 24 runs of the fairness test's scenario | After a rise of the price, the replayed sends of the flood filled the limit of all users | They no longer accumulate for the others |
+
+`radio-overload` seed 32 had a p99 of 236 s again after the changes to repair, so the threshold of 0.3% stays, and is still fragile.

@@ -106,3 +106,23 @@ whole room by 14 to 20 s. Nothing below gained more than 0.4 s:
 - That, and 200 s of cost for each unit of loss on an origin's way to the root: 36.0 against 35.5 s.
 
 A copy over a second link would remove that delay. It was not built, because its way to the root can meet the first copy on a link, which breaks the limit on crossings.
+
+## A second attempt at 11 messages/s
+
+Seeds 21 to 26 with 25 minutes of traffic, as the geometric means of the p99 and of the worst server's.
+
+| Variant | Result |
+|---|---|
+| 3002439 | 166/388 |
+| Requests in digest order, and no queued messages for rooms that have left (kept). The next rows each change this one | 159/432 |
+| Queues ordered by receivers beyond the link for each bit | 148/436 |
+| Congestion records get 0.8% of a link instead of 3% | 159/415 |
+| `Skipped` from an age of one minute | 157/397 |
+| 32 trees | 141/363 |
+| 32 trees on 16 roots, five seeds | 135/351 |
+
+None comes near 120/300. With 32 trees on 16 roots, the worst server of `headquarters` rose from 125 to 170 s, so the count is not derived from the map.
+The scenario fills a cut to as much as 88% at 200 bits a message. A full link spends about 206: 130 on text and its length, 41 on headers, 17 on frames, 10 on control records and 7 on resends. One tight group
+also received 31% more copies than distinct messages, since its inner links were full too. Fewer header bits were estimated at 3% in all, and not built.
+
+On `radio`, seeds 21 to 26, the kept row took the p99 from 404 to 335 s. It was 380 s without the order of requests, and 367 s without the dropping. Two traced seeds were left with gateways whose radios stay overloaded.

@@ -65,3 +65,19 @@ server at a time, shows that seeds 28, 30 and 33 need 1.2 to 1.8 times the airti
 Absent servers' messages are ordinary live messages on their way, because a relay that skipped them would have to hold the later ones of their origin. They yield to
 present servers only through the suspension under congestion. That changes this scenario by less than the spread of its seeds: 9,082 and 21,309 s with it on seeds 22 and 23,
 and 8,031 and 22,379 s without.
+
+### A root that runs on a schedule, and the order of a backlog
+
+A trace of seed 21 showed messages that had arrived everywhere and were held for over 30,000 s. Their predecessors, for rooms outside the region, had only reached a planned root that ran while the region
+was cut off. The other cause was the islands' catch-up, whose equal turns left the busiest origin three contacts behind. Each cell is the worst server's p99 on seeds 21 to 26. The first row has the whole
+preset. The others have sends until 11,400 s and no new outage after 15,000 s, so they cannot be compared with it.
+
+| Step | |
+|---|---|
+| 3002439 | 31,849, 11,420, 22,553, 14,828, 24,648, 7,768 |
+| A restarted server lowers its class until it has been in a majority | 8,185, 9,126, 13,381, 11,692, 12,834, 7,165 |
+| Three frames of four serve the log that is furthest behind in time | 7,697, 5,303, 13,227, 8,087, 9,452, 7,892 |
+| That, with full frames for catch-up (not kept) | 7,660, 5,113, 13,615, 7,411, 9,442, 7,968 |
+| The order applies only from 20 minutes behind, with the changes to repair (kept) | 6,550, 5,037, 15,084, 8,046, 7,561, 10,416 |
+
+Ordering short backlogs too seemed to raise the worst server at 11 messages/s, from 384 to 452 s on five seeds. The target is still missed. On seeds 21 and 24, the links into the late islands are busy for the whole contact.

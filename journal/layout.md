@@ -80,3 +80,23 @@ move that corrects this costs requests for 62 logs. A guess 55% higher, estimate
 
 Fuzz seed 3000594 never delivered. In a star whose links had small allowances, some planned roots were leaves. Each exhausted allowance changed a root, and the records of that change exhausted other
 allowances. A server with one link is no longer a candidate. It was never a good root, since every message must cross its one link.
+
+## Moves among 1,000 servers
+
+The names were no longer the cause of the slowest deliveries. A tree of 62 logs moved onto an idle path with a 100 bps link, whose names, filtered ranges and history then took minutes, and
+moved away again. One such link carried 103 useful messages and 233 needless ones or headers. Each cell is the worst server's p99 with 700 s of traffic and coded text, without hints.
+
+| Variant | Seeds 21 to 23 | Seeds 24 to 26 |
+|---|---|---|
+| A move must save 18% | 282, 232, 430 | |
+| Deferred names wait 300 s instead of 30 s | 451, 303, 342 | |
+| That with 32 trees | 326, 115, 380 | |
+| A move must save 32% | 190, 179, 328 | |
+| That, with `Skipped` from one minute and [forwarded](repair.md#who-should-react-to-a-death) | 248, 191, 276 | |
+| That, also for a relay's later requests | 184, 187, 156 | |
+| 32%, weaker queue stalls, and 100 s between moves | 240, 441, 216 | |
+| 32%, and the upstream price x 0.9 instead of 0.35 | 251, 171, 137 | |
+| 45% | 118, 218, 212 | 204, 230, 186 |
+| 45%, and the upstream price x 0.7 | | 162, 226, 156 |
+
+Both figures now grow with the logs of a tree, to 45% and 0.875. With 300 servers they are unchanged.

@@ -266,3 +266,54 @@ like a regression. It had lost the only fast relay of one region 24 minutes earl
 | p99 | 270, 2,808, 1,992 | 186, 2,731, 1,766 |
 | Bystanders' worst window | 256, 176, 80 | 166, 162, 53 |
 | Refused sends | 215, 115, 18 | 195, 73, 18 |
+
+## Who should react to a death
+
+We traced the slowest deliveries hop by hop, and then each tree's records. To get more deaths from less CPU time, the four victims of each of seeds 1 to 12 die together at
+1,320 s, and sends stop at 1,700 s. The p95 of the worst window then resembles the p99 with one death. Each cell is a geometric mean over the twelve seeds, in the simulator.
+Equivalent builds differ by about 3%.
+
+The tail was not mainly a lack of capacity or of a backup parent. The traces showed these causes:
+
+- **Camps moved toward the dead relay.** Gateways notice a death after 16 s and have a new path 10 to 20 s later. Their stall reached the camps first, which left them for
+  neighbours that had not yet noticed the same death. The exits of a group thus moved into it, and had to turn around again.
+- **The victim is usually a root, and its camps' own messages use that tree.** One camp kept the dead root for 133 s, 57 s after a neighbour had offered the successor.
+- **An orphan advertised no stall,** so it looked like a good parent.
+
+| Step, each on top of the last | p95 | p99 |
+|---|---|---|
+| Before | 79.8 | 148 |
+| Requests in digest order, no queued messages for rooms that have left, and two dropped changes marked * below | 79.0 | 145 |
+| Orphans report a stall, a dead root's neighbours claim at once, and a stalled node joins the successor. Measured only together | 73.9 | 139 |
+| A dead link is a stall for 150 s, and hubs withhold a short stall | 63.5 | 128 |
+| A busy parent is probed after 3 missing frames, without the changes marked * and without forwarding `Skipped` (kept) | 64.0 | 125 |
+
+Alone, the stall of a dead link took the p95 from 76.7 to 73.3 s, the hubs' rule from about 69 to 60 s on eight seeds, and the earlier probe from 71.5 to 66.9 s. On top of the hubs' rule the probe's gain
+is within the noise. Its false alarms take the p99 of `peak` from 35.5 to 35.7 s on seeds 31 to 36.
+
+| Not kept | p95 and p99, without and with it |
+|---|---|
+| A prepared backup: the cheapest other neighbour nearer the root is kept feasible, and a node that leaves a stall also asks for a rank for its ancestors | 79.0/145, 76.7/147 |
+| Every camp ignores an inherited outage for 52 s, in place of the hubs' rule; eleven seeds | 64.6/131, 65.6/134 |
+| Queues ordered by receivers beyond the link for each bit | 79.0/145, 75.6/150 |
+| A frame with a control record ends after 2 s | 71.6/140, 71.8/140 |
+| No filtered range for messages that the peer holds | 71.6/140, 71.5/138 |
+| * Control records get half of a frame while messages wait; * trees with own origins graft first | Within the second row above |
+| `Skipped` from an age of one minute, with a room for each message, and forwarded by relays (commit 130dcf6) | 63.5/128, 61.1/122 |
+
+The last one removes much of the needless history, which was up to a quarter of the messages on a full link. It took the p99 at 11 messages/s from 165 to 178 s, where a moved server really lacks those messages.
+
+On `relay-death` itself, seeds 1 to 12 without hints, which the steps above were tuned on:
+
+| Worst window of bystanders | | Mean |
+|---|---|---|
+| 3002439 | 112, 206, 87, 145, 100, 108, 149, 93, 124, 91, 216, 187 | 135 |
+| b1ffa60 | 95, 134, 76, 112, 96, 78, 122, 72, 102, 52, 183, 144 | 106 |
+
+On seeds 21 to 23, the p99 of `blackout` fell from 142 to 86 s, that of `long-fades` from 166 to 161 s, and the live p99 after a rejoin of 100 servers by a tenth. Those figures
+include the changes to replication between the two commits. `uplink` and `flapping-links` did not change. `headquarters` went from 41.6 to 42.6 s and `overload` from 84 to 89 s; most of that was
+also there with these steps switched off.
+
+**What remains.** On three seeds we computed when each message would have been shown if filtered ranges took no time: 14% sooner at p99. Each `Graft` that adds a server
+voids the ranges on their way, so one number was answered three times. An answer for the interest at the time of the request would avoid that, and was not built. The rest is detection, a round trip for each hop
+that turns around, and the backlog behind a cut that may be 80% full. The last two seeds have such cuts.
