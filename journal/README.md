@@ -16,7 +16,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | [catch-up.md](catch-up.md) | Returning after a cut |
 | [contacts.md](contacts.md) | Short contacts, urgent catch-up, and carrying messages for a camp that is away |
 | [repair.md](repair.md) | Relay death, the first minutes of a rejoin, and frames in flight at a disk loss |
-| [restarts.md](restarts.md) | The order of an origin's logs, and resuming the trees |
+| [restarts.md](restarts.md) | The order of an origin's logs, what a start costs, and resuming the trees |
 | [gaps.md](gaps.md) | When a message counts as lost |
 | [admission.md](admission.md) | How distant congestion becomes `busy` |
 | [hints.md](hints.md) | Presence and typing in spare airtime |

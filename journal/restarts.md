@@ -130,3 +130,6 @@ The aim was a core that is 2,000 lines smaller. The 15 commits that delete and r
 | Standard names (f0c8f03), wire version 7 with named timers (30a20c8), late frames (d36f141) | +367 |
 
 Narrow interfaces cost lines where the shared context had cost none, and the lineage records stayed.
+
+A second pass removed 103 more: the custom map of links (d286b13, -107) and a duplicated mechanism for references (85e4376, +4). It found no unused function, and deleted
+none of the five mechanisms measured above. The total is 921. The archive added 317 lines with its tests, and `Successor` 106.
