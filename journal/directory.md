@@ -73,6 +73,9 @@ overtaken its sender's invitation. That was wrong for this seed, but possible, s
 | A re-keyed server lacked a key | Its request was dropped when a removal overtook the answer | The answer waits for the next invitation |
 | A false gap, 2 seeds | The search followed a tree that was broken or slow | After 60 s an origin queries every neighbour. Doing so at once could fetch a whole history over a 100 bps link |
 
+Further campaigns found some of these. Shortly before a7d3a00, the 70,000 unseen seeds from 7,400,000 passed, and so did 30,000 of the directory test. With the added state,
+20,000 invite-only rooms take 29.5, 9.7 and 28.5 MB in one run of the benchmark below.
+
 Three checks asked for the impossible, and were narrowed. A signed room can apply an administrator's withdrawal only after the appointment, which another origin sends. It cannot apply
 a removal at all once every copy of that appointment is destroyed. And nobody can apply a leave whose recipients have all lost their keys.
 
