@@ -255,7 +255,7 @@ That campaign had 14 failures in 40,000 seeds, and 8 in 20,000 healthy ones. The
 | 5003248 | Only the first stripe has a header that names earlier logs, so a gap in another was passed at once. Its late copy made an older log `recovered` | A stripe's gap waits for that header |
 | 5005243, 5029479 | On a starved hub, probes are ten minutes apart. Two random losses made a server unreachable, and the reports caused further requests and losses for hours | A report needs an unresponsive link. The first version also withdrew reports during each silence, which seed 7100247 found |
 | 5009124 | On a radio with 55% random loss, each alternation reset the loss estimate. The series of requests was then too short, and sessions kept ending | The estimate stays if alternating did not help |
-| 6006455, 6006559, 6009149, healthy | One frame of 240 bytes at 100 bps outlasted the peer's series of requests | The verdict waits for the longest frame |
+| 6006455, 6006559, 6009149, 6104367, healthy | One frame of 240 bytes at 100 bps outlasted the peer's series of requests | The verdict waits for the longest frame |
 | 6018954, healthy | The peer's 100 bps modem spent 38 s on one frame of another link with twice the MTU | A round of that modem allows for one such frame |
 | 6005508, healthy | A `Fetch` of offered messages started the reduced share that is meant for a reconnection | Only messages from before the link came up count |
 | 6013010, healthy | Waits behind a radio added up to a 30 s queue on a saturated 100 bps link of the same 200 bps modem, whose rate was then cut | The first such queue is only drained |

@@ -105,7 +105,10 @@ impl Liveness {
         let may_be_queued = is_heard && path.peer_modem.is_some() || path.had_peer_queue(series.requested_at);
         let wait_s = if is_heard { HEARD_VERDICT_TIMEOUTS * timeout_s } else { 0.0 };
         let queue_s = if may_be_queued { MAX_RECEIVE_QUEUE_S } else { 0.0 };
-        let round_s = (timeout_s + path.get_longest_peer_round_s()).max(path.get_longest_peer_frame_wait_s());
+        // The peer may have begun its longest frame after one that crossed the first request.
+        let frame_wait_s = path.get_longest_peer_frame_wait_s();
+        let crossing_s = self.last_received_at.get_seconds_since(series.started_at).min(frame_wait_s);
+        let round_s = (timeout_s + path.get_longest_peer_round_s()).max(crossing_s + frame_wait_s);
         let round_end = series.started_at.add_seconds(round_s);
         let queue_end = series.requested_at.add_seconds(wait_s.max(queue_s));
         // At first the peer's shared modem is unknown, or is still gaining links because the peer has just started.

@@ -181,14 +181,25 @@ fn idle_link_sends_frame_within_each_keep_alive_interval() {
 #[test]
 fn peer_stays_responsive_for_the_airtime_of_its_longest_frame() {
     let config = LinkConfig { mtu_bytes: 240, frame_overhead_bytes: 0, ..make_config(100.0, 0) };
-    let path = PathEstimate::new(config, 100.0, f64::INFINITY, f64::INFINITY);
-    let (mut liveness, mut now) = (Liveness::new(Instant::default()), Instant::default());
-    liveness.record_control_batch();
-    while !liveness.is_verdict_pending() {
-        liveness.record_request(&path, 0, now, 0.5);
-        now = liveness.get_request_time(&path, Instant::NEVER, None);
+    let mut path = PathEstimate::new(config, 100.0, f64::INFINITY, f64::INFINITY);
+    // The peer's previous frame, which acknowledges nothing, arrives at the first request or at the second.
+    for previous_count in 0..2 {
+        let (mut liveness, mut now, mut frame_end) =
+            (Liveness::new(Instant::default()), Instant::default(), Instant::NEVER);
+        liveness.record_control_batch();
+        for request_count in 0.. {
+            if request_count == previous_count {
+                liveness.record_received_frame(&mut path, now, 0);
+                frame_end = now.add_seconds(path.get_peer_airtime_s(240));
+            }
+            liveness.record_request(&path, 0, now, 0.5);
+            now = liveness.get_request_time(&path, Instant::NEVER, None);
+            if liveness.is_verdict_pending() {
+                break;
+            }
+        }
+        assert!(now > frame_end, "previous_count={previous_count}: the verdict is at {now:?}");
     }
-    assert!(now > Instant::default().add_seconds(path.get_peer_airtime_s(240)), "the verdict is at {now:?}");
 }
 
 #[test]
