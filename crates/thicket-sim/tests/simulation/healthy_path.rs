@@ -222,4 +222,6 @@ fn moves_onto_half_duplex_links_form_no_loop() {
 #[test]
 fn fixed_healthy_fuzz_seeds_pass() {
     assert_seeds_pass(0..100, FuzzMode::Healthy);
+    // Headers of late names counted as the backlog of an outage.
+    assert_seeds_pass(6_101_637..6_101_638, FuzzMode::Healthy);
 }

@@ -300,7 +300,10 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let channel = self.subscriptions.get_channel(key.log);
         if let Some(message) = message {
             channel.in_flight.insert(sequences.end - 1..sequences.end);
-            writer.contents.catch_up_count += usize::from(!is_live && view.is_older_than_link(link, message, 0));
+            // A lineage record has no send time.
+            let is_backlog =
+                !is_live && message.kind != MessageKind::Lineage && view.is_older_than_link(link, message, 0);
+            writer.contents.catch_up_count += usize::from(is_backlog);
             *(if is_resend { &mut writer.contents.resent_count } else { &mut writer.contents.sent_count }) +=
                 u64::from(message.kind != MessageKind::Lineage);
         }
