@@ -48,13 +48,22 @@ pub(crate) fn lock_opening(data_directory: &Path) -> Result<File, OpenError> {
         .map_err(|cause| OpenError::from_io(data_directory, cause))
 }
 
+pub(crate) struct DirectoryLock(pub File);
+
+impl Drop for DirectoryLock {
+    /// Closing the file would not release the lock while a child process that is being spawned has a copy of the descriptor.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
 /// Creates `data_directory`, private to its owner, and locks it until the result is dropped or the process ends.
-pub(crate) fn lock_directory(data_directory: &Path) -> Result<File, OpenError> {
+pub(crate) fn lock_directory(data_directory: &Path) -> Result<DirectoryLock, OpenError> {
     let convert_error = |cause| OpenError::from_io(data_directory, cause);
     create_private_directory(data_directory).map_err(convert_error)?;
     let directory = File::open(data_directory).map_err(convert_error)?;
     match directory.try_lock() {
-        Ok(()) => Ok(directory),
+        Ok(()) => Ok(DirectoryLock(directory)),
         Err(TryLockError::WouldBlock) => Err(OpenError::Locked { path: data_directory.to_owned() }),
         Err(TryLockError::Error(cause)) => Err(convert_error(cause)),
     }
@@ -95,7 +104,10 @@ pub(crate) fn use_reserved_space<T>(data_directory: &Path, open: impl FnOnce() -
 /// Opens the database for writing. Creates it only if `data_directory` holds no part of an earlier one.
 ///
 /// Creating or upgrading the database needs the directory's lock, which this takes unless `directory_lock` is given.
-pub(crate) fn open_database(data_directory: &Path, directory_lock: Option<&File>) -> Result<Connection, OpenError> {
+pub(crate) fn open_database(
+    data_directory: &Path,
+    directory_lock: Option<&DirectoryLock>,
+) -> Result<Connection, OpenError> {
     let ensure_lock = || directory_lock.is_none().then(|| lock_directory(data_directory)).transpose();
     let path = data_directory.join(DATABASE_FILE_NAME);
     let convert_io_error = |cause| OpenError::from_io(&path, cause);
@@ -187,4 +199,19 @@ pub(crate) fn persist_file(file: NamedTempFile, path: &Path) -> Result<(), OpenE
         File::open(get_parent_directory(path))?.sync_all()
     };
     persist().map_err(|cause| OpenError::from_io(path, cause))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_is_released_although_a_copy_of_its_descriptor_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock = lock_directory(directory.path()).unwrap();
+        let _copy = lock.0.try_clone().unwrap();
+        assert!(matches!(lock_directory(directory.path()), Err(OpenError::Locked { .. })));
+        drop(lock);
+        assert!(lock_directory(directory.path()).is_ok());
+    }
 }

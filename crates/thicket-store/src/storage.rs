@@ -1,6 +1,5 @@
 //! The writing connection.
 
-use std::fs::File;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,7 +13,9 @@ use thicket_core::{
 };
 
 use crate::client::{accounts, room_requests, rooms};
-use crate::directory::{WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space};
+use crate::directory::{
+    DirectoryLock, WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space,
+};
 use crate::history::{OriginRanks, get_last_rank};
 use crate::identity::claim_database;
 use crate::repair::{ChangedRows, lost_messages};
@@ -47,7 +48,7 @@ pub struct SqliteStorage {
     epoch_tag: i64,
     origin_ranks: OriginRanks,
     /// Declared last, so that the lock is released after the connection closes.
-    _directory_lock: File,
+    _directory_lock: DirectoryLock,
 }
 
 impl SqliteStorage {

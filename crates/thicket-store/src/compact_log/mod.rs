@@ -72,7 +72,7 @@ pub fn set_log_format(data_directory: &Path, format: LogFormat) -> Result<bool, 
         } else {
             fs::remove_file(&log_path)?;
         }
-        directory_lock.sync_all()
+        directory_lock.0.sync_all()
     };
     convert_log().map(|()| true).map_err(|cause| OpenError::from_io(&log_path, cause))
 }
