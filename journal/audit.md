@@ -52,7 +52,7 @@ memory under overload; `catching_up` before a server's last disk loss or in a lo
 unsynced writes.
 
 Each section below describes the build that it audited. This introduction and its table are those of release 0.1.0. The
-[last section](#the-audit-after-release-010) is the latest, and [docs/verification.md](../docs/verification.md) has today's commands.
+[last section](#the-audit-of-c901d35) is the latest, and [docs/verification.md](../docs/verification.md) has today's commands.
 
 ## The first audit
 
@@ -788,3 +788,57 @@ The auditor also relaxed six checks, which nobody else has reviewed:
 | A gap for a copy behind a link with 30% loss and bit errors | About 1 in 15,000 seeds. Promise 4 permits it, and the check does not |
 | A hub with under 10 bps for each link never goes idle | About 1 in 5,000 seeds. Everything is delivered |
 | Coding 8 kB of random text takes 5 s, and so does decoding it on every server | `thicket codec measure`, on a loaded machine |
+
+## The audit of c901d35
+
+Another model that had written none of the code repeated the audit. It fixed defects 1, 3 and 4 itself, so those fixes have had no second reader.
+
+The audit had created every room before the first fault. One more user on each server now creates open, invite-only and direct rooms during the faults, some of them
+signed, and invites to them. Another client asks where urgent messages have arrived, and then asks each confirmed server. The 29 checks detect 71 inserted defects.
+
+### Runs
+
+Half of the runs had `--nets`, and most had `--load-seconds 120`. No run was repeated.
+
+| Build | Seeds | Runs | Passed | Only early frames | Other failures |
+|---|---|---|---|---|---|
+| Just before 3002439 | From 701 to 760 | 29 | 20 | 3 | Defects 1, 2, 3 (twice) and 4, and the equal ranks that 3002439 fixes |
+| adb7734, with the fixes of 1, 3 and 4 | 801 to 816 | 16 | 8 | 6 | Findings 5 and 8 |
+| e3b9258 | 901 to 912 | 12 | 4 | 7 | Finding 7 |
+| c901d35, at raised priority | 1001 to 1012 | 12 | 12 | 0 | None |
+
+At c901d35 all 19 cases and both overload runs pass too. Its 12 runs acknowledged 32,551 messages. Of those, 967 were destroyed with their origin's disk before any
+surviving disk had shown them. Findings 5, 7 and 8 each occurred once in 57 runs, so 12 clean runs do not show that they are gone.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | **A removed user read a later message,** through `GET /held` (seed 746). A session had the rooms of its request's start, and the data was read afterwards. Only the stream was guarded | Fixed in da9926f. A case makes it certain, by sending a search's body late |
+| 2 | **A removed user went on posting.** A restore carried the removal over and destroyed its record, so the user's server was never told (seed 750) | Fixed in 053543f |
+| 3 | `restore-rooms` restored nothing if the user had created a private room before the first contact (seeds 747 and 748) | Fixed in 2586de2 |
+| 4 | While `restore-rooms` was queued, the server reported the account as lost, and a peer refused direct messages for 180 s (seed 753) | Fixed in 2586de2 |
+| 5 | A wiped server lacked 15 old messages of an open room, since a user had joined it before the earlier join returned. The page had `has_earlier` (seed 806) | **Open,** and now a stated exception. A recovered join should lift the limit of the backfill |
+| 6 | On an overloaded machine, `check_budgets` sees early frames. In five such runs the largest burst was 2.0 frames on links, which promise 6 permits, and 2.28 on nets. The inferred cause is a stall between reading the clock and sending, plus a station's lead of a third of a frame | **Open,** and now a stated exception |
+| 7 | A message written just after its origin's wipe reached one server as `history`, so its rank was not raised, and it sorted before 16 older ones of that origin (seed 909) | **Open,** and now a stated exception. `check_order` still reports it |
+| 8 | After a rollback, a recovered leave overrode a join, and a send got 403 (seed 809) | As docs/rooms.md states. `check_refusals` accepts that only across a restart, and is unchanged |
+
+### Cases that were tried once
+
+They ran on the first build, and are not in the repository.
+
+| Case | Result |
+|---|---|
+| Six restores that alternate between two backups, after a password change, a disabled account and a removal | No access returned |
+| `thicket restore` killed at each rename, fsync and unlink, then a start or a second restore: 71 trials | No access returned |
+| A flipped bit in the root page of each of 28 tables | Each was repaired. No removed user, former member or new account got access, and no withdrawn text returned |
+| A non-member uses a private message's ID, in that room and in a room of their own, through 26 operations of both APIs | Nothing is revealed |
+| Two administrators remove each other during a cut, and both invite; both ends create one direct room | The states converge |
+| A key is replaced, with and without a wipe, in signed, private and direct rooms, on links and nets | Everything is delivered |
+| Both servers of a direct room are wiped at once, and then all six in turn | Everything returns |
+| An origin is wiped four times under load | Every message with `forwarded` returns |
+| A room is switched between `all` and `urgent` across a cut and a restore | No urgent message is missed |
+| Withdrawals, then wipes and a late invitation | No text returns. In signed rooms, some withdrawn messages do not return as placeholders either |
+| A new account has the name of one that was invited and had not yet answered when its disk was wiped | It can accept that invitation |
+
+Still not audited on real processes: retention, allowances, and private rooms of over 12 servers under faults. [Power loss](real-processes.md#power-cuts-on-four-machines) now is.

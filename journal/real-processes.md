@@ -79,3 +79,51 @@ ended at 412 s, inside the cold start, which takes a 100 bps camp about 1,100 s 
 
 The guess that 8 cores suffice came from the short run, and was wrong: the load average passed 200, and the report warned
 of it. The six hosts were about 40% busy, so the run needs about 10 cores, much of that in the kernel.
+
+## Nets, run-time rooms and fades
+
+The scenarios (seed 201) and the second checker came from the independent tool. Each ran once, in real time, on a 32-core AMD EPYC virtual machine
+that other work kept at a load average of 60 to 290. Neither checker found a violation, and nothing was refused. Times are in seconds.
+
+| Run | Build | Real p50 / p99 | Simulator | Largest memory | Writes a day: median, busiest | Emulator lag p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `nets`, 300 servers, 4,200 s | A | 31.5 / 119.9 | 31.7 / 119.2 | 27.8 MB | 0.32, 1.92 GB | 4.1 ms |
+| `new-rooms`, 300 servers, 4,200 s | A | 13.7 / 49.3 | 13.7 / 47.5 | 24.3 MB | 0.78, 1.94 GB | 4.4 ms |
+| `long-fades`, 60 servers, 4,200 s | A | 19.4 / 197 | 17.5 to 18.8 / 176 to 209 | 23.2 MB | 1.09, 2.69 GB | 3.9 ms |
+| `peak`, 300 servers, 1,900 s | e3b9258 | 13.3 / 35.3 | 13.3 / 35.6 | 23.6 MB | 0.70, 1.72 GB | 3.8 ms |
+
+Build A is main just before 3002439. Build B is adb7734 with the changes of 2586de2 and da9926f.
+
+- **`long-fades`** has six link seeds of one scenario in the simulator. The real p99 is within their range, and the real p50 is 3% above it.
+- **Writes** are `write_bytes` in `/proc/PID/io`, over the period with traffic, on ext4. Six servers of `long-fades` exceed the 2 GB that was set for `peak`.
+- **CPU.** The busiest server used 1.4 to 1.9% of a core over each run, so it misses the target of 1%.
+- **Priority.** `nice -n -10` did nothing for a cluster in a session of its own, because the kernel's autogroups share the cores by session. The group's
+  own priority was raised three minutes into the first runs, before any traffic.
+
+## Power cuts on four machines
+
+Build B ran `new-rooms` (seed 202, 300 servers, sends from 300 s to 1,000 s) on four 4-core AMD EPYC virtual machines, at a time scale of 2. One machine lost power
+at 501 s and all four at 821 s, for 34 s each time. Unsynced writes to the servers' disks were dropped. The clients' logs were on a disk that kept them,
+so the last acknowledgements could be checked.
+
+All 3,236 acknowledged messages were delivered, 301,394 deliveries in all, and neither checker found a violation, crossings and budgets included.
+After the second cut, no server reported a damaged or rolled-back disk.
+
+| | p50 / p99 / maximum |
+| --- | --- |
+| Real processes | 25.1 / 585 / 1,325 s |
+| The simulator, with such cuts at 480 s and 750 s | 25.4 / 660 / 1,352 s |
+
+That is far slower than `blackout` alone, and was not diagnosed. The emulator's lag had a p99 of 14 ms. The clients' was 1.4 s, so the report warned of overload;
+the likely cause is the 2.9 s that each relaunch took.
+
+## The planner's byte estimates
+
+The example federation with 1,200 bps to Jérémie, seed 201. The table has the estimate's error at the four metered senders.
+
+| Build | Busy hour | Each idle hour | Mean of five idle hours |
+| --- | --- | --- | --- |
+| A, in real time | +6%, -2%, +3%, +4% | 0%, 0%, +25%, +26% | |
+| c901d35, at time scales of 10 and 40 | +5%, 0%, +4%, +4% | 17 of 20 within 15%; -24% to +22% | -2%, -1%, +4%, -6% |
+
+An idle hour is now about 550 bytes, or 15 frames, so three frames more or fewer are 20%.
