@@ -99,6 +99,6 @@ so this review removed nothing from the core.
 233 variants of the federation file, its two spreadsheets, a staff list and a server's configuration were tried: other separators, line ends, encodings and title rows.
 One was misread silently: a Markdown fence around the list of camps becomes a camp with that name. It is not fixed, since `provision` prints each camp.
 
-`scripts/test` ran ten times on successive commits, at load averages of 75 to 250 on 32 cores, once confined to 2 of them. Nine runs passed. In the other, a restore found its
+`scripts/test` ran eleven times on successive commits, at load averages of 75 to 250 on 32 cores, once confined to 2 of them. Ten runs passed. In the other, a restore found its
 directory locked: another test thread was spawning a process, which held a copy of the lock's descriptor. The lock is now released explicitly.
 A second unreliable test, which those runs did not show, is in [relations.md](relations.md#a-preview-that-matrix-never-redacted).
