@@ -56,6 +56,9 @@ The two columns have different seeds, and so different hidden pairs. **The 60 s 
 the earlier run with 12 stations nobody replaced the dead coordinator in 11 minutes. In both later runs 48 transmissions
 collided, against none without a kill. I did not find the cause of either.
 
+After the takeover work in [radio-nets.md](radio-nets.md#hidden-stations), c901d35 has a p90 of 29 s with six stations and a kill. With twelve it has 70, 100 and
+47 s on seeds 301 to 303, so the 60 s are still missed in two of three runs. Only 7 to 18 transmissions now collide.
+
 ## Links that share a port
 
 A server cannot turn its own links into a net: in a star, an outstation has one link and does not know the other

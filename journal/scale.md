@@ -56,3 +56,58 @@ vector has doubled. Two ways to remove that were not built:
 - Eviction, with loading on demand. Session tables refer to logs by index, and the test for `recovered` follows lineage through all of
   an origin's logs, so an error would show messages out of order. Backfill and retention would load the logs again.
 - A packed form of about 80 bytes, which is still linear, and which every scan of the logs would have to handle.
+
+## The figures at 574a35f
+
+They have not been measured again. Complete logs have since moved to disk, so a start no longer adds to the heap for ever.
+
+### A week
+
+```sh
+thicket scenario generate week --nodes 50 --rate 1 --seed 12 --out week
+cargo run --release -p thicket-sim --example scale -- days week/scenario.json
+```
+
+This has a daily load cycle and about 1,000 faults. Seeds 12 and 13 have 50 servers, and seed 14 has 100. At commit `d1e2ccd`, none violated
+a promise or refused a send.
+
+| | Day 1 | Day 4 | Day 7 |
+|---|---|---|---|
+| Median server's heap, kB | 196 / 198 / 246 | 293 / 279 / 355 | 286 / 302 / 334 |
+| Largest heap, kB | 629 / 800 / 1,208 | 785 / 974 / 2,073 | 935 / 1,009 / 1,507 |
+| Control records a link, kB a day | 13 / 10 / 9 | 16 / 21 / 16 | 21 / 27 / 22 |
+| Crossings, millions a day | 0.8 / 0.8 / 1.8 | 1.4 / 1.0 / 2.8 | 2.1 / 1.8 / 4.0 |
+
+Control traffic grows with the crossings, because each wiped server fetches a longer history. Every start of any server also adds about
+200 bytes to every server's heap, permanently.
+
+### Growth
+
+```sh
+cargo run --release -p thicket-sim --example scale -- growth --nodes 1000 --seed 12
+```
+
+This simulates the built-in `peak` preset: a cold start and 70 minutes without traffic, 20 minutes at peak, and 10 more after the
+busiest relay is killed. The figures are from commit `36867d1`, and no run violated a promise.
+
+| Servers | 100 | 300 | 1,000 | 3,000, seed 12 |
+|---|---|---|---|---|
+| Messages/s | 5 | 5 | 17 | 50 |
+| Control records a link in the first 70 minutes, kB | 1.4 / 1.4 / 1.3 | 3.2 / 3.4 / 3.2 | 9.0 / 9.0 / 9.3 | 33.8 |
+| The same in 20 minutes at peak, kB | 0.3 / 0.2 / 0.2 | 0.2 / 0.3 / 0.2 | 0.8 / 1.6 / 1.0 | |
+| Median server's heap at the end, MB | 0.2 | 0.5 | 1.1 | |
+| Largest heap, MB | 1.0 / 1.2 / 1.0 | 2.0 / 1.8 / 1.9 | 7.0 / 6.1 / 5.9 | |
+| Cold start until half of all pairs are connected, s | 60 / 65 / 60 | 90 / 100 / 85 | 170 / 175 / 165 | 430 |
+| Until all are, s | 200 / 160 / 160 | 380 / 360 / 335 | 1,095 / 1,220 / 1,095 | 3,295 |
+| Repair time of the median affected server, s | 45 / 45 / 45 | 50 / 35 / 40 | 45 / 40 / 45 | |
+| Longest repair time, s | 265 / 110 / 125 | 225 / 570 / 115 | 535 / 270 / over 600 | |
+| p99 in the 5 minutes before the kill, s | 35 / 38 / 35 | 40 / 42 / 41 | 42 / 45 / 42 | |
+| Bystander p99 in the 5 minutes after it, s | 36 / 103 / 46 | 60 / 59 / 138 | 48 / 48 / 43 | |
+
+The heap is the protocol's state alone; a daemon adds its configuration, SQLite and the client API. Two servers are connected when one
+has stored the first record of the other's log. A server's repair time is the time for which any of the 16 trees lacks it.
+
+**Where the design ends.** Every server keeps a position in every other server's log, so control bytes, memory and the cold start grow
+linearly. A 100 bps link needs about 1.1 s for each server in the federation before its camp receives from all of them, and
+a busy relay needs about 6 kB. Thicket suits 1,000 servers. At 3,000 it still delivers, but a thin camp's cold start takes nearly an
+hour, and a daemon would exceed 32 MB.
