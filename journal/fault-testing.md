@@ -269,6 +269,7 @@ That campaign had 14 failures in 40,000 seeds, and 8 in 20,000 healthy ones. The
 | 7330479, 7359004 | An error of the check. Both ends lost their disks before a session had returned the spending, which promise 6 excludes | A peer's disk loss within 600 s counts. That exempts more |
 | 7405360 | An error of the check. A send during a pause counted as part of a snapshot from before it was saved | It is saved at its acknowledgement |
 | 6101637, healthy | Headers have no send time, so those of late names counted as the backlog of an outage, and started the reduced share | Headers do not count |
+| 20010848 | A hub had 22 links on a modem with 25 kB in two hours. The lag reports, congestion levels and queries that its backlog caused are paced to 83% of the allowance, but normal messages stop at 79%, so none was sent for 2 days | After a whole window of starvation, the paced frames also carry normal messages. The run then ends after 79 hours. Suppressing lag reports while paced failed alone (1,256 undelivered instead of 1,345). With the fix it gave 46 hours, but was omitted because it changes ordinary runs |
 
 Healthy seed 6105345 is open. It has a pause of 39 s toward a congested 100 bps modem. That is probably the pause before an overflow, which lies outside the bound but which the check does not allow.
 

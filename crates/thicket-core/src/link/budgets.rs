@@ -163,6 +163,7 @@ impl Links {
                 dial_at: times.dial_at.max(own.dial_at),
                 urgent_at: times.urgent_at.max(own.urgent_at).max(covered_at),
                 normal_at: times.normal_at.max(own.normal_at).max(covered_at),
+                piggyback_at: times.piggyback_at.max(own.piggyback_at).max(covered_at),
             };
         }
         times

@@ -219,7 +219,7 @@ impl Links {
         let allowed = self.get_allowance_times(link);
         let (link, modem) = self.split_link(link);
         let mut frame = link.begin_frame(now, modem.as_deref(), tree_count)?;
-        frame.is_urgent_only = now < allowed.normal_at;
+        frame.is_urgent_only = now < allowed.piggyback_at;
         if now < allowed.urgent_at {
             (frame.limit_bits, frame.target_bits) = (0, 0);
         }

@@ -42,6 +42,8 @@ pub struct AllowanceTimes {
     pub dial_at: Instant,
     pub urgent_at: Instant,
     pub normal_at: Instant,
+    /// From this time, which is at most `normal_at`, a frame that is sent anyway may carry normal messages.
+    pub piggyback_at: Instant,
 }
 
 /// What one session has told the peer about one budget.
@@ -91,6 +93,8 @@ pub struct Allowance {
     /// and starting them again can take all that the next window allows.
     upkeep_debt_bytes: f64,
     upkeep_bps: f64,
+    /// The last update at which `times.normal_at` had passed.
+    normal_allowed_at: Instant,
     times: AllowanceTimes,
 }
 
@@ -118,6 +122,7 @@ impl Allowance {
             paced_bps: f64::INFINITY,
             upkeep_debt_bytes: 0.0,
             upkeep_bps: f64::INFINITY,
+            normal_allowed_at: now,
             times: AllowanceTimes::default(),
         })
     }
@@ -267,20 +272,25 @@ impl Allowance {
         (self.paced_bps, self.upkeep_bps) =
             (get_lasting_bps(NORMAL_BUDGET_SHARE), get_lasting_bps(UPKEEP_BUDGET_SHARE));
         self.upkeep_debt_bytes = if is_paced { self.upkeep_debt_bytes } else { 0.0 };
+        if self.times.normal_at <= now {
+            self.normal_allowed_at = now;
+        }
         let excess_bits = 8.0 * (self.upkeep_debt_bytes - UPKEEP_BURST_SHARE * self.budget_bytes);
         let find_time =
             |share: f64| self.find_free_time(now, window_bytes + self.max_frame_bytes - share * self.budget_bytes);
         let get_margin_time = |share: f64| self.margin.get_refill_time(share * self.window_s).min(self.confirmed_at);
+        let upkeep_at =
+            if excess_bits > 0.0 { now.add_seconds(excess_bits / self.upkeep_bps) } else { Instant::default() };
+        let normal_at = find_time(NORMAL_BUDGET_SHARE).max(self.pacing.get_refill_time(0.0));
+        // `UPKEEP_BUDGET_SHARE` exceeds `NORMAL_BUDGET_SHARE`, so the records that a backlog causes can block it indefinitely.
+        let is_starved = now.get_seconds_since(self.normal_allowed_at) > self.window_s;
         self.times = AllowanceTimes {
             frame_at: find_time(FRAME_BUDGET_SHARE).max(get_margin_time(1.0)),
-            upkeep_at: if excess_bits > 0.0 {
-                now.add_seconds(excess_bits / self.upkeep_bps)
-            } else {
-                Instant::default()
-            },
+            upkeep_at,
             dial_at: get_margin_time(UNCONFIRMED_DIAL_SHARE),
             urgent_at: find_time(URGENT_BUDGET_SHARE),
-            normal_at: find_time(NORMAL_BUDGET_SHARE).max(self.pacing.get_refill_time(0.0)),
+            normal_at,
+            piggyback_at: if is_starved { normal_at.min(upkeep_at) } else { normal_at },
         };
     }
 
@@ -312,6 +322,25 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn normal_messages_are_piggybacked_after_one_window_of_starvation() {
+        let budget = Budget { bytes: 25_000, window: std::time::Duration::from_secs(7200) };
+        let mut now = Instant::default();
+        let mut allowance = Allowance::new(now, budget, 96, 512).unwrap();
+        allowance.confirm_ledger(now, true);
+        let mut offer_upkeep_until = |end_s: f64| {
+            while now < Instant::default().add_seconds(end_s) {
+                allowance.record_offer(now, 40);
+                now = now.add_seconds(1.0).max(allowance.times.upkeep_at).max(allowance.times.frame_at);
+            }
+            (now, allowance.get_times())
+        };
+        let (now, times) = offer_upkeep_until(3600.0);
+        assert!(now < times.normal_at && times.piggyback_at == times.normal_at);
+        let (now, times) = offer_upkeep_until(100_000.0);
+        assert!(now < times.normal_at && times.piggyback_at <= now);
+    }
 
     #[test]
     fn frames_of_one_announcement_do_not_cause_the_next() {
