@@ -90,9 +90,12 @@ that other work kept at a load average of 60 to 290. Neither checker found a vio
 | `nets`, 300 servers, 4,200 s | A | 31.5 / 119.9 | 31.7 / 119.2 | 27.8 MB | 0.32, 1.92 GB | 4.1 ms |
 | `new-rooms`, 300 servers, 4,200 s | A | 13.7 / 49.3 | 13.7 / 47.5 | 24.3 MB | 0.78, 1.94 GB | 4.4 ms |
 | `long-fades`, 60 servers, 4,200 s | A | 19.4 / 197 | 17.5 to 18.8 / 176 to 209 | 23.2 MB | 1.09, 2.69 GB | 3.9 ms |
+| `nets`, traced, with databases in memory | B | 31.7 / 115.5 | 31.7 / 119.6 | 27.9 MB | | 3.5 ms |
+| `new-rooms`, traced, with databases in memory | B | 13.7 / 46.7 | 13.7 / 47.3 | 24.5 MB | | 3.2 ms |
 | `peak`, 300 servers, 1,900 s | e3b9258 | 13.3 / 35.3 | 13.3 / 35.6 | 23.6 MB | 0.70, 1.72 GB | 3.8 ms |
 
-Build A is main just before 3002439. Build B is adb7734 with the changes of 2586de2 and da9926f.
+Build A is main just before 3002439. Build B is adb7734 with the changes of 2586de2 and da9926f. The second checker saw crossings and budgets
+only in the traced runs.
 
 - **`long-fades`** has six link seeds of one scenario in the simulator. The real p99 is within their range, and the real p50 is 3% above it.
 - **Writes** are `write_bytes` in `/proc/PID/io`, over the period with traffic, on ext4. Six servers of `long-fades` exceed the 2 GB that was set for `peak`.
