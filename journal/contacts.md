@@ -81,3 +81,12 @@ preset. The others have sends until 11,400 s and no new outage after 15,000 s, s
 | The order applies only from 20 minutes behind, with the changes to repair (kept) | 6,550, 5,037, 15,084, 8,046, 7,561, 10,416 |
 
 Ordering short backlogs too seemed to raise the worst server at 11 messages/s, from 384 to 452 s on five seeds. The target is still missed. On seeds 21 and 24, the links into the late islands are busy for the whole contact.
+
+## An open regression on contact windows
+
+At c901d35, seeds 301 to 303 have 10,635, 9,151 and 6,533 s, and seeds 201 to 203 have 6,777, 11,141 and 10,138 s, with 385 sends refused on 202. At fb48726 the
+latter three had 6,605, 6,611 and 6,554 s, and at 4422eec seed 301 had 6,592 s. At 044a4ab it had 11,866 s, so the cause probably precedes that commit.
+
+About half of the runs miss whichever of these is switched off, so none of them is the cause alone: catch-up in order of time, the narrower condition
+for the reduced initial share, the timeout of a steady link, the earlier silence of a busy parent, the new handling of absent servers' needs, and the order of the
+requests. Two to five seeds were run for each. A change in any of them can flip a seed, so a bisection needs about six seeds for each commit.

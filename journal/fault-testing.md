@@ -275,3 +275,14 @@ Healthy seed 6105345 is open. It has a pause of 39 s toward a congested 100 bps 
 
 Two of the first regression tests also passed without their fixes, and were replaced. Listing the seeds that need over 3 of the 6 hours to become idle finds
 more cases of that kind than failures alone do.
+
+## The campaign at c901d35
+
+| Mode | Seeds | From | Failures |
+|---|---|---|---|
+| Default | 29,400 | 20,000,000 | 20010848, undelivered, since fixed. 20012593 is not idle |
+| `--healthy` | 15,900 | 21,000,000 | 21002107 and 21011399 exceed the bound by 11 and 4 s. In 21008635 and 21012507 a working link counted as unresponsive, since fixed |
+| `--rooms` | 40,000 | 22,000,000 | None |
+| `--nets` | 14,700 | 23,000,000 | Ten are not idle. 23003419 and 23003611 keep a `missing_count`. In 23014207 a station never joined, since fixed. In 23012571 a room's record was still on its way after two days |
+
+In the last one a frame holds five symbols and 30% are lost, so the reserve of each repair leaves room for about one new symbol a turn. The other open failures were not traced.

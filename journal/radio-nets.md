@@ -85,6 +85,7 @@ The fuzzer and `nets` itself found these. Each left a message undelivered, or de
 - A restarted server waited for a parent before it dropped its saved subtree, in which that parent was.
 - Each child that entered restarted a long message, which then never ended on a net with 30% loss.
 - A coordinator with a small budget spent it on frames that were too short for the reply that it owed.
+- With a cycle of 137 s, a hidden station alternated between two relays for ever, since the one that it had left still advertised a child.
 
 A station that heard its only possible parent, but was not heard, asked to join in every cycle for ever, and filled up to 38% of the channel.
 After a second failure it now asks only in its heartbeats.

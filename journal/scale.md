@@ -111,3 +111,8 @@ has stored the first record of the other's log. A server's repair time is the ti
 linearly. A 100 bps link needs about 1.1 s for each server in the federation before its camp receives from all of them, and
 a busy relay needs about 6 kB. Thicket suits 1,000 servers. At 3,000 it still delivers, but a thin camp's cold start takes nearly an
 hour, and a daemon would exceed 32 MB.
+
+## Two untraced outliers at c901d35
+
+With 1,000 servers, the worst server has a p99 of 126, 2,131 and 186 s on seeds 301 to 303. The price of the load above a parent (3cdee8a) was not measured
+at its final value, and is the first suspect. On `rejoin` seed 301, the bystanders' worst window is 750 s, against 60 s at 574a35f. Seeds 302 and 303 have 81 and 64 s.

@@ -125,6 +125,10 @@ impl Router {
             {
                 0.0
             }
+            // A relay that this station has just left still looks as if it fed others, until its next turn.
+            (Some((current, parent)), Some((better, _))) if better.rank == current.rank && !better.is_coordinator => {
+                PARENT_CHANGE_DELAY_S.max(RELAY_CHANGE_CYCLES * stations[parent.net.0].election.get_cycle_s())
+            }
             (Some(_), _) => PARENT_CHANGE_DELAY_S,
             (None, _) if self.has_links && self.route.is_none() => LINKED_ATTACH_DELAY_S,
             // A station that has just started may hear others before the coordinator, and each of them would be a relay.

@@ -48,6 +48,8 @@ pub const PREEMPTION_CLASS_COUNT: u8 = 3;
 
 /// A better parent replaces a working one after it has been better for this long.
 pub const PARENT_CHANGE_DELAY_S: f64 = 60.0;
+/// A relay with an equal path also has to be better for this many cycles.
+pub const RELAY_CHANGE_CYCLES: f64 = 2.5;
 /// A server with links takes a parent on a net only after this long, since its trees are probably just being repaired.
 pub const LINKED_ATTACH_DELAY_S: f64 = 120.0;
 /// A join that is unanswered in this many turns makes the station prefer other parents for the time below.
