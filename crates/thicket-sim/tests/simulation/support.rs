@@ -198,7 +198,8 @@ pub fn assert_seeds_pass(seeds: Range<u64>, mode: FuzzMode) {
     let mut failures = Vec::new();
     let record_result =
         |seed, result: Result<(), _>| failures.extend(result.err().map(|error| format!("seed {seed}: {error}")));
-    run_seeds(seeds, mode, 2, Duration::MAX, record_result).unwrap();
+    let thread_count = (std::thread::available_parallelism().unwrap().get() / 4).max(2);
+    run_seeds(seeds, mode, thread_count, Duration::MAX, record_result).unwrap();
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
