@@ -1,0 +1,260 @@
+//! Directories that exchange messages without links or logs, in an order that each test chooses.
+
+use super::*;
+
+pub const SERVER_COUNT: u16 = 16;
+
+pub struct Server {
+    pub directory: Directory,
+    pub store: Box<Store<MemoryStorage>>,
+    pub private_key: Key,
+    pub incarnation: u32,
+    /// The indexes in [`Cluster::messages`] that this disk has.
+    pub received: BTreeSet<usize>,
+    /// The indexes that the logs have passed while they were not for this server.
+    pub skipped: BTreeSet<usize>,
+    pub subscriptions: BTreeSet<RoomId>,
+    pub shown: Vec<(Arc<Message>, Delivery)>,
+}
+
+pub struct Cluster {
+    pub now: Instant,
+    pub roster: Arc<Roster>,
+    pub servers: Vec<Server>,
+    /// Every message, in the order sent.
+    pub messages: Vec<Arc<Message>>,
+}
+
+pub fn get_user(address: &str) -> UserId {
+    let (name, server) = address.split_once('@').unwrap();
+    UserId { server: ServerId(server.parse().unwrap()), name: name.into() }
+}
+
+impl Cluster {
+    /// Each server has the accounts `amina` and `jean`.
+    pub fn new() -> Self {
+        let build_entry = |index| RosterServer {
+            public_key: derive_public_key(&[index as u8 + 1; 32]),
+            version: 0,
+            is_retired: false,
+        };
+        let roster = Arc::new(Roster { servers: (0..SERVER_COUNT).map(build_entry).collect(), ..Roster::default() });
+        let mut cluster = Self { now: Instant::default(), roster, servers: Vec::new(), messages: Vec::new() };
+        for index in 0..SERVER_COUNT {
+            let server = cluster.start_server(index.into(), [index as u8 + 1; 32], MemoryStorage::default());
+            cluster.servers.push(server);
+            ["amina", "jean"].iter().for_each(|name| cluster.set_account(&format!("{name}@{index}"), 1, false));
+        }
+        cluster
+    }
+
+    pub fn start_server(&self, index: usize, private_key: Key, storage: MemoryStorage) -> Server {
+        let federation = Arc::new(Federation::new(Vec::new(), 1, 1).unwrap());
+        let config = Config {
+            roster: self.roster.clone(),
+            accepts_any_user: false,
+            private_key,
+            ..crate::fuzzing::build_config(0, &federation)
+        };
+        let (config, mut store) =
+            (Config { server: ServerId(index as u16), ..config }, Box::new(Store { error: None, storage }));
+        let incarnation = self.servers.get(index).map_or(0, |previous| previous.incarnation + 1);
+        let rng = ChaCha12Rng::seed_from_u64((index as u64) << 32 | u64::from(incarnation));
+        let directory = Directory::load(self.now, &config, &mut *store, rng).unwrap();
+        let (received, skipped, subscriptions, shown) = Default::default();
+        Server { directory, store, private_key, incarnation, received, skipped, subscriptions, shown }
+    }
+
+    /// Starts server `index` on an empty disk that has only its accounts.
+    pub fn wipe_server(&mut self, index: usize) {
+        let mut storage = MemoryStorage::default();
+        storage.accounts = self.servers[index].store.storage.accounts.clone();
+        self.servers[index] = self.start_server(index, self.servers[index].private_key, storage);
+    }
+
+    pub fn replace_key_and_disk(&mut self, index: usize) {
+        let entry = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false };
+        self.edit_roster(|roster| roster.servers[index] = entry);
+        self.servers[index].private_key = [99; 32];
+        self.wipe_server(index);
+    }
+
+    pub fn set_account(&mut self, address: &str, id: u32, is_disabled: bool) {
+        let user = get_user(address);
+        let accounts = &mut self.servers[usize::from(user.server.0)].store.storage.accounts;
+        accounts.insert(user.name.to_string(), Account { id: AccountId(id), is_disabled, is_reclaiming: false });
+    }
+
+    pub fn edit_roster(&mut self, edit: impl FnOnce(&mut Roster)) {
+        edit(Arc::make_mut(&mut self.roster));
+        for index in 0..self.servers.len() {
+            let roster = self.roster.clone();
+            self.call_directory(index, |directory, now, store| directory.set_roster(now, store, roster));
+        }
+    }
+
+    pub fn call_directory<T>(
+        &mut self,
+        index: usize,
+        call: impl FnOnce(&mut Directory, Instant, &mut Store) -> T,
+    ) -> T {
+        let server = &mut self.servers[index];
+        let output = call(&mut server.directory, self.now, &mut *server.store);
+        while let Some(action) = self.servers[index].directory.poll_action() {
+            let server = &mut self.servers[index];
+            match action {
+                Action::Send(outgoing) => drop(self.append_message(index, outgoing)),
+                Action::Show(message, delivery) if message.kind == MessageKind::Text => {
+                    let is_new = server.store.storage.show_message(&message, delivery).unwrap();
+                    server.shown.extend(is_new.then_some((message, delivery)));
+                }
+                Action::Store { message, plaintext } => {
+                    server.store.storage.insert_message(&message).unwrap();
+                    server.directory.actions.push_front(Action::Show(plaintext, Delivery::History));
+                }
+                Action::SetSubscription { room, is_subscribed: true } => drop(server.subscriptions.insert(room)),
+                Action::SetSubscription { room, .. } => drop(server.subscriptions.remove(&room)),
+                Action::Backfill { origin, .. } => {
+                    server.skipped.retain(|&other| self.messages[other].id.log.origin != origin)
+                }
+                Action::Show(..) | Action::Report(_) | Action::Enclose { .. } => {}
+            }
+        }
+        output
+    }
+
+    pub fn append_message(&mut self, index: usize, outgoing: Outgoing) -> Arc<Message> {
+        let log = LogId { origin: ServerId(index as u16), incarnation: self.servers[index].incarnation };
+        let mut message =
+            outgoing.draft.clone().into_message(MessageId { log, sequence: self.messages.len() as u32 }, 0, 0);
+        self.servers[index].directory.finish_message(&outgoing, &mut message);
+        self.messages.push(Arc::new(message));
+        self.messages[self.messages.len() - 1].clone()
+    }
+
+    pub fn deliver_message(&mut self, index: usize, message_index: usize) {
+        let message = self.messages[message_index].clone();
+        self.servers[index].received.insert(message_index);
+        self.servers[index].store.storage.insert_message(&message).unwrap();
+        self.call_directory(index, |directory, now, store| {
+            directory.receive_message(now, store, &message, Delivery::InOrder)
+        });
+    }
+
+    pub fn is_missing(&self, index: usize, message_index: usize) -> bool {
+        let (server, id, message) = (&self.servers[index], ServerId(index as u16), &self.messages[message_index]);
+        let is_due = message.id.log.origin == id
+            || message.room == RoomId::FEDERATION
+            || message.addressing.recipients.contains(&id)
+            || server.subscriptions.contains(&message.room);
+        is_due && !server.received.contains(&message_index) && !server.skipped.contains(&message_index)
+    }
+
+    /// Lists the messages that are for server `index` and that it lacks.
+    pub fn list_missing(&self, index: usize) -> Vec<usize> {
+        (0..self.messages.len()).filter(|&other| self.is_missing(index, other)).collect()
+    }
+
+    /// Makes server `index` receive or skip each message of `origin` whose index is below `end`, in order.
+    pub fn pass_log(&mut self, index: usize, origin: ServerId, end: usize) {
+        for other in Vec::from_iter((0..end).filter(|&other| self.messages[other].id.log.origin == origin)) {
+            if self.is_missing(index, other) {
+                self.deliver_message(index, other);
+            } else {
+                self.servers[index].skipped.insert(other);
+            }
+        }
+    }
+
+    /// Delivers messages among `indexes`, and runs their timers, until nothing is left to do.
+    pub fn synchronize_servers(&mut self, indexes: &[usize]) {
+        loop {
+            let initial_count = self.messages.len();
+            for &index in indexes {
+                for message_index in self.list_missing(index) {
+                    if indexes.contains(&self.messages[message_index].id.log.origin.0.into()) {
+                        self.deliver_message(index, message_index);
+                    }
+                }
+            }
+            self.now = self.now.add_seconds(1000.0);
+            for &index in indexes {
+                self.call_directory(index, |directory, now, store| directory.handle_timeout(now, store, || false));
+            }
+            if self.messages.len() == initial_count {
+                return;
+            }
+        }
+    }
+
+    pub fn synchronize_all(&mut self) {
+        self.synchronize_servers(&Vec::from_iter(0..self.servers.len()));
+    }
+
+    pub fn commit_plan(
+        &mut self,
+        author: &str,
+        plan: impl FnOnce(&mut Directory, &mut Store, &Arc<str>) -> Result<Plan, RoomError>,
+    ) -> Result<RoomId, RoomError> {
+        let author = get_user(author);
+        self.call_directory(author.server.0.into(), |directory, now, store| {
+            let plan = plan(directory, store, &author.name)?;
+            let room = plan.get_room();
+            directory.commit_plan(now, store, plan);
+            Ok(room)
+        })
+    }
+
+    pub fn create_room(&mut self, author: &str, access: Access, invitees: &[&str]) -> RoomId {
+        let description = Description { name: "medical".to_owned(), access, is_urgent: false };
+        let invitees = invitees.iter().copied().map(get_user).collect();
+        self.commit_plan(author, |directory, store, name| {
+            directory.plan_creation(store, name, description, invitees, false)
+        })
+        .unwrap()
+    }
+
+    /// Returns an invite-only room of `amina@0` that `members` have joined.
+    pub fn create_joined_room(&mut self, members: &[&str]) -> RoomId {
+        let room = self.create_room("amina@0", Access::InviteOnly, members);
+        self.synchronize_all();
+        members.iter().for_each(|member| self.change_room(member, room, Change::Join).unwrap());
+        self.synchronize_all();
+        room
+    }
+
+    pub fn change_room(&mut self, author: &str, room: RoomId, change: Change) -> Result<(), RoomError> {
+        self.commit_plan(author, |directory, store, name| directory.plan_change(store, room, name, change)).map(drop)
+    }
+
+    pub fn send_payload(&mut self, author: &str, room: RoomId, payload: Payload) -> Result<Arc<Message>, RoomError> {
+        let (UserId { server, name: user }, kind) = (get_user(author), MessageKind::Text);
+        let draft = Draft { room, kind, priority: Priority::Normal, user, payload };
+        let outgoing = self.call_directory(server.0.into(), |directory, now, store| {
+            directory.check_draft(store, &draft)?.into_iter().for_each(|plan| directory.commit_plan(now, store, plan));
+            Ok::<_, RoomError>(directory.prepare_draft(now, store, draft))
+        })?;
+        Ok(self.append_message(server.0.into(), outgoing))
+    }
+
+    pub fn send_text(&mut self, author: &str, room: RoomId, text: &str) -> Result<Arc<Message>, RoomError> {
+        self.send_payload(author, room, text.as_bytes().to_vec().into())
+    }
+
+    pub fn get_room(&self, index: usize, room: RoomId) -> &Room {
+        self.servers[index].directory.get_table().get_room(room).unwrap()
+    }
+
+    pub fn get_membership(&self, index: usize, room: RoomId, user: &str) -> Option<Membership> {
+        self.get_room(index, room).get_membership(&get_user(user))
+    }
+
+    pub fn list_texts(&self, index: usize) -> Vec<&str> {
+        self.servers[index].shown.iter().map(|(message, _)| str::from_utf8(&message.payload.bytes).unwrap()).collect()
+    }
+
+    /// Returns whether server `index` could decrypt `message` if it got hold of it.
+    pub fn can_decrypt(&self, index: usize, message: &Arc<Message>) -> bool {
+        self.servers[index].directory.preview_message(message).is_some()
+    }
+}
