@@ -2,11 +2,14 @@
 
 use std::borrow::Cow;
 
+use anyhow::{Result, bail, ensure};
 use csv::{QuoteStyle, ReaderBuilder, StringRecord, Terminator, Trim, WriterBuilder};
 use serde::Deserialize;
 
 /// The header must be among the first rows.
 pub(crate) const MAX_TITLE_ROWS: usize = 20;
+/// The first cell of a row of totals, normalized by [`normalize_column`].
+const TOTAL_LABELS: [&str; 6] = ["total", "totals", "grand_total", "sum", "totaux", "totales"];
 /// Without it, Excel reads a file in the system's legacy encoding.
 pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 
@@ -14,13 +17,13 @@ pub(crate) struct Sheet {
     /// Normalized by [`normalize_column`].
     pub columns: Vec<String>,
     pub delimiter: u8,
-    /// The rows below the header, with trimmed cells.
+    /// The data rows below the header, with trimmed cells.
     pub records: Vec<StringRecord>,
 }
 
 impl Sheet {
     /// The header is the first row whose columns satisfy `is_header`, with the delimiter that gives it the most columns.
-    pub fn parse(text: &str, is_header: impl Fn(&[String]) -> bool) -> csv::Result<Option<Self>> {
+    pub fn parse(text: &str, is_header: impl Fn(&[String]) -> bool) -> Result<Option<Self>> {
         // Of equal candidates the last one wins, which is the comma.
         let candidates = [b'\t', b';', b','].into_iter().filter_map(|delimiter| {
             let mut builder = ReaderBuilder::new();
@@ -32,10 +35,46 @@ impl Sheet {
         });
         let best = candidates.max_by_key(|(columns, ..)| columns.len());
         best.map(|(columns, delimiter, records)| {
-            Ok(Self { columns, delimiter, records: records.collect::<Result<_, _>>()? })
+            let records = select_data_rows(&columns, records.collect::<Result<_, _>>()?)?;
+            Ok(Self { columns, delimiter, records })
         })
         .transpose()
     }
+}
+
+/// Removes empty rows, repeated headers and Markdown code fences from `records`. Fails on other rows that are not data.
+fn select_data_rows(columns: &[String], records: Vec<StringRecord>) -> Result<Vec<StringRecord>> {
+    let (mut rows, mut is_outside_fence) = (Vec::new(), false);
+    for record in records {
+        let (Some(first_cell), line) = (find_first_cell(&record), describe_line(&record)) else { continue };
+        if first_cell.starts_with("```") || first_cell.starts_with("~~~") {
+            is_outside_fence = !is_outside_fence;
+        } else if !record.iter().map(normalize_column).eq(columns.iter().cloned()) {
+            ensure!(
+                !is_outside_fence,
+                "{line}: {first_cell:?} follows the code fence that ends the table; delete one of them"
+            );
+            ensure!(
+                !first_cell.starts_with('|'),
+                "{line}: {first_cell:?} is a row of a Markdown table; save the table as CSV"
+            );
+            rows.push(record);
+        }
+    }
+    if let Some(last_row) = rows.last()
+        && let Some(label) = find_first_cell(last_row).filter(|cell| TOTAL_LABELS.contains(&&*normalize_column(cell)))
+    {
+        bail!(
+            "{}: {label:?} looks like a row of totals; delete it, or move it up if it is data",
+            describe_line(last_row)
+        );
+    }
+    Ok(rows)
+}
+
+/// Returns the first cell of `record` that is not empty.
+fn find_first_cell(record: &StringRecord) -> Option<&str> {
+    record.iter().find(|cell| !cell.is_empty())
 }
 
 /// Returns the context for an error in `record`.

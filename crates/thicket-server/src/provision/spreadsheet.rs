@@ -123,6 +123,8 @@ mod tests {
         for text in [
             "a,b,bps,loss,budget.bytes\n1,\"Jérémie, port\",1200,0.025,2000000",
             "Links,,\r\n\r\n A ,B,BPS,Loss,Budget.Bytes,Notes,\r\n1,\"Jérémie, port\",\"1,200\",2.5%,2E+06,new,\r\n,,,,,\r\n",
+            "The links:\n```csv\na;b;bps;loss;budget.bytes\n1;Jérémie, port;1200;0,025;2000000\n```\n\n",
+            "~~~\na;b;bps;loss;budget.bytes\n~~~\n~~~\nA;B;BPS;Loss;Budget.Bytes\n1;Jérémie, port;1200;0,025;2000000\n~~~",
             "sep=;\na;b;bps;loss;budget.bytes;modem\n1;Jérémie, port;1.200;0,025;2.000.000,00;",
             "a\tb\tbps\tloss\tbudget.bytes\n1\tJérémie, port\t1\u{202f}200\t2,5 %\t2,000,000",
         ] {
@@ -137,6 +139,9 @@ mod tests {
             ("a,b,bps\nx,y,300\nx,z,600.000", "line 3: bps is \"600.000\": '.' may be a decimal mark"),
             ("a,b\nx,y,300", "line 2: \"300\" is in column 3, which has no heading"),
             ("a,b,loss\nx,y,n/a", "line 2: loss is \"n/a\": expected a number"),
+            ("```\na,b\nx,y\n```\nRegards, Amina", "line 5: \"Regards\" follows the code fence"),
+            ("a,b,bps\nx,y,300\nTotal:,1,300\n,,", "line 3: \"Total:\" looks like a row of totals"),
+            ("| a,b |\n|---|\n| x,y |", "line 2: \"|---|\" is a row of a Markdown table"),
             ("a,b,bps,bps\nx,y,1,2", "two columns bps"),
         ] {
             let error = format!("{:#}", parse_links(text).unwrap_err());
