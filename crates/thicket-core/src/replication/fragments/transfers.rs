@@ -9,6 +9,7 @@ use crate::federation::Federation;
 use crate::log::LogIndex;
 use crate::message::{Message, MessageId, MessageKind, Priority};
 use crate::range_set::{OPEN_END, RangeSet};
+use crate::replication::tuning::PAUSED_TRANSFER_TIMEOUT_S;
 use crate::time::Instant;
 use crate::wire::bits::BitWriter;
 use crate::wire::item::{Body, Item, RoomCode, UserCode};
@@ -39,6 +40,11 @@ impl Transfer {
         }
     }
 
+    /// Returns whether the peer has long stopped requesting the message, and no fragment of it is in flight.
+    pub fn has_expired(&self, now: Instant) -> bool {
+        now.get_seconds_since(self.requested_at) > PAUSED_TRANSFER_TIMEOUT_S && self.unsent == self.unacknowledged
+    }
+
     /// Returns a key that sorts live, urgent and nearly finished transfers first.
     pub fn get_rank(&self) -> impl Ord + use<> {
         (!self.is_live, self.message.priority != Priority::Urgent, self.unsent.count_below(OPEN_END))
@@ -65,6 +71,15 @@ impl Transfers {
         self.peer_partials.retain(|(other, _)| *other != key);
         self.peer_partials.truncate(MAX_PARTIAL_MESSAGES);
         self.peer_partials.push_front((key, bytes));
+    }
+
+    /// Drops the transfers for which `is_kept` is false. Their acknowledged bytes are recorded, because a request that the peer
+    /// wrote before those arrived can start the transfer again, and has no `Partial`.
+    pub fn retain_transfers(&mut self, mut is_kept: impl FnMut(&mut Transfer) -> bool) {
+        for transfer in Vec::from_iter(self.unfinished.extract_if(.., |transfer| !is_kept(transfer))) {
+            let bytes = RangeSet::from(0..transfer.encoding.len() as u32).get_difference(&transfer.unacknowledged);
+            self.record_partial((transfer.log, transfer.message.id.sequence), bytes);
+        }
     }
 
     /// The encoding uses none of the session's indexes, so that a later session can resume it.
@@ -115,5 +130,28 @@ impl Transfers {
             transfer.unacknowledged.remove(bytes)
         }
         transfer.unacknowledged.is_empty().then(|| self.unfinished.remove(index).log)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Draft;
+
+    #[test]
+    fn expired_transfer_resumes_after_its_acknowledged_bytes() {
+        let (federation, mut transfers) = (Federation::new(Vec::new(), 1, 1).unwrap(), Transfers::default());
+        let message = Arc::new(Draft::from_lineage(vec![7; 200].into()).into_message(MessageId::MIN, 0, 0));
+        transfers.start_transfer(Instant::default(), &federation, 0, &message, true);
+        transfers.unfinished[0].unsent.remove(0..80);
+        let now = Instant::default().add_seconds(PAUSED_TRANSFER_TIMEOUT_S + 1.0);
+        for (bytes, is_lost, expected_count) in [(0..40, true, 1), (40..80, false, 0)] {
+            transfers.record_outcome(message.id, bytes, is_lost);
+            transfers.retain_transfers(|transfer| !transfer.has_expired(now));
+            assert_eq!(transfers.unfinished.len(), expected_count);
+        }
+        transfers.start_transfer(now, &federation, 0, &message, true);
+        let Transfer { unsent, encoding, .. } = &transfers.unfinished[0];
+        assert_eq!(Vec::from_iter(unsent.iter()), [0..40, 80..encoding.len() as u32]);
     }
 }

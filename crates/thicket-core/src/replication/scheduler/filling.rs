@@ -322,15 +322,13 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
     /// Returns the index and the stream of each transfer that the peer still requests, and drops the obsolete ones.
     fn list_active_transfers(&mut self) -> Vec<(usize, u32)> {
         let (mut active, mut index, now) = (Vec::new(), 0, self.view.now);
-        self.scheduler.transfers.unfinished.retain_mut(|transfer| {
+        self.scheduler.transfers.retain_transfers(|transfer| {
             let (channel, sequence) = (self.subscriptions.get_channel(transfer.log), transfer.message.id.sequence);
             let stream = channel.find_requesting_stream(self.view, sequence);
             if stream.is_some() {
                 transfer.requested_at = now;
             }
-            if channel.peer_holds.contains(sequence)
-                || now.get_seconds_since(transfer.requested_at) > PAUSED_TRANSFER_TIMEOUT_S
-            {
+            if channel.peer_holds.contains(sequence) || transfer.has_expired(now) {
                 channel.in_flight.remove(sequence..sequence + 1);
                 return false;
             }
