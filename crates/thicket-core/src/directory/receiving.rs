@@ -40,7 +40,7 @@ impl Directory {
     ) -> Result<(), Obstacle> {
         if !message.addressing.is_encrypted() {
             if message.kind == MessageKind::Directory {
-                return self.apply_unencrypted_record(now, store, message);
+                return self.apply_unencrypted_record(now, store, message, delivery);
             }
             let Some((plaintext, verdict)) = self.open_message(message) else { return Ok(()) };
             self.actions
@@ -220,10 +220,23 @@ impl Directory {
         room.local.outdated_servers.extend(missed_servers);
     }
 
-    fn apply_unencrypted_record(&mut self, now: Instant, store: &mut Store, message: &Message) -> Result<(), Obstacle> {
+    fn apply_unencrypted_record(
+        &mut self,
+        now: Instant,
+        store: &mut Store,
+        message: &Message,
+        delivery: Delivery,
+    ) -> Result<(), Obstacle> {
         let origin = message.id.log.origin;
         match Record::decode(&message.payload.bytes) {
             Some(Record::Public(id, state)) if id.is_created() || id.is_seeded() => {
+                // A fetch of history releases old records again.
+                if origin == self.server
+                    && delivery != Delivery::History
+                    && state.find_member(&UserId::from_server(origin)).is_some()
+                {
+                    self.handle_own_membership(now, store, id, message.id.log);
+                }
                 return self.apply_public_record(now, store, message, self.copy_room(id), &state);
             }
             Some(Record::KeyRequest { fingerprint, message: id }) if origin != self.server => {

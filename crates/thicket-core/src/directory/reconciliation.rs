@@ -5,10 +5,10 @@ use std::sync::Arc;
 use super::keys::PairwiseKeys;
 use super::marks::MarkKind;
 use super::persistence::{EntryKey, put_entry};
-use super::room::Subscription;
+use super::room::{Subscription, Truncation};
 use super::state::{Member, RoomState};
 use super::{Action, Directory, Room, Roster, UserId};
-use crate::message::{Priority, RoomId};
+use crate::message::{LogId, Priority, RoomId};
 use crate::storage::Store;
 use crate::time::Instant;
 
@@ -127,7 +127,7 @@ impl Directory {
         let is_large = !room.is_seeded() && room.state.list_known_servers().len() > MAX_ADDRESSED_SERVERS;
         let is_open = room.get_description().is_some() && !is_private;
         room.local.has_history &= is_present;
-        room.local.truncated_depth.take_if(|_| !is_present);
+        room.local.truncation.take_if(|_| !is_present);
         let is_needed = if room.is_seeded() {
             let founding_rooms = self.federation.get_configured_rooms(self.server);
             is_present && !founding_rooms.is_some_and(|rooms| rooms.contains_urgent(room.id))
@@ -165,9 +165,10 @@ impl Directory {
         if !is_first_request && !room.local.has_skipped_messages {
             return;
         }
-        let is_limited = !is_private && (is_requested || is_seeded);
+        // A roster update that arrives during a recovery may be one that the lost disk had.
+        let is_limited = !is_private && if is_seeded { !self.is_recovering() } else { is_requested };
         let first_depth = if is_limited { RECENT_HISTORY_COUNT.div_ceil(origins.len()) as u32 } else { u32::MAX };
-        let previous_depth = room.local.truncated_depth.take_if(|_| is_first_request);
+        let previous_depth = room.local.truncation.take_if(|_| is_first_request).map(|previous| previous.depth);
         let depth = previous_depth.map_or(first_depth, |depth| depth.saturating_mul(HISTORY_GROWTH_FACTOR));
         origins.retain(|origin| !subscription.backfilled_origins.contains(origin));
         self.actions.extend(origins.iter().map(|&origin| Action::Backfill { room: room.id, origin, depth }));
@@ -178,20 +179,33 @@ impl Directory {
     }
 
     /// Reports that an [`Action::Backfill`] of `depth` does not reach the start of its origin's logs.
-    pub fn mark_history_truncated(&mut self, store: &mut Store, id: RoomId, depth: u32) {
+    pub fn mark_history_truncated(&mut self, store: &mut Store, id: RoomId, depth: u32, own_log: LogId) {
         let (mut room, previous) = (self.copy_room(id), self.table.get_room(id).cloned());
-        room.local.truncated_depth = Some(depth);
+        room.local.truncation = Some(Truncation { depth, own_log });
         self.store_room(store, room, previous);
     }
 
     /// Does nothing unless the room [has earlier messages](Room::has_earlier_messages).
     pub fn fetch_earlier_messages(&mut self, now: Instant, store: &mut Store, id: RoomId) {
         if self.table.get_room(id).is_some_and(|room| room.has_earlier_messages()) {
-            let mut room = self.copy_room(id);
-            room.local.has_history = false;
-            room.local.subscription.iter_mut().for_each(|subscription| subscription.backfilled_origins.clear());
-            self.save_room(now, store, room);
+            self.repeat_history_request(now, store, self.copy_room(id));
         }
+    }
+
+    /// Handles a join or leave of room `id` in this server's `log`. If a disk loss has kept that record back until after
+    /// another join, the server may have had more of the room's history than that join fetched, so it fetches all.
+    pub(super) fn handle_own_membership(&mut self, now: Instant, store: &mut Store, id: RoomId, log: LogId) {
+        let mut room = self.copy_room(id);
+        if let Some(truncation) = room.local.truncation.as_mut().filter(|truncation| truncation.own_log != log) {
+            truncation.depth = u32::MAX;
+            self.repeat_history_request(now, store, room);
+        }
+    }
+
+    fn repeat_history_request(&mut self, now: Instant, store: &mut Store, mut room: Room) {
+        room.local.has_history = false;
+        room.local.subscription.iter_mut().for_each(|subscription| subscription.backfilled_origins.clear());
+        self.save_room(now, store, room);
     }
 
     pub(super) fn schedule_history_check(&mut self, now: Instant, room: &Room) {

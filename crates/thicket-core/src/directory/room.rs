@@ -9,13 +9,22 @@ use super::keys::RoomKey;
 use super::marks::MarkKind;
 use super::state::{Member, RoomState};
 use super::{Access, AccountId, Description, Membership, Role, RoomSeed, UserId};
-use crate::message::{RoomId, ServerId};
+use crate::message::{LogId, RoomId, ServerId};
 
 /// How a server gets the messages that name the room instead of their recipients.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Subscription {
     /// The origins whose earlier messages have been requested.
     pub backfilled_origins: Vec<ServerId>,
+}
+
+/// The limit of a fetch of a room's earlier messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Truncation {
+    /// The number of sequence numbers that were examined in each log.
+    pub depth: u32,
+    /// This server's current log at the time, which has the record of the join.
+    pub own_log: LogId,
 }
 
 /// What a server records about a room for itself.
@@ -38,8 +47,8 @@ pub(super) struct LocalState {
     pub has_legacy_messages: bool,
     /// Whether this server has fetched the room's earlier messages since it joined.
     pub has_history: bool,
-    /// The depth of that fetch in each origin's logs, if it left out older messages.
-    pub truncated_depth: Option<u32>,
+    /// Set if that fetch left out older messages.
+    pub truncation: Option<Truncation>,
     /// Whether each new state is compared with the next server's, and whether the present one has yet to be.
     pub is_compared: bool,
     pub is_comparison_due: bool,
@@ -81,7 +90,7 @@ impl Room {
 
     /// Returns whether other servers may have messages from before the part that this server has fetched.
     pub fn has_earlier_messages(&self) -> bool {
-        self.local.truncated_depth.is_some()
+        self.local.truncation.is_some()
     }
 
     /// Returns the origins whose earlier messages this server has requested. The requests may be complete.

@@ -469,3 +469,20 @@ fn key_request_is_answered_although_its_server_is_removed_and_invited_meanwhile(
     cluster.synchronize_servers(&[1, 2]);
     assert_eq!(cluster.list_texts(1), ["own key"]);
 }
+
+#[test]
+fn recovering_server_fetches_the_whole_history_of_a_room_from_a_roster_update() {
+    let mut cluster = Cluster::new();
+    cluster.call_directory(1, |directory, _, store| directory.handle_rollback(store));
+    let seed = RoomSeed {
+        id: RoomId::from_seed_index(0),
+        description: Description { name: "water".to_owned(), access: Access::Open, is_urgent: false },
+        servers: [ServerId(0), ServerId(1)].into(),
+        administrators: BTreeSet::new(),
+        is_restricted: false,
+        is_signed: false,
+        administering_servers: BTreeSet::new(),
+    };
+    cluster.edit_roster(|roster| roster.rooms.push(Arc::new(seed)));
+    assert_eq!([0, 1].map(|index| cluster.servers[index].backfill_depth), [1000, u32::MAX]);
+}

@@ -130,7 +130,8 @@ impl Engine {
                 }
                 Action::Backfill { room, origin, depth } => {
                     if self.logs.start_backfill(store, origin, depth) {
-                        self.directory.mark_history_truncated(store, room, depth);
+                        let own_log = self.logs[self.logs.get_current()].id;
+                        self.directory.mark_history_truncated(store, room, depth, own_log);
                     }
                 }
             }

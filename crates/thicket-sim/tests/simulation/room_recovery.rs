@@ -57,6 +57,36 @@ fn server_that_joins_gets_history_beyond_gap() {
 }
 
 #[test]
+fn join_fetches_the_whole_history_only_if_an_earlier_membership_returns_from_a_lost_disk() {
+    for was_member in [true, false] {
+        let mut scenario = build_network(20_000, [(0, 1), (0, 2), (1, 2)]);
+        // Only node 2 stores the join of node 1, and it is cut off until node 1 has lost its disk and joined again.
+        let [join_s, wipe_s, rejoin_s, heal_s] = [2000.0, 4000.0, 7000.0, 8000.0].map(|delay_s| START_S + delay_s);
+        scenario.add_cut(join_s - 600.0, wipe_s - join_s + 600.0, 0);
+        scenario.add_cut(join_s - 600.0, heal_s - join_s + 600.0, 1);
+        scenario.add_cut(wipe_s, heal_s - wipe_s, 2);
+        scenario.add_node_fault(wipe_s, Some(10.0), 1, NodeFault::Wipe);
+        scenario.add_node_fault(rejoin_s + 500.0, Some(10.0), 1, NodeFault::Kill);
+        (0..1100).for_each(|index| scenario.add_message(START_S + f64::from(index), 0, "a"));
+        let mut simulator = start_simulator(&scenario);
+        run_until_second(&mut simulator, START_S - 200.0);
+        let room = create_room(&mut simulator, Access::Open, &[]).unwrap();
+        let entry = TimelineEntry::Message(send_room_text(&mut simulator, 0, room), Delivery::History);
+        let is_shown = |simulator: &Simulator| simulator.get_disk(1).contents.get_timeline().contains(&entry);
+        run_until_second(&mut simulator, join_s);
+        if was_member {
+            join_room(&mut simulator, 1, room);
+        }
+        run_until_second(&mut simulator, rejoin_s);
+        join_room(&mut simulator, 1, room);
+        run_until_second(&mut simulator, heal_s);
+        assert!(!is_shown(&simulator), "was_member={was_member}");
+        run_until_second(&mut simulator, heal_s + 3600.0);
+        assert_eq!(is_shown(&simulator), was_member);
+    }
+}
+
+#[test]
 fn history_fetch_that_waits_for_destroyed_message_continues_once_it_is_a_gap() {
     for is_retired in [false, true] {
         let mut scenario = build_network(1200, [(0, 1), (1, 2), (1, 3)]);

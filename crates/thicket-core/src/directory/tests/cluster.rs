@@ -14,6 +14,8 @@ pub struct Server {
     /// The indexes that the logs have passed while they were not for this server.
     pub skipped: BTreeSet<usize>,
     pub subscriptions: BTreeSet<RoomId>,
+    /// The depth of the last [`Action::Backfill`].
+    pub backfill_depth: u32,
     pub shown: Vec<(Arc<Message>, Delivery)>,
 }
 
@@ -61,8 +63,8 @@ impl Cluster {
         let incarnation = self.servers.get(index).map_or(0, |previous| previous.incarnation + 1);
         let rng = ChaCha12Rng::seed_from_u64((index as u64) << 32 | u64::from(incarnation));
         let directory = Directory::load(self.now, &config, &mut *store, rng).unwrap();
-        let (received, skipped, subscriptions, shown) = Default::default();
-        Server { directory, store, private_key, incarnation, received, skipped, subscriptions, shown }
+        let (received, skipped, subscriptions, backfill_depth, shown) = Default::default();
+        Server { directory, store, private_key, incarnation, received, skipped, subscriptions, backfill_depth, shown }
     }
 
     /// Starts server `index` on an empty disk that has only its accounts.
@@ -114,7 +116,8 @@ impl Cluster {
                 }
                 Action::SetSubscription { room, is_subscribed: true } => drop(server.subscriptions.insert(room)),
                 Action::SetSubscription { room, .. } => drop(server.subscriptions.remove(&room)),
-                Action::Backfill { origin, .. } => {
+                Action::Backfill { origin, depth, .. } => {
+                    server.backfill_depth = depth;
                     server.skipped.retain(|&other| self.messages[other].id.log.origin != origin)
                 }
                 Action::Show(..) | Action::Report(_) | Action::Enclose { .. } => {}
