@@ -46,8 +46,8 @@ pub use message::*;
 pub use node::Node;
 pub use status::*;
 pub use storage::{
-    AcknowledgementState, MemoryStorage, Order, Relation, StateEntry, Storage, StorageError, StoredAcknowledgement,
-    TimelineEntry, is_log_state_key,
+    AcknowledgementState, MemoryStorage, Order, Relation, SendOrder, StateEntry, Storage, StorageError,
+    StoredAcknowledgement, TimelineEntry, is_log_state_key,
 };
 pub use time::Instant;
 pub use tree::plan_layout;

@@ -1,12 +1,11 @@
 //! A room's history: its timeline rows in causal order.
 
-use std::collections::HashMap;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use rusqlite::{Connection, OptionalExtension, Result, Row, params};
-use thicket_core::{Delivery, Message, RANK_ORIGIN_SHIFT, RoomId, ServerId};
+use rusqlite::{Connection, Result, Row, params};
+use thicket_core::RoomId;
 
 use crate::timeline::{Cursor, ParseCursorError, clamp_integer};
 
@@ -78,7 +77,8 @@ pub struct HistoryQuery {
     pub is_newest_first: bool,
 }
 
-/// Returns the keys of the first `limit` rows that match `query`. Reads only the index.
+/// Returns the keys of the first `limit` rows that match `query`, as they were before the row at `query.positions.end`
+/// arrived. Reads only indexes.
 pub fn list_keys(connection: &Connection, query: &HistoryQuery, limit: usize) -> Result<Vec<OrderKey>> {
     let HistoryQuery { room, positions, keys: Range { start, end }, is_newest_first } = query;
     // SQLite cannot seek to a pair (rank, position), so the rank at which reading starts is a query of its own.
@@ -92,19 +92,35 @@ pub fn list_keys(connection: &Connection, query: &HistoryQuery, limit: usize) ->
         ("rank = ?2 AND ?3 NOT NULL", first_rank..first_rank, first_positions),
         ("rank >= ?2 AND rank < ?3", other_ranks, positions.clone()),
     ];
-    let mut keys = Vec::new();
+    let replaced_keys = list_replaced_keys(connection, *room, positions)?;
+    let (mut keys, read_limit) = (Vec::new(), limit.saturating_add(replaced_keys.len()));
     for (condition, ranks, positions) in parts {
         let mut statement = connection.prepare_cached(&format!(
             "SELECT rank, position FROM timeline INDEXED BY timeline_by_rank
              WHERE room = ?1 AND {condition} AND position >= ?4 AND position < ?5 ORDER BY rank {order}, position {order}"
         ))?;
         let [a, b, c, d] = [ranks.start, ranks.end, positions.start, positions.end].map(clamp_integer);
-        for key in statement.query_map([room.0 as i64, a, b, c, d], OrderKey::decode)?.take(limit - keys.len()) {
+        for key in statement.query_map([room.0 as i64, a, b, c, d], OrderKey::decode)?.take(read_limit - keys.len()) {
             keys.push(key?);
         }
     }
+    keys.retain(|key| replaced_keys.binary_search_by_key(&key.position, |replaced| replaced.position).is_err());
+    keys.extend(replaced_keys);
     keys.retain(|key| query.keys.contains(key));
+    keys.sort_by(|a, b| if *is_newest_first { b.cmp(a) } else { a.cmp(b) });
+    keys.truncate(limit);
     Ok(keys)
+}
+
+/// Returns the former keys of the rows in `positions` that later rows have raised, in ascending order of position.
+fn list_replaced_keys(connection: &Connection, room: RoomId, positions: &Range<u64>) -> Result<Vec<OrderKey>> {
+    let mut statement = connection.prepare_cached(
+        "SELECT min(rank), position FROM replaced_ranks INDEXED BY replaced_ranks_by_cause
+         WHERE room = ?1 AND cause_position >= ?3 AND position >= ?2 AND position < ?3
+         GROUP BY position ORDER BY position",
+    )?;
+    let [start, end] = [positions.start, positions.end].map(clamp_integer);
+    statement.query_map([room.0 as i64, start, end], OrderKey::decode)?.collect()
 }
 
 /// Returns the key in `room` of the gap at `position`. A gap has no room, and so no rank, of its own.
@@ -135,40 +151,19 @@ pub(crate) fn get_last_rank(connection: &Connection, room: RoomId) -> Result<i64
     statement.query_row([room.0 as i64], |row| row.get(0))
 }
 
-/// A cache of each origin's highest rank in each room, among the messages shown in order. Any other may be newer than those
-/// that are shown after it.
-///
-/// A server that has lost its disk may write before it has its history back, with a clock below that of its own earlier
-/// messages. Every server that shows such a message raises its rank, so that the history keeps the origin's send order.
-#[derive(Default)]
-pub(crate) struct OriginRanks(HashMap<(RoomId, ServerId), u64>);
-
-impl OriginRanks {
-    const CAPACITY: usize = 1 << 14;
-
-    /// Returns the rank of the timeline row for `message`.
-    pub fn assign_rank(&mut self, connection: &Connection, message: &Message, delivery: Delivery) -> Result<u64> {
-        let (key, own_rank) = ((message.room, message.id.log.origin), message.get_rank());
-        if own_rank == 0 || delivery != Delivery::InOrder {
-            return Ok(own_rank);
-        }
-        let rank = match self.0.get(&key) {
-            Some(&rank) => rank.max(own_rank),
-            None => connection
-                .prepare_cached(
-                    "SELECT rank FROM timeline WHERE room = ? AND rank > ? AND rank >> ? & 65535 = ? AND delivery = 0
-                     ORDER BY rank DESC",
-                )?
-                .query_row(params![message.room.0 as i64, own_rank as i64, RANK_ORIGIN_SHIFT, key.1.0], |row| {
-                    row.get::<_, i64>(0)
-                })
-                .optional()?
-                .map_or(own_rank, |rank| rank as u64),
-        };
-        if self.0.len() >= Self::CAPACITY {
-            self.0.clear();
-        }
-        self.0.insert(key, rank);
-        Ok(rank)
+/// Gives the row with `key` a higher `rank` because of the new row at `cause_position`.
+pub(crate) fn raise_rank(
+    connection: &Connection,
+    room: RoomId,
+    key: OrderKey,
+    rank: u64,
+    cause_position: u64,
+) -> Result<()> {
+    let [old_rank, position, rank, cause_position] = [key.rank, key.position, rank, cause_position].map(clamp_integer);
+    connection.prepare_cached("UPDATE timeline SET rank = ? WHERE position = ?")?.execute([rank, position])?;
+    if position < cause_position {
+        let sql = "INSERT OR REPLACE INTO replaced_ranks VALUES (?, ?, ?, ?)";
+        connection.prepare_cached(sql)?.execute([position, cause_position, room.0 as i64, old_rank])?;
     }
+    Ok(())
 }

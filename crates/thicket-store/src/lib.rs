@@ -11,6 +11,7 @@ mod error;
 pub mod history;
 mod identity;
 mod integrity;
+mod origin_ranks;
 mod reader;
 pub mod recovery;
 pub mod relations;

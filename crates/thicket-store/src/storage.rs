@@ -9,15 +9,16 @@ use rusqlite::{Connection, params};
 use thicket_core::directory::Account;
 use thicket_core::{
     AcknowledgementState, Delivery, Gap, LogId, Message, MessageId, MessageKind, Order, Priority, Relation, RoomId,
-    ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
+    SendOrder, ServerId, StateEntry, Storage, StorageError, StoredAcknowledgement,
 };
 
 use crate::client::{accounts, room_requests, rooms};
 use crate::directory::{
     DirectoryLock, WRITE_LOCK_TIMEOUT, lock_directory, lock_opening, open_database, use_reserved_space,
 };
-use crate::history::{OriginRanks, get_last_rank};
+use crate::history::get_last_rank;
 use crate::identity::claim_database;
+use crate::origin_ranks::OriginRanks;
 use crate::repair::{ChangedRows, lost_messages};
 use crate::replacement::remove_unfinished_copy;
 use crate::rows::{
@@ -353,6 +354,20 @@ impl Storage for SqliteStorage {
             record_epoch(connection, position, epoch_tag)?;
             Ok(true)
         });
+        self.origin_ranks = origin_ranks;
+        result
+    }
+
+    fn needs_send_order(&mut self, message: &Message, delivery: Delivery) -> Result<bool, StorageError> {
+        let mut origin_ranks = std::mem::take(&mut self.origin_ranks);
+        let result = self.read(|connection| origin_ranks.needs_send_order(connection, message, delivery));
+        self.origin_ranks = origin_ranks;
+        result
+    }
+
+    fn apply_send_order(&mut self, message: &Message, order: &SendOrder) -> Result<(), StorageError> {
+        let mut origin_ranks = std::mem::take(&mut self.origin_ranks);
+        let result = self.write(|connection| origin_ranks.apply_send_order(connection, message, order));
         self.origin_ranks = origin_ranks;
         result
     }

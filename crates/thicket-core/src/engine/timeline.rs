@@ -40,6 +40,10 @@ impl Engine {
     pub(super) fn show_message(&mut self, now: Instant, store: &mut Store, message: Arc<Message>, delivery: Delivery) {
         let Some(message) = self.apply_released_message(store, message) else { return };
         let is_new = store.run_operation(|storage| storage.show_message(&message, delivery));
+        if is_new && store.run_operation(|storage| storage.needs_send_order(&message, delivery)) {
+            let order = self.logs.get_send_order(store, message.id.log);
+            store.run_operation(|storage| storage.apply_send_order(&message, order));
+        }
         // After a repair, the timeline may have a message whose acknowledgements were lost.
         if message.kind.is_acknowledgement() && (is_new || message.kind != MessageKind::ACKNOWLEDGEMENT_QUERY) {
             self.receive_acknowledgement(now, store, &message);

@@ -16,6 +16,10 @@ fn read_archived_log(store: &mut Store, id: LogId) -> Option<ArchivedLog> {
     store.read_archived_logs(id..=id).pop().map(|(_, archived)| archived)
 }
 
+pub(super) fn read_origin_logs(store: &mut Store, origin: ServerId) -> Vec<(LogId, ArchivedLog)> {
+    store.read_archived_logs(LogId { origin, incarnation: 0 }..=LogId { origin, incarnation: u32::MAX })
+}
+
 impl Log {
     /// Returns whether this node has nothing left to request, show, announce or offer of the log.
     fn is_complete(&self) -> bool {
@@ -48,8 +52,7 @@ impl Logs {
 
     /// Loads the archived logs of `origin` that have messages which have not expired.
     pub(super) fn load_unexpired_logs(&mut self, store: &mut Store, origin: ServerId) {
-        let ids = LogId { origin, incarnation: 0 }..=LogId { origin, incarnation: u32::MAX };
-        for (id, archived) in store.read_archived_logs::<ArchivedLog>(ids) {
+        for (id, archived) in read_origin_logs(store, origin) {
             if self.find_log(id).is_none() && archived.0.expired_end < archived.0.known_end {
                 self.restore_archived_log(store, id, archived);
             }

@@ -10,6 +10,7 @@ mod gaps;
 mod ordering;
 mod origin;
 mod persistence;
+mod send_order;
 #[cfg(test)]
 mod tests;
 
@@ -28,7 +29,7 @@ use crate::federation::Federation;
 use crate::message::{LogId, Message, MessageId, MessageKind, RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::room_set::RoomSet;
-use crate::storage::Store;
+use crate::storage::{SendOrder, Store};
 use crate::wire::descriptor::{LogDescriptor, Placement};
 use crate::wire::lineage::{LineageEntry, decode_lineage};
 
@@ -164,6 +165,8 @@ pub struct Logs {
     unsaved: Vec<LogIndex>,
     /// Caches the digest of the subtree's rooms, by tree.
     room_digests: FxHashMap<usize, (Arc<RoomSet>, [u8; 8])>,
+    /// Caches the last result of [`Self::get_send_order`].
+    send_order: Option<(LogId, SendOrder)>,
 }
 
 fn push_unless_last(indexes: &mut Vec<LogIndex>, index: LogIndex) {
@@ -314,6 +317,7 @@ impl Logs {
     }
 
     fn apply_lineage(&mut self, store: &mut Store, index: LogIndex, message: &Message) {
+        self.send_order = None;
         let state = self.edit_state(index);
         state.last_lineage_sequence = state.last_lineage_sequence.max(message.id.sequence);
         // The entries become ready in reverse, so that the first one advances first.
@@ -380,8 +384,12 @@ impl Logs {
             if let Some(rooms) = get_absent_rooms(log.get_tree(&self.federation, 0)) {
                 log.coverage.remove_covered(&mut log.absent_needs, rooms);
             }
-            // A requester may be waiting for what was forgotten, which then has to be requested again.
-            self.changed.extend(log.coverage.compact(log.state.shown_end, &log.state.gaps).then_some(index));
+            // A requester may be waiting for what was forgotten, which then has to be requested again. Its answer must not
+            // be deferred any longer, or each compaction would repeat that request.
+            if log.coverage.compact(log.state.shown_end, &log.state.gaps) {
+                log.aged_end = log.aged_end.max(log.state.shown_end);
+                self.changed.push(index);
+            }
         }
     }
 

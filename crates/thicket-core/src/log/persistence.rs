@@ -53,6 +53,7 @@ impl Logs {
             lost_headers: Default::default(),
             changed: Vec::new(),
             unsaved: Vec::new(),
+            send_order: None,
             room_digests: Default::default(),
         };
         logs.writer.last_header_incarnation = stored.get_value(StateKey::LastHeaderIncarnation)?.flatten();

@@ -391,3 +391,51 @@ fn lost_header_is_passed_although_the_record_that_names_its_log_was_recovered_la
     }
     assert_eq!(reader.logs.count_missing(), 0);
 }
+
+#[test]
+fn send_order_covers_archived_logs_stripes_and_logs_whose_header_has_not_arrived() {
+    let (mut run, mut messages) = run_starts(2);
+    run.logs.change_placement(&mut run.store, Placement { last_stripe: 2, ..Placement::default() }, || 20);
+    messages.extend((3..8).flat_map(|number| run.send_text(number)));
+    let mut reader = Run::start_reader();
+    reader.add_logs(&run);
+    let mut run = Run::start(ORIGIN, 10, run.copy_disk());
+    messages.extend(run.send_text(8));
+    reader.receive_messages(&messages);
+    reader.copy_disk();
+    reader.logs.archive_logs(&mut reader.store);
+    let mut reader = Run::start(READER, 2, reader.copy_disk());
+    assert_eq!(reader.logs.find_log(messages[0].id.log), None);
+
+    messages.extend(Run::start(ORIGIN, 5, run.copy_disk()).send_text(9));
+    messages.retain(|message| message.kind == MessageKind::Text);
+    for reference in &messages {
+        let order = reader.logs.get_send_order(&mut reader.store, reference.id.log);
+        for message in &messages {
+            let expected = message.payload.bytes.cmp(&reference.payload.bytes);
+            assert_eq!(
+                order.compare_message(message.id, reference.id),
+                expected,
+                "{} and {}",
+                message.id,
+                reference.id
+            );
+        }
+    }
+}
+
+#[test]
+fn filtered_ranges_become_due_when_compaction_forgets_their_coverage() {
+    let (mut reader, (_, messages)) = (Run::start_reader(), run_four_texts());
+    reader.receive_messages(&messages);
+    let (index, own_rooms) = (reader.find_origin_log(1), reader.logs.own_rooms.clone());
+    for (sequences, expected) in [(5..10, 0), (10..50, 50)] {
+        for sequence in sequences {
+            let rooms = if sequence % 2 == 0 { &own_rooms } else { RoomSet::get_universal() };
+            reader.logs.add_coverage(index, sequence..sequence + 1, rooms);
+        }
+        reader.write_timeline();
+        reader.logs.compact_coverage(|_| None);
+        assert_eq!(reader.logs[index].aged_end, expected);
+    }
+}

@@ -4,6 +4,7 @@ mod account;
 mod latched;
 mod memory;
 mod relations;
+mod send_order;
 mod state;
 mod undo_map;
 
@@ -14,6 +15,7 @@ pub use account::{ACCOUNT_ID_BITS, Account, AccountId};
 pub(crate) use latched::Store;
 pub use memory::{MemoryStorage, TimelineEntry};
 pub use relations::{AcknowledgementState, Order, Relation, StoredAcknowledgement};
+pub use send_order::SendOrder;
 pub use state::is_log_state_key;
 pub(crate) use state::{StateKey, StoredState, describe_damage};
 
@@ -65,6 +67,17 @@ pub trait Storage {
     ///
     /// If the stored message is encrypted, `message` is its plaintext. [`Self::read_messages`] still returns the former.
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError>;
+
+    /// Returns whether `message`, which has just been shown, needs [`Self::apply_send_order`]. The default is for a store that
+    /// keeps only the order of arrival.
+    fn needs_send_order(&mut self, _message: &Message, _delivery: Delivery) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
+    /// Sorts `message` among those of its origin in its room's history. Its log is the reference of `order`.
+    fn apply_send_order(&mut self, _message: &Message, _order: &SendOrder) -> Result<(), StorageError> {
+        Ok(())
+    }
 
     /// Returns the highest [rank](Message::get_rank) that has been shown in `room`, also of a deleted message, or 0.
     fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError>;

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use thicket_core::{Draft, MessageKind, Priority, RoomId};
+use thicket_store::{UnsentPolicy, create_backup, restore_backup};
 
 use crate::client::*;
 use crate::federation::{build_chain, start_chain, start_chain_servers};
@@ -96,6 +97,44 @@ async fn message_sent_from_an_empty_disk_stays_after_the_earlier_ones_of_its_cam
     let _relay = deployment.start_server("relay").await;
     wait_for_message_count(&jean, "operations", 4).await;
     assert_eq!(list_history(&jean, "operations").await, ["first", "second", "third", "fourth"]);
+}
+
+#[tokio::test]
+async fn fetched_history_has_a_message_from_a_restored_disk_after_the_earlier_ones_of_its_camp() {
+    let deployment = Deployment::new(&build_chain(""));
+    let [hq, relay, field] = start_chain(&deployment).await;
+    let [amina, omar, jean] =
+        [(&hq, "amina"), (&relay, "omar"), (&field, "jean")].map(|(server, name)| Client::add_user(server, name));
+    amina.call_api("POST /v1/rooms", json!({"name": "water", "access": "open"})).await;
+    let join_room = async |client: &Client| {
+        client.wait_for_reply("/v1/rooms", |reply| list_strings(&reply["rooms"], "/name").contains(&"water")).await;
+        client.call_api("POST /v1/rooms/water/join", json!({})).await;
+    };
+    join_room(&omar).await;
+    let (data_directory, backup_path) = (deployment.load_config("hq").data_directory, deployment.get_path("hq.db"));
+    create_backup(&data_directory, &backup_path).unwrap();
+    // Each change from `omar` to `amina` advances the room's clock.
+    let bodies = ["first", "second", "third", "fourth", "fifth"];
+    for (index, client) in [&omar, &amina, &omar, &amina].into_iter().enumerate() {
+        client.send_text("water", bodies[index]).await;
+        for reader in [&amina, &omar] {
+            wait_for_message_count(reader, "water", index + 1).await;
+        }
+    }
+    for server in [hq, relay] {
+        server.stop().await.unwrap();
+    }
+    restore_backup(&backup_path, &data_directory, &deployment.load_identity("hq"), UnsentPolicy::Discard).unwrap();
+    let hq = deployment.start_server("hq").await;
+    let amina = Client::new(&hq, &amina.token);
+    amina.send_text("water", bodies[4]).await;
+    amina.send_text("operations", "restored").await;
+    let _relay = deployment.start_server("relay").await;
+    wait_for_message_count(&jean, "operations", 2).await;
+
+    join_room(&jean).await;
+    wait_for_message_count(&jean, "water", bodies.len()).await;
+    assert_eq!(list_history(&jean, "water").await, bodies);
 }
 
 #[tokio::test]

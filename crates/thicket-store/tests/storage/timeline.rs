@@ -1,6 +1,7 @@
 //! Timeline queries and cursors.
 
-use thicket_core::Gap;
+use thicket_core::{Gap, SendOrder};
+use thicket_store::history::{HistoryQuery, OrderKey, list_keys};
 use thicket_store::timeline::{Cursor, GAP_ROOM, get_cursor, is_cursor_valid};
 use thicket_store::{create_backup, restore_backup};
 
@@ -60,5 +61,66 @@ fn only_messages_shown_in_order_raise_the_rank_of_later_ones() {
         storage.commit().unwrap();
         let rows = read_committed_timeline(&storage);
         assert_eq!(rows[1].rank >= rows[0].rank, is_raised, "first_delivery={first_delivery:?}");
+    }
+}
+
+/// Shows `message` as the engine does. Of the logs with incarnations 0 to 2, the lower one is the older.
+fn show_in_send_order(storage: &mut SqliteStorage, message: &Arc<Message>, delivery: Delivery) {
+    let log = message.id.log;
+    let other_logs = (0..3).map(|incarnation| (LogId { incarnation, ..log }, incarnation.cmp(&log.incarnation)));
+    let order = SendOrder { stripes: vec![log], other_logs: other_logs.collect(), unlisted_logs: None };
+    storage.insert_message(message).unwrap();
+    assert!(storage.show_message(message, delivery).unwrap());
+    if storage.needs_send_order(message, delivery).unwrap() {
+        storage.apply_send_order(message, &order).unwrap();
+    }
+}
+
+/// Pages backward through the rows of `room` below `end_position`, one at a time. Returns their keys, oldest first.
+fn page_history(storage: &mut SqliteStorage, room: RoomId, end_position: u64) -> Vec<OrderKey> {
+    let keys = OrderKey::default()..OrderKey::MAX;
+    let (mut query, mut history) =
+        (HistoryQuery { room, positions: 0..end_position, keys, is_newest_first: true }, Vec::new());
+    while let [key] = storage.read(|connection| list_keys(connection, &query, 1)).unwrap()[..] {
+        query.keys.end = key;
+        history.insert(0, key);
+    }
+    history
+}
+
+#[test]
+fn history_keeps_send_order_across_disk_losses_in_every_order_of_arrival() {
+    // In send order. Each disk loss sets the clock back.
+    let messages = [(0, 1, 4), (0, 2, 9), (1, 1, 1), (1, 2, 1), (1, 3, 9), (2, 1, 5)].map(
+        |(incarnation, sequence, room_clock)| {
+            let id = MessageId { log: LogId { incarnation, ..LOG }, sequence };
+            Arc::new(Message { id, room_clock, ..Message::clone(&create_message(2)) })
+        },
+    );
+    let (_directory, mut storage) = create_storage();
+    for (permutation, has_live_messages) in (0..720).flat_map(|permutation| [(permutation, false), (permutation, true)])
+    {
+        let (mut remaining, mut code) = (Vec::from_iter(0..messages.len()), permutation);
+        let (mut arrivals, mut histories) = (Vec::new(), Vec::new());
+        for count in (1..=messages.len()).rev() {
+            let index = remaining.remove(code % count);
+            code /= count;
+            let is_live = has_live_messages && index % 2 == 0 && arrivals.iter().all(|&other| other < index);
+            show_in_send_order(
+                &mut storage,
+                &messages[index],
+                if is_live { Delivery::InOrder } else { Delivery::History },
+            );
+            arrivals.push(index);
+            let history = page_history(&mut storage, messages[0].room, u64::MAX);
+            let actual = Vec::from_iter(history.iter().map(|key| arrivals[key.position as usize - 1]));
+            assert!(actual.len() == arrivals.len() && actual.is_sorted(), "arrivals={arrivals:?} history={actual:?}");
+            histories.push(history);
+        }
+        for expected in histories {
+            let actual = page_history(&mut storage, messages[0].room, expected.len() as u64 + 1);
+            assert_eq!(actual, expected, "later arrivals changed the keys for a cursor: arrivals={arrivals:?}");
+        }
+        storage.roll_back();
     }
 }

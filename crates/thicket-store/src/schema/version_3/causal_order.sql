@@ -11,3 +11,17 @@ CREATE TRIGGER last_rank_deleted AFTER DELETE ON timeline
 WHEN old.rank > 0 AND NOT EXISTS (SELECT 1 FROM timeline WHERE room = old.room AND rank >= old.rank) BEGIN
     INSERT INTO deleted_ranks VALUES (old.room, old.rank) ON CONFLICT DO UPDATE SET rank = max(rank, old.rank);
 END;
+
+-- The rank that the row at `position` had until an older message of its origin arrived at `cause_position`. A client that
+-- was paging through the history at that time would otherwise miss the row, or get it twice.
+CREATE TABLE replaced_ranks (
+    position INTEGER NOT NULL,
+    cause_position INTEGER NOT NULL,
+    room INTEGER NOT NULL,
+    rank INTEGER NOT NULL,
+    PRIMARY KEY (position, cause_position)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX replaced_ranks_by_cause ON replaced_ranks (room, cause_position, rank);
+CREATE TRIGGER raised_row_deleted AFTER DELETE ON timeline BEGIN
+    DELETE FROM replaced_ranks WHERE position = old.position;
+END;

@@ -1,0 +1,135 @@
+//! Keeps each origin's messages in send order in a room's history.
+//!
+//! A server that has lost its disk may write before it has its history back, with a clock below that of its own earlier
+//! messages. Every server that shows such a message raises its rank above theirs, whichever of them it shows first.
+//! Messages that are marked as recovered take no part.
+
+use std::cmp::Ordering;
+use std::collections::HashMap;
+use std::ops::{Range, RangeInclusive};
+
+use rusqlite::{Connection, Result, params};
+use thicket_core::{
+    Delivery, LogId, Message, MessageId, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, RoomId, SendOrder, ServerId,
+};
+
+use crate::history::OrderKey;
+use crate::rows::{decode_delivery, decode_log, encode_delivery};
+use crate::timeline::clamp_integer;
+
+struct RankedRow {
+    key: OrderKey,
+    id: MessageId,
+    delivery: Delivery,
+}
+
+/// Lists the rows of the room and origin of `message` that have a rank in `ranks`, in ascending order of key.
+fn list_rows(connection: &Connection, message: &Message, ranks: Range<u64>) -> Result<Vec<RankedRow>> {
+    let mut statement = connection.prepare_cached(
+        "SELECT rank, position, log, sequence, delivery FROM timeline INDEXED BY timeline_by_rank
+         CROSS JOIN messages ON messages.id = message
+         WHERE timeline.room = ? AND rank >= ? AND rank < ? AND rank >> ? & 65535 = ? AND delivery IN (?, ?)
+         AND room_clock > 0 ORDER BY rank, position",
+    )?;
+    let [start, end] = [ranks.start, ranks.end].map(clamp_integer);
+    let [in_order, history] = [Delivery::InOrder, Delivery::History].map(encode_delivery);
+    let (room, origin) = (message.room.0 as i64, message.id.log.origin.0);
+    let rows = statement.query_map(params![room, start, end, RANK_ORIGIN_SHIFT, origin, in_order, history], |row| {
+        let id = MessageId { log: decode_log(row.get(2)?), sequence: row.get(3)? };
+        Ok(RankedRow { key: OrderKey::decode(row)?, id, delivery: decode_delivery(row, 4)? })
+    })?;
+    rows.collect()
+}
+
+/// Returns the lowest rank with the clock of `message`.
+fn get_clock_start(message: &Message) -> u64 {
+    u64::from(message.room_clock) << RANK_CLOCK_SHIFT
+}
+
+/// Describes the rows of one origin in one room that have a rank of at least `start`.
+struct RankSummary {
+    start: u64,
+    max_in_order_rank: u64,
+    max_history_rank: u64,
+    log_ranks: HashMap<LogId, RangeInclusive<u64>>,
+}
+
+impl RankSummary {
+    fn record_row(&mut self, rank: u64, log: LogId, delivery: Delivery) {
+        let max_rank =
+            if delivery == Delivery::InOrder { &mut self.max_in_order_rank } else { &mut self.max_history_rank };
+        *max_rank = rank.max(*max_rank);
+        let ranks = self.log_ranks.entry(log).or_insert(rank..=rank);
+        *ranks = rank.min(*ranks.start())..=rank.max(*ranks.end());
+    }
+}
+
+/// A cache, so that a message whose clock agrees with its origin's send order needs no query.
+#[derive(Default)]
+pub(crate) struct OriginRanks(HashMap<(RoomId, ServerId), RankSummary>);
+
+impl OriginRanks {
+    const CAPACITY: usize = 1 << 14;
+
+    /// Returns a summary for the room and origin of `message` that includes the ranks from `start` on.
+    fn load_summary(&mut self, connection: &Connection, message: &Message, start: u64) -> Result<&mut RankSummary> {
+        if self.0.len() >= Self::CAPACITY {
+            self.0.clear();
+        }
+        let empty =
+            RankSummary { start: u64::MAX, max_in_order_rank: 0, max_history_rank: 0, log_ranks: HashMap::new() };
+        let summary = self.0.entry((message.room, message.id.log.origin)).or_insert(empty);
+        if start < summary.start {
+            for row in list_rows(connection, message, start..summary.start)? {
+                summary.record_row(row.key.rank, row.id.log, row.delivery);
+            }
+            summary.start = start;
+        }
+        Ok(summary)
+    }
+
+    /// Returns the rank of the new timeline row for `message`. Messages that are shown in order need no [`SendOrder`] among them.
+    pub fn assign_rank(&mut self, connection: &Connection, message: &Message, delivery: Delivery) -> Result<u64> {
+        let own_rank = message.get_rank();
+        if own_rank == 0 || delivery == Delivery::Recovered {
+            return Ok(own_rank);
+        }
+        let summary = self.load_summary(connection, message, get_clock_start(message))?;
+        let rank = if delivery == Delivery::InOrder { own_rank.max(summary.max_in_order_rank) } else { own_rank };
+        summary.record_row(rank, message.id.log, delivery);
+        Ok(rank)
+    }
+
+    pub fn needs_send_order(&mut self, connection: &Connection, message: &Message, delivery: Delivery) -> Result<bool> {
+        let start = get_clock_start(message);
+        Ok(start > 0
+            && delivery != Delivery::Recovered
+            && self.load_summary(connection, message, start)?.max_history_rank >= message.get_rank())
+    }
+
+    /// Raises the row of `message` above those of its origin's older messages, and those of newer ones above it.
+    pub fn apply_send_order(&mut self, connection: &Connection, message: &Message, order: &SendOrder) -> Result<()> {
+        let (clock_start, summary) = (get_clock_start(message), self.load_summary(connection, message, 0)?);
+        // The clocks of one log rise, so only another log can cause a conflict.
+        let conflicts = summary.log_ranks.iter().filter_map(|(&log, ranks)| match order.compare_log(log) {
+            Ordering::Less if *ranks.end() >= clock_start => Some(clock_start),
+            Ordering::Greater if *ranks.start() <= message.get_rank() => Some(clock_start.min(*ranks.start())),
+            _ => None,
+        });
+        let Some(start) = conflicts.min() else { return Ok(()) };
+        let rows = list_rows(connection, message, start..u64::MAX)?;
+        let select_rows =
+            |ordering| rows.iter().filter(move |row| order.compare_message(row.id, message.id) == ordering);
+        let Some(own_row) = rows.iter().find(|row| row.id == message.id) else { return Ok(()) };
+        let mut previous = select_rows(Ordering::Less).next_back().map(|row| row.key).unwrap_or_default();
+        for &RankedRow { key, .. } in [own_row].into_iter().chain(select_rows(Ordering::Greater)) {
+            let rank = key.rank.max(previous.rank + u64::from(key.position < previous.position));
+            if rank > key.rank {
+                self.0.remove(&(message.room, message.id.log.origin));
+                crate::history::raise_rank(connection, message.room, key, rank, own_row.key.position)?;
+            }
+            previous = OrderKey { rank, ..key };
+        }
+        Ok(())
+    }
+}
