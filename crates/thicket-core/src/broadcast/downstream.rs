@@ -287,6 +287,8 @@ impl Downstream {
             if self.sent_queries.get(&log).is_none_or(is_due) {
                 self.sent_queries.insert(log, (sequences.clone(), view.now));
                 let log = LogReference::Full(view.logs[log].id, view.logs[log].get_descriptor());
+                let is_replaced = |item: &NetItem| matches!(item, NetItem::Query { log: other, .. } if *other == log);
+                self.outgoing.requests_to_send.retain(|item| !is_replaced(item));
                 self.outgoing.requests_to_send.push_back(NetItem::Query { log, sequences });
             }
         }

@@ -22,6 +22,8 @@ struct Expected {
     /// The numbers below `live_end` that later ones have overtaken.
     overtaken: RangeSet,
     requested: RangeSet,
+    /// The end of the highest requested range that was not open.
+    requested_end: u32,
 }
 
 #[derive(Default)]
@@ -80,6 +82,10 @@ impl Incoming {
         if let Some(expected) = expected {
             unrequested.subtract(&expected.overtaken);
             unrequested.subtract(&expected.requested);
+            // An open request does not end the deferral.
+            let unmentioned =
+                expected.known_end.max(expected.requested_end).min(log.state.known_end)..log.state.known_end;
+            unrequested.union_with(&needs.get_intersection(&unmentioned.into()));
         }
         unrequested
     }
@@ -88,6 +94,8 @@ impl Incoming {
     pub fn record_request(&mut self, log: &Log, sequences: &RangeSet) -> LogReference {
         let expected = self.logs.entry(log.id).or_default();
         expected.requested.union_with(sequences);
+        let ends = sequences.iter().map(|range| range.end).filter(|&end| end != OPEN_END);
+        expected.requested_end = ends.fold(expected.requested_end, u32::max);
         match expected.is_named {
             true => LogReference::Short(log.id.origin, log.id.incarnation as u8),
             false => LogReference::Full(log.id, log.get_descriptor()),

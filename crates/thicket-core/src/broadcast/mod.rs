@@ -193,9 +193,12 @@ impl Broadcaster {
                 if upstream.supplies_origin(view.logs[log].id.origin) {
                     let live = upstream.outgoing.live.get(&log).map(|live| live.unresolved.clone());
                     let requested = upstream.outgoing.find_requested(log).map(|(sequences, _)| sequences);
+                    // A search does not pass a query on toward the origin.
+                    let queried = upstream.queries.get(&log).map(|(sequences, _)| sequences.clone());
                     needs.extend(
                         live.into_iter()
                             .chain(requested)
+                            .chain(queried)
                             .map(|sequences| (sequences, RoomSet::get_universal().clone())),
                     );
                 }

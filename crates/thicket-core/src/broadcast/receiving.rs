@@ -161,7 +161,10 @@ impl Broadcaster {
         self.catch_up_at = is_own_request.then_some(view.now).or(self.catch_up_at);
         let Some(incoming) = self.get_incoming(stream, station) else { return };
         incoming.record_answer(log, sequences.clone(), is_live, is_own_request);
-        let upstream = self.nets[stream.net.0].upstream.as_mut().filter(|_| !is_from_child);
+        let mut upstream = self.nets[stream.net.0].upstream.as_mut().filter(|_| !is_from_child);
+        if is_live && let Some((upstream, index)) = upstream.as_mut().zip(view.logs.find_log(log)) {
+            upstream.handle_live_answer(index, sequences.clone());
+        }
         let rooms = match &upstream {
             Some(upstream) => upstream.find_answered_rooms(log.origin, is_live).filter(|_| is_live || is_own_request),
             None => Some(RoomSet::get_universal().clone()),

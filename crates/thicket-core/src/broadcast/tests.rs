@@ -210,3 +210,59 @@ fn child_trusts_answers_only_for_rooms_of_every_subscription_that_parent_may_hav
     assert_eq!(list_rooms(&upstream, 2, true), None);
     assert_eq!(list_rooms(&upstream, 2, false), Some([true, true]));
 }
+
+#[test]
+fn open_request_does_not_keep_receiver_from_requesting_numbers_that_sender_defers() {
+    let (mut stream, mut incoming) = (Stream::new(1), Incoming::default());
+    let needs = RangeSet::from(5..OPEN_END);
+    stream.node.logs.raise_known_end(stream.log, 5);
+    incoming.record_name(LOG, 5, false);
+    incoming.record_request(&stream.node.logs[stream.log], &needs);
+    stream.node.logs.raise_known_end(stream.log, 8);
+    let log = &stream.node.logs[stream.log];
+    assert_eq!(incoming.find_unrequested(log, &needs), (5..8).into());
+    incoming.record_request(log, &(5..8).into());
+    assert_eq!(incoming.find_unrequested(log, &needs), RangeSet::default());
+}
+
+#[test]
+fn end_of_live_range_is_announced_if_number_was_overtaken() {
+    for (sequence, expected_count) in [(1, 0), (2, 1)] {
+        let mut stream = Stream::new(1);
+        stream.store_normal_messages([sequence]);
+        assert_eq!(stream.receive_sequences(), [sequence]);
+        stream.outgoing.stop_live(stream.log);
+        let extents = stream.outgoing.control.iter().filter(|control| matches!(control, Control::Extent(_)));
+        assert_eq!(extents.count(), expected_count, "sequence={sequence}");
+    }
+}
+
+/// Returns a child that supplies the origin of `LOG`, and has none of its 10 messages.
+fn build_supplier() -> (Node, LogIndex, Upstream) {
+    let (Stream { mut node, log, .. }, mut upstream) = (Stream::new(1), Upstream::new(ServerId(9)));
+    node.logs.raise_known_end(log, 10);
+    upstream.set_interest(&node.get_view(), &build_interest(&[0, 2]));
+    (node, log, upstream)
+}
+
+#[test]
+fn supplier_requests_lost_message_again_after_live_answer_has_skipped_it() {
+    let (mut node, log, mut upstream) = build_supplier();
+    let mut take_request = |upstream: &mut Upstream| {
+        upstream.update_lost_sequences(&node.get_view(), &BTreeMap::from([(log, (3..6).into())]));
+        upstream.take_lost_sequences(log)
+    };
+    assert_eq!([(); 2].map(|()| take_request(&mut upstream)), [(3..6).into(), RangeSet::default()]);
+    upstream.handle_live_answer(log, 5..9);
+    assert_eq!(take_request(&mut upstream), (5..6).into());
+}
+
+#[test]
+fn supplier_fetches_from_origin_what_its_parent_queries() {
+    let (mut node, log, mut upstream) = build_supplier();
+    upstream.queries.insert(log, ((3..6).into(), Instant::default()));
+    let mut broadcaster = Broadcaster::new(1);
+    broadcaster.nets[0].upstream = Some(upstream);
+    let needs = broadcaster.update_log(&node.get_view(), log);
+    assert!(needs.iter().any(|(sequences, _)| *sequences == (3..6).into()));
+}

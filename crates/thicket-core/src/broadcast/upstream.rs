@@ -1,6 +1,7 @@
 //! A child's side of its session: what it subscribes to, what it may conclude from its parent's answers, and what it sends up.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::incoming::Incoming;
@@ -174,6 +175,11 @@ impl Upstream {
             }
         }
         changed_logs
+    }
+
+    /// A live answer ends the request for `sequences`, but omits the rooms of an origin's supplier, which has to ask again.
+    pub fn handle_live_answer(&mut self, log: LogIndex, sequences: Range<u32>) {
+        self.lost_sequences.get_mut(&log).into_iter().for_each(|(lost, _)| lost.remove(sequences.clone()));
     }
 
     pub fn take_lost_sequences(&mut self, log: LogIndex) -> RangeSet {

@@ -110,11 +110,16 @@ impl Outgoing {
 
     /// Leaves the rest of log `log` to requests.
     pub fn stop_live(&mut self, log: LogIndex) {
-        if self.live.remove(&log).is_some_and(|live| !live.queued.is_empty()) {
+        self.schedule_request(log);
+        let Some(live) = self.live.remove(&log) else { return };
+        if !live.queued.is_empty() {
             self.queue.remove_log(log);
             self.transfers.retain(|transfer| transfer.log != log || !transfer.is_live);
         }
-        self.schedule_request(log);
+        // The receivers do not request overtaken numbers until they know that the live range has ended.
+        if live.get_pending().count_below(live.sent_end) > 0 {
+            self.control.push_back(Control::Extent(log));
+        }
     }
 
     /// Queues the live messages of `rooms` that log `log` has gained. A header that orders nothing waits for the first other
