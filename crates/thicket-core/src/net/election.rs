@@ -9,6 +9,7 @@ use super::neighbors::Neighbors;
 use super::schedule::{Schedule, Turn};
 use super::tuning::*;
 use crate::time::Instant;
+use crate::token_bucket::TokenBucket;
 use crate::wire::net_frame::{NetFrame, Plan, PlanRelay, Successor};
 
 /// The classes above this one start equally early.
@@ -45,6 +46,8 @@ pub struct Election {
     activity_at: Instant,
     /// When this station started or first followed the current term.
     followed_since: Instant,
+    /// Each false alarm, in which this station was an orphan although its coordinator worked, adds to the deficit.
+    false_alarms: TokenBucket,
 }
 
 impl Election {
@@ -59,6 +62,7 @@ impl Election {
             started_at: now,
             activity_at: now,
             followed_since: now,
+            false_alarms: TokenBucket::default(),
         }
     }
 
@@ -211,6 +215,10 @@ impl Election {
         if !is_followed {
             return !is_new_term;
         }
+        if !is_new_term && self.is_orphan(now, medium) {
+            let memory_s = FALSE_ALARM_MEMORY_BEACONS * medium.get_beacon_interval_s();
+            self.false_alarms.try_spend_seconds(now, memory_s, MAX_FALSE_ALARM_COUNT * memory_s);
+        }
         let is_new_source = is_new_term || self.source.is_none_or(|source| source.station != frame.sender);
         self.clock.add_sample(now, frame.time, medium.latency_s, medium.jitter_s, is_new_source);
         let frame_time_s = self.clock.expand_timestamp(now, frame.time);
@@ -271,7 +279,10 @@ impl Election {
         let reports = Vec::from_iter(reports.filter(|report| report.is_orphan || report.source.is_none()));
         let is_confirmed = !reports.is_empty() && reports.iter().all(|report| report.is_orphan);
         let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
-        let wait_s = timeout_s * (f64::from(!is_confirmed) * 1.5 + f64::from(is_weaker) * 2.5);
+        // Two stations that both lose many plans would often confirm each other.
+        let memory_s = FALSE_ALARM_MEMORY_BEACONS * beacon_s;
+        let repeated_alarm_count = (self.false_alarms.get_deficit_s(orphaned_at) / memory_s - 1.0).max(0.0);
+        let wait_s = timeout_s * (f64::from(!is_confirmed) * 1.5 + f64::from(is_weaker) * 2.5 + repeated_alarm_count);
         let order_s = match self.capacity_class {
             _ if own_turn.is_some() => 0.0,
             // By then the stations that do not hear the successor have heard its followers.

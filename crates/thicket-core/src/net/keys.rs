@@ -15,6 +15,8 @@ const SECRET_BYTES: usize = 16;
 pub const GRANT_BYTES: usize = TAG_BYTES + SECRET_BYTES + 7;
 /// Some modems drop shorter frames. A key request has this length.
 pub const MIN_DATAGRAM_BYTES: usize = 15;
+/// The end of a key request identifies the term that its station follows.
+const FINGERPRINT_BYTES: usize = 4;
 const MAX_TERMS: usize = 4;
 
 struct Cipher {
@@ -68,6 +70,11 @@ pub struct Term {
 }
 
 impl Term {
+    fn compute_fingerprint(self) -> [u8; FINGERPRINT_BYTES] {
+        let hash = blake3::derive_key("thicket 2027-01 net term fingerprint", &self.secret);
+        *hash.first_chunk().expect("a hash has 32 bytes")
+    }
+
     /// When two coordinators meet, the one with the greater rank stays.
     pub fn get_rank(&self) -> (u8, u8, Reverse<usize>) {
         (self.capacity_class, self.priority, Reverse(self.coordinator))
@@ -92,6 +99,8 @@ pub enum Opened {
     /// Grants, whether or not one was for this station.
     Grants,
     KeyRequest(usize),
+    /// A request from a station that has the current key, and has heard noise or another term.
+    OtherKeyRequest,
     /// Noise, another network's frame, or a frame of a term that this station does not know.
     Unreadable,
 }
@@ -99,7 +108,7 @@ pub enum Opened {
 pub struct KeyRing {
     /// For each station, a cipher for each of this server's private keys. There is none for a retired station.
     pair_ciphers: Vec<Vec<Cipher>>,
-    key_requests: Vec<[u8; MIN_DATAGRAM_BYTES]>,
+    key_requests: Vec<[u8; MIN_DATAGRAM_BYTES - FINGERPRINT_BYTES]>,
     retired_stations: u32,
     /// The most recently learned term is last.
     terms: VecDeque<(Term, Cipher)>,
@@ -158,8 +167,10 @@ impl KeyRing {
         self.retired_stations >> station & 1 == 1
     }
 
-    pub fn get_key_request(&self, station: usize) -> Vec<u8> {
-        self.key_requests[station].to_vec()
+    /// The stations that follow `known_term` do not answer the request.
+    pub fn build_key_request(&self, station: usize, known_term: Option<Term>) -> Vec<u8> {
+        [&self.key_requests[station][..], &known_term.map_or([0; FINGERPRINT_BYTES], Term::compute_fingerprint)]
+            .concat()
     }
 
     /// Returns nothing for a retired station. During a key rotation, grants use this server's private keys in turn.
@@ -184,8 +195,11 @@ impl KeyRing {
         if let Some(frame) = self.terms.iter().rev().find_map(decrypt) {
             return frame;
         }
-        if let Some(station) = self.key_requests.iter().position(|request| request == datagram) {
-            return Opened::KeyRequest(station);
+        if let Some((start, &fingerprint)) = datagram.split_last_chunk()
+            && let Some(station) = self.key_requests.iter().position(|request| request == start)
+        {
+            let is_known = current.map(Term::compute_fingerprint) == Some(fingerprint);
+            return if is_known { Opened::OtherKeyRequest } else { Opened::KeyRequest(station) };
         }
         if datagram.is_empty() || !datagram.len().is_multiple_of(GRANT_BYTES) {
             return Opened::Unreadable;

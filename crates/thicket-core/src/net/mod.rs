@@ -21,6 +21,7 @@ mod station;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod transmitter;
 mod tuning;
 
 use std::ops::Range;
@@ -115,9 +116,13 @@ impl Nets {
         }
     }
 
-    /// Returns the net of this server's parent, and its path through that parent.
+    /// Returns the net of this server's parent, and its path through that parent. A parent that has repeatedly not answered
+    /// does not count, so that the servers behind this one look for another path.
     pub fn get_route(&self) -> Option<(NetId, Path)> {
-        self.router.route.map(|(parent, path)| (parent.net, path))
+        let (parent, path) = self.router.route?;
+        let is_unanswered =
+            self.stations[parent.net.0].parent.as_ref().is_some_and(|session| session.outbound.is_paused);
+        (!is_unanswered).then_some((parent.net, path))
     }
 
     fn get_path(&self) -> Path {

@@ -34,10 +34,10 @@ pub struct Outbound {
 }
 
 impl Outbound {
-    pub fn new(now: Instant, id: StreamId, start: u32) -> Self {
+    pub fn new(now: Instant, medium: &Medium, id: StreamId, start: u32) -> Self {
         Self {
             id,
-            sender: StreamSender::new(start),
+            sender: StreamSender::new(start, medium.count_frame_symbols()),
             started_at: now,
             is_paused: id.direction == Direction::Down,
             required_parity: 0.0,

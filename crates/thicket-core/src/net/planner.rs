@@ -84,13 +84,16 @@ fn choose_overlaps(neighbors: &Neighbors, layout: &Layout) -> u32 {
     order.windows(2).filter(may_overlap).fold(0, |overlaps, pair| overlaps | 1 << pair[1])
 }
 
-/// The first slot starts only when its station can have received the plan.
+/// The first slot starts only when its station can have received the plan. A burst without data is as long as a slot, since the
+/// plan and a reply would otherwise overrun it.
 fn choose_burst_s(medium: &Medium, demand: BurstDemand) -> f64 {
     let frame_s = medium.get_airtime_s(medium.max_datagram_bytes);
     let live_s = medium.estimate_transmission_s(demand.live_symbols);
     let all_s = medium.estimate_transmission_s(demand.live_symbols + demand.catch_up_symbols);
     let data_s = all_s.min(live_s + MAX_CATCH_UP_S.max(frame_s)).min(MAX_BURST_S.max(MAX_BURST_FRAMES * frame_s));
-    let plan_s = data_s.min(medium.preamble_s + PLAN_FRAMES * frame_s);
+    let plan_s = data_s
+        .max(medium.estimate_transmission_s(medium.count_slot_symbols(0)))
+        .min(medium.preamble_s + PLAN_FRAMES * frame_s);
     round_up_to_unit(demand.grant_s + data_s.max(plan_s + medium.get_transit_s() + PLAN_MARGIN_S) + MIN_GUARD_S)
 }
 

@@ -32,8 +32,8 @@ pub struct ParentSession {
 }
 
 impl ParentSession {
-    pub fn new(now: Instant, net: NetId, parent: usize, start: u32) -> Self {
-        let mut outbound = Outbound::new(now, StreamId { net, direction: Direction::Up }, start);
+    pub fn new(now: Instant, medium: &Medium, net: NetId, parent: usize, start: u32) -> Self {
+        let mut outbound = Outbound::new(now, medium, StreamId { net, direction: Direction::Up }, start);
         outbound.sender.add_receiver(parent);
         Self {
             parent,
@@ -177,13 +177,13 @@ impl ChildSessions {
         }
     }
 
-    /// Handles the newest frame of `station`, whose session with this one is in `state`. `draw_start` places a new stream.
+    /// Handles the newest frame of `station`, whose session with this one is in `state`.
     pub fn handle_state(
         &mut self,
         (now, settled_at): (Instant, Instant),
         station: usize,
         state: SessionState,
-        draw_start: impl FnOnce() -> u32,
+        create_stream: impl FnOnce(StreamId) -> Outbound,
         events: &mut Vec<NetEvent>,
     ) {
         if let SessionState::Joining(start) = state
@@ -192,7 +192,7 @@ impl ChildSessions {
             self.remove_child(station, events);
             self.rejected.remove(&station);
             let id = StreamId { net: self.net, direction: Direction::Down };
-            self.outbound.get_or_insert_with(|| Outbound::new(now, id, draw_start()));
+            self.outbound.get_or_insert_with(|| create_stream(id));
             let inbound = StreamReceiver::new(start);
             let child = Child {
                 start,

@@ -43,6 +43,10 @@ pub const CONTENTION_FRAMES: f64 = 4.0;
 /// A station stops waiting for plans after this many of their expected intervals, and at least this time.
 pub const ORPHAN_INTERVAL_COUNT: f64 = 2.2;
 pub const MIN_ORPHAN_TIMEOUT_S: f64 = 20.0;
+/// An orphan waits one more timeout for each recent false alarm but the first. One is forgotten in this many beacon intervals, and
+/// further ones are ignored above the count below.
+pub const FALSE_ALARM_MEMORY_BEACONS: f64 = 100.0;
+pub const MAX_FALSE_ALARM_COUNT: f64 = 4.0;
 /// A station replaces a working coordinator whose capacity class, a binary logarithm, is lower by this much.
 pub const PREEMPTION_CLASS_COUNT: u8 = 3;
 
@@ -87,7 +91,7 @@ pub const BURST_HORIZON: f64 = 0.8;
 pub const SLOT_HORIZON_CYCLES: f64 = 1.5;
 /// The share that a receiver is assumed to get of the repair symbols that were on their way when it reported.
 pub const IN_FLIGHT_SHARE: f64 = 0.5;
-/// A repair is longer by this many symbols, and by twice as many if it follows one that has failed.
+/// A repair is longer by this many symbols or half a frame, whichever is less, and by twice that if it follows one that has failed.
 pub const REPAIR_RESERVE_SYMBOLS: usize = 12;
 /// After the first two frames of a turn, one in this many has the plan.
 pub const PLAN_FRAME_INTERVAL: usize = 3;

@@ -26,7 +26,7 @@ impl NetStation {
 
     pub fn is_term_due(&self, now: Instant) -> bool {
         !self.election.is_coordinator()
-            && now >= self.ready_at
+            && now >= self.transmitter.ready_at
             && now >= self.election.get_claim_time(&self.medium, &self.neighbors, now)
     }
 

@@ -49,9 +49,11 @@ impl NetStation {
             replies: Vec::new(),
             segment: None,
         };
-        // Frames that are too short for a reply would spend a small budget as fast as it refills.
+        // Frames that are too short for a reply, or that are mostly header, would spend a small budget as fast as it refills.
         let awaits_budget = self.children.has_new_replies() && limits.available_bytes < self.medium.max_datagram_bytes;
-        let spare_bits = self.count_spare_bits(&frame, limits.available_bytes);
+        let is_paced =
+            self.medium.config.budget.is_some() && self.turn_frame_count > 0 && now < self.pacer.get_ready_time();
+        let spare_bits = self.count_spare_bits(&frame, limits.available_bytes).filter(|_| !is_paced);
         let Some(spare_bits) = spare_bits.filter(|&bit_count| !awaits_budget || bit_count >= MAX_REPLY_BITS) else {
             self.poll_at = self.poll_at.min(self.pacer.get_ready_time().max(now.add_seconds(1.0)));
             return None;
@@ -102,7 +104,7 @@ impl NetStation {
 
     /// `frame` has space for `symbol_limit` symbols.
     fn compute_capacity(&self, now: Instant, turn: Turn, frame: &NetFrame, symbol_limit: usize) -> Capacity {
-        let remaining_s = turn.end_s - self.election.clock.get_time_s(self.get_frame_start(now));
+        let remaining_s = turn.end_s - self.election.clock.get_time_s(self.transmitter.get_frame_start(now));
         let exclusive = match self.medium.count_wire_bytes(turn.end_s - turn.exclusive_end_s) {
             0 => symbol_limit,
             shared_bytes => {
@@ -154,6 +156,7 @@ impl NetStation {
     ) -> Option<()> {
         let symbol_count = counts.source + counts.repair;
         let sent_at = self
+            .transmitter
             .get_frame_start(now)
             .add_seconds(self.medium.estimate_transmission_s(symbol_count) - self.medium.preamble_s);
         frame.segment = Some((direction, self.get_outbound(direction)?.sender.build_segment(counts, sent_at)));
@@ -169,7 +172,7 @@ impl NetStation {
     fn finish_frame(&mut self, now: Instant, (turn, term): (Turn, Term), mut frame: NetFrame) -> Option<Vec<u8>> {
         let station_count = self.medium.count_stations();
         let byte_count = (TAG_BYTES + frame.encode(station_count).as_payload().bytes.len()).max(MIN_DATAGRAM_BYTES);
-        let end_at = self.get_frame_start(now).add_seconds(self.medium.get_airtime_s(byte_count));
+        let end_at = self.transmitter.get_frame_start(now).add_seconds(self.medium.get_airtime_s(byte_count));
         frame.time = self.election.clock.get_timestamp(end_at);
         let frame_time_s = self.election.clock.expand_timestamp(end_at, frame.time);
         frame.plan = frame.plan.and_then(|_| self.build_plan(now, turn, frame_time_s));

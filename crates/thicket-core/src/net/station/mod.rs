@@ -19,6 +19,7 @@ use super::outbound::Outbound;
 use super::planner::Planner;
 use super::schedule::Layout;
 use super::sessions::{ChildSessions, ParentSession};
+use super::transmitter::Transmitter;
 use crate::config::{Config, MIN_MTU_BYTES};
 use crate::link::Pacer;
 use crate::message::NetId;
@@ -36,9 +37,7 @@ pub struct NetStation {
     pub parent: Option<ParentSession>,
     pub children: ChildSessions,
     pacer: Pacer,
-    /// When the modem is expected to finish the frames that it has, and when it can take the next one.
-    busy_until: Instant,
-    ready_at: Instant,
+    transmitter: Transmitter,
     /// The start of the cycle of the current or the last turn, in net time, and the frames sent in that turn.
     turn_cycle_start_s: f64,
     turn_frame_count: usize,
@@ -70,9 +69,8 @@ impl NetStation {
             parent: None,
             children: ChildSessions::new(id),
             pacer: Pacer::new(now, net.bps, net.budget, wire_bytes[0], wire_bytes[1]),
+            transmitter: Transmitter::new(now, medium.preamble_s),
             medium,
-            busy_until: now,
-            ready_at: now,
             turn_cycle_start_s: f64::NEG_INFINITY,
             turn_frame_count: 0,
             announced: None,
@@ -100,7 +98,7 @@ impl NetStation {
         rng: &mut impl Rng,
         events: &mut Vec<NetEvent>,
     ) {
-        self.parent = parent.map(|parent| ParentSession::new(now, self.id, parent, rng.random()));
+        self.parent = parent.map(|parent| ParentSession::new(now, &self.medium, self.id, parent, rng.random()));
         self.counters.session_count += u64::from(parent.is_some());
         events.push(NetEvent::ParentChanged { net: self.id, parent });
     }

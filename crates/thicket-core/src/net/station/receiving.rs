@@ -7,6 +7,7 @@ use crate::message::Payload;
 use crate::net::NetEvent;
 use crate::net::keys::{Opened, Term};
 use crate::net::neighbors::Neighbor;
+use crate::net::outbound::Outbound;
 use crate::time::Instant;
 use crate::wire::bits::BitReader;
 use crate::wire::net_frame::{NetFrame, Path};
@@ -36,6 +37,7 @@ impl NetStation {
                 }
                 return false;
             }
+            Opened::OtherKeyRequest => return false,
             Opened::Grants => {
                 self.election.record_activity(now);
                 return false;
@@ -125,7 +127,8 @@ impl NetStation {
         match frame.session.filter(|(parent, _)| *parent == own) {
             Some((_, state)) => {
                 if is_newest {
-                    self.children.handle_state((now, settled_at), frame.sender, state, || rng.random(), events);
+                    let create_stream = |id| Outbound::new(now, &self.medium, id, rng.random());
+                    self.children.handle_state((now, settled_at), frame.sender, state, create_stream, events);
                 }
                 self.children.handle_segment(frame, events);
             }

@@ -79,9 +79,9 @@ impl NetStation {
     /// Returns whether a frame without symbols is worth sending.
     pub(super) fn has_news(&self, now: Instant, frame: &NetFrame) -> bool {
         let announcement = Announcement::from_frame(frame);
-        let has_children = self.children.outbound.is_some();
-        let interval_s =
-            if has_children { self.get_regular_interval_s() } else { self.medium.get_heartbeat_interval_s() };
+        let parent_interval_s =
+            if self.children.outbound.is_some() { self.get_regular_interval_s() } else { f64::INFINITY };
+        let interval_s = self.medium.get_heartbeat_interval_s().min(parent_interval_s);
         let is_training_clocks = self.election.is_coordinator()
             && self.planner.cycle_count <= STARTUP_CYCLES
             && self.turn_frame_count as f64 * self.medium.get_airtime_s(TYPICAL_HEADER_BYTES) < CLOCK_TRAINING_S

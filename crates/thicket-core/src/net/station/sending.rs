@@ -21,24 +21,17 @@ impl NetStation {
         source: &mut dyn StreamSource,
         rng: &mut impl Rng,
     ) -> Option<Vec<u8>> {
-        if now < self.ready_at {
-            self.poll_at = self.ready_at;
+        if !self.transmitter.poll_ready(now) {
+            self.poll_at = self.transmitter.ready_at;
             return None;
         }
         self.update_schedule(now, source, rng);
         let datagram = self.build_datagram(now, path, source)?;
-        let airtime_s = self.medium.get_airtime_s(datagram.len());
-        self.busy_until = self.get_frame_start(now).add_seconds(airtime_s);
-        self.ready_at = now.add_seconds(self.busy_until.get_seconds_since(now) - MAX_LEAD_S.min(airtime_s / 3.0));
+        self.transmitter.record_offer(now, self.medium.get_airtime_s(datagram.len()));
         self.pacer.record_offer(now, self.medium.get_wire_bytes(datagram.len()), 0.0);
         self.counters.sent_frames += 1;
         self.counters.sent_bytes += self.medium.get_wire_bytes(datagram.len()) as u64;
         Some(datagram)
-    }
-
-    /// Returns when the first bit of a frame that is offered at `now` leaves.
-    pub(super) fn get_frame_start(&self, now: Instant) -> Instant {
-        if now < self.busy_until { self.busy_until } else { now.add_seconds(self.medium.preamble_s) }
     }
 
     /// Returns this station's turn without its guard times if that has begun. Sets `poll_at` to the next event.
@@ -69,7 +62,8 @@ impl NetStation {
             && available_bytes >= MIN_DATAGRAM_BYTES
         {
             self.grants.record_request();
-            return Some(self.keys.get_key_request(self.neighbors.own));
+            let known_term = self.election.term.filter(|_| has_plans);
+            return Some(self.keys.build_key_request(self.neighbors.own, known_term));
         }
         if !self.has_peers(now) && self.grants.request_at > now {
             self.poll_at = self.poll_at.min(self.grants.request_at);
@@ -79,8 +73,8 @@ impl NetStation {
         if (turn.cycle_start_s - self.turn_cycle_start_s).abs() > 0.1 {
             self.start_turn(turn, source);
         }
-        let remaining_s =
-            (turn.end_s - self.election.clock.get_time_s(self.get_frame_start(now))).min(self.get_max_frame_s());
+        let remaining_s = (turn.end_s - self.election.clock.get_time_s(self.transmitter.get_frame_start(now)))
+            .min(self.get_max_frame_s());
         // The tolerance keeps rounding or a late timer from costing a modem with fixed frames its only block.
         let tolerance_s = self.medium.get_guard_s() - MIN_GUARD_S / 2.0;
         let turn_bytes = self.medium.fit_datagram_bytes(self.medium.count_wire_bytes(remaining_s + tolerance_s));

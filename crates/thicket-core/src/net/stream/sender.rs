@@ -51,10 +51,12 @@ pub struct StreamSender {
     sent_end: u64,
     receivers: BTreeMap<usize, ReceiverState>,
     frames: VecDeque<FrameRecord>,
+    reserve_count: usize,
 }
 
 impl StreamSender {
-    pub fn new(start: u32) -> Self {
+    /// A full frame holds `frame_symbols`.
+    pub fn new(start: u32, frame_symbols: usize) -> Self {
         let start = POSITION_ORIGIN + u64::from(start);
         Self {
             start,
@@ -65,6 +67,7 @@ impl StreamSender {
             sent_end: start,
             receivers: BTreeMap::new(),
             frames: VecDeque::new(),
+            reserve_count: REPAIR_RESERVE_SYMBOLS.min(frame_symbols / 2),
         }
     }
 
@@ -148,7 +151,7 @@ impl StreamSender {
             (deficit + DECODING_MARGIN).saturating_sub((IN_FLIGHT_SHARE * in_flight_count as f64) as usize);
         // Each failed repair holds all later messages for another cycle, so a repair has a reserve.
         let is_stalled = receiver.reported_deficit > 0 && next < receiver.reported_end;
-        let reserve_count = REPAIR_RESERVE_SYMBOLS << u32::from(is_stalled);
+        let reserve_count = self.reserve_count << u32::from(is_stalled);
         receiver.owed_count = if deficit == 0 { 0 } else { lacking_count + reserve_count };
         (receiver.reported_end, receiver.reported_deficit) = (seen_end.max(settled_end), deficit);
         let acknowledged = std::mem::replace(&mut receiver.next, next) - self.start..next - self.start;

@@ -3,20 +3,25 @@
 use proptest::prelude::*;
 
 use super::*;
+use crate::net::election::Election;
 use crate::net::grants::Grants;
-use crate::net::keys::KeyRing;
+use crate::net::keys::{KeyRing, Opened, TAG_BYTES, Term};
 use crate::net::medium::Medium;
 use crate::net::neighbors::Neighbors;
 use crate::net::planner::{BurstDemand, Planner};
 use crate::net::schedule::{Layout, Schedule};
-use crate::net::tuning::{MAX_BURST_S, MAX_CATCH_UP_S};
-use crate::wire::net_frame::{MAX_DEMAND_CLASS, NetFrame, Report};
+use crate::net::tuning::{MAX_BURST_S, MAX_CATCH_UP_S, MIN_ORPHAN_TIMEOUT_S};
+use crate::wire::net_frame::{Acknowledgement, MAX_DEMAND_CLASS, NetFrame, Reply, Report, Segment};
 
-/// Records a frame of `sender` with the timestamp `time` and `demand_class`. Returns whether it was the newest.
-fn record_report(neighbors: &mut Neighbors, now: Instant, sender: usize, time: u16, demand_class: u8) -> bool {
-    let config = build_net_config();
-    let term = KeyRing::new(&config.stations, &[[1; 32]]).start_term([7; 16], 0, (0, 0));
-    let frame = NetFrame {
+/// Returns the keys of station 0, and a term that it has started.
+fn start_term() -> (KeyRing, Term) {
+    let mut keys = KeyRing::new(&build_net_config().stations, &[[1; 32]]);
+    let term = keys.start_term([7; 16], 0, (0, 0));
+    (keys, term)
+}
+
+fn build_frame(sender: usize, time: u16, demand_class: u8) -> NetFrame {
+    NetFrame {
         sender,
         time,
         path: Path { backbone: Backbone::Majority, depth: 1, has_majority: true },
@@ -26,8 +31,63 @@ fn record_report(neighbors: &mut Neighbors, now: Instant, sender: usize, time: u
         session: None,
         replies: Vec::new(),
         segment: None,
+    }
+}
+
+/// Records a frame of `sender` with the timestamp `time` and `demand_class`. Returns whether it was the newest.
+fn record_report(neighbors: &mut Neighbors, now: Instant, sender: usize, time: u16, demand_class: u8) -> bool {
+    neighbors.record_frame(
+        now,
+        &Medium::new(&build_net_config()),
+        start_term().1,
+        &build_frame(sender, time, demand_class),
+    )
+}
+
+#[test]
+fn orphan_waits_longer_before_it_starts_term_after_repeated_false_alarms() {
+    let (medium, neighbors) = (Medium::new(&build_net_config()), Neighbors::new(0, STATION_COUNT));
+    let schedule =
+        Planner::default().plan_cycle(Instant::default(), &medium, &neighbors, 0.0, None, BurstDemand::default());
+    let measure_wait_s = |plan_times_s: &[f64]| {
+        let (mut election, mut now) = (Election::new(Instant::default(), 1, 0), Instant::default());
+        for &time_s in plan_times_s {
+            now = Instant::default().add_seconds(time_s);
+            let plan = schedule.build_plan(0.0, 1.0, None);
+            election.handle_plan(now, &medium, (start_term().1, false), &build_frame(0, 0, 0), &plan);
+        }
+        election.get_claim_time(&medium, &neighbors, now).get_seconds_since(now).round()
     };
-    neighbors.record_frame(now, &Medium::new(&config), term, &frame)
+    let first_wait_s = measure_wait_s(&[1.0]);
+    assert_eq!(measure_wait_s(&[1.0, 100.0]), first_wait_s);
+    assert!(measure_wait_s(&[1.0, 100.0, 200.0, 300.0]) > first_wait_s + MIN_ORPHAN_TIMEOUT_S);
+    assert_eq!(measure_wait_s(&[1.0, 100.0, 200.0, 300.0, 10_000.0]), first_wait_s);
+}
+
+#[test]
+fn burst_without_data_holds_plan_and_reply_on_slow_net() {
+    let medium = Medium::new(&NetConfig { bps: 100.0, latency: Duration::ZERO, ..build_net_config() });
+    let neighbors = Neighbors::new(0, STATION_COUNT);
+    let schedule =
+        Planner::default().plan_cycle(Instant::default(), &medium, &neighbors, 0.0, None, BurstDemand::default());
+    let frame = NetFrame {
+        plan: Some(schedule.build_plan(0.0, 4.0, None)),
+        replies: vec![(1, Reply::Accept(Acknowledgement { next: 1, span: 0, deficit: 0 }, 2))],
+        segment: Some((Direction::Down, Segment::default())),
+        ..build_frame(0, 0, 0)
+    };
+    let datagram_bytes = TAG_BYTES + frame.encode(STATION_COUNT).into_payload().bytes.len();
+    assert!(medium.preamble_s + medium.get_airtime_s(datagram_bytes) <= schedule.layout.burst_s);
+}
+
+#[test]
+fn key_request_is_ignored_by_stations_that_follow_same_term() {
+    let (mut keys, term) = start_term();
+    let other_term = keys.start_term([8; 16], 1, (0, 0));
+    for (known_term, is_answered) in [(None, true), (Some(other_term), true), (Some(term), false)] {
+        let opened = keys.open_datagram(&keys.build_key_request(3, known_term), Some(term));
+        assert_eq!(matches!(opened, Opened::KeyRequest(3)), is_answered);
+    }
 }
 
 #[test]
