@@ -46,7 +46,7 @@ pub struct Election {
     activity_at: Instant,
     /// When this station started or first followed the current term.
     followed_since: Instant,
-    /// Each false alarm, in which this station was an orphan although its coordinator worked, adds to the deficit.
+    /// Each false alarm, in which this station was an orphan or left a term although its coordinator worked, adds to the deficit.
     false_alarms: TokenBucket,
 }
 
@@ -215,7 +215,8 @@ impl Election {
         if !is_followed {
             return !is_new_term;
         }
-        if !is_new_term && self.is_orphan(now, medium) {
+        let was_false_alarm = if is_new_term { self.term.is_some() && !is_newer } else { self.is_orphan(now, medium) };
+        if was_false_alarm {
             let memory_s = FALSE_ALARM_MEMORY_BEACONS * medium.get_beacon_interval_s();
             self.false_alarms.try_spend_seconds(now, memory_s, MAX_FALSE_ALARM_COUNT * memory_s);
         }
@@ -274,9 +275,12 @@ impl Election {
             return now;
         }
         // Only the other stations can tell a dead coordinator from a fade between it and this station.
-        let recent = neighbors.list_present(now, medium).filter(|(_, neighbor)| neighbor.heard_at >= orphaned_at);
+        // A relay and its followers become orphans together, so they do not confirm each other.
+        let recent = neighbors
+            .list_present(now, medium)
+            .filter(|&(station, neighbor)| neighbor.heard_at >= orphaned_at && Some(station) != self.get_relay());
         let reports = recent.filter_map(|(_, neighbor)| neighbor.report.as_ref());
-        let reports = Vec::from_iter(reports.filter(|report| report.is_orphan || report.source.is_none()));
+        let reports = Vec::from_iter(reports.filter(|report| report.source.is_none()));
         let is_confirmed = !reports.is_empty() && reports.iter().all(|report| report.is_orphan);
         let is_weaker = self.capacity_class + PREEMPTION_CLASS_COUNT <= term.capacity_class;
         // Two stations that both lose many plans would often confirm each other.

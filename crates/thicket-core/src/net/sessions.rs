@@ -147,8 +147,15 @@ struct Child {
     reply_count: u8,
     replied_at: Instant,
     heard_at: Instant,
-    /// Since when the child has had symbols to acknowledge without being heard.
-    awaited_since: Instant,
+    missed_reports: MissedReports,
+}
+
+/// Counts the intervals in which a child has had new symbols to acknowledge without being heard. It acknowledges each only once.
+#[derive(Default)]
+struct MissedReports {
+    count: u32,
+    counted_at: Instant,
+    outstanding_symbols: usize,
 }
 
 /// A parent's end of the sessions with all its children on one net.
@@ -202,7 +209,7 @@ impl ChildSessions {
                 reply_count: 0,
                 replied_at: now,
                 heard_at: now,
-                awaited_since: now,
+                missed_reports: MissedReports::default(),
             };
             self.children.insert(station, child);
             events.push(NetEvent::ChildJoined { net: self.net, station });
@@ -211,7 +218,7 @@ impl ChildSessions {
             self.rejected.insert(station);
             return;
         };
-        (child.heard_at, child.awaited_since) = (now, Instant::NEVER);
+        (child.heard_at, child.missed_reports) = (now, MissedReports::default());
         match state {
             SessionState::Joining(_) => child.reply_count = REPLY_REPEAT_COUNT,
             SessionState::Joined(acknowledgement) => {
@@ -290,8 +297,13 @@ impl ChildSessions {
         let mut absent = Vec::new();
         for (&station, child) in &mut self.children {
             let outstanding = sender.count_outstanding(station);
-            child.awaited_since = if outstanding > 0 { child.awaited_since.min(now) } else { Instant::NEVER };
-            if now.get_seconds_since(child.awaited_since) > CHILD_TIMEOUT_COUNT * (REPORT_INTERVAL_S + cycle_s)
+            let missed = &mut child.missed_reports;
+            if outstanding > missed.outstanding_symbols
+                && now.get_seconds_since(missed.counted_at) >= REPORT_INTERVAL_S + cycle_s
+            {
+                *missed = MissedReports { count: missed.count + 1, counted_at: now, outstanding_symbols: outstanding };
+            }
+            if f64::from(missed.count) > CHILD_TIMEOUT_COUNT
                 || now.get_seconds_since(child.heard_at)
                     > CHILD_TIMEOUT_COUNT * (medium.get_heartbeat_interval_s() + cycle_s)
                 || outstanding - least_outstanding > MAX_WINDOW_SYMBOLS * 3 / 4

@@ -58,7 +58,6 @@ impl NetStation {
         let net = &config.nets[id.0];
         let own = config.find_own_station(id);
         let medium = Medium::new(net);
-        let wire_bytes = [MIN_MTU_BYTES, medium.max_datagram_bytes].map(|bytes| medium.get_wire_bytes(bytes));
         Self {
             id,
             keys: KeyRing::new(&net.stations, &config.list_private_keys()),
@@ -68,7 +67,7 @@ impl NetStation {
             planner: Planner::default(),
             parent: None,
             children: ChildSessions::new(id),
-            pacer: Pacer::new(now, net.bps, net.budget, wire_bytes[0], wire_bytes[1]),
+            pacer: build_pacer(now, &medium),
             transmitter: Transmitter::new(now, medium.preamble_s),
             medium,
             turn_cycle_start_s: f64::NEG_INFINITY,
@@ -125,6 +124,13 @@ impl NetStation {
         self.children.start_data(now, self.election.get_cycle_s(), expected.filter(|_| is_coordinator));
         self.children.remove_absent_children(now, &self.medium, self.election.get_cycle_s(), events);
     }
+}
+
+/// A small budget is saved up for whole frames if it holds three, since shorter ones would be mostly header.
+fn build_pacer(now: Instant, medium: &Medium) -> Pacer {
+    let [min_bytes, max_bytes] = [MIN_MTU_BYTES, medium.max_datagram_bytes].map(|bytes| medium.get_wire_bytes(bytes));
+    let saved_bytes = medium.config.budget.map_or(0, |budget| max_bytes.min(budget.bytes as usize / 3));
+    Pacer::new(now, medium.config.bps, medium.config.budget, min_bytes.max(saved_bytes), max_bytes)
 }
 
 /// Returns the binary logarithm of the rate of this server's links and of its nets that are faster than net `id`.

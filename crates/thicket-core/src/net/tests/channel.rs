@@ -42,7 +42,7 @@ impl StreamSource for ByteSource {
 }
 
 pub struct End {
-    nets: Nets,
+    pub nets: Nets,
     local_path: Path,
     busy_until: Instant,
     pub source: ByteSource,
@@ -52,14 +52,14 @@ pub struct End {
 }
 
 impl End {
-    fn new(station: usize) -> Self {
+    fn new(station: usize, net: &NetConfig) -> Self {
         let (backbone, direction) = match station {
             GATEWAY => (Backbone::Majority, Direction::Down),
             _ => (Backbone::Minority { capacity_class: 0, root: Reverse(ServerId(station as u16)) }, Direction::Up),
         };
         let local_path = Path { backbone, depth: 0, has_majority: station == GATEWAY };
         Self {
-            nets: Nets::new(Instant::default(), &build_config(station), local_path),
+            nets: Nets::new(Instant::default(), &build_config(station, net), local_path),
             local_path,
             busy_until: Instant::default(),
             source: ByteSource { direction, bytes: Vec::new() },
@@ -85,19 +85,26 @@ pub struct Channel {
     pub ends: [End; STATION_COUNT],
     /// Applies to each receiver of each frame.
     pub loss_probability: f64,
+    /// No station receives the frames of this one.
+    pub muted_station: Option<usize>,
     pub collision_count: usize,
     pub airtime_s: f64,
 }
 
 impl Channel {
     pub fn new() -> Self {
+        Self::with_config(&build_net_config())
+    }
+
+    pub fn with_config(net: &NetConfig) -> Self {
         Self {
             now: Instant::default(),
             rng: ChaCha12Rng::seed_from_u64(1),
-            medium: Medium::new(&build_net_config()),
+            medium: Medium::new(net),
             in_flight: Vec::new(),
-            ends: std::array::from_fn(End::new),
+            ends: std::array::from_fn(|station| End::new(station, net)),
             loss_probability: 0.0,
+            muted_station: None,
             collision_count: 0,
             airtime_s: 0.0,
         }
@@ -125,7 +132,8 @@ impl Channel {
     fn deliver_frames(&mut self) {
         for frame in self.in_flight.extract_if(.., |frame| frame.arrives_at <= self.now) {
             for (station, end) in self.ends.iter_mut().enumerate() {
-                if station != frame.sender && !frame.has_collided && !self.rng.random_bool(self.loss_probability) {
+                let is_audible = station != frame.sender && self.muted_station != Some(frame.sender);
+                if is_audible && !frame.has_collided && !self.rng.random_bool(self.loss_probability) {
                     end.nets.handle_datagram(self.now, NET, &frame.datagram, &mut self.rng);
                 }
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use channel::Channel;
 
 use super::*;
-use crate::config::{NetConfig, Station};
+use crate::config::{Budget, NetConfig, Station};
 use crate::federation::Federation;
 use crate::link::derive_public_key;
 use crate::message::ServerId;
@@ -36,11 +36,11 @@ fn build_net_config() -> NetConfig {
     }
 }
 
-fn build_config(station: usize) -> Config {
+fn build_config(station: usize, net: &NetConfig) -> Config {
     let federation = Arc::new(Federation::new(Vec::new(), 1, 1).unwrap());
     let mut config = crate::fuzzing::build_config(station, &federation);
     config.links.retain(|_| station == GATEWAY);
-    Config { nets: vec![build_net_config()], ..config }
+    Config { nets: vec![net.clone()], ..config }
 }
 
 fn build_bytes(seed: usize, byte_count: usize) -> Vec<u8> {
@@ -97,4 +97,41 @@ fn idle_net_uses_less_than_tenth_of_airtime() {
     channel.airtime_s = 0.0;
     channel.advance_time(3600.0);
     assert!((1.0..360.0).contains(&channel.airtime_s), "airtime_s={}", channel.airtime_s);
+}
+
+#[test]
+fn child_keeps_its_session_on_idle_slow_net_if_its_last_acknowledgement_is_lost() {
+    let mut channel =
+        Channel::with_config(&NetConfig { bps: 100.0, preamble: Duration::from_secs(20), ..build_net_config() });
+    channel.advance_time(20_000.0);
+    let session_count = channel.get_status(0).counters.session_count;
+    (channel.ends[GATEWAY].source.bytes, channel.muted_station) = (build_bytes(0, 4), Some(0));
+    channel.advance_time(3000.0);
+    channel.muted_station = None;
+    channel.advance_time(5000.0);
+    assert_eq!(channel.ends[0].received[GATEWAY], build_bytes(0, 4));
+    assert_eq!(channel.get_status(0).counters.session_count, session_count);
+}
+
+#[test]
+fn station_advertises_no_route_while_its_parent_cannot_hear_it() {
+    let mut channel = Channel::new();
+    channel.muted_station = Some(0);
+    channel.advance_time(3600.0);
+    assert_eq!(channel.ends[0].nets.get_route(), None);
+    channel.muted_station = None;
+    channel.advance_time(600.0);
+    assert!(channel.ends[0].nets.get_route().is_some());
+}
+
+#[test]
+fn data_gets_over_quarter_of_small_budget() {
+    let budget = Some(Budget { bytes: 900, window: Duration::from_secs(300) });
+    let mut channel =
+        Channel::with_config(&NetConfig { bps: 100.0, frame_overhead_bytes: 28, budget, ..build_net_config() });
+    channel.advance_time(3600.0);
+    channel.ends[GATEWAY].source.bytes = build_bytes(0, 20_000);
+    channel.advance_time(6000.0);
+    let received_bytes = channel.ends[0].received[GATEWAY].len();
+    assert!(received_bytes > 20 * 900 / 4, "received_bytes={received_bytes}");
 }
