@@ -65,14 +65,14 @@ fn orphan_waits_longer_before_it_starts_term_after_repeated_false_alarms() {
 }
 
 #[test]
-fn burst_without_data_holds_plan_and_reply_on_slow_net() {
+fn burst_without_data_holds_plan_and_replies_on_slow_net() {
     let medium = Medium::new(&NetConfig { bps: 100.0, latency: Duration::ZERO, ..build_net_config() });
     let neighbors = Neighbors::new(0, STATION_COUNT);
     let schedule =
         Planner::default().plan_cycle(Instant::default(), &medium, &neighbors, 0.0, None, BurstDemand::default());
     let frame = NetFrame {
         plan: Some(schedule.build_plan(0.0, 4.0, None)),
-        replies: vec![(1, Reply::Accept(Acknowledgement { next: 1, span: 0, deficit: 0 }, 2))],
+        replies: vec![(1, Reply::Accept(Acknowledgement { next: 1, span: 0, deficit: 0 }, 2)); 2],
         segment: Some((Direction::Down, Segment::default())),
         ..build_frame(0, 0, 0)
     };

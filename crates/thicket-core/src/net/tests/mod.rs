@@ -125,7 +125,7 @@ fn station_advertises_no_route_while_its_parent_cannot_hear_it() {
 }
 
 #[test]
-fn data_gets_over_quarter_of_small_budget() {
+fn data_gets_two_fifths_of_small_budget() {
     let budget = Some(Budget { bytes: 900, window: Duration::from_secs(300) });
     let mut channel =
         Channel::with_config(&NetConfig { bps: 100.0, frame_overhead_bytes: 28, budget, ..build_net_config() });
@@ -133,5 +133,5 @@ fn data_gets_over_quarter_of_small_budget() {
     channel.ends[GATEWAY].source.bytes = build_bytes(0, 20_000);
     channel.advance_time(6000.0);
     let received_bytes = channel.ends[0].received[GATEWAY].len();
-    assert!(received_bytes > 20 * 900 / 4, "received_bytes={received_bytes}");
+    assert!(received_bytes > 20 * 900 * 2 / 5, "received_bytes={received_bytes}");
 }
