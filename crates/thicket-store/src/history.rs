@@ -78,7 +78,7 @@ pub struct HistoryQuery {
 }
 
 /// Returns the keys of the first `limit` rows that match `query`, as they were before the row at `query.positions.end`
-/// arrived. Reads only indexes.
+/// arrived.
 pub fn list_keys(connection: &Connection, query: &HistoryQuery, limit: usize) -> Result<Vec<OrderKey>> {
     let HistoryQuery { room, positions, keys: Range { start, end }, is_newest_first } = query;
     // SQLite cannot seek to a pair (rank, position), so the rank at which reading starts is a query of its own.
@@ -114,9 +114,11 @@ pub fn list_keys(connection: &Connection, query: &HistoryQuery, limit: usize) ->
 
 /// Returns the former keys of the rows in `positions` that later rows have raised, in ascending order of position.
 fn list_replaced_keys(connection: &Connection, room: RoomId, positions: &Range<u64>) -> Result<Vec<OrderKey>> {
+    // A repair can drop a timeline row without running its triggers.
     let mut statement = connection.prepare_cached(
         "SELECT min(rank), position FROM replaced_ranks INDEXED BY replaced_ranks_by_cause
          WHERE room = ?1 AND cause_position >= ?3 AND position >= ?2 AND position < ?3
+         AND EXISTS (SELECT 1 FROM timeline WHERE position = replaced_ranks.position AND room = ?1)
          GROUP BY position ORDER BY position",
     )?;
     let [start, end] = [positions.start, positions.end].map(clamp_integer);
