@@ -278,8 +278,6 @@ pub const LENGTH_LIMIT_TIMEOUT_S: f64 = 1800.0;
 pub const ROUND_TRIP_MEMORY_SAMPLES: f64 = 8.0;
 /// A peer's shared modem may delay frames by this much before the sender slows down.
 pub const TOLERATED_RECEIVE_QUEUE_S: f64 = 5.0;
-/// From this round trip on, the receive queue of the peer's modem may be about to overflow.
-pub const OVERFLOW_WARNING_S: f64 = 0.75 * MAX_RECEIVE_QUEUE_S;
 pub const PEER_QUEUE_MEMORY_S: f64 = 300.0;
 /// A late frame multiplies the widening of the reordering window by the factor, and adds the step.
 pub const REORDERING_GROWTH_FACTOR: f64 = 1.5;

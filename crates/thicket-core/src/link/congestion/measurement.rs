@@ -1,7 +1,6 @@
 //! Updates a link's estimates from arrivals, losses and round trips.
 
 use super::PathEstimate;
-use crate::config::MIN_MTU_BYTES;
 use crate::link::congestion::rate::ArrivalSample;
 use crate::link::tuning::*;
 use crate::time::Instant;
@@ -109,10 +108,6 @@ impl PathEstimate {
             let delay_ratio =
                 if report.has_receive_queue { round_trip_s / (timeout_s + self.extra_delay_s) } else { 0.0 };
             self.throttle.record_round_trip(ended_at.add_seconds(round_trip_s), delay_ratio, modem.link_count);
-            // The link pauses only if the shortest frames at the longest interval are still too much.
-            if self.get_throttled_frame_bytes() == MIN_MTU_BYTES && round_trip_s > OVERFLOW_WARNING_S {
-                self.rate.drained_at = now.add_seconds(round_trip_s);
-            }
         }
     }
 

@@ -13,6 +13,7 @@ use crate::link::recovery::liveness::Liveness;
 use crate::status::BitClass;
 use crate::time::Instant;
 use crate::wire::control::ModemSharing;
+use crate::wire::frame::TimingReport;
 
 fn make_radio_config() -> LinkConfig {
     LinkConfig {
@@ -208,4 +209,19 @@ fn round_of_the_peers_modem_allows_for_a_link_with_a_larger_mtu() {
     let mut path = PathEstimate::new(config, 1200.0, f64::INFINITY, f64::INFINITY);
     path.peer_modem = Some(ModemSharing { bps: 100, line_bps: 100, link_count: 2 });
     assert!(path.get_longest_peer_round_s() > path.get_peer_modem_airtime_s(512) + path.get_peer_modem_airtime_s(240));
+}
+
+#[test]
+fn full_queue_at_the_peers_modem_causes_no_pause_beyond_the_healthy_path_bound() {
+    let mut path = PathEstimate::new(make_config(600.0, 1), 600.0, f64::INFINITY, f64::INFINITY);
+    path.peer_modem = Some(ModemSharing { bps: 100, line_bps: 100, link_count: 8 });
+    let (mut now, reception_s) = (Instant::default(), path.get_peer_modem_airtime_s(48));
+    for _ in 0..10 {
+        let frame = path.build_departure(now, 48, false);
+        now = now.add_seconds(58.0);
+        path.throttle.record_offer(now, reception_s, true);
+        path.record_report(now, &frame, TimingReport { delay_s: 0, has_receive_queue: true, arrival_time: None }, true);
+        assert!(path.throttle.get_reduced_share().is_some());
+        assert!(path.get_content_ready_time() <= now.add_seconds(reception_s + 15.0));
+    }
 }
