@@ -118,7 +118,8 @@ impl Admission {
             self.limiter.urgent_interval_s = urgent_interval_s;
             let (federation, delayed_servers) =
                 (&view.config.federation, Vec::from_iter(self.signal.list_delayed_servers()));
-            self.prices.update_rooms(now, federation, view.logs.get_own_rooms(), &delayed_servers);
+            let get_room_bps = |room| view.forest.get_room_bps(room);
+            self.prices.update_rooms(now, federation, view.logs.get_own_rooms(), &delayed_servers, get_room_bps);
             if !view.config.nets.is_empty() {
                 let prices_s = [self.prices.get_attached_price_s(federation), urgent_interval_s];
                 self.net_price_levels = [0, 1].map(|index| encode_price(self.net_price_levels[index], prices_s[index]));
@@ -215,7 +216,7 @@ mod tests {
         let mut store = Store { error: None, storage: MemoryStorage::default() };
         let logs = Logs::load(&config, &StoredState::load(&mut store).unwrap(), &mut store, || 1).unwrap();
         let mut admission = Admission::load(now, &config, &logs, &mut store);
-        admission.prices.update_rooms(now, &federation, logs.get_own_rooms(), &[(ServerId(1), 600.0)]);
+        admission.prices.update_rooms(now, &federation, logs.get_own_rooms(), &[(ServerId(1), 600.0)], |_| 1.0);
         let (room, payload) = (RoomId::from_configured_index(0), vec![0; 14].into());
         let draft = Draft { room, kind: MessageKind::Text, priority: Priority::Normal, user: "amina".into(), payload };
         let accepted_count = (0..100).filter(|_| admission.admit_draft(now, &federation, &draft).is_ok()).count();

@@ -54,13 +54,15 @@ impl Prices {
         self.general_price_s = general_price_s;
     }
 
-    /// `delayed_servers` lists each server that reports a delay, with that delay in seconds.
+    /// `delayed_servers` lists each server that reports a delay, with that delay in seconds. `get_room_bps` estimates the
+    /// traffic of a configured room.
     pub fn update_rooms(
         &mut self,
         now: Instant,
         federation: &Federation,
         own_rooms: &RoomSet,
         delayed_servers: &[(ServerId, f64)],
+        get_room_bps: impl Fn(RoomId) -> f64,
     ) {
         self.server_sets.retain(|_, (_, expires_at)| now < *expires_at);
         self.tail_delays.start_update(self.has_general_price(), delayed_servers);
@@ -92,7 +94,15 @@ impl Prices {
             }
             delays.clear();
             delays.extend(delayed_members.iter().map(|&(_, delay_s)| delay_s));
-            self.update_room(now, room, member_count, &mut delays);
+            remove_outliers(&mut delays, member_count);
+            if is_widely_delayed(&delays, member_count)
+                && (self.congested_rooms.contains_key(&room)
+                    || self.has_general_price()
+                    || !is_minor_room(federation, room, &delayed_members, &get_room_bps))
+            {
+                self.congested_rooms.entry(room).or_default().expires_at = now.add_seconds(CONGESTION_TIMEOUT_S);
+            }
+            self.update_room_price(now, room, member_count, &delays);
         }
         self.highest_room_price_s = self.congested_rooms.values().map(|state| state.price_s).fold(0.0, f64::max);
         self.updated_at = now;
@@ -109,22 +119,7 @@ impl Prices {
         self.find_members(federation, room).map_or(federation.get_founder_count(), Vec::len).max(1)
     }
 
-    fn update_room(&mut self, now: Instant, room: RoomId, member_count: usize, delays: &mut Vec<f64>) {
-        if member_count >= LARGE_ROOM_SIZE {
-            delays.sort_unstable_by(f64::total_cmp);
-            delays.truncate(delays.len().saturating_sub(1 + member_count / 100));
-        }
-        if (delays.iter().filter(|&&delay_s| delay_s >= BEHIND_DELAY_S).count() as f64)
-            < MAX_BEHIND_SHARE * member_count as f64
-        {
-            delays.retain(|&delay_s| delay_s < BEHIND_DELAY_S);
-        }
-        let onset_count = ONSET_SHARE * member_count as f64;
-        if delays.iter().filter(|&&delay_s| delay_s >= ONSET_DELAY_S).count() as f64 >= onset_count
-            && delays.iter().sum::<f64>() >= onset_count * ONSET_DELAY_S + ONSET_MARGIN_S
-        {
-            self.congested_rooms.entry(room).or_default().expires_at = now.add_seconds(CONGESTION_TIMEOUT_S);
-        }
+    fn update_room_price(&mut self, now: Instant, room: RoomId, member_count: usize, delays: &[f64]) {
         if let Some(CongestedRoom { price_s, smoothed_price_s, .. }) = self.congested_rooms.get_mut(&room) {
             let square_sum: f64 = delays.iter().map(|delay_s| delay_s * delay_s).sum();
             let full_price_s = square_sum / (PRICE_SCALE_S * (member_count as f64).sqrt());
@@ -175,6 +170,39 @@ impl Prices {
     pub fn has_price(&self) -> bool {
         self.highest_room_price_s.max(self.general_price_s).max(self.outbound_price_s) >= MIN_PRICE_S
     }
+}
+
+/// Removes the slowest members of a large room from `delays`, and those that have fallen behind unless they are many.
+fn remove_outliers(delays: &mut Vec<f64>, member_count: usize) {
+    if member_count >= LARGE_ROOM_SIZE {
+        delays.sort_unstable_by(f64::total_cmp);
+        delays.truncate(delays.len().saturating_sub(1 + member_count / 100));
+    }
+    let behind_count = delays.iter().filter(|&&delay_s| delay_s >= BEHIND_DELAY_S).count();
+    if (behind_count as f64) < MAX_BEHIND_SHARE * member_count as f64 {
+        delays.retain(|&delay_s| delay_s < BEHIND_DELAY_S);
+    }
+}
+
+fn is_widely_delayed(delays: &[f64], member_count: usize) -> bool {
+    let onset_count = ONSET_SHARE * member_count as f64;
+    delays.iter().filter(|&&delay_s| delay_s >= ONSET_DELAY_S).count() as f64 >= onset_count
+        && delays.iter().sum::<f64>() >= onset_count * ONSET_DELAY_S + ONSET_MARGIN_S
+}
+
+/// Returns whether `room` is configured, and has little traffic beside the larger rooms of `delayed_members`. Those rooms then
+/// cause the queues, and a price for `room` would not drain them.
+fn is_minor_room(
+    federation: &Federation,
+    room: RoomId,
+    delayed_members: &[(ServerId, f64)],
+    get_room_bps: impl Fn(RoomId) -> f64,
+) -> bool {
+    let count_members = |room: RoomId| Some(federation.get_rooms()[room.get_configured_index()?].len());
+    let member_rooms = delayed_members.iter().filter_map(|&(server, _)| federation.get_configured_rooms(server));
+    let larger_rooms = member_rooms.flat_map(RoomSet::iter).filter(|&other| count_members(other) > count_members(room));
+    let mean_bps = larger_rooms.map(&get_room_bps).sum::<f64>() / delayed_members.len() as f64;
+    count_members(room).is_some() && get_room_bps(room) < MINOR_ROOM_TRAFFIC_RATIO * mean_bps
 }
 
 /// Moves `price_s` toward `target_s` with additive increase and multiplicative decrease of the rate. Without this, a few

@@ -51,6 +51,8 @@ pub const MAX_PRICE_S: f64 = 300.0;
 pub const ONSET_SHARE: f64 = 0.25;
 pub const ONSET_DELAY_S: f64 = 40.0;
 pub const ONSET_MARGIN_S: f64 = 400.0;
+/// Outside a general overload, its traffic must also be at least this multiple of that of the delayed members' larger rooms.
+pub const MINOR_ROOM_TRAFFIC_RATIO: f64 = 0.25;
 /// The room stays congested for this long afterwards. That costs nothing while no member is delayed.
 pub const CONGESTION_TIMEOUT_S: f64 = 3600.0;
 /// The price is the sum of the members' squared delays, divided by this and by the square root of their number.

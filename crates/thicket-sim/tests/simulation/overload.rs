@@ -182,6 +182,25 @@ fn slow_member_falls_behind_without_making_room_busy() {
 }
 
 #[test]
+fn room_of_slow_members_is_busy_only_if_it_causes_their_queue() {
+    for (large_room_interval_s, regional_interval_s, is_expected_busy) in [(0.6, 10.0, false), (10.0, 0.6, true)] {
+        // Nodes 20 to 23 share one slow link. They are half of the regional room, and a sixth of the large one.
+        let mut scenario = build_network(2000, (1..21).map(|leaf| (0, leaf)).chain((21..24).map(|leaf| (20, leaf))));
+        scenario.links[19].bps = 100;
+        scenario.links[20..].iter_mut().for_each(|link| link.bps = 300);
+        scenario.rooms.push(Room::new("region".to_owned(), (16..24).collect()));
+        scenario.add_load(BURST_S, large_room_interval_s, 0..4);
+        for index in 0..((BURST_S.end - BURST_S.start) / regional_interval_s) as usize {
+            let (at_s, room) = (BURST_S.start + index as f64 * regional_interval_s, scenario.rooms.len() - 1);
+            scenario.add_room_message(at_s, 16, room, Priority::Normal, &format!("region {index}"));
+        }
+        let (result, _) = run_scenario(&scenario);
+
+        assert_eq!(result.replies.busy > 0, is_expected_busy, "{:?}", result.replies);
+    }
+}
+
+#[test]
 fn cut_off_server_accepts_up_to_byte_limit_across_restart() {
     let mut scenario = build_chain(2, 2000);
     scenario.add_cut(START_S, 1000.0, 0);
