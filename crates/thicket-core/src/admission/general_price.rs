@@ -97,7 +97,10 @@ impl GeneralPrice {
         let had_no_spare_capacity =
             self.mean_share >= SURGE_MEAN_SHARE && traffic.recent_rate <= MAX_SURGE_RATIO * self.steady_rate;
         let exceeds_capacity = had_no_spare_capacity || rate * PRICED_MESSAGE_BITS >= SURGE_LINK_SHARE * link_bps;
-        let is_surge = traffic.is_surging() && exceeds_capacity && server_count >= MIN_SURGE_SERVER_COUNT;
+        let is_surge = traffic.is_surging()
+            && (is_overloaded || !traffic.may_be_backlog())
+            && exceeds_capacity
+            && server_count >= MIN_SURGE_SERVER_COUNT;
         let is_widespread = share >= GENERAL_ONSET_SHARE && self.smoothed_delay_s >= GENERAL_ONSET_DELAY_S;
         let is_lasting =
             self.smoothed_rate > LASTING_RATE_FACTOR * self.base_rate || share >= self.mean_share + LASTING_SHARE;
@@ -128,7 +131,7 @@ mod tests {
     /// `delay_s`.
     fn run_period(price: &mut GeneralPrice, duration_s: u32, rate: u16, delayed_count: usize, delay_s: f64) -> f64 {
         for _ in 0..duration_s {
-            (0..rate).for_each(|origin| price.traffic.record_message(ServerId(origin), Priority::Normal, 1));
+            (0..rate).for_each(|origin| price.traffic.record_message(ServerId(origin), Priority::Normal, 1, 0.0));
             price.update_prices(price.updated_at.add_seconds(1.0), vec![delay_s; delayed_count], 300, FAST_LINK_BPS);
         }
         price.prices_s[0]
@@ -148,8 +151,9 @@ mod tests {
         {
             let mut price = GeneralPrice::default();
             run_period(&mut price, 900, 5, 0, 0.0);
-            (0..500)
-                .for_each(|index| price.traffic.record_message(ServerId(index % origin_count), Priority::Normal, 1));
+            (0..500).for_each(|index| {
+                price.traffic.record_message(ServerId(index % origin_count), Priority::Normal, 1, 0.0)
+            });
             let [price_s, _] = price.update_prices(price.updated_at.add_seconds(10.0), Vec::new(), 300, link_bps);
             assert_eq!(price_s > 0.0, has_price, "link_bps={link_bps} origin_count={origin_count}");
         }
@@ -167,6 +171,23 @@ mod tests {
     }
 
     #[test]
+    fn burst_starts_overload_unless_messages_are_late_or_root_lacks_majority() {
+        for (delay_s, lacks_majority, has_price) in [(50.0, false, true), (120.0, false, false), (50.0, true, false)] {
+            let mut price = GeneralPrice::default();
+            for second in 0..930 {
+                let (rate, delay_s) = if second < 900 { (5, 0.0) } else { (15, delay_s) };
+                price.traffic.lacks_majority = lacks_majority;
+                for origin in (second * rate..(second + 1) * rate).map(|index| index % 300) {
+                    let clock_offset_s = 20.0 * f64::from(origin) - 3000.0;
+                    price.traffic.record_message(ServerId(origin), Priority::Normal, 1, clock_offset_s + delay_s);
+                }
+                price.update_prices(price.updated_at.add_seconds(1.0), Vec::new(), 300, 2000.0);
+            }
+            assert_eq!(price.prices_s[0] > 0.0, has_price, "delay_s={delay_s} lacks_majority={lacks_majority}");
+        }
+    }
+
+    #[test]
     fn urgent_quota_shrinks_only_if_urgent_messages_alone_exceed_earlier_rate() {
         for (urgent_count, is_reduced) in [(3, false), (15, true)] {
             let (mut price, mut interval_s) = (GeneralPrice::default(), 0.0);
@@ -174,7 +195,7 @@ mod tests {
             for _ in 0..60 {
                 for origin in 0..25 {
                     let priority = if origin < urgent_count { Priority::Urgent } else { Priority::Normal };
-                    price.traffic.record_message(ServerId(origin), priority, 1);
+                    price.traffic.record_message(ServerId(origin), priority, 1, 0.0);
                 }
                 [_, interval_s] = price.update_prices(price.updated_at.add_seconds(1.0), Vec::new(), 300, 2000.0);
             }

@@ -196,7 +196,9 @@ impl Signal {
             let general_price = self.general_price.get_or_insert_with(|| GeneralPrice::new(view.now).into());
             let connected =
                 (0..founder_count as u16).filter(|&index| view.forest.is_in_subtree(SIGNAL_TREE, ServerId(index)));
-            let factor = if view.forest.are_all_trees_in_majority() { 1.0 } else { ELECTION_CONNECTED_FACTOR };
+            general_price.traffic.lacks_majority =
+                !view.forest.are_all_trees_in_majority() || !view.forest.has_majority_in_subtree(SIGNAL_TREE);
+            let factor = if general_price.traffic.lacks_majority { ELECTION_CONNECTED_FACTOR } else { 1.0 };
             general_price.traffic.connected_share = factor * connected.count() as f64 / founder_count.max(1) as f64;
             let prices_s = general_price.update_prices(view.now, delays_s, founder_count, link_bps);
             [0, 1].map(|index| encode_price(self.price_levels[index], prices_s[index]))

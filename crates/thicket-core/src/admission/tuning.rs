@@ -100,11 +100,17 @@ pub const MAX_ORIGIN_RATE: f64 = 1.0;
 pub const MAX_ORIGIN_BURST: f64 = 10.0;
 /// A message stands for at most this many of its log that this server does not receive.
 pub const MAX_SEQUENCE_STEP: u32 = 32;
+/// A message is late if its age exceeds the least of its origin's messages by this. Send times have a resolution of 60 s.
+pub const LATE_MESSAGE_AGE_S: f64 = 70.0;
+/// That least age rises by this in each second, so that it follows a clock that drifts or is set back.
+pub const MIN_AGE_GROWTH: f64 = 0.01;
 /// There is no surge while the share of servers that are connected exceeds its mean over this time by this much.
 pub const REJOIN_MEMORY_S: f64 = 120.0;
 pub const REJOIN_SHARE: f64 = 0.025;
 /// That share counts with this factor while a tree elects a new root, so the backlog of the repair is no surge either.
 pub const ELECTION_CONNECTED_FACTOR: f64 = 0.5;
+/// Its mean is reduced alike after this long without an update at a busy root, whose process was then paused.
+pub const MIN_PAUSE_S: f64 = 25.0;
 /// A smaller federation ignores surges, since its few origins are limited by slow start and learn of delays soon.
 pub const MIN_SURGE_SERVER_COUNT: usize = 30;
 /// In a surge the recent rate of messages is at least this multiple of the mean, and at least this many a second.

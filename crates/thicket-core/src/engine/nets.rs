@@ -87,7 +87,7 @@ impl Engine {
                     let mut new_message = None;
                     if let Some(message) = message {
                         arrivals.extend((message.kind == MessageKind::Text).then_some(message.id));
-                        new_message = self.store_message(store, log, &message, is_live).then_some(message);
+                        new_message = self.store_message(now, store, log, &message, is_live).then_some(message);
                     }
                     // An answer for other rooms still shows what there is to request.
                     self.logs.raise_known_end(log, sequences.end);

@@ -96,8 +96,8 @@ impl Engine {
         let ReceivedAnswer { target, sequences, rooms, message, is_live } = answer;
         let log = target.log;
         let (id, kind) = (self.logs[log].id, message.as_ref().map(|message| message.kind));
-        trace_link_event(now, &self.config, link, format_args!("Answer {id:?} {sequences:?} {kind:?}"));
-        let new_message = message.filter(|message| self.store_message(store, log, message, is_live));
+        trace_link_event(now, &self.config, link, format_args!("Answer {id:?} {sequences:?} {kind:?} live={is_live}"));
+        let new_message = message.filter(|message| self.store_message(now, store, log, message, is_live));
         self.logs.add_coverage(log, sequences, &rooms);
         if let Some(message) = new_message {
             let is_history = !is_live || build_view!(self, now, store).predates_link(link, &message);
@@ -109,6 +109,7 @@ impl Engine {
     /// Stores a message from another server. Returns `false` if one with its ID was stored already.
     pub(super) fn store_message(
         &mut self,
+        now: Instant,
         store: &mut Store,
         log: LogIndex,
         message: &Arc<Message>,
@@ -117,7 +118,7 @@ impl Engine {
         let sequence_count = (message.id.sequence + 1).saturating_sub(self.logs[log].state.known_end);
         let insertion = self.logs.store_message(store, log, message);
         if insertion == Insertion::New && is_live {
-            self.admission.record_message(message, sequence_count);
+            self.admission.record_message(now, message, sequence_count);
         }
         self.duplicate_count += u64::from(insertion != Insertion::New);
         self.events.extend((insertion == Insertion::Conflict).then_some(Event::Conflict(message.id)));

@@ -330,6 +330,11 @@ impl Forest {
         }
     }
 
+    /// A root's claim of a majority outlasts this by minutes.
+    pub fn has_majority_in_subtree(&self, index: usize) -> bool {
+        self.is_majority(self.trees[index].interest.count_servers())
+    }
+
     pub fn is_in_subtree(&self, index: usize, server: ServerId) -> bool {
         self.trees[index].interest.contains_server(server)
     }
