@@ -358,9 +358,9 @@ impl<S: Storage + 'static> Node<S> {
         Some(logs[logs.find_log(log)?].extension.placement)
     }
 
-    /// Counts the rooms of this node and its descendants in tree `index`.
+    /// Counts the rooms of this node and its descendants in tree `index`. The messages that name one of them count as a room.
     pub fn count_subtree_rooms(&self, index: usize) -> usize {
-        self.engine.as_ref().map_or(0, |engine| engine.forest.get_subtree_rooms(index).iter().count())
+        self.engine.as_ref().map_or(0, |engine| engine.forest.get_subtree_rooms(index).count_entries())
     }
 
     /// Returns [`Status::trees`] alone, in a time that does not depend on the number of logs.

@@ -76,6 +76,11 @@ impl RoomSet {
         self.contains(room) || recipients.iter().any(|server| self.servers.contains(server.0.into()))
     }
 
+    /// Counts the rooms and the servers.
+    pub fn count_entries(&self) -> usize {
+        self.iter().count() + self.servers.count_ones(..)
+    }
+
     /// Returns the servers of the set, without any room.
     pub fn get_servers(&self) -> Self {
         Self { servers: self.servers.clone(), ..Self::default() }
