@@ -8,8 +8,10 @@ use crate::link::Link;
 use crate::wire::batch::BatchCoder;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::control::Record;
+use crate::wire::field_model::FieldModel;
 use crate::wire::frame::FrameHeader;
-use crate::wire::item::{Item, ItemContext};
+use crate::wire::item::ItemContext;
+use crate::wire::item_coder::{EncodedItems, ItemEncoder, decode_items};
 use crate::wire::lineage::{decode_lineage, encode_lineage};
 use crate::*;
 
@@ -44,12 +46,15 @@ pub fn check_wire_round_trips(input: &[u8]) {
         header.encode(&mut writer);
         assert_eq!(FrameHeader::decode(&mut BitReader::new(writer.as_payload())), Ok(header));
     }
-    let (stream_count, minute) = (5, 30_000_000);
-    let context = ItemContext { stream_count, minute, run_stream: None };
-    if let Ok(Some(item)) = Item::decode(&mut BitReader::new(&payload), context) {
-        let mut writer = BitWriter::default();
-        item.encode(context, &mut writer);
-        assert_eq!(Item::decode(&mut BitReader::new(writer.as_payload()), context), Ok(Some(item)));
+    let (context, mut model) = (ItemContext::new(5, 30_000_000), FieldModel::default());
+    if let Ok((items, observations)) = decode_items(&mut BitReader::new(&payload), context, &model) {
+        model.add_observations(observations.into_iter().map(|observation| (observation, 1)));
+        let mut encoder = ItemEncoder::new(context);
+        let encoded = items.iter().fold(EncodedItems::default(), |_, item| {
+            encoder.add_item(item, &model, usize::MAX).expect("no code exceeds usize::MAX bits").0
+        });
+        let decoded = decode_items(&mut BitReader::new(encoded.code.as_payload()), context, &model);
+        assert_eq!(decoded, Ok((items, encoded.observations)));
     }
 }
 

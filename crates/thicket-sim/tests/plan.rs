@@ -55,7 +55,7 @@ fn assert_first_upgrade(text: &str, messages_per_s: f64, expected: &str) {
 
 #[test]
 fn first_upgrade_replaces_slow_link() {
-    assert_first_upgrade(&(build_chain("bps = 75") + CAMPS), 1.0, "link hq-hub: raise the rate from 75");
+    assert_first_upgrade(&(build_chain("bps = 75") + CAMPS), 1.2, "link hq-hub: raise the rate from 75");
 }
 
 #[test]

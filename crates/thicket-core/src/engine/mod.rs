@@ -274,6 +274,7 @@ impl Engine {
             return Some(Transmit { link, datagram, messages: Vec::new() });
         }
         let mut frame = self.links.begin_frame(now, link, self.config.federation.tree_count)?;
+        frame.has_waiting_hints = self.hints.get_due_time(link) != Instant::NEVER;
         let contents =
             self.call_replicator(now, store, |replicator, view| replicator.fill_frame(view, link, &mut frame));
         self.hints.fill_frame(&build_view!(self, now, store), &self.replicator, link, &mut frame);

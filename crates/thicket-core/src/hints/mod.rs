@@ -19,7 +19,7 @@ use crate::status::BitClass;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::hint::{AGE_STEP_COUNT, HintCode, HintItem};
-use crate::wire::item::{END_OF_DATA_CODE, RoomCode, UserCode};
+use crate::wire::item::{NO_DATA_CODE, RoomCode, UserCode};
 
 const MAX_QUEUED_HINTS: usize = 24;
 /// The origin ignores a repetition of one of its last [`MAX_QUEUED_HINTS`] hints for this long.
@@ -165,6 +165,7 @@ impl Hints {
             return;
         };
         let is_available = !self.is_shedding
+            && !frame.is_closed
             && view.links.list_competing_links(link).all(|other| replicator.get_waiting_time(other) > now);
         let limit_bits =
             if is_available { frame.target_bits.min(view.links.get_spare_budget_bits(now, link)) } else { 0 };
@@ -181,8 +182,8 @@ impl Hints {
                 && allowance.has_reserve(now, get_policy(queued.hint.kind).reserve)
                 && let Some(age_steps) = queued.get_age_steps(arrives_at)
             {
-                if item_start == section_start {
-                    frame.body.write_unary(END_OF_DATA_CODE);
+                if item_start == section_start && !frame.has_data {
+                    frame.body.write_unary(NO_DATA_CODE);
                 }
                 let user = session.compressor.find_user_code(queued.hint.origin, &queued.hint.user);
                 let get_created_index = |room| view.forest.find_peer_room_index(link, room);

@@ -1,5 +1,6 @@
 //! Bit strings, most significant bit first, and the integer codes of the wire format.
 
+use super::field_model::Field;
 use crate::message::Payload;
 
 /// An authentic frame, record or payload that does not follow the format.
@@ -24,16 +25,65 @@ pub fn get_golomb_length(value: u32, order: u32) -> usize {
     (2 * (u64::from(value) + (1 << order)).ilog2() + 1 - order) as usize
 }
 
+/// Stores bits, either as they are or through an arithmetic coder.
+pub trait BitSink {
+    fn get_bit_count(&self) -> usize;
+    /// Says that the bits up to the next call are the code of `field`.
+    fn begin_field(&mut self, _field: Field) {}
+    fn write_bits(&mut self, value: u64, width: u32);
+    /// The bits must be read by one call of [`BitSource::read_payload`].
+    fn write_payload(&mut self, payload: &Payload);
+}
+
+fn truncate_payload(payload: &mut Payload, bit_count: usize) {
+    payload.bit_count = bit_count;
+    payload.bytes.truncate(bit_count.div_ceil(8));
+    if let Some(last) = payload.bytes.last_mut() {
+        *last &= 0xff << (bit_count.wrapping_neg() % 8);
+    }
+}
+
+impl BitSink for Payload {
+    fn get_bit_count(&self) -> usize {
+        self.bit_count
+    }
+
+    fn write_bits(&mut self, value: u64, mut width: u32) {
+        while width > 0 {
+            let used = (self.bit_count % 8) as u32;
+            if used == 0 {
+                self.bytes.push(0);
+            }
+            let count = width.min(8 - used);
+            width -= count;
+            self.bytes[self.bit_count / 8] |= ((value >> width) as u8) << (8 - count) >> used;
+            self.bit_count += count as usize;
+        }
+    }
+
+    fn write_payload(&mut self, payload: &Payload) {
+        let (shift, bit_count) = (self.bit_count % 8, self.bit_count + payload.bit_count);
+        let mut carry = if shift == 0 { 0 } else { self.bytes.pop().unwrap_or(0) };
+        self.bytes.reserve(payload.bytes.len() + 1);
+        for &byte in &payload.bytes {
+            let [high, low] = (u16::from(byte) << (8 - shift)).to_be_bytes();
+            self.bytes.push(carry | high);
+            carry = low;
+        }
+        self.bytes.push(carry);
+        truncate_payload(self, bit_count);
+    }
+}
+
+/// Writes integer codes to a [`BitSink`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct BitWriter(Payload);
+pub struct Writer<S>(pub(super) S);
+
+pub type BitWriter = Writer<Payload>;
 
 impl BitWriter {
     pub fn with_capacity(byte_count: usize) -> Self {
         Self(Payload { bytes: Vec::with_capacity(byte_count), bit_count: 0 })
-    }
-
-    pub fn get_bit_count(&self) -> usize {
-        self.0.bit_count
     }
 
     pub fn as_payload(&self) -> &Payload {
@@ -46,26 +96,36 @@ impl BitWriter {
 
     /// Discards all but the first `bit_count` bits.
     pub fn truncate(&mut self, bit_count: usize) {
-        self.0.bit_count = bit_count;
-        self.0.bytes.truncate(bit_count.div_ceil(8));
-        if let Some(last) = self.0.bytes.last_mut() {
-            *last &= 0xff << (bit_count.wrapping_neg() % 8);
+        truncate_payload(&mut self.0, bit_count);
+    }
+
+    /// Adds 1 to the bits so far, as a binary number. They are not all ones.
+    pub fn add_carry(&mut self) {
+        let mut carry = 1 << (self.0.bit_count.wrapping_neg() % 8);
+        for byte in self.0.bytes.iter_mut().rev() {
+            let has_overflow;
+            (*byte, has_overflow) = byte.overflowing_add(carry);
+            if !has_overflow {
+                return;
+            }
+            carry = 1;
         }
+    }
+}
+
+impl<S: BitSink> Writer<S> {
+    pub fn get_bit_count(&self) -> usize {
+        self.0.get_bit_count()
+    }
+
+    pub fn begin_field(&mut self, field: Field) -> &mut Self {
+        self.0.begin_field(field);
+        self
     }
 
     /// Writes the low `width` bits of `value`.
-    pub fn write_bits(&mut self, value: impl Into<u64>, mut width: u32) {
-        let value = value.into();
-        while width > 0 {
-            let used = (self.0.bit_count % 8) as u32;
-            if used == 0 {
-                self.0.bytes.push(0);
-            }
-            let count = width.min(8 - used);
-            width -= count;
-            self.0.bytes[self.0.bit_count / 8] |= ((value >> width) as u8) << (8 - count) >> used;
-            self.0.bit_count += count as usize;
-        }
+    pub fn write_bits(&mut self, value: impl Into<u64>, width: u32) {
+        self.0.write_bits(value.into(), width);
     }
 
     /// Writes `flag` and returns it, so that the caller can write what the flag announces.
@@ -102,36 +162,25 @@ impl BitWriter {
     }
 
     pub fn write_payload(&mut self, payload: &Payload) {
-        let (shift, bit_count) = (self.0.bit_count % 8, self.0.bit_count + payload.bit_count);
-        let mut carry = if shift == 0 { 0 } else { self.0.bytes.pop().unwrap_or(0) };
-        self.0.bytes.reserve(payload.bytes.len() + 1);
-        for &byte in &payload.bytes {
-            let [high, low] = (u16::from(byte) << (8 - shift)).to_be_bytes();
-            self.0.bytes.push(carry | high);
-            carry = low;
-        }
-        self.0.bytes.push(carry);
-        self.truncate(bit_count);
+        self.0.write_payload(payload);
     }
 }
 
+/// Reads what a [`BitSink`] has stored.
+pub trait BitSource {
+    fn begin_field(&mut self, _field: Field) {}
+    fn read_bits(&mut self, width: u32) -> DecodeResult<u32>;
+    fn read_payload(&mut self, bit_count: usize) -> DecodeResult<Payload>;
+}
+
 #[derive(Clone)]
-pub struct BitReader<'a> {
+pub struct PayloadCursor<'a> {
     payload: &'a Payload,
     position: usize,
 }
 
-impl<'a> BitReader<'a> {
-    pub fn new(payload: &'a Payload) -> Self {
-        Self { payload, position: 0 }
-    }
-
-    pub fn get_remaining_bits(&self) -> usize {
-        self.payload.bit_count - self.position
-    }
-
-    /// Reads at most 32 bits.
-    pub fn read_bits(&mut self, width: u32) -> DecodeResult<u32> {
+impl BitSource for PayloadCursor<'_> {
+    fn read_bits(&mut self, width: u32) -> DecodeResult<u32> {
         let end = self.position + width as usize;
         if end > self.payload.bit_count {
             return Err(DecodeError::Truncated(self.position));
@@ -140,6 +189,60 @@ impl<'a> BitReader<'a> {
         let word = bytes.iter().fold(0u64, |word, &byte| word << 8 | u64::from(byte));
         self.position = end;
         Ok((word >> (end.wrapping_neg() % 8) & ((1 << width) - 1)) as u32)
+    }
+
+    fn read_payload(&mut self, bit_count: usize) -> DecodeResult<Payload> {
+        if bit_count > self.payload.bit_count - self.position {
+            return Err(DecodeError::Truncated(self.position));
+        }
+        let (source, shift) = (&self.payload.bytes[self.position / 8..], self.position % 8);
+        let next_bytes = source.iter().skip(1).chain([&0]);
+        let bytes =
+            source.iter().zip(next_bytes).map(|(&high, &low)| (u16::from_be_bytes([high, low]) << shift >> 8) as u8);
+        let mut writer = Writer(Payload { bytes: bytes.take(bit_count.div_ceil(8)).collect(), bit_count });
+        writer.truncate(bit_count);
+        self.position += bit_count;
+        Ok(writer.0)
+    }
+}
+
+/// Reads integer codes from a [`BitSource`].
+#[derive(Clone)]
+pub struct Reader<S>(pub(super) S);
+
+pub type BitReader<'a> = Reader<PayloadCursor<'a>>;
+
+impl<'a> BitReader<'a> {
+    pub fn new(payload: &'a Payload) -> Self {
+        Self(PayloadCursor { payload, position: 0 })
+    }
+
+    pub fn get_remaining_bits(&self) -> usize {
+        self.0.payload.bit_count - self.0.position
+    }
+
+    /// Returns the number of remaining bits before the last one that is set.
+    pub fn count_bits_before_terminator(&self) -> DecodeResult<usize> {
+        let PayloadCursor { payload, position } = self.0;
+        let last_byte = payload.bytes.iter().enumerate().rfind(|(_, byte)| **byte != 0);
+        let terminator = last_byte.map(|(index, byte)| 8 * index + 7 - byte.trailing_zeros() as usize);
+        terminator.and_then(|terminator| terminator.checked_sub(position)).ok_or(DecodeError::Truncated(position))
+    }
+}
+
+impl<S: BitSource> Reader<S> {
+    pub fn begin_field(&mut self, field: Field) -> &mut Self {
+        self.0.begin_field(field);
+        self
+    }
+
+    /// Reads at most 32 bits.
+    pub fn read_bits(&mut self, width: u32) -> DecodeResult<u32> {
+        self.0.read_bits(width)
+    }
+
+    pub fn read_payload(&mut self, bit_count: usize) -> DecodeResult<Payload> {
+        self.0.read_payload(bit_count)
     }
 
     pub fn read_flag(&mut self) -> DecodeResult<bool> {
@@ -173,20 +276,6 @@ impl<'a> BitReader<'a> {
         let value =
             if prefix < short_count { prefix } else { (prefix << 1 | u64::from(self.read_flag()?)) - short_count };
         Ok(value as u32)
-    }
-
-    pub fn read_payload(&mut self, bit_count: usize) -> DecodeResult<Payload> {
-        if bit_count > self.get_remaining_bits() {
-            return Err(DecodeError::Truncated(self.position));
-        }
-        let (source, shift) = (&self.payload.bytes[self.position / 8..], self.position % 8);
-        let next_bytes = source.iter().skip(1).chain([&0]);
-        let bytes =
-            source.iter().zip(next_bytes).map(|(&high, &low)| (u16::from_be_bytes([high, low]) << shift >> 8) as u8);
-        let mut writer = BitWriter(Payload { bytes: bytes.take(bit_count.div_ceil(8)).collect(), bit_count });
-        writer.truncate(bit_count);
-        self.position += bit_count;
-        Ok(writer.0)
     }
 }
 

@@ -1,14 +1,14 @@
 //! The codes of the fields that several parts of the wire format share.
 
-use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
+use super::bits::{BitReader, BitSink, BitSource, BitWriter, DecodeResult, Reader, Writer, check_below};
 use crate::message::{RoomId, ServerId};
 use crate::range_set::{OPEN_END, RangeSet};
 
-pub fn write_server(server: ServerId, writer: &mut BitWriter) {
+pub fn write_server(server: ServerId, writer: &mut Writer<impl BitSink>) {
     writer.write_golomb(server.0.into(), 8);
 }
 
-pub fn read_server(reader: &mut BitReader) -> DecodeResult<ServerId> {
+pub fn read_server(reader: &mut Reader<impl BitSource>) -> DecodeResult<ServerId> {
     Ok(ServerId(check_below("server", reader.read_golomb(8)?, 1 << 16)? as u16))
 }
 
@@ -18,7 +18,7 @@ fn get_server_list_order(count: u32) -> u32 {
 }
 
 /// `servers` is in ascending order.
-pub fn write_servers(servers: &[ServerId], writer: &mut BitWriter) {
+pub fn write_servers(servers: &[ServerId], writer: &mut Writer<impl BitSink>) {
     writer.write_golomb(servers.len() as u32, 1);
     let mut next = 0;
     for server in servers {
@@ -27,7 +27,7 @@ pub fn write_servers(servers: &[ServerId], writer: &mut BitWriter) {
     }
 }
 
-pub fn read_servers(reader: &mut BitReader) -> DecodeResult<Vec<ServerId>> {
+pub fn read_servers(reader: &mut Reader<impl BitSource>) -> DecodeResult<Vec<ServerId>> {
     let (count, mut next) = (reader.read_golomb(1)?, 0);
     let read_next = |_| {
         let server =
@@ -39,13 +39,13 @@ pub fn read_servers(reader: &mut BitReader) -> DecodeResult<Vec<ServerId>> {
 }
 
 /// `room` was made by [`RoomId::from_creator`].
-pub fn write_created_room(room: RoomId, writer: &mut BitWriter) {
+pub fn write_created_room(room: RoomId, writer: &mut Writer<impl BitSink>) {
     write_server(ServerId(((room.0 >> 32) - 1) as u16), writer);
     writer.write_bits(room.get_flags(), RoomId::FLAG_BITS);
     writer.write_bits(room.0, 32);
 }
 
-pub fn read_created_room(reader: &mut BitReader) -> DecodeResult<RoomId> {
+pub fn read_created_room(reader: &mut Reader<impl BitSource>) -> DecodeResult<RoomId> {
     let (creator, flags) = (read_server(reader)?, reader.read_bits(RoomId::FLAG_BITS)?);
     Ok(RoomId::from_creator(creator, reader.read_bits(32)?).with_flags(flags as u8))
 }
@@ -78,7 +78,7 @@ pub fn read_rooms(reader: &mut BitReader) -> DecodeResult<Vec<RoomId>> {
 }
 
 /// Reads an Exp-Golomb code and adds `base`. The result plus 1 is less than [`OPEN_END`].
-pub fn read_sequence(reader: &mut BitReader, order: u32, base: u32) -> DecodeResult<u32> {
+pub fn read_sequence(reader: &mut Reader<impl BitSource>, order: u32, base: u32) -> DecodeResult<u32> {
     check_below("sequence", u64::from(base) + u64::from(reader.read_golomb(order)?), OPEN_END as usize - 1)
 }
 

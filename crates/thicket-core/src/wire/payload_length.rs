@@ -2,7 +2,7 @@
 //!
 //! A codeword is the prefix of a range of lengths, then the offset within that range.
 
-use super::bits::{BitReader, BitWriter, DecodeResult};
+use super::bits::{BitSink, BitSource, DecodeResult, Reader, Writer};
 
 /// Consecutive ranges from 0 up, as (prefix, prefix length, offset length).
 const RANGES: [(u32, u32, u32); 12] = [
@@ -37,12 +37,12 @@ pub fn count_payload_length_bits(bit_count: usize) -> usize {
     find_codeword(bit_count).1 as usize
 }
 
-pub fn write_payload_length(bit_count: usize, writer: &mut BitWriter) {
+pub fn write_payload_length(bit_count: usize, writer: &mut Writer<impl BitSink>) {
     let (codeword, length) = find_codeword(bit_count);
     writer.write_bits(codeword, length);
 }
 
-pub fn read_payload_length(reader: &mut BitReader) -> DecodeResult<u32> {
+pub fn read_payload_length(reader: &mut Reader<impl BitSource>) -> DecodeResult<u32> {
     let (mut value, mut length) = (0, 0);
     // The code is complete, so a prefix matches within 8 bits.
     loop {
@@ -61,6 +61,7 @@ pub fn read_payload_length(reader: &mut BitReader) -> DecodeResult<u32> {
 mod tests {
     use super::*;
     use crate::MAX_PAYLOAD_BYTES;
+    use crate::wire::bits::{BitReader, BitWriter};
 
     #[test]
     fn every_length_round_trips() {

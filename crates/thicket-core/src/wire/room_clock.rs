@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
+use super::bits::{BitSink, BitSource, DecodeResult, Reader, Writer, check_below};
 use super::window_code::{Window, WindowCode, WindowTable};
 use crate::message::{MAX_ROOM_CLOCK, Message};
 
@@ -26,7 +26,11 @@ pub(super) const CLOCK_WINDOWS: WindowTable = WindowTable(&[
 ]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ClockCode(WindowCode);
+pub enum ClockCode {
+    Window(WindowCode),
+    /// The wrapping difference from a reference that the sender knows exactly, because it is in the same frame.
+    Difference(u32),
+}
 
 impl ClockCode {
     pub fn from_absolute(clock: u32) -> Self {
@@ -35,19 +39,25 @@ impl ClockCode {
 
     /// Returns the shortest code that [`Self::resolve`] turns into `clock` for every reference in `references`.
     pub fn from_clock(clock: u32, references: RangeInclusive<u32>) -> Self {
-        Self(CLOCK_WINDOWS.find_code(clock, references))
+        Self::Window(CLOCK_WINDOWS.find_code(clock, references))
     }
 
     pub fn resolve(self, reference: u32) -> DecodeResult<u32> {
-        let clock = CLOCK_WINDOWS.expand_code(self.0, reference);
+        let clock = match self {
+            Self::Window(code) => CLOCK_WINDOWS.expand_code(code, reference),
+            Self::Difference(difference) => reference.wrapping_add(difference).into(),
+        };
         check_below("room clock", clock.cast_unsigned(), MAX_ROOM_CLOCK as usize + 1)
     }
 
-    pub fn encode(self, writer: &mut BitWriter) {
-        CLOCK_WINDOWS.write_code(self.0, writer);
+    pub fn encode(self, writer: &mut Writer<impl BitSink>) {
+        match self {
+            Self::Window(code) => CLOCK_WINDOWS.write_code(code, writer),
+            Self::Difference(difference) => writer.write_difference(difference, 0),
+        }
     }
 
-    pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
-        CLOCK_WINDOWS.read_code(reader).map(Self)
+    pub fn decode(reader: &mut Reader<impl BitSource>) -> DecodeResult<Self> {
+        CLOCK_WINDOWS.read_code(reader).map(Self::Window)
     }
 }

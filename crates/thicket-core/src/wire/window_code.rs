@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::bits::{BitReader, BitWriter, DecodeResult, get_golomb_length};
+use super::bits::{BitSink, BitSource, DecodeResult, Reader, Writer, get_golomb_length};
 
 #[derive(Clone, Copy)]
 pub enum Window {
@@ -53,7 +53,7 @@ impl WindowTable {
         prefix as usize + 1 + value_bits
     }
 
-    pub fn write_code(&self, WindowCode { prefix, value }: WindowCode, writer: &mut BitWriter) {
+    pub fn write_code(&self, WindowCode { prefix, value }: WindowCode, writer: &mut Writer<impl BitSink>) {
         writer.write_unary(prefix);
         match self.0[prefix as usize] {
             Window::Near { width, .. } => writer.write_bits(value, width),
@@ -61,7 +61,7 @@ impl WindowTable {
         }
     }
 
-    pub fn read_code(&self, reader: &mut BitReader) -> DecodeResult<WindowCode> {
+    pub fn read_code(&self, reader: &mut Reader<impl BitSource>) -> DecodeResult<WindowCode> {
         let prefix = reader.read_unary(self.0.len())?;
         let value = match self.0[prefix as usize] {
             Window::Near { width, .. } => reader.read_bits(width)?,
@@ -75,8 +75,8 @@ impl WindowTable {
 mod tests {
     use proptest::prelude::*;
 
-    use super::*;
     use crate::message::MAX_ROOM_CLOCK;
+    use crate::wire::bits::{BitReader, BitWriter};
     use crate::wire::item::START_WINDOWS;
     use crate::wire::room_clock::CLOCK_WINDOWS;
 

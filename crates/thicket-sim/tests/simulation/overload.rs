@@ -10,7 +10,7 @@ use crate::support::*;
 
 const BURST_S: Range<f64> = START_S..START_S + 2400.0;
 
-/// Nodes 0 to 5 and 6 to 11 are stars of fast links, joined by one link that carries about 1.7 messages a second.
+/// Nodes 0 to 5 and 6 to 11 are stars of fast links, joined by one link that carries about 2 messages a second.
 fn build_bottleneck() -> Scenario {
     let mut scenario =
         build_network(2000, [(0, 6)].into_iter().chain((1..6).flat_map(|leaf| [(0, leaf), (6, 6 + leaf)])));
@@ -71,7 +71,7 @@ fn distant_congestion_refuses_normal_sends_until_burst_ends() {
     assert_at_most(result.latency.all.p99, 300.0);
     // After the first windows the accepted rate stays within a third of what the bottleneck carries.
     for window in &result.windows[2..8] {
-        assert!((340..680).contains(&window.replies.ack), "{window:?}");
+        assert!((400..800).contains(&window.replies.ack), "{window:?}");
     }
     let last_window = result.windows.last().unwrap();
     assert_eq!(last_window.replies.busy, 0);

@@ -21,6 +21,12 @@ pub struct FrameBuilder {
     pub target_bits: usize,
     /// The budget leaves room only for urgent messages.
     pub is_urgent_only: bool,
+    /// Whether `body` has a data section.
+    pub has_data: bool,
+    /// The data section should end so that hints can follow it.
+    pub has_waiting_hints: bool,
+    /// The data section runs to the end of the frame, so nothing may be appended.
+    pub is_closed: bool,
     /// The bits of `body` by class.
     pub bit_counts: BitCounts,
     header: FrameHeader,
@@ -88,6 +94,9 @@ impl Session {
             has_spare_airtime,
             is_expedited: false,
             is_urgent_only: false,
+            has_data: false,
+            has_waiting_hints: false,
+            is_closed: false,
         }
     }
 
@@ -109,10 +118,9 @@ impl Session {
 
     /// Returns whether `frame` has content that a message may be waiting for.
     fn is_time_critical(&self, frame: &FrameBuilder) -> bool {
-        let has_data = [BitClass::MessageHeader, BitClass::Resend].iter().any(|&class| frame.bit_counts.get(class) > 0);
         let is_advisory =
             !frame.segments.is_empty() && frame.segments.iter().all(|&index| self.control.is_advisory(index));
-        frame.has_content() && (has_data || !is_advisory)
+        frame.has_content() && (frame.has_data || !is_advisory)
     }
 
     /// Returns whether a frame that is sent anyway should carry a request that would soon need a frame of its own.

@@ -233,6 +233,7 @@ impl End {
             bytes.resize(MESSAGE_BYTES, 0);
             frame.body.write_payload(&Payload::from(bytes));
             frame.bit_counts.add_bits(BitClass::MessageHeader, MESSAGE_BYTES * 8);
+            frame.has_data = true;
             self.in_flight.entry(frame.number).or_default().push(message);
         }
         self.link.finish_frame(now, frame)

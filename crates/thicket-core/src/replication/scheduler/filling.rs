@@ -55,8 +55,10 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             self.write_all_classes();
             self.scheduler.has_urgent_fragments = !self.scheduler.transfers.unfinished.is_empty();
         }
-        self.scheduler.sent_data.extend((!self.writer.data.items.is_empty()).then_some(self.writer.data));
-        self.writer.contents
+        let (data, contents) =
+            self.writer.finish_section(&self.session.compressor, self.scheduler.waiting_since.is_none());
+        self.scheduler.sent_data.extend(data);
+        contents
     }
 
     fn write_all_classes(&mut self) {
@@ -262,7 +264,7 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         }
         self.writer.reserve_bits(MIN_FRAGMENT_BITS);
         if let Some(transfer) = self.scheduler.transfers.unfinished.last_mut() {
-            self.writer.write_transfer(transfer, answer.stream, 0);
+            self.writer.write_transfer(&self.session.compressor, transfer, answer.stream, 0);
         }
         self.subscriptions.schedule_scan(self.view.now, answer.key, ScanKind::Repair);
         true
@@ -275,13 +277,12 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let start = compressor.encode_start(writer.frame.number, stream, sequences.start);
         let (skipped_count, mut defined_user) = (sequences.len() as u32 - 1, None);
         let item = message.as_ref().map_or(Item::FilteredRange { stream, start, skipped_count }, |message| {
-            let encode_room = |room| {
-                RoomCode::from_room(&view.config.federation, room, |room| view.forest.find_peer_room_index(link, room))
-            };
-            let clock_code = compressor.encode_clock(writer.frame.number, message);
+            let room = RoomCode::from_room(&view.config.federation, message.room, |room| {
+                view.forest.find_peer_room_index(link, room)
+            });
+            let clock_code = compressor.encode_clock(writer.frame.number, message, writer.has_room(room));
             let origin = message.id.log.origin;
-            let body =
-                Body::from_message(message, encode_room, |name| compressor.encode_user(origin, name), clock_code);
+            let body = Body::from_message(message, |_| room, |name| compressor.encode_user(origin, name), clock_code);
             if let Some(&UserCode::Literal { new_index, .. }) = body.envelope.as_ref().map(|envelope| &envelope.user) {
                 defined_user = new_index.map(|index| UserKey::new(origin, index));
             }
@@ -290,7 +291,12 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             Item::Message { stream, start, skipped_count, is_live, body }
         });
         if writer
-            .write_item(&item, SentItem::Answer { answer: answer.clone(), is_live, defined_user }, is_resend)
+            .write_item(
+                compressor,
+                &item,
+                SentItem::Answer { answer: answer.clone(), is_live, defined_user },
+                is_resend,
+            )
             .is_err()
         {
             return false;
@@ -363,8 +369,8 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
             !self.writer.frame.is_urgent_only || transfers[index].message.priority == Priority::Urgent
         });
         active.sort_by_key(|&(index, _)| transfers[index].get_rank());
-        active
-            .into_iter()
-            .all(|(index, stream)| self.writer.write_transfer(&mut transfers[index], stream, MIN_FRAGMENT_BITS))
+        active.into_iter().all(|(index, stream)| {
+            self.writer.write_transfer(&self.session.compressor, &mut transfers[index], stream, MIN_FRAGMENT_BITS)
+        })
     }
 }

@@ -157,7 +157,7 @@ impl Scheduler {
         for &(number, is_lost) in outcomes {
             let Some(data) = self.sent_data.pop_front_if(|data| data.frame_number == number) else { continue };
             if !is_lost {
-                session.compressor.acknowledge_context(data.frame_context);
+                session.compressor.acknowledge_frame(data.frame_context, &data.observations);
             }
             for item in data.items {
                 match item {

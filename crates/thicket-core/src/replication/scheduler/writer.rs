@@ -11,7 +11,10 @@ use crate::replication::fragments::Transfer;
 use crate::replication::session::{Compressor, FrameContext};
 use crate::replication::subscriptions::Answer;
 use crate::status::BitClass;
-use crate::wire::item::{ContextCode, Item, ItemContext};
+use crate::wire::bits::BitWriter;
+use crate::wire::field_model::Observation;
+use crate::wire::item::{Item, RoomCode};
+use crate::wire::item_coder::{Continuation, EncodedItems, ItemEncoder};
 use crate::wire::user_table::UserKey;
 
 pub enum SentItem {
@@ -24,6 +27,7 @@ pub struct SentData {
     pub frame_number: u64,
     pub frame_context: FrameContext,
     pub items: SmallVec<[SentItem; 2]>,
+    pub observations: Vec<Observation>,
 }
 
 /// What a frame adds to the trace and to the link's counters.
@@ -41,24 +45,49 @@ pub struct DataWriter<'a> {
     pub frame: &'a mut FrameBuilder,
     /// The length of the frame's body before the data section.
     start_bits: usize,
-    context_code: ContextCode,
-    item_context: ItemContext,
-    pub data: SentData,
+    context_code: BitWriter,
+    encoder: ItemEncoder,
+    data: SentData,
     pub contents: FrameContents,
 }
 
 impl<'a> DataWriter<'a> {
     pub fn new(frame: &'a mut FrameBuilder, compressor: &mut Compressor, minute: u32) -> Self {
-        let (frame_context, context_code) = compressor.encode_context(minute);
-        let data = SentData { frame_number: frame.number, frame_context, items: SmallVec::new() };
+        let ((frame_context, code), mut context_code) = (compressor.encode_context(minute), BitWriter::default());
+        code.encode(&mut context_code);
+        let data =
+            SentData { frame_number: frame.number, frame_context, items: SmallVec::new(), observations: Vec::new() };
         Self {
             start_bits: frame.body.get_bit_count(),
             frame,
             context_code,
-            item_context: frame_context.build_item_context(),
+            encoder: ItemEncoder::new(frame_context.build_item_context()),
             data,
             contents: FrameContents::default(),
         }
+    }
+
+    /// The first element is `None` if no item was written.
+    pub fn finish_section(mut self, compressor: &Compressor, may_add_hints: bool) -> (Option<SentData>, FrameContents) {
+        if self.frame.has_data && self.frame.has_waiting_hints && may_add_hints {
+            let encoded = self.encoder.finish_code(compressor.get_field_model(), Continuation::Hints);
+            if self.get_items_start() + encoded.code.get_bit_count() < self.frame.target_bits {
+                self.replace_items(encoded);
+                self.frame.is_closed = false;
+            }
+        }
+        (self.frame.has_data.then_some(self.data), self.contents)
+    }
+
+    fn get_items_start(&self) -> usize {
+        self.start_bits + self.context_code.get_bit_count()
+    }
+
+    fn replace_items(&mut self, encoded: EncodedItems) {
+        self.frame.body.truncate(self.start_bits);
+        self.frame.body.write_payload(self.context_code.as_payload());
+        self.frame.body.write_payload(encoded.code.as_payload());
+        self.data.observations = encoded.observations;
     }
 
     pub fn get_bit_count(&self) -> usize {
@@ -83,24 +112,27 @@ impl<'a> DataWriter<'a> {
 
     /// Returns whether the previous item is a catch-up message of `stream` that ends at `start`.
     pub fn can_continue_run(&self, stream: u32, start: u32) -> bool {
-        self.item_context.run_stream == Some(stream)
+        self.encoder.context.run_stream == Some(stream)
             && matches!(self.data.items.last(), Some(SentItem::Answer { answer, .. }) if answer.sequences.end == start)
     }
 
+    /// See [`EarlierMessages::has_room`](crate::wire::item::EarlierMessages::has_room).
+    pub fn has_room(&self, room: RoomCode) -> bool {
+        self.encoder.context.earlier.has_room(room)
+    }
+
     /// Writes `item`, or returns by how many bits the frame's limit is too small for it.
-    pub fn write_item(&mut self, item: &Item, sent: SentItem, is_resend: bool) -> Result<(), usize> {
-        let FrameBuilder { body, bit_counts, limit_bits, .. } = &mut *self.frame;
-        let context_start = body.get_bit_count();
-        if self.data.items.is_empty() {
-            self.context_code.encode(body);
-        }
-        let item_start = body.get_bit_count();
-        let text_bits = item.encode(self.item_context, body);
-        let end = body.get_bit_count();
-        if end > *limit_bits {
-            body.truncate(context_start);
-            return Err(end - *limit_bits);
-        }
+    pub fn write_item(
+        &mut self,
+        compressor: &Compressor,
+        item: &Item,
+        sent: SentItem,
+        is_resend: bool,
+    ) -> Result<(), usize> {
+        let limit_bits = self.frame.limit_bits.saturating_sub(self.get_items_start());
+        let (encoded, added_bits) = self.encoder.add_item(item, compressor.get_field_model(), limit_bits)?;
+        self.replace_items(encoded);
+        (self.frame.has_data, self.frame.is_closed) = (true, true);
         let message = match &sent {
             SentItem::Answer { answer, .. } => answer.message.as_ref(),
             SentItem::Fragment { message, .. } => Some(message),
@@ -110,18 +142,23 @@ impl<'a> DataWriter<'a> {
             Some(MessageKind::Lineage) => (BitClass::TreeControl, BitClass::TreeControl),
             _ => (BitClass::Text, BitClass::MessageHeader),
         };
-        bit_counts.add_bits(text_class, text_bits);
-        bit_counts.add_bits(header_class, end - item_start - text_bits);
+        self.frame.bit_counts.add_bits(text_class, added_bits.text);
+        self.frame.bit_counts.add_bits(header_class, added_bits.header);
         self.contents
             .text_ids
             .extend(message.filter(|message| message.kind == MessageKind::Text).map(|message| message.id));
         self.data.items.push(sent);
-        self.item_context.record_item(item);
         Ok(())
     }
 
     /// Writes the unsent bytes of `transfer`. Returns `false` if the frame filled up first.
-    pub fn write_transfer(&mut self, transfer: &mut Transfer, stream: u32, min_fragment_bits: usize) -> bool {
+    pub fn write_transfer(
+        &mut self,
+        compressor: &Compressor,
+        transfer: &mut Transfer,
+        stream: u32,
+        min_fragment_bits: usize,
+    ) -> bool {
         while let Some(mut bytes) = transfer.unsent.get_first() {
             if self.frame.has_content() && self.get_free_bits() < min_fragment_bits.min(bytes.len() * 8) {
                 return false;
@@ -133,7 +170,9 @@ impl<'a> DataWriter<'a> {
                 }
                 let item = transfer.build_fragment(stream, bytes.clone());
                 let sent = SentItem::Fragment { message: transfer.message.clone(), bytes: bytes.clone() };
-                let Err(excess_bits) = self.write_item(&item, sent, bytes.end <= transfer.sent_end) else { break };
+                let Err(excess_bits) = self.write_item(compressor, &item, sent, bytes.end <= transfer.sent_end) else {
+                    break;
+                };
                 bytes.end = bytes.end.saturating_sub(excess_bits.div_ceil(8) as u32);
             }
             transfer.sent_end = transfer.sent_end.max(bytes.end);

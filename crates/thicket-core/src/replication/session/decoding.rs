@@ -8,8 +8,8 @@ use crate::message::{LinkId, Message, MessageId, MessageKind, RoomId};
 use crate::replication::view::View;
 use crate::room_set::RoomSet;
 use crate::wire::bits::{BitReader, DecodeResult};
-use crate::wire::item::{ContextCode, Item, RoomCode};
-use crate::wire::room_clock::is_clock_reference;
+use crate::wire::item::{Item, RoomCode};
+use crate::wire::room_clock::{ClockCode, is_clock_reference};
 
 /// The peer's statement that this node holds every message of `rooms` within `sequences`, once it has stored `message`.
 pub struct ReceivedAnswer {
@@ -30,10 +30,7 @@ impl Session {
         arrivals: &mut Vec<MessageId>,
     ) -> DecodeResult<Vec<ReceivedAnswer>> {
         let (mut answers, decompressor) = (Vec::new(), &mut self.decompressor);
-        let Some(code) = ContextCode::decode(reader)? else { return Ok(answers) };
-        let mut context = decompressor.decode_context(frame_number, code)?.build_item_context();
-        while let Some(item) = Item::decode(reader, context)? {
-            context.record_item(&item);
+        for item in decompressor.read_items(frame_number, reader)? {
             let target = decompressor.get_target(item.get_stream());
             let (log, is_fragment) = (&view.logs[target.log], matches!(item, Item::Fragment { .. }));
             let ((start, last), body, is_live) = match item {
@@ -60,7 +57,11 @@ impl Session {
             let id = MessageId { log: log.id, sequence: last };
             let decode_room = |code| resolve_room(view, self.link, code);
             let message = body.map(|body| {
-                let get_clock_reference = |room| decompressor.room_clocks.get_reference(frame_number, room);
+                let clock_code = body.envelope.as_ref().and_then(|envelope| envelope.room_clock);
+                let get_clock_reference = |room| match clock_code {
+                    Some(ClockCode::Difference(_)) => decompressor.room_clocks.get_last_in_frame(frame_number, room),
+                    _ => decompressor.room_clocks.get_reference(frame_number, room),
+                };
                 body.into_message(
                     id,
                     log.state.text_model,

@@ -8,18 +8,23 @@ use std::ops::RangeInclusive;
 
 use rustc_hash::FxHashMap;
 
-/// The highest value of any acknowledged item and of any item, and the highest in frame `last_frame`.
+/// The highest value of any acknowledged item and of any item, and the highest and the last in frame `last_frame`.
 #[derive(Default)]
 pub struct SentReference {
     acknowledged: u32,
     sent: u32,
     in_last_frame: u32,
+    last_value: u32,
     last_frame: u64,
 }
 
 impl SentReference {
     fn get_highest_in_frame(&self, frame: u64) -> u32 {
         if self.last_frame == frame { self.in_last_frame } else { 0 }
+    }
+
+    pub fn get_last_in_frame(&self, frame: u64) -> u32 {
+        if self.last_frame == frame { self.last_value } else { 0 }
     }
 
     /// Returns the range that contains the receiver's reference for the next item of `frame`.
@@ -29,7 +34,7 @@ impl SentReference {
 
     pub fn record_item(&mut self, frame: u64, value: u32) {
         self.in_last_frame = self.get_highest_in_frame(frame).max(value);
-        (self.sent, self.last_frame) = (self.sent.max(value), frame);
+        (self.sent, self.last_value, self.last_frame) = (self.sent.max(value), value, frame);
     }
 
     pub fn acknowledge_item(&mut self, value: u32) {
@@ -54,6 +59,11 @@ impl<K: Copy + Eq + Hash> ReceivedReferences<K> {
     pub fn get_reference(&self, frame: u64, key: K) -> u32 {
         let earlier_items = self.recent_items.iter().filter(|item| item.0 <= frame && item.1 == key);
         earlier_items.fold(self.settled.get(&key).copied().unwrap_or(0), |reference, item| reference.max(item.2))
+    }
+
+    /// Equals [`SentReference::get_last_in_frame`].
+    pub fn get_last_in_frame(&self, frame: u64, key: K) -> u32 {
+        self.recent_items.iter().rfind(|item| item.0 == frame && item.1 == key).map_or(0, |item| item.2)
     }
 
     pub fn get_last_value(&self) -> u32 {
