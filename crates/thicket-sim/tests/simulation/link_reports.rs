@@ -52,7 +52,11 @@ fn idle_federation_uses_at_most_2_percent_of_any_link_and_has_no_synchronized_bu
         };
         let frames_by_minute: Vec<_> = (1..=60).map(count_frames).collect();
         let mean_frames = frames_by_minute.iter().sum::<u64>() as f64 / 60.0;
-        assert_at_most(frames_by_minute.into_iter().max().unwrap() as f64, 2.0 * mean_frames);
+        // Independent exchanges of about three frames have a variance of three to four times the mean.
+        let variance = frames_by_minute.iter().map(|&count| (count as f64 - mean_frames).powi(2)).sum::<f64>() / 60.0;
+        assert_at_most(variance, 5.0 * mean_frames);
+        let max_frames = frames_by_minute.into_iter().max().unwrap() as f64;
+        assert_at_most(max_frames, mean_frames + 7.0 * mean_frames.sqrt());
         let sample = simulator.sample_airtime().subtract_sample(&initial_sample);
         assert_at_most(sample.find_busiest_transmitter(&scenario).unwrap().amount, 0.02);
     }
