@@ -75,3 +75,6 @@ because the truncation of the write-ahead log waited 50 ms for readers, and if t
 tombstone was released nothing showed that there had been a preview. A Matrix client that synced only then kept the withdrawn text. The redaction now names the preview of every
 message that can have had one, which costs an unused event for other urgent or local messages. The other two were races in the test. The write-ahead log is truncated up to
 1 s later if a reader blocks it, and the link could carry the backlog faster than the test coded it, so that nothing was held.
+
+A second reader found that this change made the test looser. It waited up to 120 s for the erasure, which at 50 times real speed includes the hourly truncation. So
+neither it nor the two tests that it copied required a withdrawal to truncate the log. All three now wait 20 s. The rest of the change is stricter.

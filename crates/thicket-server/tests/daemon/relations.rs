@@ -98,7 +98,7 @@ async fn withdrawal_removes_text_from_disks_streams_search_and_export() {
         }
         for server in &servers {
             let copies = || texts.iter().map(String::as_bytes).chain([&payloads[0][..]]);
-            wait_until("the erasure", async || !copies().any(|bytes| has_bytes_on_disk(server, bytes))).await;
+            wait_for_erasure(async || !copies().any(|bytes| has_bytes_on_disk(server, bytes))).await;
         }
         assert_eq!(send_original().await, (201, json!({"message_id": original})));
         let request_line = format!("POST /v1/rooms/{room}/messages/{original}/corrections");
@@ -198,8 +198,7 @@ async fn held_withdrawal_erases_a_preview_at_once() {
     let redacted_ids = list_strings(&sync["rooms"]["join"][OPERATIONS]["timeline"]["events"], "/redacts");
     assert_eq!(redacted_ids, [format!("${order}"), format!("$preview-{order}")]);
     assert!(!sync.to_string().contains("evacuate"));
-    // A reader can postpone the truncation of the write-ahead log.
-    wait_until("the erasure", async || !has_bytes_on_disk(&field, b"evacuate")).await;
+    wait_for_erasure(async || !has_bytes_on_disk(&field, b"evacuate")).await;
 
     // A client that has the preview may not sync again until the withdrawn message is in the timeline.
     let _hq = deployment.start_server("hq").await;

@@ -165,6 +165,6 @@ async fn withdrawn_text_leaves_an_indexed_block_and_the_disk() {
     wait_until("the index", async || is_indexed() && has_bytes_on_disk(&server, b"kofi mensah")).await;
     amina.call_api(&format!("POST /v1/rooms/operations/messages/{id}/withdrawal"), json!({})).await;
     assert_eq!(search_bodies(&amina, "patient").await, ["Patient count"]);
-    wait_until("the erasure", async || is_indexed() && !has_bytes_on_disk(&server, b"kofi mensah")).await;
+    wait_for_erasure(async || is_indexed() && !has_bytes_on_disk(&server, b"kofi mensah")).await;
     assert_eq!(search_bodies(&amina, "patient").await, ["Patient count"]);
 }

@@ -80,6 +80,13 @@ pub async fn wait_until(description: &str, mut predicate: impl AsyncFnMut() -> b
     assert!(tokio::time::timeout(TIMEOUT, poll_predicate).await.is_ok(), "timed out waiting for {description}");
 }
 
+/// A reader can postpone the truncation of the write-ahead log that a withdrawal requests. The timeout ends before the hourly
+/// truncation, 72 s after a server's start, which would erase the text anyway.
+pub async fn wait_for_erasure(is_erased: impl AsyncFnMut() -> bool) {
+    let result = tokio::time::timeout(Duration::from_secs(20), wait_until("the erasure", is_erased)).await;
+    assert!(result.is_ok(), "the withdrawn text is still on disk after 20 s");
+}
+
 pub async fn send_text(server: &Server, text: &str) -> anyhow::Result<MessageId> {
     let payload = server.get_context().codec.encode_text(text)?;
     let draft =
