@@ -818,9 +818,9 @@ surviving disk had shown them. Findings 5, 7 and 8 each occurred once in 57 runs
 | 2 | **A removed user went on posting.** A restore carried the removal over and destroyed its record, so the user's server was never told (seed 750) | Fixed in 053543f |
 | 3 | `restore-rooms` restored nothing if the user had created a private room before the first contact (seeds 747 and 748) | Fixed in 2586de2 |
 | 4 | While `restore-rooms` was queued, the server reported the account as lost, and a peer refused direct messages for 180 s (seed 753) | Fixed in 2586de2 |
-| 5 | A wiped server lacked 15 old messages of an open room, since a user had joined it before the earlier join returned. The page had `has_earlier` (seed 806) | **Open,** and now a stated exception. A recovered join should lift the limit of the backfill |
+| 5 | A wiped server lacked 15 old messages of an open room, since a user had joined it before the earlier join returned. The page had `has_earlier` (seed 806) | [Since fixed](rooms.md#a-join-during-a-recovery) |
 | 6 | On an overloaded machine, `check_budgets` sees early frames. In five such runs the largest burst was 2.0 frames on links, which promise 6 permits, and 2.28 on nets. The inferred cause is a stall between reading the clock and sending, plus a station's lead of a third of a frame | **Open,** and now a stated exception |
-| 7 | A message written just after its origin's wipe reached one server as `history`, so its rank was not raised, and it sorted before 16 older ones of that origin (seed 909) | **Open,** and now a stated exception. `check_order` still reports it |
+| 7 | A message written just after its origin's wipe reached one server as `history`, so its rank was not raised, and it sorted before 16 older ones of that origin (seed 909) | [Since fixed](causal-order.md#send-order-in-fetched-history) |
 | 8 | After a rollback, a recovered leave overrode a join, and a send got 403 (seed 809) | As docs/rooms.md states. `check_refusals` accepts that only across a restart, and is unchanged |
 
 ### Cases that were tried once

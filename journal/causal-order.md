@@ -38,3 +38,22 @@ ones further. A second reference for catch-up is the next thing to try.
 - Ties between one origin's messages were first broken by order of arrival. History that is fetched in steps arrives newest first, so
   the sequence number is now part of the rank.
 - The clock was first assigned from the draft's room. A private message no longer names its room there, so it got no usable clock.
+
+## Send order in fetched history
+
+An origin that has lost its disk writes with too low a clock. A server raised such a message above its origin's older ones only if both were shown in order,
+since arrival was its only evidence of which was older. The [audit](audit.md#the-audit-of-c901d35) saw the result once in 57 runs, but it was certain for
+every server that joined the room later: the new daemon test got `fifth, first, second, third, fourth`.
+
+| Option | Decision |
+|---|---|
+| The origin waits for its history before it writes | Rejected: a cut-off camp must accept messages |
+| Raise every `history` message above what its origin has shown | Rejected: history arrives newest first, and an earlier audit found that fault |
+| Lower the older messages when they arrive second | Rejected: a camp's whole history would move before the questions that it answers |
+| Order the logs by their lineage records, and raise the newer rows, also afterwards | Built |
+
+Only the last was built. A row whose rank changes can cross the cursor of a client that is paging, so `replaced_ranks` keeps the former rank for cursors from
+before the change. A test shows six messages of three logs in all 720 orders. A live message still needs no query.
+
+Two cases remain. Two logs that no lineage record at this server orders keep their clocks' order. And a server that lacks the older message answers the
+newer one with a clock that can be below the raised rank. A server that has both could keep that answer in order only if it named what it answers, at 15 bits or more.

@@ -225,3 +225,16 @@ wrong order. The search now follows every start, and the first contact with a ma
 
 An auditor replaced the audit's convergence timeout of 1,800 s, since the guarantees allow 900 s and then 1,200 s (9f351b6). The next one showed that the
 replacement excused unrelated delays, so it is reverted. A long run with only disk losses and crash loops can still reach that timeout.
+
+## A join during a recovery
+
+A user's join fetches only recent history, and a join that returns from a lost disk fetches all. If the user joined first, the returning record changed no
+state, so nothing more was fetched (finding 5 of the [audit](audit.md#the-audit-of-c901d35)).
+
+| Option | Decision |
+|---|---|
+| Every join during a recovery fetches everything | Rejected for open rooms. The record can return after the recovery has ended, and a new room would cost its whole history |
+| A join or leave from another of the server's own logs lifts the limit | Built |
+
+Reading the same function showed a second case. A wiped server gets a room that was added after the founding from a roster update, which it took for a first
+join. No record of its own exists for that, so there the first option applies.
