@@ -230,7 +230,7 @@ impl Network {
         self.nodes[node].engine.as_ref().ok().expect("the storage never fails")
     }
 
-    fn get_link(&mut self, node: usize, link: LinkId) -> &mut Link {
+    pub(crate) fn get_link(&mut self, node: usize, link: LinkId) -> &mut Link {
         &mut self.nodes[node].engine.as_mut().ok().expect("the storage never fails").links[link]
     }
 

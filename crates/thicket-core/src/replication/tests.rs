@@ -150,6 +150,23 @@ fn filtered_range_at_open_end_waits_until_peer_needs_it() {
 }
 
 #[test]
+fn lost_filtered_range_has_its_log_reviewed() {
+    let mut fixture = Fixture::new(&[]);
+    let log = fixture.log;
+    fixture.logs.add_coverage(log, 0..3, RoomSet::get_universal());
+    fixture.receive_want(0..3);
+    let mut frame = fixture.network.get_link(0, CHILD).begin_frame(fixture.now, None, 1).unwrap();
+    fixture.call(|replicator, view| replicator.fill_frame(view, CHILD, &mut frame));
+    assert_eq!(fixture.find_next_answer(), None);
+    // A review after a compaction at this time finds no pending number, so the loss must cause another.
+    fixture.take_records();
+    fixture.call(|replicator, view| replicator.handle_outcomes(view, CHILD, &[(frame.number, true)]));
+    assert_eq!(fixture.find_next_answer(), Some((0..3, false)));
+    let actions = fixture.replicator.take_actions();
+    assert!(actions.iter().any(|action| matches!(action, Action::Review(reviewed) if *reviewed == log)));
+}
+
+#[test]
 fn message_that_peer_holds_is_not_sent_until_it_asks_for_a_repair() {
     let mut fixture = Fixture::new(&[(1, CHILD_ROOM), (2, OTHER_ROOM)]);
     fixture.receive_want(RangeSet::from_iter([0, 2]));

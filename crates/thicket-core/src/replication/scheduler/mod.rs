@@ -17,7 +17,7 @@ use super::fragments::Transfers;
 use super::session::Session;
 use super::subscriptions::{Answer, Channel, ScanKind, SubscriptionKey, Subscriptions};
 use super::tuning::*;
-use super::view::View;
+use super::view::{Action, View};
 use crate::log::LogIndex;
 use crate::message::{Message, Priority};
 use crate::time::Instant;
@@ -185,6 +185,8 @@ impl Scheduler {
         }
         // Each goes to the head of its queue, so the oldest goes last.
         for (answer, is_live) in lost_answers.into_iter().rev() {
+            // The coverage behind a filtered range may have been compacted since, and then has to be requested again.
+            session.add_action(Action::Review(answer.key.log));
             self.restore_answer(view, subscriptions, answer, is_live);
         }
     }
