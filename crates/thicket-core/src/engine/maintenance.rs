@@ -69,7 +69,9 @@ impl Engine {
     fn compact_logs(&mut self, now: Instant, store: &mut Store) {
         let unused_logs = self.call_replicator(now, store, Replicator::compact_channels);
         unused_logs.iter().for_each(|&log| self.logs.release_coverage(log));
-        self.logs.compact_coverage(|tree| self.forest.get_absent_rooms(tree));
+        let trees = 0..self.config.federation.tree_count;
+        let carried_rooms = Vec::from_iter(trees.map(|tree| self.forest.build_carried_rooms(tree)));
+        self.logs.compact_coverage(|tree| carried_rooms[tree].as_ref());
         self.logs.archive_logs(store);
         let limit = MIN_ARCHIVED_LOG_LIMIT.max(ARCHIVED_LOGS_PER_SERVER * self.count_roster_servers());
         self.needs_restart = unused_logs.iter().filter(|&&log| self.logs[log].is_archived).count() > limit;

@@ -210,7 +210,7 @@ impl Engine {
         self.update_trees(now, store);
         self.update_net_subscriptions(now, store);
         let (changed_logs, changed_trees) = (self.logs.take_changed(), self.forest.take_changed_trees());
-        self.update_absent_needs(changed_trees);
+        self.update_absent_needs(now, store, changed_trees);
         self.review_net_logs(now, store, &changed_logs);
         self.call_replicator(now, store, |replicator, view| replicator.review_logs(view, changed_logs, changed_trees));
         self.save_trees(store, changed_trees);

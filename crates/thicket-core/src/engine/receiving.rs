@@ -156,6 +156,9 @@ impl Engine {
                 "the peer's roster numbers the founding servers or rooms differently, or has another tree_count, redundancy or layout: digest {federation_digest:08x}, not {own_digest:08x}"
             ));
         } else {
+            if self.forest.is_isolated() {
+                self.links.dial_at_once(now);
+            }
             self.forest.add_neighbor(now, link, self.config.links[link.0].peer, self.build_link_profile(now, link));
             self.call_replicator(now, store, |replicator, view| replicator.start_session(view, link));
         }

@@ -32,6 +32,9 @@ impl Engine {
         for action in self.replicator.take_actions() {
             match action {
                 Action::Send(link, record) => _ = self.links.enqueue_record(link, Record::Log(record)),
+                Action::DivideModem(link, supplier_count) => {
+                    self.links[link].path.set_supplier_count(now, supplier_count)
+                }
                 Action::Review(log) => self.logs.mark_changed(log),
                 Action::RaiseEnd(log, end) => {
                     self.logs.raise_known_end(log, end);
@@ -146,6 +149,10 @@ impl Engine {
             // Acknowledgements have one recipient, so they fill no link that stripes could relieve.
             let is_own_load = self.logs.is_current(log) && !message.kind.is_acknowledgement();
             self.spreading.record_message(message.estimate_item_bits(), is_own_load);
+        } else if message.kind.is_from_user() {
+            self.forest.record_catch_up(tree, message.priority);
+        }
+        if is_live || message.kind.is_from_user() {
             let max_age_s = (f64::from(self.minute.abs_diff(message.sent_minute)) + 1.0) * 60.0;
             self.forest.end_absences(now, message.id.log.origin, max_age_s);
         }

@@ -76,8 +76,8 @@ impl Engine {
     }
 
     /// Starts or ends the requests on behalf of absent servers in the bit set `trees`. Where such a server had no request, as
-    /// when it was the root, they start at the end of the log.
-    pub(super) fn update_absent_needs(&mut self, trees: u32) {
+    /// when it was the root, they start at the end of the log. The root of a minority starts at the earliest open request.
+    pub(super) fn update_absent_needs(&mut self, now: Instant, store: &mut Store, trees: u32) {
         for log in (0..self.logs.count_logs()).take_while(|_| trees != 0) {
             let (tree, known_end) =
                 (self.logs[log].get_tree(&self.config.federation, 0), self.logs[log].state.known_end);
@@ -86,6 +86,12 @@ impl Engine {
                 *needs = RangeSet::default();
             } else if needs.is_empty() {
                 needs.insert(known_end..OPEN_END);
+            }
+            if trees >> tree & 1 == 1 && self.forest.fetches_for_minority(tree) && self.forest.is_in_minority() {
+                let needs = self.call_replicator(now, store, |replicator, view| replicator.find_needs(view, log));
+                if let Some(first) = needs.get_first() {
+                    self.logs.get_absent_needs(log).insert(first.start..OPEN_END);
+                }
             }
         }
     }

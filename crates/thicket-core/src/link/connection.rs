@@ -57,7 +57,7 @@ pub struct Link {
     pub(super) has_resend: bool,
     handshaker: Handshaker,
     created_at: Instant,
-    dial_at: Instant,
+    pub(super) dial_at: Instant,
     pub dial_count: u32,
     /// The peer's shared modem needs data to wait this long after a frame that was not full.
     pub frame_interval_s: f64,

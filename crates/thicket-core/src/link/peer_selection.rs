@@ -38,6 +38,13 @@ impl Links {
         }
     }
 
+    /// Ends the current backoff of each link that is being dialled. The links of an isolated node usually return together.
+    pub fn dial_at_once(&mut self, now: Instant) {
+        for link in self.active.clone() {
+            self[link].dial_at = self[link].dial_at.min(now);
+        }
+    }
+
     /// A `Release` belongs to its session. A peer that has started another one needs it.
     pub fn cancel_release(&mut self, link: LinkId) {
         self.selection.releasing.remove(&link);

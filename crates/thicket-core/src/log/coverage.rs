@@ -109,12 +109,18 @@ impl Coverage {
     }
 
     /// Bounds the memory used for the sequence numbers below `settled_end`, by forgetting rooms. Returns whether it did.
-    /// It forgets nothing about `gaps`, which would be requested again.
-    pub fn compact(&mut self, settled_end: u32, gaps: &[Range<u32>]) -> bool {
+    /// It forgets nothing about `gaps`, which would be requested again, and no segment that has all of `kept_rooms`.
+    pub fn compact(&mut self, settled_end: u32, gaps: &[Range<u32>], kept_rooms: Option<&RoomSet>) -> bool {
         let (initial_count, mut index) = (self.0.len(), 0);
         while self.0.len() - index > MAX_SETTLED_SEGMENTS && self.0[index + 1].sequences.end <= settled_end {
             let (start, end) = (self.0[index].sequences.start, self.0[index + 1].sequences.end);
-            if gaps.iter().any(|gap| gap.start < end && start < gap.end) {
+            let [oldest, next] = [&self.0[index], &self.0[index + 1]];
+            let kept_count = [oldest, next]
+                .iter()
+                .filter(|segment| kept_rooms.is_some_and(|rooms| segment.rooms.is_superset(rooms)))
+                .count();
+            let loses_kept_rooms = kept_count == 1 || kept_count == 2 && oldest.sequences.end != next.sequences.start;
+            if loses_kept_rooms || gaps.iter().any(|gap| gap.start < end && start < gap.end) {
                 index += 1;
                 continue;
             }
@@ -161,10 +167,19 @@ mod tests {
     fn compaction_keeps_the_coverage_of_gaps() {
         let mut coverage = Coverage::default();
         (0..40).for_each(|index| coverage.insert(2 * index..2 * index + 1, &make_rooms(1)));
-        assert!(coverage.compact(100, &[0..1, 10..13]));
+        assert!(coverage.compact(100, &[0..1, 10..13], None));
         let mut uncovered = RangeSet::from_iter([0, 4, 10, 12, 20]);
         coverage.remove_covered(&mut uncovered, &make_rooms(1));
         assert_eq!(uncovered, RangeSet::from_iter([4, 20]));
+    }
+
+    #[test]
+    fn compaction_keeps_the_rooms_of_absent_servers() {
+        let mut coverage = Coverage::default();
+        coverage.insert(0..1, &make_rooms(0b001));
+        (1..60).for_each(|index| coverage.insert(index..index + 1, &make_rooms(0b011 | (index as u8 % 2) << 2)));
+        assert!(coverage.compact(60, &[], Some(&make_rooms(0b010))));
+        assert_eq!(coverage.find_first_uncovered(1, &make_rooms(0b010)), 60);
     }
 
     proptest! {

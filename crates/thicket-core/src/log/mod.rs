@@ -381,12 +381,13 @@ impl Logs {
     /// would be requested again after each compaction.
     pub fn compact_coverage<'a>(&mut self, get_absent_rooms: impl Fn(usize) -> Option<&'a RoomSet>) {
         for (index, log) in self.logs.iter_mut().enumerate() {
-            if let Some(rooms) = get_absent_rooms(log.get_tree(&self.federation, 0)) {
+            let absent_rooms = get_absent_rooms(log.get_tree(&self.federation, 0));
+            if let Some(rooms) = absent_rooms {
                 log.coverage.remove_covered(&mut log.absent_needs, rooms);
             }
             // A requester may be waiting for what was forgotten, which then has to be requested again. Its answer must not
             // be deferred any longer, or each compaction would repeat that request.
-            if log.coverage.compact(log.state.shown_end, &log.state.gaps) {
+            if log.coverage.compact(log.state.shown_end, &log.state.gaps, absent_rooms) {
                 log.aged_end = log.aged_end.max(log.state.shown_end);
                 self.changed.push(index);
             }

@@ -224,7 +224,7 @@ impl Replicator {
 
     /// Examines all `answers` of one frame from `link`.
     pub fn record_frame(&mut self, view: &View, link: LinkId, answers: &[ReceivedAnswer]) {
-        self.pauses.record_frame(view, &mut self.peers, link, answers);
+        self.pauses.record_frame(view, link, answers);
     }
 
     /// Records an answer from `link` that the caller applies to the logs.

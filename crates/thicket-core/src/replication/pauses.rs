@@ -1,24 +1,33 @@
-//! Gives urgent catch-up priority across the links of one shared modem.
+//! Divides a shared modem among the links that bring catch-up, the urgent part first.
 //!
-//! Each supplier sends its own urgent messages first, but cannot see the others' queues. The one that finishes first would
-//! fill the receiver's modem with normal catch-up. So the receiver pauses that while any supplier has an urgent backlog.
+//! Only the receiver sees all its suppliers. On their own they overrun its modem, and its queue then delays their corrections
+//! by a minute. So a camp that has just returned tells them how many they are. Every receiver pauses
+//! normal catch-up while any has an urgent backlog.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::peer::Peers;
 use super::session::ReceivedAnswer;
-use super::tuning::{MIN_URGENT_RUN_LENGTH, URGENT_BACKLOG_TIMEOUT_S};
+use super::tuning::*;
 use super::view::View;
 use crate::message::{LinkId, Priority};
 use crate::time::Instant;
 use crate::wire::control::LogRecord;
 
 #[derive(Default)]
-pub struct Pauses {
-    /// The links whose last catch-up was a run of urgent messages, each with the arrival time of that frame.
-    urgent_links: BTreeMap<LinkId, Instant>,
-    paused_links: BTreeSet<LinkId>,
+struct Supplier {
+    /// Unless it is paused, its catch-up is taken to have ended at this time.
+    active_until: Instant,
+    /// The same for its urgent backlog.
+    urgent_until: Instant,
+    is_paused: bool,
+    /// The fields of the last `Pause` that it was sent.
+    is_pause_sent: bool,
+    sent_count: u32,
 }
+
+#[derive(Default)]
+pub struct Pauses(BTreeMap<LinkId, Supplier>);
 
 fn get_modem(view: &View, link: LinkId) -> Option<usize> {
     view.config.links[link.0].modem
@@ -26,41 +35,58 @@ fn get_modem(view: &View, link: LinkId) -> Option<usize> {
 
 impl Pauses {
     pub fn end_session(&mut self, link: LinkId) {
-        self.urgent_links.remove(&link);
-        self.paused_links.remove(&link);
+        self.0.remove(&link);
     }
 
     /// Examines the `answers` of one frame from `link`, and pauses that link if they compete with an urgent backlog.
-    pub fn record_frame(&mut self, view: &View, peers: &mut Peers, link: LinkId, answers: &[ReceivedAnswer]) {
-        if get_modem(view, link).is_none() {
+    pub fn record_frame(&mut self, view: &View, link: LinkId, answers: &[ReceivedAnswer]) {
+        let catch_up = answers.iter().filter(|answer| !answer.is_live).filter_map(|answer| answer.message.as_ref());
+        let message_count = catch_up.clone().count();
+        let min_message_count = if self.0.contains_key(&link) { 1 } else { MIN_URGENT_RUN_LENGTH };
+        if get_modem(view, link).is_none() || message_count < min_message_count {
             return;
         }
-        let catch_up = answers.iter().filter(|answer| !answer.is_live).filter_map(|answer| answer.message.as_ref());
+        let has_urgent_rival =
+            self.list_suppliers(view, link).any(|(other, supplier)| other != link && view.now < supplier.urgent_until);
+        let supplier = self.0.entry(link).or_default();
+        if message_count >= MIN_URGENT_RUN_LENGTH {
+            supplier.active_until = view.now.add_seconds(SUPPLIER_TIMEOUT_S);
+            supplier.is_paused = false;
+            supplier.urgent_until = view.now.add_seconds(URGENT_BACKLOG_TIMEOUT_S);
+        }
         if catch_up.clone().any(|message| message.priority == Priority::Normal) {
-            self.urgent_links.remove(&link);
-            if self.has_urgent_backlog(view, link) && self.paused_links.insert(link) {
-                send_pause(peers, link, true);
-            }
-        } else if catch_up.count() >= MIN_URGENT_RUN_LENGTH {
-            self.urgent_links.insert(link, view.now);
+            (supplier.urgent_until, supplier.is_paused) = (view.now, has_urgent_rival);
         }
     }
 
-    /// Resumes the links on each modem whose urgent backlog has ended.
+    /// Iterates over the suppliers on the modem of `link`.
+    fn list_suppliers(&self, view: &View, link: LinkId) -> impl Iterator<Item = (LinkId, &Supplier)> {
+        let suppliers = self.0.iter().map(|(&other, supplier)| (other, supplier));
+        suppliers.filter(move |&(other, _)| get_modem(view, other) == get_modem(view, link))
+    }
+
+    /// Resumes the links on each modem whose urgent backlog has ended, and sends the counts that have changed.
     pub fn resume_links(&mut self, view: &View, peers: &mut Peers) {
-        self.urgent_links.retain(|_, arrived_at| view.now.get_seconds_since(*arrived_at) < URGENT_BACKLOG_TIMEOUT_S);
-        while let Some(&link) = self.paused_links.iter().find(|&&link| !self.has_urgent_backlog(view, link)) {
-            self.paused_links.remove(&link);
-            send_pause(peers, link, false);
+        self.0.retain(|_, supplier| supplier.is_paused || supplier.is_pause_sent || view.now < supplier.active_until);
+        let links = Vec::from_iter(self.0.keys().copied());
+        for &link in &links {
+            if self.0[&link].is_paused
+                && self.list_suppliers(view, link).all(|(_, other)| view.now >= other.urgent_until)
+            {
+                let supplier = self.0.entry(link).or_default();
+                (supplier.is_paused, supplier.active_until) = (false, view.now.add_seconds(SUPPLIER_TIMEOUT_S));
+            }
+        }
+        for link in links {
+            let active_count = self.list_suppliers(view, link).filter(|(_, other)| !other.is_paused).count() as u32;
+            let Supplier { is_paused, is_pause_sent, sent_count, .. } = self.0.entry(link).or_default();
+            // A relay's suppliers have unequal live traffic, which equal shares would delay.
+            let supplier_count = if view.forest.is_kept_as_leaf() && !*is_paused { active_count } else { 0 };
+            let has_new_count = 4 * sent_count.abs_diff(supplier_count) > supplier_count.min(*sent_count);
+            if let Some(peer) = peers.get_mut(&link).filter(|_| is_paused != is_pause_sent || has_new_count) {
+                (*is_pause_sent, *sent_count) = (*is_paused, supplier_count);
+                peer.session.send_record(LogRecord::Pause { is_paused: *is_paused, supplier_count });
+            }
         }
     }
-
-    /// Returns whether an urgent backlog is arriving on the modem of `link`.
-    fn has_urgent_backlog(&self, view: &View, link: LinkId) -> bool {
-        self.urgent_links.keys().any(|&other| get_modem(view, other) == get_modem(view, link))
-    }
-}
-
-fn send_pause(peers: &mut Peers, link: LinkId, is_paused: bool) {
-    peers.get_mut(&link).into_iter().for_each(|peer| peer.session.send_record(LogRecord::Pause { is_paused }));
 }

@@ -53,7 +53,14 @@ impl Peer {
             {
                 let is_live =
                     is_live && !view.predates_link(channel.link, message) || view.is_recent(channel.link, message);
-                if !(is_live && self.scheduler.enqueue_message(view, channel, replica, message)) {
+                // A leaf would only hold this message, while its shared modem is needed for an urgent backlog.
+                let is_held = (self.scheduler.has_urgent_backlog || self.subscriptions.is_paused)
+                    && message.priority == Priority::Normal
+                    && message.kind.is_from_user()
+                    && channel.subscriptions[replica].is_scheduled[ScanKind::CatchUp as usize]
+                    && view.links[channel.link].path.peer_modem.is_some()
+                    && view.forest.is_leaf_child(view.get_tree(log, replica), channel.link);
+                if !(is_live && !is_held && self.scheduler.enqueue_message(view, channel, replica, message)) {
                     let key = SubscriptionKey { log, replica };
                     self.subscriptions.schedule_scan(view.now, key, ScanKind::CatchUp);
                     if message.priority == Priority::Urgent {

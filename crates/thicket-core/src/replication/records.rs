@@ -46,7 +46,10 @@ impl Replicator {
                 let key = get_key(session.decompressor.get_target(stream));
                 subscriptions.handle_skipped(view, session, key, &sequences, &rooms);
             }
-            LogRecord::Pause { is_paused } => subscriptions.handle_pause(view.now, is_paused),
+            LogRecord::Pause { is_paused, supplier_count } => {
+                subscriptions.handle_pause(view.now, is_paused);
+                session.add_action(Action::DivideModem(link, supplier_count));
+            }
             LogRecord::Flush { tree } => subscriptions.handle_flush(view, session, tree),
             LogRecord::Extent { log, end } => {
                 let log = session.resolve_name(log)?;

@@ -6,6 +6,8 @@
 pub const MAX_LISTED_MESSAGES: usize = 512;
 /// Needed ranges this close together go into one `Want`.
 pub const MAX_SPAN_DISTANCE: u32 = 16;
+/// The root of a minority requests this many of the last messages of each log in its tree, whatever their rooms are.
+pub const MINORITY_ROOT_HISTORY_LENGTH: u32 = 128;
 /// A digest and its reply are shorter than this many `Name` records.
 pub const MIN_DIGEST_LOGS: usize = 3;
 /// The typical length of a `Name` record.
@@ -57,6 +59,8 @@ pub const MAX_URGENT_SCANS_PER_FRAME: usize = 256;
 pub const MIN_URGENT_RUN_LENGTH: usize = 3;
 /// A supplier's urgent backlog is taken to have ended when no such frame has arrived for this long.
 pub const URGENT_BACKLOG_TIMEOUT_S: f64 = 20.0;
+/// The same for its whole catch-up, and frames with that many messages of any priority.
+pub const SUPPLIER_TIMEOUT_S: f64 = 30.0;
 /// A message on its way to the root has most of its room waiting, so it is queued as if it had arrived this much earlier.
 pub const UPWARD_LEAD_S: f64 = 200.0;
 /// A message that has already waited elsewhere has a lead too: this much for each minute of its age beyond the first.

@@ -30,6 +30,8 @@ pub enum Action {
     MarkUnavailable(LogIndex, RangeSet),
     /// The peer on the link has stored these messages of this server.
     MarkForwarded(LinkId, LogIndex, Range<u32>),
+    /// This many links, this one included, bring catch-up to the shared modem of the peer on the link.
+    DivideModem(LinkId, u32),
 }
 
 /// Read-only access to the modules below replication.

@@ -2,6 +2,11 @@
 //!
 //! A camp may run only while its region is cut off. It can then get its messages only from a neighbour that fetched them while
 //! the camp was off. The parent carried those rooms before, so the trees have the capacity for them.
+//!
+//! In the next partition that camp may have another parent, and requests lead only to the root. A filtered range must hold for all
+//! rooms of a subtree, so the root of a minority that has lost a server fetches for all servers of that minority.
+
+use std::collections::BTreeSet;
 
 use super::Forest;
 use super::interest::Interest;
@@ -16,6 +21,8 @@ pub(super) struct AbsentServer {
     since: Instant,
     /// The bit set of the trees in which it was in that subtree.
     trees: u32,
+    /// Whether it left a minority that this node stayed in. Otherwise it may just be on the other side of a partition.
+    has_left_minority: bool,
 }
 
 impl Forest {
@@ -28,23 +35,34 @@ impl Forest {
             return self.absent_servers.clear();
         }
         let peer = self.neighbors[&link].server;
-        for (index, tree) in self.trees.iter().enumerate() {
+        for index in 0..self.trees.len() {
+            let tree = &self.trees[index];
             let subtree = tree.children.get(&link).filter(|child| !child.is_detached).map(|child| &child.interest);
             let is_minority_root =
                 tree.parent == Some(link) && tree.root.is_some_and(|root| root.server == peer && !root.has_majority);
+            let is_minority_child = tree.children.contains_key(&link) && self.is_in_long_partition(now);
             let servers = match subtree {
                 Some(subtree) if subtree.count_servers() <= MAX_ABSENT_SUBTREE_SERVERS => {
                     subtree.list_servers().collect()
                 }
-                _ => Vec::from_iter((subtree.is_some() || is_minority_root).then_some(peer)),
+                _ => Vec::from_iter((subtree.is_some() || is_minority_root || is_minority_child).then_some(peer)),
             };
-            for server in servers {
-                match self.absent_servers.iter_mut().find(|absent| absent.server == server) {
-                    Some(absent) => (absent.since, absent.trees) = (now, absent.trees | 1 << index),
-                    None => self.absent_servers.push(AbsentServer { server, since: now, trees: 1 << index }),
-                }
-            }
+            servers.into_iter().for_each(|server| self.start_absence(now, index, server));
         }
+    }
+
+    fn start_absence(&mut self, now: Instant, index: usize, server: ServerId) {
+        let previous = self.absent_servers.extract_if(.., |absent| absent.server == server).next();
+        let (trees, has_left_minority) = (previous.map_or(0, |absent| absent.trees), self.is_in_long_partition(now));
+        self.absent_servers.push(AbsentServer { server, since: now, trees: trees | 1 << index, has_left_minority });
+    }
+
+    fn list_absent_servers(&self, index: usize) -> impl Iterator<Item = &AbsentServer> {
+        self.absent_servers.iter().filter(move |absent| absent.trees >> index & 1 == 1)
+    }
+
+    fn has_lost_minority_server(&self, index: usize) -> bool {
+        self.list_absent_servers(index).any(|absent| absent.has_left_minority)
     }
 
     /// Ends the absences that have lasted too long, and that of `origin` if it began over `max_age_s` ago. That is the most
@@ -59,17 +77,59 @@ impl Forest {
     }
 
     /// Adds the absent servers of tree `index` to `interest`, and forgets those that are in it again.
-    pub(super) fn add_absent_servers(&mut self, index: usize, interest: &mut Interest) {
-        let (mut own, is_suspended) = (Interest::default(), self.absences_suspended_at.is_some());
+    pub(super) fn add_absent_servers(&mut self, now: Instant, index: usize, interest: &mut Interest) {
+        let (mut own, is_long_partition) = (Interest::default(), self.is_in_long_partition(now));
+        let minority_since = self.minority_since.filter(|_| self.is_in_minority());
         self.absent_servers.retain_mut(|absent| {
             absent.trees &= !(u32::from(interest.contains_server(absent.server)) << index);
-            own.absent_servers.extend((absent.trees >> index & 1 == 1 && !is_suspended).then_some(absent.server));
-            absent.trees != 0
+            // If a server was lost when the partition began, this node is the one that is away.
+            let is_beyond_cut = !absent.has_left_minority
+                && minority_since.is_some_and(|since| since.get_seconds_since(absent.since) < LONG_PARTITION_S);
+            absent.trees != 0 && !(is_long_partition && is_beyond_cut)
         });
+        // Within a minority there is nothing to fetch for earlier absences, and their rooms would block the filtered ranges.
+        let is_listed = |absent: &&AbsentServer| match minority_since {
+            Some(since) => absent.has_left_minority && absent.since > since,
+            None => self.absences_suspended_at.is_none(),
+        };
+        own.absent_servers.extend(self.list_absent_servers(index).filter(is_listed).map(|absent| absent.server));
+        interest.absent_servers.extend(&own.absent_servers);
+        self.update_minority_servers(now, index, interest);
+        if minority_since.is_none() && self.absences_suspended_at.is_none() {
+            own.absent_servers.extend(self.trees[index].minority_servers.keys());
+        }
         let rooms = (!own.absent_servers.is_empty()).then(|| own.build_room_set(&self.federation));
         self.changed_trees |= u32::from(self.trees[index].absent_rooms != rooms) << index;
         self.trees[index].absent_rooms = rooms;
         interest.absent_servers.append(&mut own.absent_servers);
+    }
+
+    /// Records the servers of `interest` while this node is the root of a minority in tree `index`, and adopts their absences.
+    /// After the partition, it keeps that list until those absences have ended.
+    fn update_minority_servers(&mut self, now: Instant, index: usize, interest: &Interest) {
+        let mut servers = std::mem::take(&mut self.trees[index].minority_servers);
+        let is_member = |joined_at: &Instant| now.get_seconds_since(*joined_at) >= MIN_MINORITY_MEMBERSHIP_S;
+        if self.is_root(index) && self.is_in_long_partition(now) {
+            for server in interest.list_servers().chain(interest.absent_servers.iter().copied()) {
+                if is_member(servers.entry(server).or_insert(now))
+                    && !interest.contains_server(server)
+                    && self.list_absent_servers(index).all(|absent| absent.server != server)
+                {
+                    self.start_absence(now, index, server);
+                }
+            }
+            if self.has_lost_minority_server(index)
+                && !std::mem::replace(&mut self.trees[index].fetches_for_minority, true)
+            {
+                self.changed_trees |= 1 << index;
+            }
+        } else if self.fetches_for_minority(index) && (self.is_in_minority() || self.has_lost_minority_server(index)) {
+            servers.retain(|_, joined_at| is_member(joined_at));
+        } else {
+            servers.clear();
+            self.changed_trees |= u32::from(std::mem::take(&mut self.trees[index].fetches_for_minority)) << index;
+        }
+        self.trees[index].minority_servers = servers;
     }
 
     /// Suspends the fetching for absent servers while messages for the present ones are delayed. Called periodically.
@@ -90,7 +150,21 @@ impl Forest {
     }
 
     pub fn has_absent_servers(&self, index: usize) -> bool {
-        self.absent_servers.iter().any(|absent| absent.trees >> index & 1 == 1)
+        self.list_absent_servers(index).next().is_some() || self.fetches_for_minority(index)
+    }
+
+    /// Returns whether this node is or was the root, in tree `index`, of a minority that has lost a server.
+    pub fn fetches_for_minority(&self, index: usize) -> bool {
+        self.trees[index].fetches_for_minority
+    }
+
+    /// Returns the rooms whose coverage the absent servers of tree `index` will need, also while the fetching is suspended.
+    pub fn build_carried_rooms(&self, index: usize) -> Option<RoomSet> {
+        let mut servers = Vec::from_iter(self.trees[index].minority_servers.keys().copied());
+        if servers.is_empty() {
+            servers.extend(self.list_absent_servers(index).map(|absent| absent.server));
+        }
+        (!servers.is_empty()).then(|| self.federation.build_room_set(servers.into_iter(), &BTreeSet::new()))
     }
 
     /// Returns the rooms that this node fetches for the servers that it has itself lost from tree `index`, if any.

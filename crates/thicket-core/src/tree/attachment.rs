@@ -157,10 +157,11 @@ impl Forest {
             self.run_election(now, index);
         }
 
+        let has_deferred_parent = has_candidates && self.is_returning(now);
         let (is_root, tree) = (self.is_root(index), &mut self.trees[index]);
         let is_stable =
             tree.root.is_some() && (is_root || tree.parent.is_some()) && tree.attachment.in_own_subtree_since.is_none();
-        let interval_s = if is_stable { STABLE_CHECK_INTERVAL_S } else { CHECK_INTERVAL_S };
+        let interval_s = if is_stable && !has_deferred_parent { STABLE_CHECK_INTERVAL_S } else { CHECK_INTERVAL_S };
         tree.attachment.check_at =
             now.add_seconds(interval_s).min(tree.previous_parent.map_or(Instant::NEVER, |(_, deadline)| deadline));
     }
@@ -237,6 +238,7 @@ impl Forest {
         }
         let loads = self.compute_loads();
         candidates.retain(|candidate| !self.is_deferred(now, &loads, candidate.link));
+        candidates.retain(|candidate| !self.awaits_former_parent(now, index, candidate));
         candidates.sort_by_cached_key(|candidate| {
             let cost = self.estimate_parent(&loads, index, candidate.link).cost;
             (std::cmp::Reverse(compute_root_key(candidate.root, index)), cost.to_bits())

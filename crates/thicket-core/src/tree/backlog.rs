@@ -6,12 +6,13 @@ use super::metric::Resource;
 use super::tuning::*;
 use crate::message::{LinkId, RoomId};
 
-fn compute_catch_up_delay_s(backlog_bits: f64, capacity_bps: f64, live_bps: f64) -> f64 {
-    let spare_bps = (PAYLOAD_SHARE * capacity_bps - live_bps).max(MIN_SPARE_SHARE * capacity_bps);
-    DELAY_PER_CATCH_UP_S * (backlog_bits / spare_bps - IGNORED_CATCH_UP_S).max(0.0)
-}
-
 impl Forest {
+    fn compute_catch_up_delay_s(&self, backlog_bits: f64, capacity_bps: f64, live_bps: f64) -> f64 {
+        let spare_bps = (PAYLOAD_SHARE * capacity_bps - live_bps).max(MIN_SPARE_SHARE * capacity_bps);
+        let ignored_s = if self.probation.is_active { IGNORED_CONTACT_CATCH_UP_S } else { IGNORED_CATCH_UP_S };
+        DELAY_PER_CATCH_UP_S * (backlog_bits / spare_bps - ignored_s).max(0.0)
+    }
+
     /// Records that the parent in tree `index` owes `owed_count` sequence numbers, of all rooms.
     pub fn set_backlog(&mut self, index: usize, owed_count: u64) {
         let tree = &mut self.trees[index];
@@ -29,7 +30,7 @@ impl Forest {
         let trees = self.trees.iter().enumerate().filter(|&(other, tree)| other == index || tree.parent == Some(link));
         let backlog_bits: f64 = trees.map(|(_, tree)| tree.backlog_bits).sum();
         let live_bps = resource.link_bps + resource.other.demand.bps + self.trees[index].bps;
-        compute_catch_up_delay_s(backlog_bits, resource.bps, live_bps)
+        self.compute_catch_up_delay_s(backlog_bits, resource.bps, live_bps)
     }
 
     /// Returns the same for all links of the shared modem of `link`, whose receiver is `resource`. If that is the larger
@@ -40,6 +41,6 @@ impl Forest {
             self.trees.iter().filter(|tree| tree.parent.is_some_and(|parent| get_modem(parent) == get_modem(link)));
         let (backlog_bits, live_bps) =
             trees.fold((0.0, 0.0), |(bits, bps), tree| (bits + tree.backlog_bits, bps + tree.bps));
-        compute_catch_up_delay_s(backlog_bits, resource.bps, live_bps)
+        self.compute_catch_up_delay_s(backlog_bits, resource.bps, live_bps)
     }
 }

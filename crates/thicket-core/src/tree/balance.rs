@@ -24,6 +24,7 @@ impl Forest {
         self.update_backlog_leads();
         self.update_absence_suspension(now);
         self.probation.update_delay(now);
+        self.confirm_parents();
         let loads = self.compute_loads();
         let estimates: Vec<_> =
             (0..self.trees.len()).map(|index| self.estimate_current_parent(&loads, index)).collect();
@@ -32,7 +33,9 @@ impl Forest {
             (tree.delay_s, tree.move_penalty) = (delay_s, tree.move_penalty * MOVE_PENALTY_DECAY);
         }
         self.advertise_metrics(now, &loads, &estimates);
-        self.make_best_move(now, &loads, &estimates);
+        if !self.awaits_urgent_backlog() {
+            self.make_best_move(now, &loads, &estimates);
+        }
         self.next_check_at = now;
     }
 

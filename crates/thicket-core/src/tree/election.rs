@@ -50,6 +50,8 @@ impl Forest {
     pub(super) fn run_election(&mut self, now: Instant, index: usize) {
         let planned_root = self.federation.get_layout().map(|layout| ServerId(layout.roots[index]));
         let capacity_class = if planned_root == Some(self.server) { PLANNED_ROOT_CLASS } else { self.capacity_class };
+        let has_minority_messages = self.fetches_for_minority(index) && self.is_in_minority();
+        let capacity_class = capacity_class.max(if has_minority_messages { MINORITY_ROOT_CLASS } else { 0 });
         let capacity_class = self.probation.reduce_class(capacity_class);
         let mut claim = Root { uplink: self.uplink, ..Root::new(self.server, capacity_class) };
         let may_replace_root = self.trees[index].root.is_some_and(|root| self.may_replace_root(now, root));

@@ -8,6 +8,7 @@ use super::tuning::*;
 use super::{Action, Forest, LinkList};
 use crate::message::{LinkId, RoomId, ServerId};
 use crate::room_set::RoomSet;
+use crate::time::Instant;
 use crate::wire::control::{Record, TreeRecord};
 
 impl Forest {
@@ -35,13 +36,13 @@ impl Forest {
         }
     }
 
-    pub(super) fn update_interest(&mut self, index: usize) {
+    pub(super) fn update_interest(&mut self, now: Instant, index: usize) {
         let mut local_interest = self.own_interest.clone();
         local_interest.union_with(&self.attached);
         let mut interest = local_interest.clone();
         self.list_children(index).for_each(|(_, child)| interest.union_with(&child.interest));
         self.add_expected_children(index, &mut interest);
-        self.add_absent_servers(index, &mut interest);
+        self.add_absent_servers(now, index, &mut interest);
         let tree = &mut self.trees[index];
         if tree.interest.build_graft(&interest).is_some() || tree.interest.absent_servers != interest.absent_servers {
             for link in tree.children.keys().copied().collect::<LinkList>() {
@@ -113,6 +114,10 @@ impl Forest {
         members
             .map(|members| (members.len() as f64).powf(PRIOR_SIZE_EXPONENT - 1.0))
             .fold(0.0, |sum, weight| sum + weight)
+    }
+
+    pub fn is_leaf_child(&self, index: usize, link: LinkId) -> bool {
+        self.trees[index].children.get(&link).is_some_and(|child| child.interest.count_servers() == 1)
     }
 
     pub fn get_child_rooms(&self, index: usize, link: LinkId) -> Option<&RoomSet> {

@@ -24,6 +24,7 @@ mod outages;
 mod probation;
 mod profile;
 mod resume;
+mod returning;
 mod stalls;
 #[cfg(test)]
 mod tests;
@@ -121,6 +122,11 @@ struct Tree {
     rooms: Arc<RoomSet>,
     /// The part of `rooms` that stands for this node's lost children; see `absence`.
     absent_rooms: Option<RoomSet>,
+    /// The servers of a minority whose root this node is or was, each with the time at which it joined; see `absence`.
+    minority_servers: BTreeMap<ServerId, Instant>,
+    fetches_for_minority: bool,
+    /// The last parent that acknowledged a graft in a majority. See `returning`.
+    confirmed_parent: Option<LinkId>,
     /// The estimated traffic of `rooms`.
     bps: f64,
     /// The weight of the servers elsewhere that wait for the origins in the subtree, in the unit of one receiver.
@@ -272,10 +278,13 @@ impl Forest {
         for index in 0..self.trees.len() {
             if stale_trees >> index & 1 == 1 || self.trees[index].attachment.check_at <= now {
                 self.update_detached_children(now, index);
-                self.update_interest(index);
+                self.update_interest(now, index);
                 self.update_attachment(now, index);
                 updated_trees.push(index);
             }
+        }
+        if self.is_in_minority() != self.minority_since.is_some() && !self.absent_servers.is_empty() {
+            self.stale_trees = ALL_TREES;
         }
         if self.is_in_minority() {
             self.minority_since.get_or_insert(now);
@@ -368,6 +377,10 @@ impl Forest {
     /// Returns whether no tree of this node spans more than half of the servers.
     pub fn is_in_minority(&self) -> bool {
         !self.trees.iter().any(|tree| tree.root.is_some_and(|root| root.has_majority))
+    }
+
+    fn is_in_long_partition(&self, now: Instant) -> bool {
+        self.minority_since.is_some_and(|since| now.get_seconds_since(since) > tuning::LONG_PARTITION_S)
     }
 
     pub fn are_all_trees_in_majority(&self) -> bool {

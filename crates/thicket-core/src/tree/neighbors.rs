@@ -39,6 +39,8 @@ pub(super) struct Neighbor {
     pub server: ServerId,
     /// False once the link has been silent for longer than a fade; see `outages`.
     pub is_usable: bool,
+    /// Whether the last catch-up from the peer was a normal message.
+    pub has_sent_urgent_backlog: bool,
     pub silent_since: Option<Instant>,
     /// The expected rest of the present silence.
     pub remaining_silence_s: f64,
@@ -85,6 +87,7 @@ impl Forest {
         let neighbor = Neighbor {
             server,
             is_usable: true,
+            has_sent_urgent_backlog: false,
             silent_since: None,
             remaining_silence_s: 0.0,
             heard_again_at: now,

@@ -17,6 +17,8 @@ pub(super) struct Probation {
     /// The members of a region that was cut off have to relay for each other, so this holds only after an isolation.
     is_kept_as_leaf: bool,
     ends_at: Instant,
+    /// Whether the last update was before `ends_at`.
+    pub is_active: bool,
     /// The least delay that the node advertises.
     pub min_delay_s: f64,
 }
@@ -43,17 +45,27 @@ impl Probation {
     /// Called periodically.
     pub fn update_delay(&mut self, now: Instant) {
         let remaining_s = if self.is_kept_as_leaf { self.ends_at.get_seconds_since(now) } else { 0.0 };
+        self.is_active = now < self.ends_at;
         self.min_delay_s = DELAY_PER_PROBATION_S * remaining_s;
     }
 }
 
 impl Forest {
+    /// Returns whether the node is on probation after an isolation.
+    pub fn is_kept_as_leaf(&self) -> bool {
+        self.probation.min_delay_s > 0.0
+    }
+
+    /// Returns whether the node has lost all its neighbours, and has none yet.
+    pub fn is_isolated(&self) -> bool {
+        self.probation.is_isolated && !self.neighbors.values().any(|neighbor| neighbor.is_usable)
+    }
+
     /// Returns whether this node may take a tree from `root`, if it has the higher priority.
     pub(super) fn may_replace_root(&self, now: Instant, root: Root) -> bool {
         if !root.has_majority {
             return !self.probation.has_restarted;
         }
-        now >= self.probation.ends_at
-            && self.minority_since.is_none_or(|since| now.get_seconds_since(since) <= LONG_PARTITION_S)
+        now >= self.probation.ends_at && !self.is_in_long_partition(now)
     }
 }

@@ -74,7 +74,7 @@ impl Forest {
             self.resumption = Some(Resumption { trees, deadline: None });
             self.probation.has_restarted = true;
         }
-        (0..self.trees.len()).for_each(|index| self.update_interest(index));
+        (0..self.trees.len()).for_each(|index| self.update_interest(self.started_at, index));
         self.trees.iter().map(|tree| tree.rooms.clone()).collect()
     }
 

@@ -135,6 +135,8 @@ pub const MIN_INHERITED_PRICE_SHARE: f64 = 0.1;
 pub const DELAY_PER_CATCH_UP_S: f64 = 0.1;
 /// A catch-up of this length is not worth a move.
 pub const IGNORED_CATCH_UP_S: f64 = 200.0;
+/// The same during probation, when the contact may end soon and every link is needed.
+pub const IGNORED_CONTACT_CATCH_UP_S: f64 = 30.0;
 /// The share of a link's rate that full frames leave for messages.
 pub const PAYLOAD_SHARE: f64 = 0.85;
 /// A full link is taken to have this share spare, so that the result is finite.
@@ -305,6 +307,10 @@ pub const MAX_ABSENT_SUBTREE_SERVERS: usize = 8;
 /// It stops while its path has a queue or this share of all servers is delayed, and for the suspension after that.
 pub const MIN_SUSPENDING_DELAYED_SHARE: f64 = 0.1;
 pub const ABSENCE_SUSPENSION_S: f64 = 120.0;
+/// A server belongs to a minority after this time in its tree. When a partition heals, others attach to that tree for seconds.
+pub const MIN_MINORITY_MEMBERSHIP_S: f64 = 120.0;
+/// A node that has fetched for a minority claims the next one's tree with at least this class, which only a planned root exceeds.
+pub const MINORITY_ROOT_CLASS: u8 = 29;
 
 // Returning servers: `probation`.
 
@@ -318,3 +324,6 @@ pub const RESTARTED_CLAIM_DELAY_S: f64 = 45.0;
 pub const RESTARTED_CLASS_REDUCTION: u8 = 10;
 /// The least delay that a node which was isolated advertises, for each second of probation that remains.
 pub const DELAY_PER_PROBATION_S: f64 = 0.03;
+/// A returning camp waits this long for its former parents. One that advertises more than this delay is on probation itself.
+pub const FORMER_PARENT_TIMEOUT_S: f64 = 45.0;
+pub const MAX_FORMER_PARENT_DELAY_S: f64 = 60.0;

@@ -107,9 +107,11 @@ impl BatchCoder {
                 writer.write_bits(*digest, 64);
                 writer.write_flag(*is_from_start);
             }
-            LogRecord::DigestReply { is_match: flag } | LogRecord::Pause { is_paused: flag } => {
-                writer.write_bits(*flag, 1)
+            LogRecord::Pause { is_paused, supplier_count } => {
+                writer.write_flag(*is_paused);
+                writer.write_golomb(*supplier_count, 0);
             }
+            LogRecord::DigestReply { is_match: flag } => writer.write_bits(*flag, 1),
             LogRecord::Flush { tree } => writer.write_bounded(*tree as u32, self.tree_count),
             LogRecord::Open { log, replica, is_unfiltered } => {
                 self.write_name(*log, writer);
@@ -188,7 +190,9 @@ impl BatchCoder {
                 is_from_start: reader.read_flag()?,
             },
             type_code::DIGEST_REPLY => LogRecord::DigestReply { is_match: reader.read_flag()? },
-            type_code::PAUSE => LogRecord::Pause { is_paused: reader.read_flag()? },
+            type_code::PAUSE => {
+                LogRecord::Pause { is_paused: reader.read_flag()?, supplier_count: reader.read_golomb(0)? }
+            }
             type_code::FLUSH => LogRecord::Flush { tree: reader.read_bounded(self.tree_count)? as usize },
             type_code::BARRIER => LogRecord::Barrier,
             type_code::BARRIER_ECHO => LogRecord::BarrierEcho,

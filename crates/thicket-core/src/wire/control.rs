@@ -193,6 +193,8 @@ pub enum LogRecord {
     /// Stops or resumes the receiver's catch-up of normal messages.
     Pause {
         is_paused: bool,
+        /// The number of links that divide the sender's modem equally for their catch-up, or 0 for no such limit.
+        supplier_count: u32,
     },
     /// Asks for a `BarrierEcho`, which proves that the receiver's earlier requests have all arrived.
     Barrier,

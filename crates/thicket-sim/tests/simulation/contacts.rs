@@ -90,3 +90,35 @@ fn relay_fetches_messages_for_camp_that_runs_only_while_its_region_is_cut_off() 
         assert_at_most(events.find_shown_time_s(5, body), START_S + 3600.0 + 900.0);
     }
 }
+
+#[test]
+fn camp_that_left_a_minority_shows_its_messages_whichever_parent_it_returns_to() {
+    // The region has the gateways 8 to 10, each with an uplink, and the camps 11 and 12. Gateway 8 is its root.
+    let uplinks = [(0, 8), (0, 9), (0, 10)];
+    let region_links = [(8, 9), (8, 10), (9, 11), (10, 11), (8, 12)];
+    let mut scenario = build_network(600, uplinks.into_iter().chain(region_links).chain((1..8).map(|node| (0, node))));
+    scenario.links[7].bps = 9600;
+    scenario.rooms = [("orders", vec![1, 11]), ("elsewhere", vec![1, 2])]
+        .map(|(name, nodes)| Room::new(name.to_owned(), nodes))
+        .into();
+    let add_partition = |scenario: &mut Scenario, at_s: f64, duration_s: f64| {
+        scenario.add_fault(START_S + at_s, Some(duration_s), FaultKind::Partition { nodes: (8..13).collect() });
+    };
+    add_partition(&mut scenario, 0.0, 2700.0);
+    // Camp 11 leaves from gateway 9 and returns to gateway 10.
+    scenario.add_cut(START_S, 3000.0, 6);
+    scenario.add_node_fault(START_S + 1500.0, Some(3500.0), 11, NodeFault::Kill);
+    for index in 0..100 {
+        scenario.add_room_message(
+            START_S + 2000.0 + index as f64 * 10.0,
+            1,
+            index % 2,
+            Priority::Normal,
+            &format!("{index}"),
+        );
+    }
+    add_partition(&mut scenario, 3600.0, 20_000.0);
+    scenario.add_cut(START_S + 3600.0, 20_000.0, 5);
+    let (_, events) = run_scenario(&scenario);
+    assert_at_most(events.find_shown_time_s(11, "98"), START_S + 5000.0 + 900.0);
+}

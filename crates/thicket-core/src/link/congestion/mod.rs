@@ -205,6 +205,11 @@ impl PathEstimate {
         self.throttle.get_ready_time().max(self.rate.drained_at)
     }
 
+    /// See [`Throttle::set_supplier_count`].
+    pub fn set_supplier_count(&mut self, now: Instant, supplier_count: u32) {
+        self.throttle.set_supplier_count(now, supplier_count.min(self.peer_modem.map_or(0, |modem| modem.link_count)));
+    }
+
     /// Records that a frame is full of catch-up.
     pub fn record_bulk_frame(&mut self, now: Instant) {
         if let Some(modem) = self.peer_modem {

@@ -17,12 +17,23 @@ pub struct Throttle {
     delivered_s: f64,
     /// A frame of catch-up after this time starts a new bulk transfer.
     bulk_until: Instant,
+    /// The limit of `share` until then.
+    max_bulk_share: f64,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
         let (expires_at, receiving_until, ready_at, sampled_at, bulk_until) = Default::default();
-        Self { share: 1.0, expires_at, receiving_until, ready_at, sampled_at, delivered_s: 0.0, bulk_until }
+        Self {
+            share: 1.0,
+            expires_at,
+            receiving_until,
+            ready_at,
+            sampled_at,
+            delivered_s: 0.0,
+            bulk_until,
+            max_bulk_share: 1.0,
+        }
     }
 }
 
@@ -34,7 +45,7 @@ impl Throttle {
 
     pub fn expire_reduction(&mut self, now: Instant) {
         if now >= self.expires_at {
-            self.share = 1.0;
+            self.share = self.get_max_share(now);
         }
     }
 
@@ -43,8 +54,22 @@ impl Throttle {
     pub fn record_bulk_frame(&mut self, now: Instant, link_count: u32) {
         if now >= std::mem::replace(&mut self.bulk_until, now.add_seconds(BULK_TIMEOUT_S)) {
             self.share = self.share.min(INITIAL_BULK_SHARE.max(1.0 / f64::from(link_count.max(1))));
+            self.max_bulk_share = 1.0;
             self.record_queue(now);
         }
+    }
+
+    /// Limits the bulk transfer to an equal share among the `supplier_count` links that bring the peer catch-up. 0 changes nothing.
+    pub fn set_supplier_count(&mut self, now: Instant, supplier_count: u32) {
+        if supplier_count > 0 {
+            [self.share, self.max_bulk_share] = DIVIDED_BULK_SHARES.map(|share| share / f64::from(supplier_count));
+            self.bulk_until = now.add_seconds(BULK_TIMEOUT_S);
+            self.record_queue(now);
+        }
+    }
+
+    fn get_max_share(&self, now: Instant) -> f64 {
+        if now < self.bulk_until { self.max_bulk_share } else { 1.0 }
     }
 
     /// Returns when the next frame may have content.
@@ -88,6 +113,23 @@ impl Throttle {
         let correction = ((1.0 + 1.0 / delay_ratio) / 2.0).clamp(MIN_CORRECTION, MAX_CORRECTION);
         // The link may have been idle for a part of the interval.
         let share = if delay_ratio > 1.0 { delivered_share.max(self.share / 2.0).min(self.share) } else { self.share };
-        self.share = (correction * share).clamp(GUARANTEED_SHARE / f64::from(link_count.max(1)), 1.0);
+        let min_share = GUARANTEED_SHARE / f64::from(link_count.max(1));
+        self.share = (correction * share).max(min_share).min(self.get_max_share(received_at));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counted_suppliers_stay_within_the_modem_until_their_transfer_ends() {
+        let (mut throttle, start) = (Throttle::default(), Instant::default());
+        throttle.set_supplier_count(start, 5);
+        for second in 1..100 {
+            throttle.record_round_trip(start.add_seconds(second.into()), 0.0, 10);
+            assert!(5.0 * throttle.share <= 1.0 || f64::from(second) >= BULK_TIMEOUT_S, "second={second}");
+        }
+        assert_eq!(throttle.get_reduced_share(), None);
     }
 }

@@ -15,7 +15,7 @@ use writer::{SentData, SentItem};
 
 use super::fragments::Transfers;
 use super::session::Session;
-use super::subscriptions::{Answer, Channel, ScanKind, SubscriptionKey, Subscriptions};
+use super::subscriptions::{Answer, Channel, ScanKind, SubscriptionKey, Subscriptions, Supply};
 use super::tuning::*;
 use super::view::{Action, View};
 use crate::log::LogIndex;
@@ -41,6 +41,16 @@ pub struct Scheduler {
     has_urgent_fragments: bool,
     /// The data sections of the unresolved frames, in ascending order of frame number.
     sent_data: VecDeque<SentData>,
+}
+
+/// Returns whether the peer has a shared modem, and lacks a message from long before the link came up. It would hold the recent
+/// messages, so they must not take its modem from the urgent backlog.
+fn follows_long_outage(view: &View, channel: &Channel, replica: usize) -> bool {
+    let supply = Supply::open(view, channel, replica).filter(|_| view.links[channel.link].path.peer_modem.is_some());
+    let oldest = supply.and_then(|supply| supply.scan_pending(ScanKind::CatchUp, false, &mut false)?.message);
+    oldest.is_some_and(|message| {
+        message.kind.is_from_user() && view.is_older_than_link(channel.link, &message, 2 * RECENT_MINUTES)
+    })
 }
 
 impl Scheduler {
@@ -109,6 +119,9 @@ impl Scheduler {
     pub fn enqueue_recent_messages(&mut self, view: &View, channel: &Channel, replica: usize) {
         let Some(rooms) = channel.get_filter(view, replica) else { return };
         let (key, known_end) = (SubscriptionKey { log: channel.log, replica }, view.logs[channel.log].state.known_end);
+        if follows_long_outage(view, channel, replica) {
+            return;
+        }
         let recent = (known_end.saturating_sub(MAX_RECENT_COUNT)..known_end).into();
         for sequences in channel.subscriptions[replica].pending.get_intersection(&recent).iter() {
             for message in view.read_messages(key.log, sequences, MAX_RECENT_COUNT as usize) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{Channel, SubscriptionKey};
 use crate::range_set::{OPEN_END, RangeSet};
-use crate::replication::tuning::MAX_SPAN_DISTANCE;
+use crate::replication::tuning::{MAX_SPAN_DISTANCE, MINORITY_ROOT_HISTORY_LENGTH};
 use crate::replication::view::View;
 use crate::room_set::RoomSet;
 
@@ -38,6 +38,15 @@ impl Needs {
         log.relayed_needs.iter().for_each(|(sequences, rooms)| add_needs(sequences, rooms));
         let absent_rooms = view.forest.get_absent_rooms(tree);
         absent_rooms.into_iter().for_each(|rooms| add_needs(&log.absent_needs, rooms));
+        // An earlier root of the minority may have left with messages for the servers outside, and so may their origin.
+        if view.forest.fetches_for_minority(tree)
+            && view.forest.is_in_minority()
+            && view.forest.is_in_subtree(tree, log.id.origin)
+            && !(log.is_own || log.is_archived)
+        {
+            let start = log.state.known_end.saturating_sub(MINORITY_ROOT_HISTORY_LENGTH).max(log.state.expired_end);
+            add_needs(&(start..log.state.known_end).into(), RoomSet::get_universal());
+        }
         for channel in channels {
             let subscription = &channel.subscriptions[key.replica];
             let rooms = subscription.outgoing.and_then(|stream| match stream.is_unfiltered {

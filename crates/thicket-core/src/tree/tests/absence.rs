@@ -2,7 +2,7 @@
 
 use super::network::{Network, TREE_COUNT};
 use crate::federation::Layout;
-use crate::message::ServerId;
+use crate::message::{Priority, ServerId};
 
 const CAMP_LINK: usize = 3;
 
@@ -53,5 +53,57 @@ fn planned_root_takes_its_tree_back_only_after_probation() {
         network.assert_spanning_trees(&[0, 1, 2, 3]);
         assert_eq!(network.forests[3].is_root(0), !is_on_probation);
         assert_eq!(network.forests[3].trees[1].delay_s > 12.0, is_on_probation);
+    }
+}
+
+/// Returns a triangle with a camp, server 3, that has been isolated for 1,200 s. Its trees were on [`CAMP_LINK`], not on link 4.
+fn build_network_with_isolated_modem() -> Network {
+    let mut network = Network::new(4, &[(0, 1, 9600.0), (1, 2, 9600.0), (2, 0, 9600.0), (0, 3, 600.0), (1, 3, 600.0)]);
+    network.share_modem(3, 600.0);
+    for (link, duration_s) in [(4, 600.0), (CAMP_LINK, 1200.0)] {
+        network.set_link_cut(link, true);
+        network.advance_time(duration_s);
+    }
+    network
+}
+
+#[test]
+fn returning_camp_waits_for_its_former_parent_until_timeout() {
+    for (delay_s, expected_link) in [(20.0, CAMP_LINK), (80.0, 4)] {
+        let mut network = build_network_with_isolated_modem();
+        network.set_link_cut(4, false);
+        network.advance_time(delay_s);
+        network.set_link_cut(expected_link, false);
+        network.advance_time(15.0);
+        assert_eq!(network.count_trees_on_link(3, expected_link), TREE_COUNT, "delay_s={delay_s}");
+    }
+}
+
+#[test]
+fn returning_camp_moves_only_after_the_urgent_backlog() {
+    let mut network = build_network_with_isolated_modem();
+    [CAMP_LINK, 4].into_iter().for_each(|link| network.set_link_cut(link, false));
+    (0..TREE_COUNT).for_each(|tree| network.forests[3].set_backlog(tree, 1000));
+    network.advance_time(60.0);
+    for (priority, is_waiting) in [(Priority::Urgent, true), (Priority::Normal, false)] {
+        network.forests[3].record_catch_up(0, priority);
+        assert_eq!(network.forests[3].awaits_urgent_backlog(), is_waiting, "priority={priority:?}");
+    }
+}
+
+#[test]
+fn root_of_minority_fetches_for_all_its_servers_only_if_one_has_left() {
+    for has_left in [false, true] {
+        // Link 0 leads to the region of the servers 4 to 6.
+        let links = [(0, 4, 600.0), (4, 5, 600.0), (4, 6, 600.0), (0, 1, 9600.0), (0, 2, 9600.0), (0, 3, 9600.0)];
+        let mut network = Network::new(7, &links);
+        for (link, is_cut) in [(0, false), (0, true), (2, has_left), (0, false)] {
+            network.set_link_cut(link, is_cut);
+            network.advance_time(900.0);
+        }
+        let expected = if has_left { &[4, 5, 6].map(ServerId)[..] } else { &[] };
+        for tree in &network.forests[4].trees {
+            assert_eq!(Vec::from_iter(tree.interest.absent_servers.iter().copied()), expected);
+        }
     }
 }

@@ -6,7 +6,7 @@ use crate::config::{Config, LinkConfig};
 use crate::federation::{Federation, Layout};
 use crate::message::{LinkId, ServerId};
 use crate::time::Instant;
-use crate::tree::{Action, Forest, LinkProfile};
+use crate::tree::{Action, Forest, LinkProfile, ModemProfile};
 use crate::wire::control::Record;
 
 const STEP_S: f64 = 1.0;
@@ -105,6 +105,16 @@ impl Network {
         for direction in self.directions.iter().filter(|direction| direction.link.0 == link_index) {
             let profile = LinkProfile { outage_share, mean_outage_s, ..direction.profile };
             self.forests[direction.sender].set_link_profile(direction.link, profile);
+        }
+    }
+
+    /// Puts all links of `server` on one modem of `bps`.
+    pub fn share_modem(&mut self, server: usize, bps: f64) {
+        let directions = self.directions.iter().filter(|direction| direction.sender == server);
+        let modem = ModemProfile { index: 0, send_bps: bps, receive_bps: bps, link_count: directions.clone().count() };
+        for direction in directions {
+            self.forests[server]
+                .set_link_profile(direction.link, LinkProfile { modem: Some(modem), ..direction.profile });
         }
     }
 
