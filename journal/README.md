@@ -26,6 +26,7 @@ One file for each design decision: the problem, what was tried with its numbers,
 | Entry | Subject |
 |---|---|
 | [loss-recovery.md](loss-recovery.md) | Parity, failure detection and rate estimation |
+| [item-coding.md](item-coding.md) | Every bit of a full link, and the adaptive code for item headers |
 | [link-conditions.md](link-conditions.md) | Fades, bit errors, wrong rates, collisions, overlapping rate controls and allowances |
 | [radio.md](radio.md) | Half-duplex radios and their physical limit |
 | [modem-profiles.md](modem-profiles.md) | The timing of real modems, and nets on them |
