@@ -6,14 +6,15 @@ use std::sync::Arc;
 use super::Engine;
 use crate::event::Event;
 use crate::log::{Insertion, LogIndex, WrittenMessage};
-use crate::message::{Gap, LinkId, LogId, Message, MessageId};
+use crate::message::{Gap, LinkId, LogId, Message, MessageId, Payload};
 use crate::range_set::RangeSet;
-use crate::replication::{Action, ReceivedAnswer, Replicator, View};
+use crate::replication::{Action, ReceivedAnswer, Replicator, View, build_header};
 use crate::storage::Store;
 use crate::time::Instant;
 use crate::trace::trace_link_event;
 use crate::wire::bits::DecodeResult;
 use crate::wire::control::{LogRecord, Record};
+use crate::wire::descriptor::LogDescriptor;
 
 impl Engine {
     /// Calls `operation`, and then carries out the actions that it has produced.
@@ -58,19 +59,28 @@ impl Engine {
         mut record: LogRecord,
     ) -> DecodeResult<()> {
         match (&record, self.replicator.get_session(link)) {
-            (&LogRecord::Name { log, descriptor }, _) => _ = self.add_named_log(store, log, descriptor),
+            (&LogRecord::Name { log, descriptor, has_empty_header: false }, _) => {
+                _ = self.add_named_log(store, log, descriptor)
+            }
+            (&LogRecord::Name { log, descriptor, has_empty_header: true }, _) => {
+                self.add_log_with_header(now, store, build_header(log, descriptor, Payload::default()), descriptor)
+            }
             (&LogRecord::Successor { predecessor, succession }, Some(session)) => {
                 let (header, descriptor) =
                     session.resolve_successor(&build_view!(self, now, store), predecessor, succession)?;
-                let (log, header) = (self.add_named_log(store, header.id.log, descriptor), Arc::new(header));
-                if self.logs.store_message(store, log, &header) == Insertion::New {
-                    self.publish_message(now, store, log, &header, true);
-                }
-                record = LogRecord::Name { log: header.id.log, descriptor };
+                record = LogRecord::Name { log: header.id.log, descriptor, has_empty_header: false };
+                self.add_log_with_header(now, store, header, descriptor);
             }
             _ => {}
         }
         self.call_replicator(now, store, |replicator, view| replicator.handle_record(view, link, record))
+    }
+
+    fn add_log_with_header(&mut self, now: Instant, store: &mut Store, header: Message, descriptor: LogDescriptor) {
+        let (log, header) = (self.add_named_log(store, header.id.log, descriptor), Arc::new(header));
+        if self.logs.store_message(store, log, &header) == Insertion::New {
+            self.publish_message(now, store, log, &header, true);
+        }
     }
 
     pub(super) fn record_forwarded(&mut self, log: LogIndex, sequences: Range<u32>) {

@@ -34,7 +34,7 @@ pub use scheduler::FrameContents;
 use scheduler::FrameFiller;
 use search::Searches;
 use session::StreamTarget;
-pub use session::{ReceivedAnswer, Session, resolve_room};
+pub use session::{ReceivedAnswer, Session, build_header, resolve_room};
 use subscriptions::SubscriptionKey;
 use tuning::{LIVE_EFFICIENCY, MAX_REPAIR_BACKLOG};
 pub use view::{Action, View};

@@ -50,7 +50,9 @@ impl Fixture {
             .unwrap();
         let mut fixture = Self { network, now, logs, forest, store, replicator: Replicator::default(), log };
         fixture.call(|replicator, view| replicator.start_session(view, CHILD));
-        fixture.receive(LogRecord::Name { log: LOG, descriptor: LogDescriptor::default() }).unwrap();
+        fixture
+            .receive(LogRecord::Name { log: LOG, descriptor: LogDescriptor::default(), has_empty_header: false })
+            .unwrap();
         fixture.receive(LogRecord::Open { log: CHILD_NAME, replica: 0, is_unfiltered: false }).unwrap();
         fixture.take_records();
         fixture
@@ -198,7 +200,7 @@ fn successor_names_a_log_only_if_it_rebuilds_the_header() {
         fixture.logs.store_message(&mut fixture.store, fixture.log, &Arc::new(header.clone()));
         let record = fixture.review_log().remove(0);
         if descriptor != LogDescriptor::default() {
-            assert_eq!(record, LogRecord::Name { log: id.log, descriptor });
+            assert_eq!(record, LogRecord::Name { log: id.log, descriptor, has_empty_header: false });
             continue;
         }
         assert_eq!(record, LogRecord::Successor { predecessor: LogName { is_own: false, ..CHILD_NAME }, succession });

@@ -88,10 +88,11 @@ impl BatchCoder {
 
     fn encode_log_record(&mut self, record: &LogRecord, writer: &mut BitWriter) {
         match record {
-            LogRecord::Name { log, descriptor } => {
+            LogRecord::Name { log, descriptor, has_empty_header } => {
                 write_server(log.origin, writer);
                 writer.write_bits(log.incarnation, 32);
                 descriptor.encode(writer);
+                writer.write_flag(*has_empty_header);
             }
             LogRecord::Successor { predecessor, succession } => {
                 self.write_name(*predecessor, writer);
@@ -162,6 +163,7 @@ impl BatchCoder {
             type_code::NAME => LogRecord::Name {
                 log: LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? },
                 descriptor: LogDescriptor::decode(reader)?,
+                has_empty_header: reader.read_flag()?,
             },
             type_code::SUCCESSOR => {
                 LogRecord::Successor { predecessor: self.read_name(reader)?, succession: Succession::decode(reader)? }

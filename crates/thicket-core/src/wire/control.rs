@@ -157,6 +157,8 @@ pub enum LogRecord {
     Name {
         log: LogId,
         descriptor: LogDescriptor,
+        /// The record also stands for the log's header, which has no entries, as in a server's first log.
+        has_empty_header: bool,
     },
     /// Stands for a `Name` and the header of a log that continues `predecessor`, and has its origin and descriptor.
     Successor {

@@ -86,3 +86,14 @@ fn cold_start_does_not_hold_message_behind_names_of_other_logs() {
         assert_at_most(events.find_shown_time_s(thin_node, &format!("from {origin}")), sent_s + 75.0);
     }
 }
+
+#[test]
+fn cold_start_sends_headers_within_names() {
+    const SERVER_COUNT: usize = 100;
+    let scenario = build_network(9600, (1..SERVER_COUNT).map(|node| (node / 10, node)));
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S);
+    let control_bits = get_link_status(&simulator, 9, SERVER_COUNT - 1).counters.sent_bits.get(BitClass::TreeControl);
+    // A header in an item of its own would add over 20 bits for each log.
+    assert_at_most(control_bits as f64 / SERVER_COUNT as f64, 88.0);
+}

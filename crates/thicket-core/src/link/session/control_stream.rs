@@ -218,8 +218,10 @@ mod tests {
     #[test]
     fn request_overtakes_announcements_unless_it_needs_their_name() {
         let log = LogId { origin: ServerId(1), incarnation: 1 };
-        let (name, ready) =
-            (Record::Log(LogRecord::Name { log, descriptor: Default::default() }), Record::Log(LogRecord::Ready));
+        let (name, ready) = (
+            Record::Log(LogRecord::Name { log, descriptor: Default::default(), has_empty_header: false }),
+            Record::Log(LogRecord::Ready),
+        );
         let [own_open, peer_open] = [true, false].map(|is_own| {
             Record::Log(LogRecord::Open { log: LogName { is_own, index: 0 }, replica: 0, is_unfiltered: true })
         });

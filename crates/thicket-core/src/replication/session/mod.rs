@@ -12,6 +12,7 @@ use compression::Decompressor;
 pub use compression::{Compressor, FrameContext, StreamTarget};
 pub use decoding::{ReceivedAnswer, resolve_room};
 use rustc_hash::FxHashMap;
+pub use successors::build_header;
 
 use super::fragments::Reassembler;
 use super::view::{Action, View};
@@ -94,8 +95,7 @@ impl Session {
         let name = LogName { is_own: true, index: self.own_names.len() as u32 };
         self.own_names.push(log);
         self.names.insert(log, name);
-        let full_name = LogRecord::Name { log: view.logs[log].id, descriptor: view.logs[log].get_descriptor() };
-        self.send_record(self.build_successor(view, log).unwrap_or(full_name));
+        self.send_record(self.build_name_record(view, log));
         name
     }
 

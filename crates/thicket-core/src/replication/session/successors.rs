@@ -1,21 +1,36 @@
-//! Makes a restart cheap: one `Successor` record replaces the new log's name and its header, at half their length.
+//! Makes a start cheap: the record that names a log also stands for its header. After a restart that is a `Successor`, and for a
+//! server's first log a flag in the `Name`.
 
 use super::Session;
 use crate::log::LogIndex;
-use crate::message::{Draft, LogId, Message, MessageId};
+use crate::message::{Draft, LogId, Message, MessageId, Payload};
 use crate::replication::view::View;
 use crate::wire::bits::DecodeResult;
 use crate::wire::control::{LogName, LogRecord};
 use crate::wire::descriptor::LogDescriptor;
 use crate::wire::lineage::{LineageEntry, Succession, decode_lineage};
 
+/// Returns the header of `log` with the lineage record `payload`.
+pub fn build_header(log: LogId, descriptor: LogDescriptor, payload: Payload) -> Message {
+    Draft::from_lineage(payload).into_message(MessageId { log, sequence: 0 }, 0, descriptor.text_model)
+}
+
 impl Session {
-    /// Returns the `Successor` that names `log`, if the peer can rebuild its header from one. A settled log is named only in
-    /// order to request it, so the peer has no use for its header.
-    pub(super) fn build_successor(&self, view: &View, log: LogIndex) -> Option<LogRecord> {
+    /// Returns the `Name` or `Successor` for `log`. A settled log is named only in order to request it, so the peer has no use
+    /// for its header.
+    pub(super) fn build_name_record(&self, view: &View, log: LogIndex) -> LogRecord {
+        let header = view.read_messages(log, 0..1, 1).pop().filter(|_| !view.logs[log].is_settled());
+        header.as_ref().and_then(|header| self.build_successor(view, log, header)).unwrap_or(LogRecord::Name {
+            log: view.logs[log].id,
+            descriptor: view.logs[log].get_descriptor(),
+            has_empty_header: header.is_some_and(|header| header.payload.bit_count == 0),
+        })
+    }
+
+    /// Returns the `Successor` that names `log`, if the peer can rebuild `header` from one.
+    fn build_successor(&self, view: &View, log: LogIndex, header: &Message) -> Option<LogRecord> {
         let &[incarnation] = view.logs[log].state.predecessors.as_slice() else { return None };
         let predecessor = *self.names.get(&view.logs.find_log(LogId { incarnation, ..view.logs[log].id })?)?;
-        let header = view.read_messages(log, 0..1, 1).pop().filter(|_| !view.logs[log].is_settled())?;
         let LineageEntry::Predecessor { end, is_final, .. } = decode_lineage(&header.payload).ok()?.entries.pop()?
         else {
             return None;
@@ -34,8 +49,7 @@ impl Session {
     ) -> DecodeResult<(Message, LogDescriptor)> {
         let predecessor = &view.logs[self.resolve_name(predecessor)?];
         let descriptor = predecessor.get_descriptor();
-        let id = MessageId { log: LogId { incarnation: succession.incarnation, ..predecessor.id }, sequence: 0 };
-        let draft = Draft::from_lineage(succession.build_header(predecessor.id.incarnation, descriptor));
-        Ok((draft.into_message(id, 0, descriptor.text_model), descriptor))
+        let log = LogId { incarnation: succession.incarnation, ..predecessor.id };
+        Ok((build_header(log, descriptor, succession.build_header(predecessor.id.incarnation, descriptor)), descriptor))
     }
 }
