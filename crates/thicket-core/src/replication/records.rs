@@ -45,6 +45,9 @@ impl Replicator {
                 check_below("stream", stream, session.decompressor.get_stream_count())?;
                 let key = get_key(session.decompressor.get_target(stream));
                 subscriptions.handle_skipped(view, session, key, &sequences, &rooms);
+                for peer in self.peers.values_mut() {
+                    peer.subscriptions.forward_skipped(view, &mut peer.session, key, &sequences, &rooms);
+                }
             }
             LogRecord::Pause { is_paused, supplier_count } => {
                 subscriptions.handle_pause(view.now, is_paused);

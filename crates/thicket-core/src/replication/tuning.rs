@@ -35,8 +35,11 @@ pub const SCAN_BATCH: usize = 48;
 /// A message takes at most this many separate filtered ranges along, from the last [`MAX_SKIPPED`] numbers before it.
 pub const MAX_RELEASING_RANGES: usize = 4;
 pub const MAX_SKIPPED: u32 = 256;
-/// A message of a room that a `Graft` adds is sent only if it is younger than this, since the new servers may have had no parent.
-pub const MIN_SKIPPED_AGE_MINUTES: u32 = 3;
+/// A message of a room that a `Graft` adds is sent unasked only if it is younger than this. The longer limit applies while the given
+/// share of all servers is delayed, since the new servers are then likely to lack the recent messages.
+pub const MIN_SKIPPED_AGE_MINUTES: u32 = 1;
+pub const MIN_DELAYED_SKIPPED_AGE_MINUTES: u32 = 3;
+pub const SKIPPING_DELAYED_SHARE: f64 = 0.1;
 
 // Priorities
 

@@ -212,7 +212,7 @@ pub enum LogRecord {
         stream: u32,
         missing: RangeSet,
     },
-    /// Answers `sequences` of the receiver's stream by stating that each is a message in one of `rooms`.
+    /// Answers `sequences` of the receiver's stream by stating the room of each, in order.
     Skipped {
         stream: u32,
         sequences: RangeSet,

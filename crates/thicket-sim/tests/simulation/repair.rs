@@ -37,6 +37,24 @@ fn graft_fetches_only_last_three_minutes_of_added_room() {
 }
 
 #[test]
+fn graft_through_two_relays_fetches_no_old_messages() {
+    // Node 2 loses its link to the root 0, and moves to the path over nodes 1 and 3, which are not in its room.
+    let mut scenario = build_network(600, [(0, 2), (0, 1), (1, 3), (3, 2), (0, 4), (0, 5), (0, 6)]);
+    scenario.links[3].bps = 300;
+    scenario.links[4..].iter_mut().for_each(|link| link.bps = 2000);
+    scenario.rooms = (1..7).map(|node| Room::new(format!("room{node}"), vec![0, node])).collect();
+    for index in 0..20 {
+        scenario.add_room_message(START_S + f64::from(index) * 10.0, 0, 1, Priority::Normal, "for node 2");
+    }
+    scenario.add_cut(START_S + 500.0, 2800.0, 0);
+    scenario.add_room_message(START_S + 1500.0, 0, 1, Priority::Normal, "after the move");
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, START_S + 1800.0);
+    assert_eq!(get_link_status(&simulator, 0, 1).counters.sent_messages, 1);
+    assert_convergence(simulator);
+}
+
+#[test]
 fn short_backlogs_of_many_origins_do_not_delay_live_messages() {
     let mut scenario = build_network(2000, [(0, 1), (1, 2)].into_iter().chain((3..33).map(|origin| (2, origin))));
     scenario.links[0].bps = 300;

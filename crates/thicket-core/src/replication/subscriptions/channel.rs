@@ -37,6 +37,8 @@ pub struct Subscription {
     pub outgoing: Option<Stream>,
     /// The sequence numbers that the peer has requested and that this node has not answered.
     pub pending: RangeSet,
+    /// The end of the highest message that this node has answered with a `Skipped`. A request below it shows a real need.
+    pub skipped_end: u32,
     /// Whether the subscription is in the queue for each `ScanKind`.
     pub is_scheduled: [bool; 3],
     /// Where the scan for urgent messages continues, or `OPEN_END` if it has finished.
