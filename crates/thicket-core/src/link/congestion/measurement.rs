@@ -115,6 +115,11 @@ impl PathEstimate {
     fn update_rate(&mut self, now: Instant, frame: &Departure, arrival_s: f64, round_trip_excess_s: f64) -> f64 {
         let receive_wait_s = if self.peer_modem.is_some() { MIN_RECEIVE_QUEUE_S } else { 0.0 };
         let transmit_wait_s = frame.transmit_wait_s + self.transmit_queue.unobserved_wait_s;
+        // A frame of the peer that took its turn first may itself have waited for the other links of the peer's modem.
+        let is_peer_sharing = self.peer_modem.is_some_and(|modem| modem.link_count > 1);
+        let has_waited_for_peer = is_peer_sharing && self.peer_turns_s > frame.peer_turns_s;
+        let peer_round_s =
+            if has_waited_for_peer { self.get_longest_peer_round_s().min(MAX_TRANSMIT_WAIT_S) } else { 0.0 };
         // The shortest delay is about half the mean.
         let latency_s = self.config.latency.as_secs_f64() + 2.0 * self.rate.added_latency_s;
         let sample = ArrivalSample {
@@ -127,7 +132,8 @@ impl PathEstimate {
             max_wait_s: FORWARD_TURN_SHARE * self.compute_turn_wait_s(frame)
                 + self.get_preamble_s()
                 + transmit_wait_s
-                + receive_wait_s,
+                + receive_wait_s
+                + peer_round_s,
             can_accumulate_waits: self.transmit_queue.unobserved_wait_s > 0.0 && self.config.bps < self.modem_line_bps,
             is_drained: frame.is_drained,
             loss: self.get_loss(),

@@ -13,7 +13,7 @@ use crate::link::recovery::liveness::Liveness;
 use crate::status::BitClass;
 use crate::time::Instant;
 use crate::wire::control::ModemSharing;
-use crate::wire::frame::TimingReport;
+use crate::wire::frame::{ARRIVAL_UNIT_S, TimingReport};
 
 fn make_radio_config() -> LinkConfig {
     LinkConfig {
@@ -223,5 +223,23 @@ fn full_queue_at_the_peers_modem_causes_no_pause_beyond_the_healthy_path_bound()
         path.record_report(now, &frame, TimingReport { delay_s: 0, has_receive_queue: true, arrival_time: None }, true);
         assert!(path.throttle.get_reduced_share().is_some());
         assert!(path.get_content_ready_time() <= now.add_seconds(reception_s + 15.0));
+    }
+}
+
+#[test]
+fn wait_behind_a_shared_radio_of_the_peer_is_not_taken_for_a_lower_rate() {
+    for (link_count, wait_s, expected) in [(4, 35.0, false), (1, 35.0, true), (4, 90.0, true)] {
+        let config = LinkConfig { turnaround: Some(Duration::from_millis(200)), ..make_config(200.0, 1) };
+        let mut path = PathEstimate::new(config, 200.0, f64::INFINITY, f64::INFINITY);
+        path.peer_modem = Some(ModemSharing { bps: 200, line_bps: 200, link_count });
+        for (start_s, delay_s) in [(0.0, 3.0), (100.0, 3.0 + wait_s)] {
+            let started_at = Instant::default().add_seconds(start_s);
+            let (frame, now) = (path.build_departure(started_at, 14, false), started_at.add_seconds(delay_s + 3.0));
+            let arrival_time = Some(((start_s + delay_s) / ARRIVAL_UNIT_S) as u16);
+            path.record_arrival(now, 14, 0.0);
+            path.record_outcome(now, &frame, false, false);
+            path.record_report(now, &frame, TimingReport { arrival_time, ..TimingReport::default() }, true);
+        }
+        assert_eq!(path.rate.is_paused(), expected, "link_count={link_count} wait_s={wait_s}");
     }
 }
