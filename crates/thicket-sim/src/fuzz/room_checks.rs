@@ -201,7 +201,9 @@ impl RoomChecker {
                 // If all of its servers lose their disks and keys, the room itself is destroyed.
                 let mut copies = list_servers(simulator).filter_map(|holder| find_room(simulator, holder, text.room));
                 let is_room_destroyed = self.has_new_keys && copies.all(|room| room.get_description().is_none());
-                if is_member && !is_room_destroyed || !may_lose_keys {
+                let is_withheld =
+                    !gap_origins.is_empty() && has_unprovable_removal(simulator, id.log.origin, server, text.room);
+                if is_member && !is_room_destroyed && !is_withheld || !may_lose_keys {
                     let rooms = [server, id.log.origin].map(|holder| find_room(simulator, holder, text.room));
                     return Err(format!(
                         "{server:?} lacks message {id} of room {:x}; it and the origin have {rooms:?}",
@@ -313,4 +315,17 @@ impl RoomChecker {
         }
         Ok(())
     }
+}
+
+/// Returns whether `origin` knows of the removal of a user of `server` from the signed room `id`, and has lost the invitation
+/// that would make `server` accept it. That server then withholds the origin's later messages, which the user must not read.
+fn has_unprovable_removal(simulator: &Simulator, origin: ServerId, server: ServerId, id: RoomId) -> bool {
+    let [Some(origin_room), Some(room)] = [origin, server].map(|holder| find_room(simulator, holder, id)) else {
+        return false;
+    };
+    let mut users = origin_room.list_members().into_iter().map(|member| member.user);
+    room.is_signed()
+        && !origin_room.has_server(origin)
+        && !room.has_server(origin)
+        && users.any(|user| user.server == server && origin_room.is_removed(&user) && !room.is_removed(&user))
 }
