@@ -842,3 +842,8 @@ They ran on the first build, and are not in the repository.
 | A new account has the name of one that was invited and had not yet answered when its disk was wiped | It can accept that invitation |
 
 Still not audited on real processes: retention, allowances, and private rooms of over 12 servers under faults. [Power loss](real-processes.md#power-cuts-on-four-machines) now is.
+
+### After the fixes of findings 5 and 7
+
+The author of those fixes ran seeds 1100 to 1111 at 1de1c4d, the odd ones with `--nets`, with 120 s of load, beside a fuzz campaign. Eleven passed. On seed 1103 one server still had
+4 missing messages and closed private rooms when the 180 s for convergence ended. That run kept no data, and is **open**. Eight more runs of the seed, made to get such data, converged in 82 to 115 s.

@@ -286,3 +286,22 @@ more cases of that kind than failures alone do.
 | `--nets` | 14,700 | 23,000,000 | Ten are not idle. 23003419 and 23003611 keep a `missing_count`. In 23014207 a station never joined, since fixed. In 23012571 a room's record was still on its way after two days |
 
 In the last one a frame holds five symbols and 30% are lost, so the reserve of each repair leaves room for about one new symbol a turn. The other open failures were not traced.
+
+## The failures after c901d35
+
+All figures are from the simulator. A seed reproduces its failure only near the commit at which it was found.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 20012593 | A relay deferred a short filtered range for its child. Each compaction forgot the coverage behind it, and the relay asked again | A range becomes due when compaction forgets its coverage |
+| 30005395 | A paused transfer was forgotten after an hour. A request from before its first fragment was still open, so it started again from byte 0 | The acknowledged bytes are kept |
+| 6105345, 21002107, 21011399, 30104794, 30108755, healthy | The pause before an overflow of the peer's modem | Deleted; see below |
+| 30606879, 31401159, healthy | On a half-duplex link, a frame waited behind the peer's, which waited for the other links of the peer's radio. The sender took that for a rate of 7 bps. The second seed had 39 bps, and was traced no further | The tolerance includes one round of that radio, up to 30 s. `radio` at 100 servers gives the same p50, p99 and refusals on seeds 1 to 6 |
+| 30409991, 30604790, healthy | An error of the check. A server had just joined below the hop, so relays asked again for the messages that name it. The check knew that only for rooms | Such a delivery is checked on arrival. That exempts more |
+| 24112311, nets | Lost disks destroyed a server's invitation to a signed room. The other server could not accept its removal of a user, and withheld its later messages from that user | The check accepts exactly that, and guarantees.md states it. That exempts more |
+
+The pause lasted one round trip, once that exceeded 45 s. With the whole pause, half of it and none, `contact-windows` and `uplink` (100 servers, 12 messages/s) gave the same p50, p99 and
+refusals on seeds 1 to 6. On the five fuzz seeds, p99 was 3,605, 876, 665, 1,722 and 99 s with it, and 3,619, 971, 665, 1,707 and 93 s without.
+
+Two other fixes for the false rate were dropped. Adding the report's delay to the tolerance did not cure it, since a half-duplex peer leaves its transmit queue out of that delay. Omitting the
+arrival time while that queue is long passed the seed, but the queue's estimate grows on any busy radio, which would then never learn of a link that really is slow.
