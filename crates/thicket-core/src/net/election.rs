@@ -159,7 +159,12 @@ impl Election {
         if now < self.get_deferral_end(medium) {
             return None;
         }
-        let turn = schedule.find_turn(self.own, time_s);
+        let mut turn = schedule.find_turn(self.own, time_s);
+        // An orphan whose clock is off may itself destroy each plan, so it soon leaves out every third turn.
+        let cycle_index = ((turn.cycle_start_s - schedule.start_s) / schedule.cycle_s).round() as u64;
+        if cycle_index % 3 == 2 && now >= self.get_orphan_time(medium).add_seconds(self.get_silence_timeout_s(medium)) {
+            turn = schedule.find_turn(self.own, turn.start_s + schedule.cycle_s);
+        }
         let may_repeat = self.source.is_some() && (schedule.is_repeating || self.is_orphan(now, medium));
         (may_repeat || turn.cycle_start_s == schedule.start_s).then_some(turn)
     }

@@ -47,7 +47,8 @@ impl Planner {
                 *class = u8::from(heard_stations & hidden_stations != 0).max(*class);
             }
         }
-        let classes = choose_classes(medium, classes);
+        let burst_s = choose_burst_s(medium, demand);
+        let classes = choose_classes(medium, classes, burst_s);
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
@@ -58,8 +59,7 @@ impl Planner {
             self.update_order(neighbors, hidden_stations);
         }
         // Two coordinators that are hidden from each other must not collide in every cycle.
-        let burst_s = choose_burst_s(medium, demand)
-            + round_up_to_unit(if is_idle { (neighbors.own % 8) as f64 / 8.0 } else { 0.0 });
+        let burst_s = burst_s + round_up_to_unit(if is_idle { (neighbors.own % 8) as f64 / 8.0 } else { 0.0 });
         let mut layout = Layout { burst_s, classes, order: self.order, hidden_stations, overlaps: 0 };
         if medium.config.has_carrier_sense && !is_idle && self.cycle_count > OVERLAP_START_CYCLES {
             layout.overlaps = choose_overlaps(neighbors, &layout);
@@ -90,16 +90,22 @@ fn choose_burst_s(medium: &Medium, demand: BurstDemand) -> f64 {
     let frame_s = medium.get_airtime_s(medium.max_datagram_bytes);
     let live_s = medium.estimate_transmission_s(demand.live_symbols);
     let all_s = medium.estimate_transmission_s(demand.live_symbols + demand.catch_up_symbols);
-    let data_s = all_s.min(live_s + MAX_CATCH_UP_S.max(frame_s)).min(MAX_BURST_S.max(MAX_BURST_FRAMES * frame_s));
+    let data_s = all_s.min(live_s + MAX_CATCH_UP_S.max(frame_s)).min(get_max_burst_s(medium));
     let plan_s = data_s
         .max(medium.estimate_transmission_s(medium.count_slot_symbols(0)))
         .min(medium.preamble_s + PLAN_FRAMES * frame_s);
     round_up_to_unit(demand.grant_s + data_s.max(plan_s + medium.get_transit_s() + PLAN_MARGIN_S) + MIN_GUARD_S)
 }
 
-/// Lowers the highest demands until all extensions together fit in the limit.
-fn choose_classes(medium: &Medium, mut classes: Vec<u8>) -> Vec<u8> {
-    let limit_s = MAX_BURST_S.max(3.0 * medium.get_airtime_s(medium.max_datagram_bytes));
+fn get_max_burst_s(medium: &Medium) -> f64 {
+    MAX_BURST_S.max(MAX_BURST_FRAMES * medium.get_airtime_s(medium.max_datagram_bytes))
+}
+
+/// Lowers the highest demands until all extensions together fit in the limit. They may also have the time that `burst_s` leaves
+/// unused, since a station other than the coordinator may be the parent.
+fn choose_classes(medium: &Medium, mut classes: Vec<u8>, burst_s: f64) -> Vec<u8> {
+    let unused_s = (get_max_burst_s(medium) - burst_s).max(0.0);
+    let limit_s = MAX_BURST_S.max(3.0 * medium.get_airtime_s(medium.max_datagram_bytes) + unused_s);
     let get_extension_s = |&class: &u8| medium.get_slot_s(class) - medium.get_slot_s(0);
     while classes.iter().map(get_extension_s).sum::<f64>() > limit_s {
         classes.iter_mut().max().into_iter().for_each(|class| *class -= 1);

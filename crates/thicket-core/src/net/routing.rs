@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use rand::Rng;
 
 use super::NetEvent;
-use super::sessions::ParentSession;
 use super::station::NetStation;
 use super::tuning::*;
 use crate::message::{NetId, ServerId};
@@ -25,7 +24,8 @@ pub struct Parent {
 /// A greater preference is a better parent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Preference {
-    has_not_failed: bool,
+    /// The end of the penalty for a failed join, so that failed candidates are tried in turn.
+    penalty_end: Reverse<Option<Instant>>,
     /// Of the path that this server would have.
     rank: PathRank,
     bps: u64,
@@ -45,8 +45,16 @@ pub struct Router {
     better_since: Instant,
     /// The last path that was lost. Until the time, no neighbor's equal or longer one is believed, since it may depend on it.
     lost_path: Option<(Path, Instant)>,
-    /// How often each station has not answered, and until when the others are preferred. It may be unable to hear this one.
-    failed_joins: BTreeMap<Parent, (i32, Instant)>,
+    failed_joins: BTreeMap<Parent, Penalty>,
+}
+
+/// A station that has not answered may be unable to hear this one, so the others are preferred for a while.
+#[derive(Default)]
+struct Penalty {
+    failure_count: i32,
+    until: Instant,
+    /// The last failure came during the penalty for the one before.
+    is_repeated: bool,
 }
 
 impl Router {
@@ -98,7 +106,18 @@ impl Router {
         for (index, station) in stations.iter_mut().enumerate() {
             let parent = self.route.filter(|(parent, _)| parent.net.0 == index).map(|(parent, _)| parent.station);
             station.set_parent(now, parent.or_else(|| find_feeder(now, station, path)), rng, events);
+            if let Some(session) = station.parent.as_mut().filter(|session| !session.is_joined())
+                && self
+                    .get_penalty(now, Parent { net: NetId(index), station: session.parent })
+                    .is_some_and(|penalty| penalty.is_repeated)
+            {
+                session.pause_until_answered();
+            }
         }
+    }
+
+    fn get_penalty(&self, now: Instant, parent: Parent) -> Option<&Penalty> {
+        self.failed_joins.get(&parent).filter(|penalty| now < penalty.until)
     }
 
     /// Returns for how long there has to be a `better` candidate before it replaces the `current` one.
@@ -150,12 +169,11 @@ impl Router {
             if let Some(parent) =
                 station.parent.as_ref().filter(|session| session.has_failed(now)).map(|session| session.parent)
             {
-                let (count, until) =
-                    self.failed_joins.entry(Parent { net: NetId(index), station: parent }).or_default();
-                let is_repeated = now < *until;
-                (*count, *until) = (*count + 1, now.add_seconds(FAILED_JOIN_PENALTY_S * 4f64.powi((*count).min(3))));
+                let penalty = self.failed_joins.entry(Parent { net: NetId(index), station: parent }).or_default();
+                let until = now.add_seconds(FAILED_JOIN_PENALTY_S * 4f64.powi(penalty.failure_count.min(3)));
+                *penalty =
+                    Penalty { failure_count: penalty.failure_count + 1, until, is_repeated: now < penalty.until };
                 station.restart_session(now, Some(parent), rng, events);
-                station.parent.iter_mut().filter(|_| is_repeated).for_each(ParentSession::pause_until_answered);
             }
         }
     }
@@ -184,11 +202,14 @@ impl Router {
                     .add_hop()
                     .map(Path::get_rank)
                     .filter(|&rank| rank > local_path.get_rank() && is_usable);
-                let has_not_failed = self.failed_joins.get(&parent).is_none_or(|&(_, until)| now >= until);
+                let is_joined =
+                    station.parent.as_ref().is_some_and(|session| session.parent == other && session.is_joined());
+                let penalty_end =
+                    Reverse(self.get_penalty(now, parent).filter(|_| !is_joined).map(|penalty| penalty.until));
                 let (bps, is_coordinator) = (station.medium.config.bps as u64, other == term.coordinator);
                 let (is_feeding, heard_count) = (neighbor.is_feeding, neighbor.count_heard());
                 let build_preference =
-                    |rank| Preference { has_not_failed, rank, bps, is_coordinator, is_feeding, heard_count };
+                    |rank| Preference { penalty_end, rank, bps, is_coordinator, is_feeding, heard_count };
                 candidates.extend(path.map(|rank| (build_preference(rank), parent)));
             }
         }

@@ -62,9 +62,13 @@ impl NetStation {
         let start_s = round_up_to_unit(start_s - 1e-3);
         let mut schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
         schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors);
-        if previous.is_none_or(|previous| {
-            !previous.is_repeating || previous.layout != schedule.layout || previous.successor != schedule.successor
-        }) || !schedule.is_repeating
+        let repeated = previous.filter(|previous| previous.is_repeating);
+        if schedule.is_repeating && repeated.is_none() {
+            // A station that has missed the change still expects a plan in each cycle.
+            self.owed_report_count = IDLE_PLAN_REPEAT_COUNT;
+        } else if !schedule.is_repeating
+            || repeated
+                .is_some_and(|previous| previous.layout != schedule.layout || previous.successor != schedule.successor)
         {
             self.request_report();
         }
