@@ -186,7 +186,11 @@ impl Router {
                 let parent = Parent { net: NetId(index), station: other };
                 // A parent or a coordinator sends regularly. One that has been replaced as the coordinator is given up sooner.
                 let is_expected = neighbor.report.is_none() || neighbor.is_feeding;
-                let timeout_count = if neighbor.report.is_none() && other != term.coordinator { 0.8 } else { 3.0 };
+                let timeout_count = match other == term.coordinator {
+                    true if is_coordinator_heard_by_others(now, station) => FADE_TIMEOUT_COUNT,
+                    false if neighbor.report.is_none() => 0.8,
+                    _ => 3.0,
+                };
                 let is_lost = is_expected && is_silent(now, stations, parent, timeout_count);
                 let is_child = neighbor.parent == Some(station.neighbors.own) && neighbor.path.depth > 0;
                 // The path of a station that has missed a change of term is outdated.
@@ -224,6 +228,14 @@ fn is_withdrawn(now: Instant, station: &NetStation, backbone: Backbone, local_pa
     present
         .chain([(station.neighbors.own, local_path)])
         .any(|(other, path)| station.medium.config.stations[other].server == root && path.backbone != backbone)
+}
+
+fn is_coordinator_heard_by_others(now: Instant, station: &NetStation) -> bool {
+    let max_age_s = REPORT_INTERVAL_S + station.election.get_cycle_s();
+    station.neighbors.list_present(now, &station.medium).any(|(_, neighbor)| {
+        let hears_plans = neighbor.report.as_ref().is_some_and(|report| !report.is_orphan && report.source.is_none());
+        hears_plans && now.get_seconds_since(neighbor.heard_at) < max_age_s
+    })
 }
 
 fn has_listened(now: Instant, station: &NetStation) -> bool {

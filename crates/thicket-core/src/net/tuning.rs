@@ -52,6 +52,9 @@ pub const MAX_FALSE_ALARM_COUNT: f64 = 4.0;
 /// A station replaces a working coordinator whose capacity class, a binary logarithm, is lower by this much.
 pub const PREEMPTION_CLASS_COUNT: u8 = 3;
 
+/// A station keeps a coordinator that only the others hear as its parent for this many timeouts. That is probably a fade, and a
+/// second parent would transmit all traffic again.
+pub const FADE_TIMEOUT_COUNT: f64 = 6.0;
 /// A better parent replaces a working one after it has been better for this long.
 pub const PARENT_CHANGE_DELAY_S: f64 = 60.0;
 /// A relay with an equal path also has to be better for this many cycles.
