@@ -15,6 +15,7 @@ use crate::wire::item::{Body, MAX_BODY_BYTES, RoomCode, UserCode};
 use crate::wire::net_frame::SYMBOL_BITS;
 use crate::wire::net_item::{Answer, NetItem};
 use crate::wire::room_clock::{ClockCode, is_clock_reference};
+use crate::wire::stream_coder::StreamCoder;
 use crate::wire::user_table::{UserKey, UserTable};
 
 /// Further rooms are sent in full each time. A stream that names more logs is malformed.
@@ -132,9 +133,12 @@ impl Tables {
 #[derive(Default)]
 pub struct ItemWriter {
     tables: Tables,
+    coder: StreamCoder,
     bits: BitWriter,
     /// The number of bits that have been taken.
     position: u64,
+    /// The position from which the tables were last empty.
+    reset_position: u64,
 }
 
 impl ItemWriter {
@@ -153,7 +157,7 @@ impl ItemWriter {
     }
 
     pub fn write_item(&mut self, item: &NetItem) {
-        item.encode(self.tables.logs.len() as u32, self.position, &mut self.bits);
+        self.coder.encode_item(item, self.tables.logs.len() as u32, self.position, &mut self.bits);
     }
 
     pub fn is_aligned(&self) -> bool {
@@ -166,9 +170,13 @@ impl ItemWriter {
         }
     }
 
+    /// Ends the current symbol, after which a receiver needs nothing that came before.
     pub fn reset_tables(&mut self) {
-        self.tables = Tables::default();
-        self.write_item(&NetItem::Reset);
+        if self.get_position() > self.reset_position {
+            self.tables = Tables::default();
+            self.write_item(&NetItem::Reset);
+            self.reset_position = self.get_position();
+        }
     }
 
     /// Returns whether the receivers have been told where the live answers of log `id` start.
@@ -255,6 +263,7 @@ pub enum Statement {
 #[derive(Default)]
 pub struct ItemReader {
     tables: Tables,
+    coder: StreamCoder,
     /// The start of an item whose end has not arrived.
     unread: Payload,
     /// The ID, the text model and the parts so far of a long message.
@@ -267,18 +276,12 @@ impl ItemReader {
         input.write_payload(&self.unread);
         input.write_payload(&bytes.into());
         let (mut reader, mut statements) = (BitReader::new(input.as_payload()), Vec::new());
-        loop {
-            let mut item_start = reader.clone();
-            match NetItem::decode(&mut reader, self.tables.logs.len() as u32) {
-                Ok(item) => statements.extend(self.resolve_item(federation, item)?),
-                Err(DecodeError::Truncated(_)) => {
-                    let bit_count = check_below("item length", item_start.get_remaining_bits() as u64, MAX_ITEM_BITS)?;
-                    self.unread = item_start.read_payload(bit_count as usize)?;
-                    return Ok(statements);
-                }
-                Err(error) => return Err(error),
-            }
+        while let Some(item) = self.coder.decode_item(&mut reader, self.tables.logs.len() as u32)? {
+            statements.extend(self.resolve_item(federation, item)?);
         }
+        let bit_count = check_below("item length", reader.get_remaining_bits() as u64, MAX_ITEM_BITS)?;
+        self.unread = reader.read_payload(bit_count as usize)?;
+        Ok(statements)
     }
 
     fn get_log(&self, index: usize) -> LogId {

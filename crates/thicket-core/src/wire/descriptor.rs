@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::bits::{BitReader, BitWriter, DecodeResult, check_below};
+use super::bits::{BitSink, BitSource, DecodeResult, Reader, Writer, check_below};
 use crate::config::BUILTIN_TEXT_MODEL;
 use crate::federation::MAX_TREE_COUNT;
 
@@ -38,7 +38,7 @@ impl Default for LogDescriptor {
 
 impl LogDescriptor {
     /// The built-in model has the short code, so its long code is free to announce a placement.
-    pub fn encode(self, writer: &mut BitWriter) {
+    pub fn encode(self, writer: &mut Writer<impl BitSink>) {
         let Placement { tree_offset, stripe, last_stripe } = self.placement;
         if self.placement != Placement::default() {
             writer.write_flag(true);
@@ -52,8 +52,8 @@ impl LogDescriptor {
         }
     }
 
-    pub fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
-        let read_model = |reader: &mut BitReader| reader.read_flag()?.then(|| reader.read_bits(32)).transpose();
+    pub fn decode(reader: &mut Reader<impl BitSource>) -> DecodeResult<Self> {
+        let read_model = |reader: &mut Reader<_>| reader.read_flag()?.then(|| reader.read_bits(32)).transpose();
         let model = read_model(reader)?;
         if model != Some(BUILTIN_TEXT_MODEL) {
             return Ok(Self { text_model: model.unwrap_or(BUILTIN_TEXT_MODEL), ..Self::default() });

@@ -83,7 +83,7 @@ pub fn read_sequence(reader: &mut Reader<impl BitSource>, order: u32, base: u32)
 }
 
 /// Writes the number of boundaries, the first, and the distances between them. An odd number leaves the set open.
-pub fn write_ranges(ranges: &RangeSet, writer: &mut BitWriter) {
+pub fn write_ranges(ranges: &RangeSet, writer: &mut Writer<impl BitSink>) {
     let iterate_boundaries = || ranges.iter().flat_map(|range| [range.start, range.end]).filter(|&end| end != OPEN_END);
     writer.write_golomb(iterate_boundaries().count() as u32, 1);
     let (mut next, mut order) = (0, 3);
@@ -93,7 +93,7 @@ pub fn write_ranges(ranges: &RangeSet, writer: &mut BitWriter) {
     }
 }
 
-pub fn read_ranges(reader: &mut BitReader) -> DecodeResult<RangeSet> {
+pub fn read_ranges(reader: &mut Reader<impl BitSource>) -> DecodeResult<RangeSet> {
     let (mut ranges, mut next, mut order) = (RangeSet::default(), 0, 3);
     for index in 0..check_below("boundary count", reader.read_golomb(1)?, 1 << 14)? {
         let boundary = read_sequence(reader, order, next)?;

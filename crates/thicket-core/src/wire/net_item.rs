@@ -1,13 +1,13 @@
 //! The items of a stream on a net. A stream arrives whole and in order, so items refer to tables that earlier ones built.
 
-use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
+use super::bits::{BitSink, BitSource, DecodeResult, Reader, Writer, check_below};
 use super::descriptor::LogDescriptor;
+use super::field_model::Field;
 use super::fields::{
     read_created_room, read_ranges, read_sequence, read_server, read_servers, write_created_room, write_ranges,
     write_server, write_servers,
 };
 use super::item::Body;
-use super::net_frame::SYMBOL_BITS;
 use crate::config::MAX_NET_STATIONS;
 use crate::message::{LogId, Payload, RoomId, ServerId};
 use crate::range_set::RangeSet;
@@ -17,6 +17,7 @@ pub const MAX_PART_BITS: usize = 1 << 14;
 const MAX_TOGGLED_ROOMS: usize = 1 << 12;
 const STATION_BITS: u32 = MAX_NET_STATIONS.ilog2();
 const TYPE_COUNT: usize = 3;
+const TYPE_FIELD: Field = Field::ItemType { follows_catch_up: false };
 
 /// A log in a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +47,7 @@ pub enum NetItem {
     Answer(Answer),
     /// The rest of the symbol is empty.
     Padding,
-    /// Empties all tables, for a new receiver.
+    /// Empties all tables and the model, for a new receiver that enters at the next symbol.
     Reset,
     /// Gives a log an index, unless it has one, and says that it has `end` messages or more. With `is_live`, the sender
     /// answers all from `end` on without a request.
@@ -101,7 +102,7 @@ pub enum NetItem {
 }
 
 impl LogReference {
-    fn encode(self, writer: &mut BitWriter) {
+    fn encode(self, writer: &mut Writer<impl BitSink>) {
         writer.write_flag(matches!(self, Self::Full(..)));
         match self {
             Self::Short(origin, low_byte) => {
@@ -112,7 +113,7 @@ impl LogReference {
         }
     }
 
-    fn decode(reader: &mut BitReader) -> DecodeResult<Self> {
+    fn decode(reader: &mut Reader<impl BitSource>) -> DecodeResult<Self> {
         Ok(match reader.read_flag()? {
             true => read_log(reader).map(|(log, descriptor)| Self::Full(log, descriptor))?,
             false => Self::Short(read_server(reader)?, reader.read_bits(8)? as u8),
@@ -120,33 +121,34 @@ impl LogReference {
     }
 }
 
-fn write_log(log: LogId, descriptor: LogDescriptor, writer: &mut BitWriter) {
+fn write_log(log: LogId, descriptor: LogDescriptor, writer: &mut Writer<impl BitSink>) {
     write_server(log.origin, writer);
     writer.write_bits(log.incarnation, 32);
     descriptor.encode(writer);
 }
 
-fn read_log(reader: &mut BitReader) -> DecodeResult<(LogId, LogDescriptor)> {
+fn read_log(reader: &mut Reader<impl BitSource>) -> DecodeResult<(LogId, LogDescriptor)> {
     Ok((LogId { origin: read_server(reader)?, incarnation: reader.read_bits(32)? }, LogDescriptor::decode(reader)?))
 }
 
-fn write_part(bits: &Payload, writer: &mut BitWriter) {
+fn write_part(bits: &Payload, writer: &mut Writer<impl BitSink>) {
     writer.write_golomb(bits.bit_count as u32, 7);
     writer.write_payload(bits);
 }
 
-fn read_part(reader: &mut BitReader) -> DecodeResult<Payload> {
+fn read_part(reader: &mut Reader<impl BitSource>) -> DecodeResult<Payload> {
     let bit_count = check_below("part length", reader.read_golomb(7)?, MAX_PART_BITS + 1)?;
     reader.read_payload(bit_count as usize)
 }
 
-fn write_extended_type(code: u32, writer: &mut BitWriter) {
+fn write_extended_type(code: u32, writer: &mut Writer<impl BitSink>) {
     writer.write_unary(2);
     writer.write_golomb(code, 1);
+    writer.begin_field(Field::Unmodelled);
 }
 
 impl Answer {
-    fn encode(&self, log_count: u32, writer: &mut BitWriter) {
+    fn encode(&self, log_count: u32, writer: &mut Writer<impl BitSink>) {
         match (self.is_live, self.log, self.start, &self.body) {
             (true, _, None, Some(_)) => writer.write_unary(0),
             (false, None, ..) => {
@@ -160,9 +162,9 @@ impl Answer {
                 }
             }
         }
-        self.log.into_iter().for_each(|log| writer.write_bounded(log, log_count));
-        self.start.into_iter().for_each(|start| writer.write_golomb(start, 5));
-        writer.write_golomb(self.skipped_count, 0);
+        self.log.into_iter().for_each(|log| writer.begin_field(Field::Stream).write_bounded(log, log_count));
+        self.start.into_iter().for_each(|start| writer.begin_field(Field::Unmodelled).write_golomb(start, 5));
+        writer.begin_field(Field::SkippedCount).write_golomb(self.skipped_count, 0);
         if let Some(body) = &self.body {
             body.encode(0, writer);
         }
@@ -170,30 +172,32 @@ impl Answer {
 
     /// The flags say whether the answer is live, and whether it has a log, a start and a body.
     fn decode(
-        reader: &mut BitReader,
+        reader: &mut Reader<impl BitSource>,
         log_count: u32,
         [is_live, has_log, has_start, has_body]: [bool; 4],
     ) -> DecodeResult<NetItem> {
         Ok(NetItem::Answer(Self {
             is_live,
-            log: has_log.then(|| reader.read_bounded(log_count)).transpose()?,
-            start: has_start.then(|| read_sequence(reader, 5, 0)).transpose()?,
-            skipped_count: read_sequence(reader, 0, 0)?,
+            log: has_log.then(|| reader.begin_field(Field::Stream).read_bounded(log_count)).transpose()?,
+            start: has_start.then(|| read_sequence(reader.begin_field(Field::Unmodelled), 5, 0)).transpose()?,
+            skipped_count: read_sequence(reader.begin_field(Field::SkippedCount), 0, 0)?,
             body: has_body.then(|| Body::decode(reader, 0)).transpose()?,
         }))
     }
 }
 
 impl NetItem {
-    /// `log_count` is the number of named logs, and `position` the number of bits of the stream before `writer`'s first.
-    pub fn encode(&self, log_count: u32, position: u64, writer: &mut BitWriter) {
+    /// Returns whether zeros follow the item, up to the end of a symbol.
+    pub fn ends_symbol(&self) -> bool {
+        matches!(self, Self::Padding | Self::Reset)
+    }
+
+    /// `log_count` is the number of named logs.
+    pub fn encode(&self, log_count: u32, writer: &mut Writer<impl BitSink>) {
+        writer.begin_field(TYPE_FIELD);
         match self {
             Self::Answer(answer) => answer.encode(log_count, writer),
-            Self::Padding => {
-                writer.write_bits(0u8, TYPE_COUNT as u32);
-                let end = position + writer.get_bit_count() as u64;
-                writer.write_bits(0u8, (end.next_multiple_of(SYMBOL_BITS as u64) - end) as u32);
-            }
+            Self::Padding => writer.write_bits(0u8, TYPE_COUNT as u32),
             &Self::Name { log, descriptor, end, is_live } => {
                 write_extended_type(1, writer);
                 write_log(log, descriptor, writer);
@@ -255,9 +259,8 @@ impl NetItem {
         }
     }
 
-    /// The input ends at the end of a symbol. [`DecodeError::Truncated`] means that the rest of the item has not arrived.
-    pub fn decode(reader: &mut BitReader, log_count: u32) -> DecodeResult<Self> {
-        if reader.read_flag()? {
+    pub fn decode(reader: &mut Reader<impl BitSource>, log_count: u32) -> DecodeResult<Self> {
+        if reader.begin_field(TYPE_FIELD).read_flag()? {
             return Answer::decode(reader, log_count, [true, true, false, true]);
         }
         if reader.read_flag()? {
@@ -265,13 +268,12 @@ impl NetItem {
             return Answer::decode(reader, log_count, [false, false, false, has_body]);
         }
         if !reader.read_flag()? {
-            return match reader.read_bits((reader.get_remaining_bits() % SYMBOL_BITS) as u32)? {
-                0 => Ok(Self::Padding),
-                value => Err(DecodeError::InvalidValue { field: "padding", value: value.into() }),
-            };
+            return Ok(Self::Padding);
         }
-        let read_station = |reader: &mut BitReader| Ok(reader.read_bits(STATION_BITS)? as usize);
-        Ok(match reader.read_golomb(1)? {
+        let read_station = |reader: &mut Reader<_>| Ok(reader.read_bits(STATION_BITS)? as usize);
+        let type_code = reader.read_golomb(1)?;
+        reader.begin_field(Field::Unmodelled);
+        Ok(match type_code {
             0 => {
                 let flags = [reader.read_flag()?, true, reader.read_flag()?, reader.read_flag()?];
                 Answer::decode(reader, log_count, flags)?

@@ -35,9 +35,15 @@ impl Interval {
 
     /// Selects the first aligned half of the window that lies in the interval, or else the first such quarter.
     fn select_end(mut self) -> (u64, u32) {
+        let (offset, width) = self.find_end();
+        self.select_part(offset, width)
+    }
+
+    /// Returns the offset and the width of that part.
+    fn find_end(self) -> (u64, u64) {
         let get_offset = |width| self.low.wrapping_neg() % width;
         let width = if get_offset(WINDOW / 2) + WINDOW / 2 <= self.width { WINDOW / 2 } else { WINDOW / 4 };
-        self.select_part(get_offset(width), width)
+        (get_offset(width), width)
     }
 }
 
@@ -108,6 +114,20 @@ impl<'a> RangeDecoder<'a> {
     /// Returns the length of the encoder's output if it ended after the symbols so far.
     pub fn get_end_position(&self) -> usize {
         self.position + self.interval.select_end().1 as usize
+    }
+
+    /// Fails unless the input has the bits with which the encoder ends after the symbols so far.
+    pub fn check_end(&self) -> DecodeResult<()> {
+        if self.get_end_position() > self.input_bit_count {
+            return Err(DecodeError::Truncated(self.position));
+        }
+        let (offset, width) = self.interval.find_end();
+        check_below("end of arithmetic code", self.offset.wrapping_sub(offset), width as usize).map(drop)
+    }
+
+    /// Returns whether the window reaches beyond the input.
+    pub fn is_input_exhausted(&self) -> bool {
+        self.input.get_remaining_bits() == 0
     }
 
     pub fn decode_bit(&mut self, zero_probability: u32) -> DecodeResult<bool> {

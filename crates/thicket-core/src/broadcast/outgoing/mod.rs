@@ -64,7 +64,6 @@ impl Transfer {
 #[derive(Default)]
 pub struct Outgoing {
     writer: ItemWriter,
-    needs_reset: bool,
     pub control: VecDeque<Control>,
     /// Requests and queries, which wait behind live messages.
     pub requests_to_send: VecDeque<NetItem>,

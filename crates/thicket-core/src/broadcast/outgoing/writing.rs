@@ -17,8 +17,7 @@ use crate::wire::net_item::NetItem;
 impl Outgoing {
     /// Ends the current symbol, and prepares the stream for a receiver that has nothing of it so far.
     pub fn restart_stream(&mut self, view: &View) -> Payload {
-        self.writer.pad_symbol();
-        self.needs_reset = true;
+        self.writer.reset_tables();
         self.reported_unavailable.clear();
         // If each entry restarted a transfer, frequent ones would keep it from ever ending.
         self.transfers.iter_mut().for_each(|transfer| transfer.needs_repetition = transfer.rest.is_some());
@@ -37,9 +36,6 @@ impl Outgoing {
     }
 
     pub fn take_bits(&mut self, view: &View, find_rooms: FindRooms, min_bits: usize) -> Payload {
-        if std::mem::take(&mut self.needs_reset) {
-            self.writer.reset_tables();
-        }
         while self.writer.count_pending_bits() < min_bits {
             let position = self.writer.get_position();
             if self.write_control(view) || self.write_queued(view, Priority::Urgent) || self.write_due_range(view) {
