@@ -178,7 +178,44 @@ The scenarios use the same 40 user names at every camp. With 12,000 distinct nam
 In the first hour most of the cost is spelling each name once. An index then takes 10 bits where it took up to 24. A net forgets its names whenever a child
 enters its stream, so names that outlive a session are the next thing to build.
 
-## What the fuzzer still finds
+## Nets that never became idle
 
-About one seed in a thousand delivers everything but does not become idle. Those examined are nets of 100 bps with many relays, and nets with 30% loss on
-which a hidden station keeps changing its parent (`sim fuzz --nets`, seeds 8012042, 8021029, 8030109 and 8031018).
+About one fuzz seed in a thousand had delivered everything without becoming idle, and we had put that down to 30% loss. A count of each station's parents, paths and terms
+in the last hours of a run showed separate faults, two of which also occur in `nets`. The seeds are those of `sim fuzz --nets`, on builds between 0d93f33 and this fix.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 23005063 | An idle burst was too short for the plan and one reply. The frame collided with the first slot, in which an orphan then transmitted in every cycle | An idle burst is as long as a slot |
+| 24126152 | The same loop through the last slot, whose station's clock was late | A long-standing orphan leaves out every third turn |
+| 23000371, 23002520, 23006252 | Two stations that had both lost two plans confirmed each other, and one took over before the coordinator could answer | Each recent false alarm but the first adds a timeout |
+| 24061387, 24065182, 24081221 | A relay and its follower, which become orphans together, confirmed each other | They no longer count for each other |
+| `nets` seed 24, worst server 643 s | The first plan of an idle net was sent once. Stations that lost it expected one in each cycle, and took over | It is sent three times |
+| `nets` seed 25, worst server 872 s | After a fade of two minutes a station joined the second feeder, which transmitted all traffic again | It waits twice as long while others hear the coordinator |
+| 23000231 | On a net of two, a parent's interval was longer than its heartbeat's, so one lost frame ended the session | The shorter interval applies |
+| 24038371, 24038551, 24066804 | A child acknowledges once. If that was lost on an idle slow net, eight "missed reports" passed before its next heartbeat | Only intervals with new symbols count |
+| 24010715, 24010271, 24010023 | Corrupted frames caused key requests, and every station answered with the key that the requester had | A request names the term that it follows |
+
+The campaigns for those fixes also found lost deliveries, about one in 5,000 seeds:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 24001116, 24017735 | A sender ended a live range silently, and its receivers waited for ever for an overtaken number | The end is announced |
+| 24005581 | A child had requested messages before it became their supplier. Its parent took that for the origin's search, and only queried, which does not travel toward the origin | A supplier fetches what its parent queries |
+| 24008152 | A live answer for other children ended a supplier's only request for a wiped origin's message | The request is repeated |
+| 23003611 | An open request seemed to cover numbers that the sender defers, so `missing_count` stayed | Those are requested by number |
+| 24029375 | A station advertised a parent that could not hear it, so its children never sought the working path | It withdraws the path, and tries failed parents in turn |
+| 24023676, 24034959 | A small budget's bucket held one symbol more than a header | It holds a whole frame |
+| 23012571, 24079915 | Starvation: the reserve of each repair filled frames of five symbols, and a relay got one frame a cycle | The reserve is at most half a frame, and slots get what the burst leaves |
+
+## A second copy of a child's frame
+
+Half of the slowest percent waits for a child's lost frame, which delays all 200 receivers by a cycle. The mean p99 of seeds 21 to 28 was 114 s.
+
+| Design | p99, s |
+|---|---|
+| A repeated frame is sent twice in its slot | 113 |
+| Every frame with data is sent twice | 116 |
+| That, with an overlap of 0.45 | 118 |
+| That, with a report every 150 s in place of 60 | 114 |
+
+The copies cause as many collisions as they save losses, so none was kept.

@@ -135,3 +135,18 @@ fn data_gets_two_fifths_of_small_budget() {
     let received_bytes = channel.ends[0].received[GATEWAY].len();
     assert!(received_bytes > 20 * 900 * 2 / 5, "received_bytes={received_bytes}");
 }
+
+#[test]
+fn one_lost_burst_makes_no_station_orphan_while_net_becomes_idle() {
+    for delay_s in (0..120).step_by(4) {
+        let mut channel = Channel::with_config(&NetConfig { preamble: Duration::from_secs(2), ..build_net_config() });
+        channel.advance_time(3000.0);
+        channel.ends[GATEWAY].source.bytes = build_bytes(0, 4);
+        channel.advance_time(f64::from(delay_s));
+        for elapsed_s in 0..120 {
+            channel.muted_station = (elapsed_s < 6).then_some(GATEWAY);
+            channel.advance_time(1.0);
+            assert!(channel.get_status(0).coordinator.is_some(), "delay_s={delay_s} elapsed_s={elapsed_s}");
+        }
+    }
+}
