@@ -10,8 +10,8 @@ use crate::time::Instant;
 /// What the coordinator has to send in its next burst.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BurstDemand {
-    /// The airtime of grants, which precede the plan.
-    pub grant_s: f64,
+    /// The time for grants and pauses, which precede the data.
+    pub delay_s: f64,
     /// Including the repair symbols that protect them.
     pub live_symbols: usize,
     pub catch_up_symbols: usize,
@@ -94,7 +94,7 @@ fn choose_burst_s(medium: &Medium, demand: BurstDemand) -> f64 {
     let plan_s = data_s
         .max(medium.estimate_transmission_s(medium.count_slot_symbols(0)))
         .min(medium.preamble_s + PLAN_FRAMES * frame_s);
-    round_up_to_unit(demand.grant_s + data_s.max(plan_s + medium.get_transit_s() + PLAN_MARGIN_S) + MIN_GUARD_S)
+    round_up_to_unit(demand.delay_s + data_s.max(plan_s + medium.get_transit_s() + PLAN_MARGIN_S) + MIN_GUARD_S)
 }
 
 fn get_max_burst_s(medium: &Medium) -> f64 {

@@ -58,7 +58,13 @@ impl NetStation {
         if is_alone && self.plan_sent_at <= now && self.turn_frame_count > 0 {
             self.plan_sent_at = now.add_seconds(rng.random_range(0.0..self.medium.get_beacon_interval_s() / 2.0));
         }
-        let demand = BurstDemand { grant_s: grant_s + pause_s, live_symbols, catch_up_symbols };
+        // The plans of short cycles would spend a small budget as fast as it refills.
+        let mut budget_s = self.get_budget_wait_s(now) * f64::from(live_symbols + catch_up_symbols > 0);
+        if budget_s > 0.0 {
+            budget_s +=
+                8.0 * self.medium.get_wire_bytes(2 * TYPICAL_HEADER_BYTES) as f64 / self.pacer.get_sustained_bps();
+        }
+        let demand = BurstDemand { delay_s: grant_s + pause_s + budget_s, live_symbols, catch_up_symbols };
         let start_s = round_up_to_unit(start_s - 1e-3);
         let mut schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
         schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors);

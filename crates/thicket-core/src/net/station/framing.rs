@@ -51,8 +51,9 @@ impl NetStation {
         };
         // Frames that are too short for a reply, or that are mostly header, would spend a small budget as fast as it refills.
         let awaits_budget = self.children.has_new_replies() && limits.available_bytes < self.medium.max_datagram_bytes;
-        let is_paced =
-            self.medium.config.budget.is_some() && self.turn_frame_count > 0 && now < self.pacer.get_ready_time();
+        let may_wait = self.turn_frame_count > 0
+            || !self.election.is_coordinator() && self.estimate_demand(now, source, 0.0) != (0, 0);
+        let is_paced = may_wait && self.get_budget_wait_s(now) > 0.0;
         let spare_bits = self.count_spare_bits(&frame, limits.available_bytes).filter(|_| !is_paced);
         let Some(spare_bits) = spare_bits.filter(|&bit_count| !awaits_budget || bit_count >= MAX_REPLY_BITS) else {
             self.poll_at = self.poll_at.min(self.pacer.get_ready_time().max(now.add_seconds(1.0)));

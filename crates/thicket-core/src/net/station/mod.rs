@@ -111,6 +111,11 @@ impl NetStation {
         self.election.has_plans(now, &self.medium) && self.neighbors.get_heard_stations(now, &self.medium) != 0
     }
 
+    /// Returns the time until the budget allows a whole frame.
+    fn get_budget_wait_s(&self, now: Instant) -> f64 {
+        self.medium.config.budget.map_or(0.0, |_| self.pacer.get_ready_time().get_seconds_since(now))
+    }
+
     /// Makes this station send a frame in its next turn.
     pub fn request_report(&mut self) {
         self.owed_report_count = self.owed_report_count.max(1);

@@ -109,7 +109,7 @@ fn planner_limits_burst_and_slots_and_lowers_highest_demands_first() {
         record_report(&mut neighbors, now, station, 0, class);
     }
     let mut plan_layout = |live_symbols, catch_up_symbols| {
-        let demand = BurstDemand { grant_s: 0.0, live_symbols, catch_up_symbols };
+        let demand = BurstDemand { delay_s: 0.0, live_symbols, catch_up_symbols };
         planner.plan_cycle(now, &medium, &neighbors, 0.0, Some(&first), demand).layout
     };
     assert!((MAX_CATCH_UP_S..MAX_CATCH_UP_S + 1.0).contains(&plan_layout(0, 100_000).burst_s));
