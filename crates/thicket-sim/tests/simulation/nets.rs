@@ -149,7 +149,9 @@ fn urgent_message_overtakes_long_one() {
     scenario.add_message(START_S, 2, &"x".repeat(8000));
     scenario.add_room_message(START_S + 90.0, 1, ALL_NODES_ROOM, Priority::Urgent, "evacuate");
     let (_, events) = run_scenario(&scenario);
-    assert!(events.find_shown_time_s(5, "evacuate").unwrap() < events.find_shown_time_s(5, &"x".repeat(8000)).unwrap());
+    // One repair can make both decodable at the same time, so the order is compared.
+    let first_origins = Vec::from_iter((3..8).map(|node| events.find_shown_id(node).unwrap().log.origin.0));
+    assert_eq!(first_origins, [1; 5]);
 }
 
 #[test]
