@@ -143,6 +143,17 @@ fn live_message_takes_unsent_header_into_the_queue() {
 }
 
 #[test]
+fn lineage_record_after_header_is_queued_as_live_whatever_its_minute() {
+    for (sequence, is_expected_live) in [(0, false), (1, true)] {
+        let mut fixture = Fixture::new(&[]);
+        let record = Draft::from_lineage(Vec::new().into()).into_message(MessageId { log: LOG, sequence }, 0, 0);
+        fixture.logs.store_message(&mut fixture.store, fixture.log, &Arc::new(Message { sent_minute: 100, ..record }));
+        fixture.receive_want(sequence..OPEN_END);
+        assert_eq!(fixture.replicator.peers[&CHILD].scheduler.count_queued_bits() > 0, is_expected_live);
+    }
+}
+
+#[test]
 fn filtered_range_at_open_end_waits_until_peer_needs_it() {
     let mut fixture = Fixture::new(&[(0, OTHER_ROOM), (1, OTHER_ROOM)]);
     fixture.receive_want(0..OPEN_END);

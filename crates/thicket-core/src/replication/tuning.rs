@@ -97,6 +97,9 @@ pub const FULL_FRAME_WAIT_S: f64 = 20.0;
 pub const FULL_FRAME_BACKLOG_S: f64 = 10.0;
 /// That includes a frame with an urgent message, if it follows another within this time.
 pub const FREQUENT_URGENT_INTERVAL_S: f64 = 60.0;
+/// It also fills them while its catch-up has this many sequence numbers for each bps, which take about half an hour. A shorter
+/// one is typically that of a few origins, and longer frames would delay the live messages of all others.
+pub const FULL_FRAME_CATCH_UP_PER_BPS: f64 = 10.0;
 /// The number of queued messages that are considered for the rest of a frame.
 pub const PACKING_WINDOW: usize = 32;
 /// The share of a link's rate that is typically left for live messages.

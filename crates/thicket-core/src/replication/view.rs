@@ -8,7 +8,7 @@ use super::tuning::{RECENT_MINUTES, SHORT_OUTAGE_MINUTES};
 use crate::config::Config;
 use crate::link::Links;
 use crate::log::{LogIndex, Logs};
-use crate::message::{LinkId, Message, MessageId};
+use crate::message::{LinkId, Message, MessageId, MessageKind};
 use crate::range_set::RangeSet;
 use crate::room_set::RoomSet;
 use crate::storage::Store;
@@ -89,14 +89,19 @@ impl View<'_> {
     }
 
     /// Returns whether `message` was sent shortly before now, at a time when it could reach `link`.
+    ///
+    /// A lineage record has no send time. One that follows the header counts as recent, since it holds all later messages.
     pub fn is_recent(&self, link: LinkId, message: &Message) -> bool {
-        message.sent_minute.abs_diff(self.minute) < RECENT_MINUTES && !self.predates_link(link, message)
+        message.kind == MessageKind::Lineage && message.id.sequence > 0
+            || message.sent_minute.abs_diff(self.minute) < RECENT_MINUTES && !self.predates_link(link, message)
     }
 
     /// Returns whether `message` is recent for other links, but is part of the backlog of an outage for `link`.
     pub fn predates_link(&self, link: LinkId, message: &Message) -> bool {
+        // After a long partition, its last messages would fill the live queues only to be held behind the backlog.
+        let has_rejoined = self.forest.has_rejoined(self.now, f64::from(2 * RECENT_MINUTES) * 60.0);
         self.minute.saturating_sub(message.sent_minute) < 2 * RECENT_MINUTES
-            && self.is_older_than_link(link, message, SHORT_OUTAGE_MINUTES)
+            && self.is_older_than_link(link, message, if has_rejoined { 0 } else { SHORT_OUTAGE_MINUTES })
     }
 
     /// Returns whether `message` was sent more than `margin_minutes` before `link` came up.

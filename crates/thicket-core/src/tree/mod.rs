@@ -181,7 +181,7 @@ pub struct Forest {
     outage_backlog: (f64, Instant),
     /// Since when [`Self::is_in_minority`] holds, and when it last ended after more than [`tuning::LONG_PARTITION_S`].
     minority_since: Option<Instant>,
-    rejoined_at: Instant,
+    rejoined_at: Option<Instant>,
     /// The share of all servers whose live messages are delayed, as `admission` knows it.
     pub delayed_share: f64,
     /// Rises whenever a parent, a child or an interest may have changed.
@@ -224,7 +224,7 @@ impl Forest {
             rebalance_count: 0,
             outage_backlog: (0.0, now),
             minority_since: None,
-            rejoined_at: now,
+            rejoined_at: None,
             delayed_share: 0.0,
             revision: 0,
             repair_count: 0,
@@ -291,7 +291,7 @@ impl Forest {
         } else if let Some(since) = self.minority_since.take() {
             let partition_s = now.get_seconds_since(since);
             self.probation.end_partition(now, partition_s);
-            self.rejoined_at = if partition_s > tuning::LONG_PARTITION_S { now } else { self.rejoined_at };
+            self.rejoined_at = if partition_s > tuning::LONG_PARTITION_S { Some(now) } else { self.rejoined_at };
         }
         self.next_check_at = self.trees.iter().map(|tree| tree.attachment.check_at).min().unwrap_or(Instant::NEVER);
         for index in updated_trees {

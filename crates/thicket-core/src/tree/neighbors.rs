@@ -77,10 +77,14 @@ impl Forest {
     /// Returns for how long messages have been able to reach the peer on `link`: the time since it became responsive,
     /// or since the end of this node's last long partition.
     pub fn get_uptime_s(&self, now: Instant, link: LinkId) -> f64 {
-        self.neighbors
-            .get(&link)
-            .filter(|neighbor| neighbor.is_usable)
-            .map_or(0.0, |neighbor| now.get_seconds_since(neighbor.changed_at.max(self.rejoined_at)))
+        self.neighbors.get(&link).filter(|neighbor| neighbor.is_usable).map_or(0.0, |neighbor| {
+            now.get_seconds_since(neighbor.changed_at.max(self.rejoined_at.unwrap_or_default()))
+        })
+    }
+
+    /// Returns whether a long partition of this node ended within the last `period_s`.
+    pub fn has_rejoined(&self, now: Instant, period_s: f64) -> bool {
+        self.rejoined_at.is_some_and(|time| now.get_seconds_since(time) < period_s)
     }
 
     pub fn add_neighbor(&mut self, now: Instant, link: LinkId, server: ServerId, profile: LinkProfile) {

@@ -142,3 +142,17 @@ fn catches_up_on_36000_messages() {
     benchmark.check_resumption();
     benchmark.check_memory();
 }
+
+#[test]
+fn slow_camp_of_rejoined_region_catches_up_in_full_frames_behind_new_messages() {
+    let mut scenario = build_network(2000, [(0, 1), (0, 2), (0, 3), (3, 4)]);
+    (scenario.links[3].bps, scenario.links[3].frame_overhead_bytes) = (150, 6);
+    scenario.add_fault(START_S, Some(21_600.0), FaultKind::Partition { nodes: vec![3, 4] });
+    for index in 0..8860 {
+        scenario.add_message(START_S + 2.5 * index as f64, index % 3, &format!("{index:BODY_BYTES$}"));
+    }
+    let latency = assert_convergence(start_simulator(&scenario)).latency;
+
+    assert_at_most(latency.live_to_rejoined.p99, 50.0);
+    assert_at_most(latency.longest_catch_up_s, 9450.0);
+}

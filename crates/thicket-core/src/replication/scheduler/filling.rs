@@ -64,7 +64,12 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
     fn write_all_classes(&mut self) {
         let (now, scheduler) = (self.view.now, &mut *self.scheduler);
         let path = &self.view.links[self.session.link].path;
-        if scheduler.prefers_full_frame(now, path.has_own_transmitter().then(|| path.get_sustained_bps())) {
+        let dedicated_bps = path.has_own_transmitter().then(|| path.get_sustained_bps());
+        if scheduler.prefers_full_frame(now, dedicated_bps)
+            || dedicated_bps.is_some_and(|bps| {
+                self.subscriptions.count_catch_up(self.view) as f64 > FULL_FRAME_CATCH_UP_PER_BPS * bps
+            })
+        {
             self.writer.frame.target_bits = self.writer.frame.limit_bits;
         }
         let (has_credit, is_transfer_turn) = (scheduler.catch_up_credit > 0, scheduler.transfers.take_turn());

@@ -148,6 +148,15 @@ impl Subscriptions {
         self.channels.values().map(|channel| count_pending(channel)).sum()
     }
 
+    /// Like [`Self::count_backlog`], for the subscriptions of [`ScanKind::CatchUp`] alone.
+    pub fn count_catch_up(&self, view: &View) -> u64 {
+        let count_pending = |key: &SubscriptionKey| {
+            let pending = &self.find_channel(key.log)?.subscriptions[key.replica].pending;
+            Some(u64::from(pending.count_below(view.logs[key.log].state.known_end)))
+        };
+        self.scans[ScanKind::CatchUp as usize].iter().filter_map(count_pending).sum()
+    }
+
     /// Sends the length of `log`, unless the peer knows it. That also makes its deferred filtered ranges due.
     pub fn share_extent(&mut self, view: &View, session: &mut Session, log: LogIndex) {
         let (name, end, channel) = (session.name_log(view, log), view.logs[log].state.known_end, self.get_channel(log));
