@@ -49,13 +49,28 @@ Real names were not measured.
 | Scenario | Seeds | Mean p99 before | After |
 |---|---|---|---|
 | `peak` with 12,000 distinct names; with 40 | 21-24 | 38.4; 35.9 | 36.1; 34.9 |
-| `radio` | 21-26 | 431 | 339 |
+| `radio` | 21-26 | 431 | 335 |
 | `uplink` | 21-23 | 28.1 | 27.8 |
 | `bit-errors` | 21-28 | 55.1 | 53.2 |
 | `long-fades` | 21-23 | 158 | 157 |
 | `overload`, which also accepts 2% more | 21-23 | 75 | 68 |
 
+An hour at 11 messages/s, as the p99 and the worst server's. The second row is 54ab3b0, which also has small changes to admission.
+
+| | Seed 21 | 22 | 23 | 24 | 25 | 26 |
+|---|---|---|---|---|---|---|
+| Before | 190/1,004, 2 refused | 241/1,790 | 97/212 | 112/270 | 150/507 | 155/371 |
+| After | 116/416 | 142/914 | 83/198 | 93/194 | 142/894 | 103/276 |
+
 Models in hash maps, two for each end, added over 100 bytes a log in the test of a long session's memory. They are now sorted slices of bytes, and the older one is freed.
+
+## Full frames on a link with bit errors
+
+The worst server of `bit-errors` seed 22 rose from 189 to 1,989 s. Its only link has 100 bps. A few early losses built a queue, the queue made the frames full, and six of seven of those
+were lost. Only a frame after a delivered one was a sample for the loss estimate, so the frames stayed full for 15 minutes. A frame of 10 s or more is now always a sample.
+
+On that link alone, over 399 seeds, the median p99 went from 166 to 159 s and the 90th percentile from 276 to 243 s. Seeds over 400 s fell from 9 to 5, but the worst stayed at 1,619 s, and was not
+traced. The mean p99 of `bit-errors` (eight seeds) and of `long-fades` (four) did not change.
 
 ## What gained nothing
 

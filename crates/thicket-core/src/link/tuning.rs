@@ -270,6 +270,8 @@ pub const MIN_LOSS_SAMPLE_COUNT: f64 = 32.0;
 pub const BIT_ERROR_RATES: [f64; 10] = [0.0, 5e-5, 1e-4, 2e-4, 3.5e-4, 6e-4, 1e-3, 1.5e-3, 2.2e-3, 3.3e-3];
 pub const FRAME_LOSS_RATES: [f64; 7] = [0.01, 0.04, 0.1, 0.18, 0.28, 0.4, 0.55];
 pub const LOSS_FIT_INTERVAL_FRAMES: u32 = 16;
+/// A frame of this airtime outlasts most fades, so its fate is a sample even if its predecessor was lost.
+pub const INDEPENDENT_FRAME_S: f64 = 10.0;
 /// The log-likelihood by which bit errors must explain the losses better.
 pub const BIT_ERROR_EVIDENCE: f64 = 4.0;
 /// After this many losses of frames that are longer than any delivered one, frames are limited for this time.

@@ -2,7 +2,8 @@
 //!
 //! A frame is lost either regardless of its length, or to an error in one of its bits. The estimator keeps the
 //! likelihood of each pair of these two rates. Only a frame whose predecessor arrived is a sample: that leaves
-//! independent losses unbiased, and counts a fade as one loss however many frames it takes.
+//! independent losses unbiased, and counts a fade as one loss however many frames it takes. Frames of
+//! [`INDEPENDENT_FRAME_S`] are exempt: where most of them are lost, samples would otherwise be minutes apart.
 
 use crate::link::tuning::*;
 use crate::time::Instant;
@@ -50,8 +51,15 @@ impl LossEstimator {
     /// Records the outcomes of all frames in order. Returns whether the estimates may have changed.
     ///
     /// A frame that `is_ambiguous` is no sample, because parity may have recovered it or a queue may have dropped it.
-    pub fn record_outcome(&mut self, now: Instant, wire_bytes: usize, is_lost: bool, is_ambiguous: bool) -> bool {
-        if std::mem::replace(&mut self.follows_loss, is_lost) || is_ambiguous {
+    pub fn record_outcome(
+        &mut self,
+        now: Instant,
+        wire_bytes: usize,
+        airtime_s: f64,
+        is_lost: bool,
+        is_ambiguous: bool,
+    ) -> bool {
+        if std::mem::replace(&mut self.follows_loss, is_lost) && airtime_s < INDEPENDENT_FRAME_S || is_ambiguous {
             return false;
         }
         self.update_length_limit(now, wire_bytes, is_lost);
@@ -130,6 +138,7 @@ mod tests {
             estimator.record_outcome(
                 Instant::default(),
                 wire_bytes,
+                1.0,
                 rng.random_bool(get_loss(index, wire_bytes)),
                 false,
             );
@@ -142,6 +151,17 @@ mod tests {
         assert_eq!(estimate_loss(|_, _| 0.3).get_bit_error_rate(), 0.0);
         let rate = estimate_loss(|_, bytes| 1.0 - 0.999_f64.powi(8 * bytes as i32)).get_bit_error_rate();
         assert!((6e-4..1.7e-3).contains(&rate), "bit_error_rate={rate}");
+    }
+
+    #[test]
+    fn finds_bit_errors_within_14_full_frames_at_100_bps() {
+        let mut estimator = LossEstimator::default();
+        for (wire_bytes, is_lost) in
+            (0..40).map(|index| (17, index % 8 == 0)).chain((0..14).map(|index| (240, index % 7 != 0)))
+        {
+            estimator.record_outcome(Instant::default(), wire_bytes, wire_bytes as f64 / 12.5, is_lost, false);
+        }
+        assert!(estimator.get_bit_error_rate() >= 6e-4, "bit_error_rate={}", estimator.get_bit_error_rate());
     }
 
     #[test]

@@ -46,7 +46,8 @@ impl PathEstimate {
     /// A frame that `has_parity` is no sample of the loss, because the peer acknowledges it if it was recovered.
     pub fn record_outcome(&mut self, now: Instant, frame: &Departure, is_lost: bool, has_parity: bool) {
         let wire_bytes = self.config.get_wire_bytes(frame.datagram_bytes);
-        if self.loss.record_outcome(now, wire_bytes, is_lost, has_parity || self.rate.is_paused()) {
+        let airtime_s = self.get_nominal_airtime_s(frame.datagram_bytes);
+        if self.loss.record_outcome(now, wire_bytes, airtime_s, is_lost, has_parity || self.rate.is_paused()) {
             self.fitted_frame_bytes = self.fit_frame_length();
         }
         if let Some(modem) = self.peer_modem.filter(|_| !is_lost) {
