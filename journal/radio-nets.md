@@ -203,9 +203,23 @@ The campaigns for those fixes also found lost deliveries, about one in 5,000 see
 | 24005581 | A child had requested messages before it became their supplier. Its parent took that for the origin's search, and only queried, which does not travel toward the origin | A supplier fetches what its parent queries |
 | 24008152 | A live answer for other children ended a supplier's only request for a wiped origin's message | The request is repeated |
 | 23003611 | An open request seemed to cover numbers that the sender defers, so `missing_count` stayed | Those are requested by number |
+| 24169259 | A requested long message looks like a live one, so the numbers before it counted as overtaken | Not after the live range has ended |
+| 24173733, 24185544 | A delayed request to join made the parent accept a child again at a later position, and the child lacked the symbols between for ever | The child starts a new session |
 | 24029375 | A station advertised a parent that could not hear it, so its children never sought the working path | It withdraws the path, and tries failed parents in turn |
 | 24023676, 24034959 | A small budget's bucket held one symbol more than a header | It holds a whole frame |
 | 23012571, 24079915 | Starvation: the reserve of each repair filled frames of five symbols, and a relay got one frame a cycle | The reserve is at most half a frame, and slots get what the burst leaves |
+
+## The adaptive model on nets
+
+Each item passes through the arithmetic coder of the links, and ends its own code, so that a symbol can be padded after any item. Together with the fixes above:
+
+| Mean, s | Before | After |
+|---|---|---|
+| `nets` p99, seeds 21 to 36. The fixes alone gave 115 | 115 | 109 |
+| The same with 12,000 synthetic user names, seeds 21 to 24 | 140 | 125 |
+| `nets-rejoin` bystander p99, seeds 21 to 24 | 187 | 167 |
+
+The last column has 10, 2 and 2 of those seeds.
 
 ## A second copy of a child's frame
 

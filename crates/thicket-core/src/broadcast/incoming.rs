@@ -62,7 +62,10 @@ impl Incoming {
         let expected = self.logs.entry(log).or_default();
         expected.known_end = expected.known_end.max(sequences.end);
         if let Some(live_end) = expected.live_end.as_mut().filter(|_| is_live) {
-            expected.overtaken.insert(*live_end..sequences.start.max(*live_end));
+            // A long message looks live even if it answers a request.
+            if !expected.is_announced_only {
+                expected.overtaken.insert(*live_end..sequences.start.max(*live_end));
+            }
             expected.overtaken.remove(sequences.clone());
             *live_end = sequences.end.max(*live_end);
         }

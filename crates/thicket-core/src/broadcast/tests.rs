@@ -226,6 +226,16 @@ fn open_request_does_not_keep_receiver_from_requesting_numbers_that_sender_defer
 }
 
 #[test]
+fn long_message_overtakes_nothing_after_live_range_has_ended() {
+    let (mut stream, mut incoming) = (Stream::new(1), Incoming::default());
+    stream.node.logs.raise_known_end(stream.log, 10);
+    incoming.record_name(LOG, 7, true);
+    incoming.record_name(LOG, 7, false);
+    incoming.record_answer(LOG, 9..10, true, false);
+    assert_eq!(incoming.find_unrequested(&stream.node.logs[stream.log], &(7..9).into()), (7..9).into());
+}
+
+#[test]
 fn end_of_live_range_is_announced_if_number_was_overtaken() {
     for (sequence, expected_count) in [(1, 0), (2, 1)] {
         let mut stream = Stream::new(1);

@@ -23,6 +23,8 @@ pub struct ParentSession {
     pub outbound: Outbound,
     /// `None` until the parent has accepted the session.
     inbound: Option<StreamReceiver>,
+    /// The position at which `inbound` started.
+    entry: Option<u32>,
     /// The parent's last segments before that, with their timestamps. The stream may start among them.
     early_segments: VecDeque<(u16, Segment)>,
     /// When the parent last answered this station, and in how many turns this one has transmitted since.
@@ -40,6 +42,7 @@ impl ParentSession {
             start,
             outbound,
             inbound: None,
+            entry: None,
             early_segments: VecDeque::new(),
             answered_at: now,
             unanswered_count: 0,
@@ -108,8 +111,11 @@ impl ParentSession {
             }
             match start {
                 Some(start) if self.inbound.is_none() => {
-                    (self.inbound, self.outbound.is_paused) = (Some(StreamReceiver::new(start)), false);
+                    (self.inbound, self.entry) = (Some(StreamReceiver::new(start)), Some(start));
+                    self.outbound.is_paused = false;
                 }
+                // The parent had dropped this station, and has then received a delayed request to join.
+                Some(_) if start != self.entry => return false,
                 // The parent has not heard that its answer arrived.
                 Some(_) => self.reported = None,
                 None => {}

@@ -10,6 +10,7 @@ use crate::net::medium::Medium;
 use crate::net::neighbors::Neighbors;
 use crate::net::planner::{BurstDemand, Planner};
 use crate::net::schedule::{Layout, Schedule};
+use crate::net::sessions::ParentSession;
 use crate::net::tuning::{MAX_BURST_S, MAX_CATCH_UP_S, MIN_ORPHAN_TIMEOUT_S};
 use crate::wire::net_frame::{Acknowledgement, MAX_DEMAND_CLASS, NetFrame, Reply, Report, Segment};
 
@@ -158,4 +159,15 @@ proptest! {
         prop_assert!(datagram_bytes <= medium.config.mtu_bytes && medium.get_wire_bytes(datagram_bytes) <= wire_bytes);
         prop_assert!(datagram_bytes == medium.max_datagram_bytes || medium.get_wire_bytes(datagram_bytes + 1) > wire_bytes);
     }
+}
+
+#[test]
+fn session_ends_if_parent_accepts_it_again_at_another_position() {
+    let (medium, now) = (Medium::new(&build_net_config()), Instant::default());
+    let mut session = ParentSession::new(now, &medium, NetId(0), 0, 77);
+    let handle_acceptance = |entry| {
+        let replies = vec![(1, Reply::Accept(Acknowledgement { next: 77, span: 0, deficit: 0 }, entry))];
+        session.handle_replies(1, &NetFrame { replies, ..build_frame(0, 0, 0) }, (now, now), &mut Vec::new())
+    };
+    assert_eq!([500, 500, 501].map(handle_acceptance), [true, true, false]);
 }
