@@ -9,8 +9,11 @@ use crate::message::{LinkId, RoomId};
 impl Forest {
     fn compute_catch_up_delay_s(&self, backlog_bits: f64, capacity_bps: f64, live_bps: f64) -> f64 {
         let spare_bps = (PAYLOAD_SHARE * capacity_bps - live_bps).max(MIN_SPARE_SHARE * capacity_bps);
-        let ignored_s = if self.probation.is_active { IGNORED_CONTACT_CATCH_UP_S } else { IGNORED_CATCH_UP_S };
-        DELAY_PER_CATCH_UP_S * (backlog_bits / spare_bps - ignored_s).max(0.0)
+        let (delay_ratio, ignored_s) = match self.probation.is_active || self.minority_since.is_some() {
+            true => (DELAY_PER_CONTACT_CATCH_UP_S, IGNORED_CONTACT_CATCH_UP_S),
+            false => (DELAY_PER_CATCH_UP_S, IGNORED_CATCH_UP_S),
+        };
+        delay_ratio * (backlog_bits / spare_bps - ignored_s).max(0.0)
     }
 
     /// Records that the parent in tree `index` owes `owed_count` sequence numbers, of all rooms.

@@ -33,16 +33,20 @@ impl Forest {
             (tree.delay_s, tree.move_penalty) = (delay_s, tree.move_penalty * MOVE_PENALTY_DECAY);
         }
         self.advertise_metrics(now, &loads, &estimates);
-        if !self.awaits_urgent_backlog() {
-            self.make_best_move(now, &loads, &estimates);
-        }
+        self.make_best_move(now, &loads, &estimates);
         self.next_check_at = now;
     }
 
     /// Starts the most useful move whose target is feasible, and asks the other trees' targets to become feasible.
     fn make_best_move(&mut self, now: Instant, loads: &Loads, estimates: &[Option<ParentEstimate>]) {
         let (mut best_gain, mut best_move) = (0.0, None);
+        let awaits_urgent_backlog = self.awaits_urgent_backlog();
         for (index, estimate) in estimates.iter().enumerate() {
+            if awaits_urgent_backlog
+                && self.trees[index].parent.is_some_and(|link| !self.is_peer_returning(index, link))
+            {
+                continue;
+            }
             let hold_until = self.trees[index].hold_until;
             let is_due = now.add_seconds(RANK_REQUEST_LEAD_S) >= hold_until && self.may_move(now, index);
             let Some(current) = estimate.filter(|_| is_due) else { continue };

@@ -31,19 +31,20 @@ impl Forest {
 
     /// Returns whether a returning node passes over `candidate` in tree `index`. It waits for no parent that is returning too.
     pub(super) fn awaits_former_parent(&self, now: Instant, index: usize, candidate: &Candidate) -> bool {
-        let is_returning_too = |link: LinkId| {
-            self.neighbors.get(&link).map(|neighbor| neighbor.routes[index]).is_some_and(|route| {
-                route.root.is_some_and(|root| !root.has_majority)
-                    || route
-                        .summary
-                        .is_some_and(|summary| DELAY_SCALE.decode(summary.delay) > MAX_FORMER_PARENT_DELAY_S)
-            })
-        };
         self.links[&candidate.link].modem.is_some()
             && self.is_returning(now)
             && self.trees[index].confirmed_parent.is_some_and(|parent| {
-                is_returning_too(candidate.link) || parent != candidate.link && !is_returning_too(parent)
+                self.is_peer_returning(index, candidate.link)
+                    || parent != candidate.link && !self.is_peer_returning(index, parent)
             })
+    }
+
+    /// Returns whether the route of the peer on `link` in tree `index` is that of a camp which is returning too.
+    pub(super) fn is_peer_returning(&self, index: usize, link: LinkId) -> bool {
+        self.neighbors.get(&link).map(|neighbor| neighbor.routes[index]).is_some_and(|route| {
+            route.root.is_some_and(|root| !root.has_majority)
+                || route.summary.is_some_and(|summary| DELAY_SCALE.decode(summary.delay) > MAX_FORMER_PARENT_DELAY_S)
+        })
     }
 
     /// Records that a message of `priority` has arrived as catch-up in tree `index`.

@@ -92,6 +92,22 @@ fn returning_camp_moves_only_after_the_urgent_backlog() {
 }
 
 #[test]
+fn returning_camp_leaves_a_parent_that_is_returning_too_without_waiting_for_its_backlog() {
+    let links = [(0, 1, 9600.0), (1, 2, 9600.0), (0, 4, 1200.0), (4, 3, 1200.0), (1, 3, 1200.0)];
+    let mut network = Network::new(5, &links);
+    network.share_modem(3, 1200.0);
+    for (links, is_cut, duration_s) in [(4..5, true, 600.0), (2..4, true, 3600.0), (2..4, false, 120.0)] {
+        links.for_each(|link| network.set_link_cut(link, is_cut));
+        network.advance_time(duration_s);
+    }
+    assert_eq!(network.count_trees_on_link(3, CAMP_LINK), TREE_COUNT);
+    (0..TREE_COUNT).for_each(|tree| network.forests[3].set_backlog(tree, 100));
+    network.set_link_cut(4, false);
+    network.advance_time(300.0);
+    assert_eq!(network.count_trees_on_link(3, 4), TREE_COUNT);
+}
+
+#[test]
 fn root_of_minority_fetches_for_all_its_servers_only_if_one_has_left() {
     for has_left in [false, true] {
         // Link 0 leads to the region of the servers 4 to 6.
