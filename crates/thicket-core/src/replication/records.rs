@@ -50,7 +50,7 @@ impl Replicator {
                 }
             }
             LogRecord::Pause { is_paused, supplier_count } => {
-                subscriptions.handle_pause(view.now, is_paused);
+                subscriptions.handle_pause(view.now, is_paused, supplier_count);
                 session.add_action(Action::DivideModem(link, supplier_count));
             }
             LogRecord::Flush { tree } => subscriptions.handle_flush(view, session, tree),

@@ -180,6 +180,23 @@ fn lost_filtered_range_has_its_log_reviewed() {
 }
 
 #[test]
+fn urgent_backlog_precedes_live_messages_only_toward_a_peer_that_counts_its_suppliers() {
+    for (supplier_count, expected_sequence) in [(0, 2), (3, 1)] {
+        let mut fixture = Fixture::new(&[(2, CHILD_ROOM)]);
+        let (kind, priority, payload) = (MessageKind::Text, Priority::Urgent, vec![1].into());
+        let draft = Draft { room: CHILD_ROOM, kind, priority, user: "amina".into(), payload };
+        // Its minute is not recent, so it is catch-up.
+        let urgent = draft.into_message(MessageId { log: LOG, sequence: 1 }, 100, 0);
+        fixture.logs.store_message(&mut fixture.store, fixture.log, &Arc::new(urgent));
+        fixture.receive(LogRecord::Pause { is_paused: false, supplier_count }).unwrap();
+        fixture.receive_want(1..OPEN_END);
+        let mut frame = fixture.network.get_link(0, CHILD).begin_frame(fixture.now, None, 1).unwrap();
+        let contents = fixture.call(|replicator, view| replicator.fill_frame(view, CHILD, &mut frame));
+        assert_eq!(contents.text_ids[0].sequence, expected_sequence, "supplier_count={supplier_count}");
+    }
+}
+
+#[test]
 fn message_that_peer_holds_is_not_sent_until_it_asks_for_a_repair() {
     let mut fixture = Fixture::new(&[(1, CHILD_ROOM), (2, OTHER_ROOM)]);
     fixture.receive_want(RangeSet::from_iter([0, 2]));

@@ -82,6 +82,8 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         }
         let is_drained = is_drained
             && (!is_transfer_turn || self.write_fragments())
+            // On a small share, live messages would hide the urgent backlog from the peer, which would then give that share away.
+            && (!self.subscriptions.has_peer_returned || self.write_urgent_backlog())
             && self.write_scans(ScanKind::Repair, usize::MAX)
             && (!has_credit || self.write_urgent_backlog() && self.write_scans(ScanKind::CatchUp, 1))
             && self.write_messages(Priority::Normal)

@@ -40,6 +40,8 @@ pub struct Subscriptions {
     pub scans: [VecDeque<SubscriptionKey>; 3],
     /// Whether the peer has paused the scans of [`ScanKind::CatchUp`]; see `pauses`.
     pub is_paused: bool,
+    /// Whether the peer has counted its suppliers, which it does on its return from an isolation.
+    pub has_peer_returned: bool,
     /// Since when there may be something to send.
     pub waiting_since: Option<Instant>,
     /// The subscriptions that wait for the acknowledgement of a `blocking_position`, in ascending order of it.
@@ -57,6 +59,7 @@ impl Subscriptions {
             channels: FxHashMap::default(),
             scans: Default::default(),
             is_paused: false,
+            has_peer_returned: false,
             waiting_since: None,
             blocked: VecDeque::new(),
             want_position: 0,
@@ -101,7 +104,8 @@ impl Subscriptions {
         }
     }
 
-    pub fn handle_pause(&mut self, now: Instant, is_paused: bool) {
+    pub fn handle_pause(&mut self, now: Instant, is_paused: bool, supplier_count: u32) {
+        self.has_peer_returned |= supplier_count > 0;
         self.is_paused = is_paused;
         self.waiting_since.get_or_insert(now);
     }
