@@ -7,9 +7,10 @@ use super::tuning::*;
 use crate::message::{LinkId, RoomId};
 
 impl Forest {
-    fn compute_catch_up_delay_s(&self, backlog_bits: f64, capacity_bps: f64, live_bps: f64) -> f64 {
+    fn compute_catch_up_delay_s(&self, link: LinkId, backlog_bits: f64, capacity_bps: f64, live_bps: f64) -> f64 {
         let spare_bps = (PAYLOAD_SHARE * capacity_bps - live_bps).max(MIN_SPARE_SHARE * capacity_bps);
-        let (delay_ratio, ignored_s) = match self.probation.is_active || self.minority_since.is_some() {
+        let is_short_contact = self.probation.is_active || self.minority_since.is_some();
+        let (delay_ratio, ignored_s) = match is_short_contact && self.links[&link].modem.is_none() {
             true => (DELAY_PER_CONTACT_CATCH_UP_S, IGNORED_CONTACT_CATCH_UP_S),
             false => (DELAY_PER_CATCH_UP_S, IGNORED_CATCH_UP_S),
         };
@@ -33,7 +34,7 @@ impl Forest {
         let trees = self.trees.iter().enumerate().filter(|&(other, tree)| other == index || tree.parent == Some(link));
         let backlog_bits: f64 = trees.map(|(_, tree)| tree.backlog_bits).sum();
         let live_bps = resource.link_bps + resource.other.demand.bps + self.trees[index].bps;
-        self.compute_catch_up_delay_s(backlog_bits, resource.bps, live_bps)
+        self.compute_catch_up_delay_s(link, backlog_bits, resource.bps, live_bps)
     }
 
     /// Returns the same for all links of the shared modem of `link`, whose receiver is `resource`. If that is the larger
@@ -44,6 +45,6 @@ impl Forest {
             self.trees.iter().filter(|tree| tree.parent.is_some_and(|parent| get_modem(parent) == get_modem(link)));
         let (backlog_bits, live_bps) =
             trees.fold((0.0, 0.0), |(bits, bps), tree| (bits + tree.backlog_bits, bps + tree.bps));
-        self.compute_catch_up_delay_s(backlog_bits, resource.bps, live_bps)
+        self.compute_catch_up_delay_s(link, backlog_bits, resource.bps, live_bps)
     }
 }

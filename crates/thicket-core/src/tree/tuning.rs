@@ -135,7 +135,7 @@ pub const MIN_INHERITED_PRICE_SHARE: f64 = 0.1;
 pub const DELAY_PER_CATCH_UP_S: f64 = 0.1;
 /// A catch-up of this length is not worth a move.
 pub const IGNORED_CATCH_UP_S: f64 = 200.0;
-/// The same during probation and in a minority, when the contact may end soon and every link is needed.
+/// The same without a shared modem, during probation or in a minority. The contact may end soon, so every link is needed.
 pub const DELAY_PER_CONTACT_CATCH_UP_S: f64 = 0.3;
 pub const IGNORED_CONTACT_CATCH_UP_S: f64 = 10.0;
 /// The share of a link's rate that full frames leave for messages.
