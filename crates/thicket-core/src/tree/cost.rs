@@ -158,6 +158,7 @@ impl Forest {
         let origin_weight = ORIGIN_WEIGHT_FACTOR * self.trees[index].origin_weight;
         let cost = cost + origin_weight * (DELAY_SCALE.decode(summary.delay) + transit_s);
         let cost = cost + (demand.weight + origin_weight) * self.get_stall_s(index, link);
+        let cost = cost + demand.weight * self.get_returning_parent_delay_s(index, link);
         ParentEstimate {
             delay_s,
             utilization: resources.iter().map(|resource| resource.compute_utilization(demand.bps)).fold(0.0, f64::max),

@@ -47,6 +47,13 @@ impl Forest {
         })
     }
 
+    /// Returns the further delay of a parent that is returning too. This node's own least delay hides the one that it advertises.
+    pub(super) fn get_returning_parent_delay_s(&self, index: usize, link: LinkId) -> f64 {
+        let is_avoided =
+            self.is_kept_as_leaf() && self.links[&link].modem.is_some() && self.is_peer_returning(index, link);
+        if is_avoided { self.probation.min_delay_s } else { 0.0 }
+    }
+
     /// Records that a message of `priority` has arrived as catch-up in tree `index`.
     pub fn record_catch_up(&mut self, index: usize, priority: Priority) {
         if let Some(neighbor) = self.get_supplying_parent(index).and_then(|link| self.neighbors.get_mut(&link)) {
