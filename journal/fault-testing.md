@@ -305,3 +305,6 @@ refusals on seeds 1 to 6. On the five fuzz seeds, p99 was 3,605, 876, 665, 1,722
 
 Two other fixes for the false rate were dropped. Adding the report's delay to the tolerance did not cure it, since a half-duplex peer leaves its transmit queue out of that delay. Omitting the
 arrival time while that queue is long passed the seed, but the queue's estimate grows on any busy radio, which would then never learn of a link that really is slow.
+
+Seed 32203966 is **open**, and fails before these changes too. A hub of a 54-server star has a budget of 41 bps for all its links. Everything is delivered, but after 11 hours one leaf is
+still its own root. Why that leaf never joined was not traced.
