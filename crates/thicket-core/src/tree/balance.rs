@@ -50,7 +50,7 @@ impl Forest {
             let hold_until = self.trees[index].hold_until;
             let is_due = now.add_seconds(RANK_REQUEST_LEAD_S) >= hold_until && self.may_move(now, index);
             let Some(current) = estimate.filter(|_| is_due) else { continue };
-            let relative_gain = MIN_RELATIVE_GAIN * self.get_size_factor() + OVERLOAD_GAIN * self.delayed_share;
+            let relative_gain = self.get_min_relative_gain() + OVERLOAD_GAIN * self.delayed_share;
             let Some(&(gain, link)) = self.list_moves(loads, index, &current, relative_gain).first() else { continue };
             if !self.is_feasible(index, link) {
                 self.request_feasibility(index, link);
@@ -77,13 +77,19 @@ impl Forest {
         }
     }
 
-    fn estimate_tree_log_count(&self) -> f64 {
+    pub(super) fn estimate_tree_log_count(&self) -> f64 {
         self.federation.get_founder_count().div_ceil(self.trees.len()).max(MIN_MOVED_LOGS) as f64
     }
 
     /// Returns how much more a move costs than in a small federation; see [`REFERENCE_TREE_LOG_COUNT`].
     pub(super) fn get_size_factor(&self) -> f64 {
         (self.estimate_tree_log_count() / REFERENCE_TREE_LOG_COUNT).powf(LOG_COUNT_EXPONENT).clamp(1.0, MAX_SIZE_FACTOR)
+    }
+
+    /// Returns the share of the cost that a voluntary move must save.
+    fn get_min_relative_gain(&self) -> f64 {
+        let log_ratio = self.estimate_tree_log_count() / REFERENCE_TREE_LOG_COUNT;
+        (MIN_RELATIVE_GAIN * log_ratio).clamp(MIN_RELATIVE_GAIN, LARGE_TREE_RELATIVE_GAIN)
     }
 
     /// Returns the useful moves in tree `index`, the best first, each with what it saves beyond the required gain.

@@ -69,6 +69,8 @@ impl Forest {
     }
 
     /// Moves the trees whose path is stalled to other neighbours, the most useful move first, while any is useful.
+    ///
+    /// See [`MAX_BULK_MOVE_LOG_COUNT`] for a stall that a queue causes.
     pub(super) fn leave_stalled_parents(&mut self, now: Instant) {
         let outage_s = (0..self.trees.len()).map(|index| self.estimate_path_outage_s(index)).fold(0.0, f64::max);
         self.outage_backlog = (self.get_outage_backlog_s(now).max(OUTAGE_BACKLOG_FACTOR * outage_s), now);
@@ -78,6 +80,7 @@ impl Forest {
                 tree.parent.is_some_and(|parent| {
                     let is_silent = self.neighbors[&parent].silent_since.is_some();
                     self.get_stall_s(index, parent) > 0.0
+                        && (self.has_outage(index, parent) || self.estimate_tree_log_count() <= MAX_BULK_MOVE_LOG_COUNT)
                         && (is_silent || now >= tree.hold_until && self.may_move(now, index))
                 })
             };

@@ -152,6 +152,9 @@ pub const MIN_RELATIVE_GAIN: f64 = 0.18;
 pub const REFERENCE_TREE_LOG_COUNT: f64 = 19.0;
 pub const LOG_COUNT_EXPONENT: f64 = 0.77;
 pub const MAX_SIZE_FACTOR: f64 = 2.5;
+/// For a voluntary move the share is instead proportional to the logs, up to this. With less, the queue that one move causes makes
+/// further moves look useful.
+pub const LARGE_TREE_RELATIVE_GAIN: f64 = 0.575;
 /// No move raises a link or modem above this share of its usable rate, unless the present one is fuller.
 pub const MAX_MOVE_UTILIZATION: f64 = 1.4;
 /// On a radio, the estimates are older and a move costs more.
@@ -247,6 +250,8 @@ pub const SILENCE_STALL_FACTOR: f64 = 4.0;
 pub const QUEUE_STALL_FACTOR: f64 = 0.6;
 /// That factor falls to 0 as the share of all servers that are delayed rises to this.
 pub const MAX_QUEUE_STALL_DELAYED_SHARE: f64 = 0.25;
+/// Trees with more logs leave a queue only by voluntary moves, one at a time. Together, their records would overload the new path.
+pub const MAX_BULK_MOVE_LOG_COUNT: f64 = 32.0;
 /// The stall of level 1. Each further level doubles it.
 pub const FIRST_STALL_S: f64 = 25.0;
 /// A level is entered at the first of these shares of its stall, and left below the second.

@@ -1,5 +1,6 @@
 mod absence;
 mod deaths;
+mod moves;
 mod network;
 mod outages;
 
