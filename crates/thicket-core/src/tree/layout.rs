@@ -21,7 +21,11 @@ pub fn plan_layout(federation: &Federation, links_by_server: &[Vec<LinkConfig>])
     let traffic = estimate_traffic_shares(federation, links_by_server.len());
     let candidates = list_root_candidates(links_by_server, &traffic);
     let roots = choose_roots(&candidates, &traffic, federation.tree_count);
-    let origin_trees = assign_origins(&roots, &traffic).into_iter().map(|tree| tree as u8).collect();
+    let is_dedicated = |link: &&LinkConfig| link.modem.is_none() && link.turnaround.is_none();
+    let multihomed = links_by_server.iter().filter(|links| links.iter().filter(is_dedicated).count() > 1);
+    let is_mostly_dedicated = 2 * multihomed.count() > links_by_server.len();
+    let max_ratio = if is_mostly_dedicated { MAX_DEDICATED_TREE_TRAFFIC_RATIO } else { MAX_TREE_TRAFFIC_RATIO };
+    let origin_trees = assign_origins(&roots, &traffic, max_ratio).into_iter().map(|tree| tree as u8).collect();
     (!roots.is_empty()).then(|| Layout { roots: roots.iter().map(|root| root.server as u16).collect(), origin_trees })
 }
 
@@ -100,8 +104,8 @@ fn choose_roots<'a>(candidates: &'a [Candidate], traffic: &[f64], tree_count: us
     roots
 }
 
-/// Gives each origin its cheapest tree. Trees above [`MAX_TREE_TRAFFIC_RATIO`] get a surcharge until they no longer are.
-fn assign_origins(roots: &[&Candidate], traffic: &[f64]) -> Vec<usize> {
+/// Gives each origin its cheapest tree. Trees above `max_ratio` times the mean traffic get a surcharge until they no longer are.
+fn assign_origins(roots: &[&Candidate], traffic: &[f64], max_ratio: f64) -> Vec<usize> {
     let (mut surcharges_s, mut trees) = (vec![0.0; roots.len()], Vec::new());
     for _ in 0..ASSIGNMENT_ROUND_COUNT {
         let find_cheapest_tree = |origin: usize| {
@@ -116,7 +120,7 @@ fn assign_origins(roots: &[&Candidate], traffic: &[f64]) -> Vec<usize> {
         let mut shares = vec![0.0; roots.len()];
         trees.iter().zip(traffic).for_each(|(&tree, share)| shares[tree] += share);
         for (surcharge_s, share) in surcharges_s.iter_mut().zip(shares) {
-            if share * roots.len() as f64 > MAX_TREE_TRAFFIC_RATIO {
+            if share * roots.len() as f64 > max_ratio {
                 *surcharge_s += SURCHARGE_STEP_S;
             }
         }
@@ -134,6 +138,14 @@ mod tests {
 
     /// Each region is a star of slow links, and the regions' first servers form a ring of fast ones.
     fn plan_regions(region_count: usize, tree_count: usize) -> Option<Layout> {
+        plan_regions_with_parallel_links(region_count, tree_count, 1)
+    }
+
+    fn plan_regions_with_parallel_links(
+        region_count: usize,
+        tree_count: usize,
+        parallel_count: usize,
+    ) -> Option<Layout> {
         let server_count = region_count * REGION_SIZE;
         let members = (0..server_count as u16).map(ServerId).collect();
         let federation = Arc::new(Federation::new(vec![members], tree_count, 1).unwrap());
@@ -144,7 +156,8 @@ mod tests {
             let (peer, bps) =
                 if offset == 0 { ((server + REGION_SIZE) % server_count, 2000.0) } else { (server - offset, 300.0) };
             for (left, right) in [(server, peer), (peer, server)] {
-                links_by_server[left].push(LinkConfig { peer: ServerId(right as u16), bps, ..template.clone() });
+                let link = LinkConfig { peer: ServerId(right as u16), bps, modem: None, ..template.clone() };
+                links_by_server[left].extend(vec![link; parallel_count]);
             }
         }
         plan_layout(&federation, &links_by_server)
@@ -165,6 +178,15 @@ mod tests {
             let origin_count = layout.origin_trees.iter().filter(|&&other| other == tree).count();
             assert!(origin_count <= 10, "tree {tree} has {origin_count} of 60 origins");
         }
+    }
+
+    #[test]
+    fn trees_are_more_even_where_servers_have_several_dedicated_links() {
+        let [single, parallel] = [1, 2].map(|parallel_count| {
+            let trees = plan_regions_with_parallel_links(10, 6, parallel_count).unwrap().origin_trees;
+            (0..6).map(|tree| trees.iter().filter(|&&other| other == tree).count()).min().unwrap()
+        });
+        assert!(single < 14 && parallel >= 14, "the smallest trees have {single} and {parallel} of 100 origins");
     }
 
     #[test]

@@ -286,6 +286,8 @@ pub const SERVERS_PER_ROOT_CANDIDATE: usize = 5;
 /// How much a root's mean delay to the receivers counts beside its delay from an origin.
 pub const RECEIVER_DELAY_SHARE: f64 = 0.7;
 /// A tree should carry at most this multiple of the mean traffic, since a thin link can only take whole trees.
+pub const MAX_DEDICATED_TREE_TRAFFIC_RATIO: f64 = 1.05;
+/// The same unless most servers have several dedicated links. One modem receives all trees anyway, so a near root matters more.
 pub const MAX_TREE_TRAFFIC_RATIO: f64 = 1.25;
 /// In each round of the assignment, a tree above that ratio becomes this much more expensive.
 pub const SURCHARGE_STEP_S: f64 = 0.02;
