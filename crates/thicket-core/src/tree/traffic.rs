@@ -50,7 +50,12 @@ pub struct TrafficEstimate {
 impl TrafficEstimate {
     pub fn new(config: &Config) -> Self {
         let (federation, has_radio) = (&config.federation, config.links.iter().any(|link| link.turnaround.is_some()));
-        let messages_per_s = PRIOR_MESSAGES_PER_S * if has_radio { RADIO_PRIOR_SHARE } else { 1.0 };
+        let has_modem = config.links.iter().any(|link| link.modem.is_some());
+        let messages_per_s = match (has_radio, has_modem) {
+            (true, _) => PRIOR_MESSAGES_PER_S * RADIO_PRIOR_SHARE,
+            (false, true) => PRIOR_MESSAGES_PER_S,
+            (false, false) => DEDICATED_PRIOR_MESSAGES_PER_S,
+        };
         let weights = federation.get_rooms().iter().map(|members| (members.len() as f64).powf(PRIOR_SIZE_EXPONENT));
         let total_bps = federation.get_founder_count() as f64 * messages_per_s * MESSAGE_BITS;
         let bps_per_weight = total_bps / weights.clone().sum::<f64>().max(1.0);

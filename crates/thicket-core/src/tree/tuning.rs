@@ -56,6 +56,8 @@ pub const MEMBER_SHARE_WEIGHT: f64 = 0.9;
 pub const PRIOR_MESSAGES_PER_S: f64 = 0.022;
 /// A federation on half-duplex radios can carry only this share of that rate.
 pub const RADIO_PRIOR_SHARE: f64 = 0.3;
+/// A node with only dedicated links assumes about their capacity, so that its trees spread out while moves are still cheap.
+pub const DEDICATED_PRIOR_MESSAGES_PER_S: f64 = 0.035;
 /// A room's assumed traffic grows with this power of its member count.
 pub const PRIOR_SIZE_EXPONENT: f64 = 1.5;
 /// The share of a room's traffic that is assumed to be urgent, where some servers follow only that part.

@@ -57,7 +57,7 @@ fn subtree_turns_around_through_spare_link_of_descendant() {
 
 #[test]
 fn thin_link_takes_only_the_trees_that_it_can_carry_until_fade_timeout() {
-    let mut network = build_network(100, 3, 200.0, 30.0);
+    let mut network = build_network(63, 3, 200.0, 30.0);
     network.forests.iter_mut().for_each(|forest| forest.set_server_count(5));
     network.advance_time(10.0);
     network.set_link_cut(FADING_LINK, true);
