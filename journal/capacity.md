@@ -126,3 +126,47 @@ The scenario fills a cut to as much as 88% at 200 bits a message. A full link sp
 also received 31% more copies than distinct messages, since its inner links were full too. Fewer header bits were estimated at 3% in all, and not built.
 
 On `radio`, seeds 21 to 26, the kept row took the p99 from 404 to 335 s. It was 380 s without the order of requests, and 367 s without the dropping. Two traced seeds were left with gateways whose radios stay overloaded.
+
+## What perfect trees would carry
+
+The bound of 14 counts each cut alone. But a node takes all rooms of a tree from one parent, which must fetch those that it does not follow. A scratch program took the simulator's trees at 11 messages/s and the true
+rate of each room on each tree, and annealed the parents for a convex cost of all links, at 190 bits a message. Annealing proves no bound.
+
+| Seed | 21 | 22 | 23 | 24 | 301 | 302 | 303 |
+|---|---|---|---|---|---|---|---|
+| Load of the fullest cut | 0.84 | 0.85 | 0.84 | 0.88 | 0.85 | 0.85 | 0.82 |
+| Fullest link of the simulator's trees at one moment | 1.57 | 1.37 | 1.22 | 1.31 | 1.45 | 1.17 | 1.18 |
+| After single moves with exact costs | 1.09 | 1.14 | 1.06 | 1.11 | 1.19 | 1.10 | 1.07 |
+| After annealing | 1.07 | 1.14 | 1.04 | 1.10 | 1.19 | 1.09 | 1.05 |
+
+So the best fixed trees that we found load some link 25 to 40% more than the fullest cut, and 11 messages/s holds only because trees keep moving. On a shorter run of seed 301, annealing left 105 links above 95% with 16 trees, 82 with 32
+and 57 with 128. With 32 trees that each carry a quarter of the large rooms, it left 43. Reaching 13 probably needs such routing by room, which an origin's single order across rooms prevents.
+
+## Even trees and a higher guess
+
+That program also showed trees with 0.13 to 1.60 messages/s, against a mean of 0.69. The layout limited a tree to 1.25 times the mean, so two remote roots got almost no origins. And the trees formed for a guess
+of 6.6 messages/s, so hundreds of moves followed when the links were already full. An hour at 11 messages/s, with the adaptive header coder, on seeds 21 to 26 and 301 to 303, all used for tuning:
+
+| Variant | Mean p99 | Mean worst server | Seeds within 120/300 |
+|---|---|---|---|
+| Before | 106 | 535 | 3 of 9 |
+| A limit of 1.05 times the mean | 105 | 432 | 5 |
+| That, and a guess of 10.5 messages/s (kept) | 102 | 311 | 5 |
+
+Nothing was refused. With 25 minutes of traffic on seeds 21 to 26, the three rows give `peak` a p99 of 35.9, 35.6 and 36.3 s; the last two also counted 28 header bits, and left queues one tree at a time.
+The worst window of `relay-death` went from 152 to 143 s. The worst server of `headquarters` has 86 to 173 s on five seeds and 225 s on the sixth, against 73 to 155 s on seven earlier runs.
+
+Both changes apply only to dedicated links. Elsewhere, the two together took `uplink` from 28 to 37 s and `any-to-any` from 31 to 36 s, and the limit alone took `radio` from 286 to 340 s.
+
+These gained nothing beside the limit of 1.05, which had 140/298. They are means of six seeds with 25 minutes of traffic, before the adaptive coder:
+
+| Change | Result |
+|---|---|
+| A price inherits 70% of the parent's instead of 10% | 145/326 |
+| The traffic added above a parent is computed from the subtree's rooms | 145/396 |
+| Both at full weight, with the upstream price x 0.6 | 194/490 |
+| A tree's own rate is learned five times as fast | 150/341 |
+| The layout expects more traffic from well-connected servers | 150/438 |
+| Trees leave a queue one at a time. It also doubled the live delay in a test of catch-up | 151/335 |
+
+Counting 28 header bits instead of 38, as the adaptive coder needs, gave 111/283 against 112/308, and failed that same test.

@@ -100,3 +100,35 @@ moved away again. One such link carried 103 useful messages and 233 needless one
 | 45%, and the upstream price x 0.7 | | 162, 226, 156 |
 
 Both figures now grow with the logs of a tree, to 45% and 0.875. With 300 servers they are unchanged.
+
+## Cascades of moves
+
+Over an hour, seed 302 still had a worst server of 2,131 s. The upstream price was the suspect. A log of each move and record showed ten camps behind links of 100 to 150 bps, which made hundreds of moves in ten minutes. The records of each move
+built the queue that justified the next. There were four causes:
+
+- **The cold start had not ended.** A log cost 48 bits for its name and about 30 for its header. A `Name` now stands for an empty header too.
+- **A move fetched history.** Behind two relays, the first requested every skipped message again for the second. One link carried 50 needless messages beside 11 useful ones. Relays forward `Skipped` again; at 11 messages/s that now measured 141/308 against 140/298.
+- **Trees left a queue together,** and all chose the same idle 100 bps link.
+- **The guess was low.** One camp received 230 bps against a guess of 90; see [capacity.md](capacity.md#even-trees-and-a-higher-guess).
+
+The worst server's p99 over an hour, before the adaptive header coder. Seeds 301 to 303 were used for tuning here.
+
+| Variant | Seeds 31 to 34 | Seeds 301 to 303 | Mean p99 |
+|---|---|---|---|
+| 0d93f33 | 195, 250, 241, 219 | 126, 2,131, 186 | 40.3 |
+| Headers in names, forwarded `Skipped`, even trees and the higher guess | 166, 176, 77, 271 | 85, 299, 102 | 39.6 |
+| That, trees leave a queue one at a time, and a node moves once in 55 s | 142, 187, 107, 202 | 90, 331, 102 | 40.0 |
+| The same, but a move must save 58% instead of waiting (kept) | 116, 145, 141, 96 | 80, 90, 98 | 40.8 |
+
+Runs with 800 s of traffic rank these badly, since a cascade can start at any time. Their means over six seeds:
+
+| Variant | Worst server |
+|---|---|
+| Headers in names and forwarded `Skipped` | 196 |
+| That, and only the child sends names after a digest mismatch | 243 |
+| The first row, the higher guess, and one tree at a time. Each later row changes this one | 159 |
+| A move must save 58% | 152 |
+| One move in 25 s; in 55 s | 145; 184 |
+| No move fills a link above 90% | 170 |
+| The upstream price x 1.5 instead of 0.875 | 230 |
+| A link counts as full at 58% | 259 |

@@ -114,5 +114,5 @@ hour, and a daemon would exceed 32 MB.
 
 ## Two untraced outliers at c901d35
 
-With 1,000 servers, the worst server has a p99 of 126, 2,131 and 186 s on seeds 301 to 303. The price of the load above a parent (3cdee8a) was not measured
-at its final value, and is the first suspect. On `rejoin` seed 301, the bystanders' worst window is 750 s, against 60 s at 574a35f. Seeds 302 and 303 have 81 and 64 s.
+With 1,000 servers, the worst server has a p99 of 126, 2,131 and 186 s on seeds 301 to 303. [The causes](layout.md#cascades-of-moves)
+were found later. On `rejoin` seed 301, the bystanders' worst window is 750 s, against 60 s at 574a35f. Seeds 302 and 303 have 81 and 64 s.
