@@ -154,7 +154,8 @@ of 6.6 messages/s, so hundreds of moves followed when the links were already ful
 | That, and a guess of 10.5 messages/s (kept) | 102 | 311 | 5 |
 
 Nothing was refused. With 25 minutes of traffic on seeds 21 to 26, the three rows give `peak` a p99 of 35.9, 35.6 and 36.3 s; the last two also counted 28 header bits, and left queues one tree at a time.
-The worst window of `relay-death` went from 152 to 143 s. The worst server of `headquarters` has 86 to 173 s on five seeds and 225 s on the sixth, against 73 to 155 s on seven earlier runs.
+The worst window of `relay-death` went from 152 to 143 s. The worst server of `headquarters` rose from 117 to 142 s on five seeds; of ten seeds, one has 225 s (171 s before) and the others at most 173 s.
+On four seeds of `long-fades`, 165/502 became 162/619.
 
 Both changes apply only to dedicated links. Elsewhere, the two together took `uplink` from 28 to 37 s and `any-to-any` from 31 to 36 s, and the limit alone took `radio` from 286 to 340 s.
 

@@ -120,6 +120,8 @@ The worst server's p99 over an hour, before the adaptive header coder. Seeds 301
 | That, trees leave a queue one at a time, and a node moves once in 55 s | 142, 187, 107, 202 | 90, 331, 102 | 40.0 |
 | The same, but a move must save 58% instead of waiting (kept) | 116, 145, 141, 96 | 80, 90, 98 | 40.8 |
 
+With that coder, and 28 header bits in the estimate, the last row has 89 to 139 s, and 130 to 249 s without the higher guess.
+
 Runs with 800 s of traffic rank these badly, since a cascade can start at any time. Their means over six seeds:
 
 | Variant | Worst server |
