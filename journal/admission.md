@@ -214,8 +214,23 @@ is 2.7 s of the slowest 1%'s 45.6 s on peak, which bounds what any order of the 
 
 | Symptom | Cause | Change |
 |---|---|---|
-| 479 refusals on `relay-death` seed 7 | After a root's death, the rate at tree 0's root fell to a sixth for 20 s and then doubled, with too small a change of its connected share | That share counts half while a tree has no majority, which gives 0. Seed 5 still refuses about 550, and was not traced |
+| 479 refusals on `relay-death` seed 7 | After a root's death, the rate at tree 0's root fell to a sixth for 20 s and then doubled, with too small a change of its connected share | That share counts half while a tree has no majority, which gives 0. Seed 5 had [another cause](#refusals-after-faults) |
 | One refusal on `flapping-links` seed 22 | A room of two servers, one of them late, refused its third message in 101 s | A small room's own price spares 8 messages in 10 minutes, which gives 0 |
 | A quiet user beside a flood was refused in 2 of 24 runs of the fairness test's scenario | After a rise of the price, the replayed sends of the flood filled the limit of all users | They no longer accumulate for the others |
 
 `radio-overload` seed 32 had a p99 of 236 s again after the changes to repair, so the threshold of 0.3% stays, and is still fragile.
+
+## Refusals after faults
+
+We logged the price and the delays behind each refusal, and each message at the root of tree 0.
+
+| Symptom | Cause | Change | Result |
+|---|---|---|---|
+| `relay-death` refused 30 to 509 sends on seeds 4, 5, 7, 8, 10, 301 and 302 | On the two that we traced, half of a regional room was left behind 100 or 200 bps. On seed 5 that room had 37 bps of those camps' 300 to 400, so its price drained nothing | A room is spared if it has under a quarter of the traffic of its delayed members' larger rooms | 0 on all seven |
+| `chaos` refused 456 to 1,199 on four of seeds 301 to 310 | False surges. A silent link stays in the trees for 150 s, so after a short partition nobody rejoined | Late messages start no overload, nor does a root whose subtree has no majority | 0 on seeds 301 to 310, and on 1 to 10 but 9 |
+| `chaos` seed 9 then refused 367 | The root had made no update for minutes, as in a pause of its process | That counts as a rejoin | 0, on a later commit |
+
+Age had failed before because clocks differ. It is now relative to the least age of the same origin. In a replay of the logs, a margin of 75 s left 89 to 100% of the rate at the onset of six real overloads. It removed
+over 40% at the start of nine of eleven false ones. With the first two changes, `overload` and `nets-overload` are identical on seeds 21 to 24, and `radio-overload` differs on one, with 293 against 290 s.
+
+A room created at run time is not spared, since only its members know its traffic and its servers.

@@ -75,3 +75,17 @@ Random loss makes long silences on idle links, and reacting to them raised an id
 `long-fades` with 60 servers, seed 21, ran once on real processes in real time at 2759ad3. Its p99 was 289 s and its worst server's 1,415 s, with nothing refused and no violation. On 24 seeds of the simulator they were 186 to 267 s and 319 to 688 s, so
 it lay outside their spread. Of the 858 deliveries over 700 s, 848 were of one origin that sent a tenth of all messages, in the first 20 minutes; later windows had a p99 of 160 to 299 s. Its messages were held behind ones that
 arrived 400 to 1,600 s late. We did not find the hop at fault. The same run showed that [spreading](spreading.md#an-origin-near-the-threshold) flapped.
+
+## What releases the slowest deliveries
+
+For each delivery of the slowest 1%, we followed the answer that released it back to its origin, and took its slowest hop. Seed 2, with sends until 1,700 or 1,900 s:
+
+| Preset | The message itself | An earlier message | A filtered range that had crossed that hop before |
+|---|---|---|---|
+| `long-fades` | 33% | 19% | 38% |
+| `relay-death`, bystanders' worst window | 28% | 8% | 57% |
+| `flapping-links` | 53% | 29% | 7% |
+| `radio` | 70% | 17% | 4% |
+
+On the last two, a few thin links or full radios are overloaded. On the first two, a `Graft` adds a server, which voids the new ancestors' coverage, so its request climbs toward the origin and back, over links that fade. Two changes
+together would avoid most of that, and were not built: coverage need not include the rooms that the origin is not in, and a filtered range could state that it has no message with recipients.

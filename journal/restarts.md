@@ -118,6 +118,12 @@ On `relay-death`, as means of the bystanders' worst window and p99:
 | The wait for a `DigestReply` | 1 to 9 | 118 s | 118 s | Kept. It is meant for 1,000 servers, which we did not run |
 | `Flush` | 1 to 10 | 114 s, 51.4 s | 107 s, 52.5 s | Kept. It is meant for voluntary moves near capacity, which we did not run |
 
+## The repeated header
+
+A send before the first `Ready` still gets a header that is not final, and a later lineage record repeats it. That record has no send time, so it was never recent: on a full link it was catch-up, and held all
+later messages of its origin for up to 3 minutes. It released over half of the slowest deliveries that we traced on seed 6. It is now live. On `blackout` seeds 1 to 6 without hints, that alone took the p99 from
+83 to 81 s, and the worst server from 374 to 277 s. In the remaining tail, 62 to 92% of the deliveries wait for their own message.
+
 ## The size of the core
 
 The aim was a core that is 2,000 lines smaller. The 15 commits that delete and restructure removed 818 lines of `thicket-core` on balance, or 824 without tests.
