@@ -201,8 +201,9 @@ impl RoomChecker {
                 // If all of its servers lose their disks and keys, the room itself is destroyed.
                 let mut copies = list_servers(simulator).filter_map(|holder| find_room(simulator, holder, text.room));
                 let is_room_destroyed = self.has_new_keys && copies.all(|room| room.get_description().is_none());
-                let is_withheld =
-                    !gap_origins.is_empty() && has_unprovable_removal(simulator, id.log.origin, server, text.room);
+                let has_room_gap =
+                    gap_origins.iter().any(|&origin| self.entered_servers.contains(&(text.room, origin)));
+                let is_withheld = has_room_gap && follows_unprovable_removal(simulator, id.log.origin, server, text);
                 if is_member && !is_room_destroyed && !is_withheld || !may_lose_keys {
                     let rooms = [server, id.log.origin].map(|holder| find_room(simulator, holder, text.room));
                     return Err(format!(
@@ -317,15 +318,15 @@ impl RoomChecker {
     }
 }
 
-/// Returns whether `origin` knows of the removal of a user of `server` from the signed room `id`, and has lost the invitation
-/// that would make `server` accept it. That server then withholds the origin's later messages, which the user must not read.
-fn has_unprovable_removal(simulator: &Simulator, origin: ServerId, server: ServerId, id: RoomId) -> bool {
-    let [Some(origin_room), Some(room)] = [origin, server].map(|holder| find_room(simulator, holder, id)) else {
+/// Returns whether `origin` sent `text` after the removal of a user of `server` from a signed room, and has lost the invitation
+/// that would make `server` accept that removal. That server then withholds `text`, which the user must not read.
+fn follows_unprovable_removal(simulator: &Simulator, origin: ServerId, server: ServerId, text: &SentText) -> bool {
+    let [Some(origin_room), Some(room)] = [origin, server].map(|holder| find_room(simulator, holder, text.room)) else {
         return false;
     };
-    let mut users = origin_room.list_members().into_iter().map(|member| member.user);
+    let mut users = text.former_users.iter().map(|(user, _)| user);
     room.is_signed()
         && !origin_room.has_server(origin)
         && !room.has_server(origin)
-        && users.any(|user| user.server == server && origin_room.is_removed(&user) && !room.is_removed(&user))
+        && users.any(|user| user.server == server && origin_room.is_removed(user) && !room.is_removed(user))
 }
