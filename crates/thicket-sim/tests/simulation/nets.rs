@@ -152,6 +152,9 @@ fn urgent_message_overtakes_long_one() {
     // One repair can make both decodable at the same time, so the order is compared.
     let first_origins = Vec::from_iter((3..8).map(|node| events.find_shown_id(node).unwrap().log.origin.0));
     assert_eq!(first_origins, [1; 5]);
+    // The urgent message does not wait for the end of the long one.
+    let get_shown_time_s = |node, body: &str| events.find_shown_time_s(node, body).unwrap();
+    assert!((3..8).any(|node| get_shown_time_s(node, "evacuate") + 10.0 < get_shown_time_s(node, &"x".repeat(8000))));
 }
 
 #[test]
