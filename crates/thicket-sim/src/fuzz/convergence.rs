@@ -53,7 +53,8 @@ fn finish_run(mut simulator: Simulator) -> Result<CheckResult, FuzzFailure> {
 fn run_until_complete(simulator: &mut Simulator) -> Result<bool, SimulationError> {
     let scenario = simulator.get_scenario();
     let fault_times_us = scenario.faults.iter().map(|fault| fault.get_end_us().unwrap_or(fault.get_start_us()));
-    let mut last_progress_us = fault_times_us.fold(scenario.get_duration_us(), u64::max);
+    // The room changes have their own progress timeout, and may have taken longer than `PROGRESS_TIMEOUT_US` in total.
+    let mut last_progress_us = fault_times_us.fold(scenario.get_duration_us().max(simulator.get_time_us()), u64::max);
     let mut shown_count = 0;
     while !simulator.is_complete() {
         let now_us = simulator.get_time_us();

@@ -171,3 +171,15 @@ fn federation_that_exhausts_all_allowances_delivers_within_day() {
     assert_at_most(result.latency.all.max, DAY_S - START_S);
     assert!(result.latency.all.max > Some(3600.0), "no allowance ran out: {:?}", result.latency.all);
 }
+
+#[test]
+fn convergence_check_accepts_delivery_that_still_progresses_after_two_days() {
+    let mut scenario = build_metered_star(1);
+    scenario.links[0].budget = Some(Budget { bytes: 40_000, window_s: DAY_S });
+    scenario.drain_s = 10.0 * DAY_S;
+    add_reports(&mut scenario, START_S, 120_000);
+    let mut simulator = start_simulator(&scenario);
+    run_until_second(&mut simulator, 2.1 * DAY_S);
+    assert!(!simulator.is_complete());
+    assert_convergence(simulator);
+}
