@@ -26,6 +26,8 @@ struct SentText {
     reachable_users: Vec<UserId>,
     /// The users who had left or were removed, each with the revision of that state.
     former_users: Vec<(UserId, u32)>,
+    /// The users whose removal the origin had known, and had ended with an invitation.
+    reinvited_users: Vec<UserId>,
 }
 
 struct SentExit {
@@ -46,6 +48,8 @@ pub(super) struct RoomChecker {
     entered_servers: BTreeSet<(RoomId, ServerId)>,
     exited_servers: BTreeSet<(RoomId, ServerId)>,
     exited_users: BTreeSet<(RoomId, UserId)>,
+    /// The removed users whom each server has invited again.
+    reinvited_users: BTreeMap<(RoomId, ServerId), Vec<UserId>>,
     /// The records that name an administrator at each server.
     promotions: BTreeMap<(RoomId, ServerId), Vec<MessageId>>,
 }
@@ -96,7 +100,12 @@ impl RoomChecker {
     pub fn record_change(&mut self, room: &Room, author: UserId, change: Change, record: Option<MessageId>) {
         let author = if room.is_private() { author } else { UserId { name: Arc::default(), ..author } };
         let exited_user = match change {
-            Change::Invite(user) => return self.record_entry(room.get_id(), &user),
+            Change::Invite(user) => {
+                if room.is_private() && room.is_removed(&user) {
+                    self.reinvited_users.entry((room.get_id(), author.server)).or_default().push(user.clone());
+                }
+                return self.record_entry(room.get_id(), &user);
+            }
             // In a private room a join cannot undo an exit, even one that the author's server has not heard of.
             Change::Join if !room.is_private() => return self.record_entry(room.get_id(), &author),
             Change::SetRole { user, role: Role::Administrator, is_granted: true } if record.is_some() => {
@@ -141,6 +150,7 @@ impl RoomChecker {
             needs_authority,
             servers: room.list_servers(),
             former_users,
+            reinvited_users: self.reinvited_users.get(&(room.get_id(), id.log.origin)).cloned().unwrap_or_default(),
         };
         self.texts.insert(id, text);
     }
@@ -319,14 +329,17 @@ impl RoomChecker {
 }
 
 /// Returns whether `origin` sent `text` after the removal of a user of `server` from a signed room, and has lost the invitation
-/// that would make `server` accept that removal. That server then withholds `text`, which the user must not read.
+/// that would make `server` accept that removal. That server then withholds `text`, which the user must not read. It cannot
+/// accept a later invitation of that user by `origin` either.
 fn follows_unprovable_removal(simulator: &Simulator, origin: ServerId, server: ServerId, text: &SentText) -> bool {
     let [Some(origin_room), Some(room)] = [origin, server].map(|holder| find_room(simulator, holder, text.room)) else {
         return false;
     };
-    let mut users = text.former_users.iter().map(|(user, _)| user);
+    let removed_users = text.former_users.iter().map(|(user, _)| user).filter(|user| origin_room.is_removed(user));
+    // The origin's own join can survive without the invitation, which has the description.
+    let has_lost_invitation = !origin_room.has_server(origin) || origin_room.get_description().is_none();
     room.is_signed()
-        && !origin_room.has_server(origin)
+        && has_lost_invitation
         && !room.has_server(origin)
-        && users.any(|user| user.server == server && origin_room.is_removed(user) && !room.is_removed(user))
+        && removed_users.chain(&text.reinvited_users).any(|user| user.server == server && !room.is_removed(user))
 }
