@@ -10,6 +10,8 @@ pub const MAX_FRAME_BITS: f64 = 1968.0;
 pub const BASE_SLOT_BITS: f64 = 550.0;
 /// The usual length of the tag and the header of a frame.
 pub const TYPICAL_HEADER_BYTES: usize = 22;
+/// What a relay adds to that header. On a slow net it fills a slot without demand.
+pub const RELAYED_PLAN_SYMBOLS: usize = 6;
 /// The least time that stays free at each end of a slot.
 pub const MIN_GUARD_S: f64 = 0.05;
 /// The next frame is offered at most this long before the previous one ends, so that the modem stays keyed.

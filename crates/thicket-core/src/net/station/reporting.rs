@@ -34,14 +34,15 @@ impl NetStation {
         demands.fold((0, 0), |sum, demand| (sum.0 + demand.0, sum.1 + demand.1))
     }
 
-    pub(super) fn build_report(&self, now: Instant, source: &dyn StreamSource, sent_count: usize) -> Report {
+    pub fn build_report(&self, now: Instant, source: &dyn StreamSource, sent_count: usize) -> Report {
         let (medium, cycle_s) = (&self.medium, self.election.get_cycle_s());
         let (live_count, catch_up_count) = self.estimate_demand(now, source, SLOT_HORIZON_CYCLES * cycle_s);
         let catch_up_count = catch_up_count.min(medium.estimate_symbol_count(MAX_CATCH_UP_S));
         let is_active = live_count + catch_up_count > 0 || self.children.has_new_replies();
-        let reply_count = 2 * self.children.list_children().count() * usize::from(is_active);
+        let plan_count = RELAYED_PLAN_SYMBOLS * usize::from(self.neighbors.has_followers(now, medium));
+        let header_count = (2 * self.children.list_children().count() + plan_count) * usize::from(is_active);
         let symbol_count =
-            (live_count + catch_up_count + reply_count + self.count_grant_symbols()).saturating_sub(sent_count);
+            (live_count + catch_up_count + header_count + self.count_grant_symbols()).saturating_sub(sent_count);
         Report {
             is_orphan: self.election.is_orphan(now, medium),
             source: self.election.get_relay(),

@@ -2,6 +2,7 @@
 
 use proptest::prelude::*;
 
+use super::channel::ByteSource;
 use super::*;
 use crate::net::election::Election;
 use crate::net::grants::Grants;
@@ -170,4 +171,18 @@ fn session_ends_if_parent_accepts_it_again_at_another_position() {
         session.handle_replies(1, &NetFrame { replies, ..build_frame(0, 0, 0) }, (now, now), &mut Vec::new())
     };
     assert_eq!([500, 500, 501].map(handle_acceptance), [true, true, false]);
+}
+
+#[test]
+fn relay_with_one_symbol_asks_for_longer_slot_on_slow_net() {
+    let (config, now) = (build_config(1, &NetConfig { bps: 100.0, ..build_net_config() }), Instant::default());
+    let mut station = NetStation::new(now, &config, NetId(0));
+    station.parent = Some(ParentSession::new(now, &station.medium, NetId(0), 0, 77));
+    let source = ByteSource { direction: Direction::Up, bytes: vec![0; 4] };
+    assert_eq!(station.build_report(now, &source, 0).demand_class, 0);
+
+    let follower_frame =
+        NetFrame { report: Some(Report { source: Some(1), ..Report::default() }), ..build_frame(3, 0, 0) };
+    station.neighbors.record_frame(now, &station.medium, start_term().1, &follower_frame);
+    assert_eq!(station.build_report(now, &source, 0).demand_class, 1);
 }

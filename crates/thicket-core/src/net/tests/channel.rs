@@ -15,7 +15,7 @@ const MAX_STEP_COUNT: usize = 200_000;
 
 /// Feeds one stream of a station with whole symbols.
 pub struct ByteSource {
-    direction: Direction,
+    pub direction: Direction,
     pub bytes: Vec<u8>,
 }
 
