@@ -206,6 +206,7 @@ The campaigns for those fixes also found lost deliveries, about one in 5,000 see
 | 24169259 | A requested long message looks like a live one, so the numbers before it counted as overtaken | Not after the live range has ended |
 | 24173733, 24185544 | A delayed request to join made the parent accept a child again at a later position, and the child lacked the symbols between for ever | The child starts a new session |
 | 24243159 | A relay's header filled its slot, and its last message was too short to raise its demand | The demand counts that header |
+| 43012392, 43020368 | With 4 s of latency, a relayed plan arrived after the hidden station's slot, in every cycle of a busy net | That slot waits for the plan |
 | 24029375 | A station advertised a parent that could not hear it, so its children never sought the working path | It withdraws the path, and tries failed parents in turn |
 | 24023676, 24034959 | A small budget's bucket held one symbol more than a header | It holds a whole frame |
 | 23012571, 24079915 | Starvation: the reserve of each repair filled frames of five symbols, and a relay got one frame a cycle | The reserve is at most half a frame, and slots get what the burst leaves |

@@ -119,6 +119,10 @@ impl Neighbors {
         self.list_relayed(now, medium).next().is_some()
     }
 
+    pub fn list_relayed_stations(&self, now: Instant, medium: &Medium) -> impl Iterator<Item = usize> {
+        self.list_relayed(now, medium).map(|(station, ..)| station)
+    }
+
     fn list_relayed(&self, now: Instant, medium: &Medium) -> impl Iterator<Item = (usize, Demand, usize)> {
         let timeout_s = HEARTBEAT_TIMEOUT_COUNT * medium.get_heartbeat_interval_s();
         let demands = self.demands.iter().enumerate().filter_map(|(station, demand)| Some((station, (*demand)?)));

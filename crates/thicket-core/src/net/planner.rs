@@ -48,10 +48,14 @@ impl Planner {
             }
         }
         let burst_s = choose_burst_s(medium, demand);
-        let classes = choose_classes(medium, classes, burst_s);
+        let mut classes = choose_classes(medium, classes, burst_s);
         let is_idle = demand.live_symbols + demand.catch_up_symbols == 0
             && self.cycle_count > STARTUP_CYCLES
             && classes.iter().all(|&class| class == 0);
+        // Only a slot with a demand waits for a relayed plan, which would otherwise arrive after much of the slot.
+        if !is_idle && medium.get_transit_s() > medium.get_slot_s(0) / 2.0 {
+            neighbors.list_relayed_stations(now, medium).for_each(|station| classes[station] = classes[station].max(1));
+        }
         // All but the first of a chain of hidden stations get the plan in time only in some orders.
         if !is_idle && neighbors.has_relayed_stations(now, medium) && hidden_stations.count_ones() > 1 {
             (self.order, self.heard_stations) = (self.order.wrapping_add(1), Vec::new());

@@ -46,7 +46,10 @@ impl Schedule {
             vec![Turn { cycle_start_s: 0.0, start_s: 0.0, end_s, exclusive_end_s: end_s }; layout.classes.len()];
         let mut previous = coordinator;
         for station in list_slot_owners(layout.classes.len(), coordinator, layout.order, layout.hidden_stations) {
-            let start_s = end_s - if layout.overlaps >> station & 1 == 1 { overlap_s } else { 0.0 };
+            // The plan that the previous station relays has to arrive first.
+            let awaits_plan = layout.hidden_stations >> station & 1 == 1 && layout.classes[station] > 0;
+            let start_s = end_s + f64::from(awaits_plan) * medium.get_transit_s()
+                - if layout.overlaps >> station & 1 == 1 { overlap_s } else { 0.0 };
             end_s = start_s + medium.get_slot_s(layout.classes[station]);
             turns[previous].exclusive_end_s = start_s;
             turns[station] = Turn { cycle_start_s: 0.0, start_s, end_s, exclusive_end_s: end_s };

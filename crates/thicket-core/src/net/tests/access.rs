@@ -83,6 +83,20 @@ fn burst_without_data_holds_plan_and_replies_on_slow_net() {
 }
 
 #[test]
+fn slot_of_hidden_station_on_busy_net_starts_after_relayed_plan_has_arrived() {
+    let medium = Medium::new(&NetConfig { latency: Duration::from_secs(4), ..build_net_config() });
+    let (mut neighbors, now) = (Neighbors::new(0, STATION_COUNT), Instant::default());
+    for station in [1, 2] {
+        let report = Some(Report { relayed_demands: vec![(3, 0)], ..Report::default() });
+        neighbors.record_frame(now, &medium, start_term().1, &NetFrame { report, ..build_frame(station, 0, 0) });
+    }
+    let schedule = Planner::default().plan_cycle(now, &medium, &neighbors, 0.0, None, BurstDemand::default());
+    for relay in [1, 2] {
+        assert!(schedule.find_turn(relay, 0.0).end_s + 4.0 <= schedule.find_turn(3, 0.0).start_s, "relay={relay}");
+    }
+}
+
+#[test]
 fn key_request_is_ignored_by_stations_that_follow_same_term() {
     let (mut keys, term) = start_term();
     let other_term = keys.start_term([8; 16], 1, (0, 0));
