@@ -164,7 +164,7 @@ impl Forest {
             utilization: resources.iter().map(|resource| resource.compute_utilization(demand.bps)).fold(0.0, f64::max),
             cost: cost * (1.0 + loads.get_dispersal_penalty(&self.links, link)),
             price: resources.iter().map(get_price).sum::<f64>()
-                + backlog_cost / (price_factor * demand.bps.max(1.0))
+                + INHERITED_BACKLOG_SHARE * backlog_cost / (price_factor * demand.bps.max(1.0))
                 + marginal_share.max(MIN_INHERITED_PRICE_SHARE) * upstream_price,
         }
     }

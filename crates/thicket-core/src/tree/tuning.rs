@@ -119,7 +119,8 @@ pub const SERIALIZATION_FACTOR: f64 = 1.6;
 pub const ORIGIN_WEIGHT_FACTOR: f64 = 1.5;
 /// The price of added traffic above the parent is a stale, linear estimate. At full weight it causes oscillation.
 pub const UPSTREAM_PRICE_FACTOR: f64 = 0.35;
-/// The share of the catch-up delay that children see. It is small because they add no load for rooms that are fetched anyway.
+/// The share of the catch-up delay and of its price that children see. It is small because they add no load for rooms that are
+/// fetched anyway.
 pub const INHERITED_BACKLOG_SHARE: f64 = 0.3;
 /// A link that advertises at least this share of the rate of this node's modem is not the bottleneck.
 pub const MODEM_LIMITED_RATE_RATIO: f64 = 0.9 * MIN_RATE_SHARE;
@@ -136,7 +137,7 @@ pub const MIN_INHERITED_PRICE_SHARE: f64 = 0.1;
 /// The live delay that one second of catch-up is worth.
 pub const DELAY_PER_CATCH_UP_S: f64 = 0.1;
 /// A catch-up of this length is not worth a move.
-pub const IGNORED_CATCH_UP_S: f64 = 200.0;
+pub const IGNORED_CATCH_UP_S: f64 = 800.0;
 /// The same without a shared modem, during probation or in a minority. The contact may end soon, so every link is needed.
 pub const DELAY_PER_CONTACT_CATCH_UP_S: f64 = 0.3;
 pub const IGNORED_CONTACT_CATCH_UP_S: f64 = 10.0;

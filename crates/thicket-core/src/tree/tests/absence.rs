@@ -45,6 +45,22 @@ fn fetching_for_absent_child_is_suspended_during_overload() {
 }
 
 #[test]
+fn server_that_was_not_away_moves_to_slow_link_only_for_long_catch_up() {
+    for (owed_count, is_move_expected) in [(7000, false), (40_000, true)] {
+        let mut network = Network::new(4, &[(0, 1, 9600.0), (1, 2, 9600.0), (0, 3, 2000.0), (0, 3, 900.0)]);
+        for is_cut in [true, false] {
+            network.set_link_cut(CAMP_LINK, is_cut);
+            network.advance_time(600.0);
+        }
+        let initial_count = network.count_trees_on_link(3, CAMP_LINK);
+        (0..TREE_COUNT).for_each(|tree| network.forests[3].set_backlog(tree, owed_count / TREE_COUNT as u64));
+        network.advance_time(120.0);
+        let has_moved = network.count_trees_on_link(3, CAMP_LINK) > initial_count;
+        assert_eq!(has_moved, is_move_expected, "owed_count={owed_count}");
+    }
+}
+
+#[test]
 fn planned_root_takes_its_tree_back_only_after_probation() {
     let mut network = build_network_with_absent_camp(1200.0);
     network.set_link_cut(CAMP_LINK, false);
