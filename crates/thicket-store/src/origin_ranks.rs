@@ -13,7 +13,7 @@ use thicket_core::{
     Delivery, LogId, Message, MessageId, RANK_CLOCK_SHIFT, RANK_ORIGIN_SHIFT, RoomId, SendOrder, ServerId,
 };
 
-use crate::history::OrderKey;
+use crate::history::{OrderKey, raise_rank};
 use crate::rows::{decode_delivery, decode_log, encode_delivery};
 use crate::timeline::clamp_integer;
 
@@ -100,6 +100,7 @@ impl OriginRanks {
         Ok(rank)
     }
 
+    /// Returns whether a row of fetched history from the origin of `message`, possibly its own, has at least its rank.
     pub fn needs_send_order(&mut self, connection: &Connection, message: &Message, delivery: Delivery) -> Result<bool> {
         let start = get_clock_start(message);
         Ok(start > 0
@@ -126,7 +127,7 @@ impl OriginRanks {
             let rank = key.rank.max(previous.rank + u64::from(key.position < previous.position));
             if rank > key.rank {
                 self.0.remove(&(message.room, message.id.log.origin));
-                crate::history::raise_rank(connection, message.room, key, rank, own_row.key.position)?;
+                raise_rank(connection, message.room, key, rank, own_row.key.position)?;
             }
             previous = OrderKey { rank, ..key };
         }

@@ -127,6 +127,14 @@ impl SqliteStorage {
         error
     }
 
+    /// Moves the cache out of `self` during `operation`, so that the closure of [`Self::write`] can use it.
+    fn call_with_origin_ranks<T>(&mut self, operation: impl FnOnce(&mut Self, &mut OriginRanks) -> T) -> T {
+        let mut origin_ranks = std::mem::take(&mut self.origin_ranks);
+        let result = operation(self, &mut origin_ranks);
+        self.origin_ranks = origin_ranks;
+        result
+    }
+
     /// Records the rows that change from now on, for as long as the result exists.
     pub fn track_changes(&mut self) -> Result<ChangedRows, StorageError> {
         ChangedRows::track(&mut self.connection).map_err(|cause| self.convert_error(cause))
@@ -227,6 +235,60 @@ fn parse_archive_key(key: [u8; 8]) -> LogId {
     LogId { origin: ServerId((bits >> 32) as u16), incarnation: bits as u32 }
 }
 
+/// See [`Storage::show_message`].
+fn append_to_timeline(
+    connection: &Connection,
+    origin_ranks: &mut OriginRanks,
+    message: &Message,
+    delivery: Delivery,
+    unix_time_ms: i64,
+    epoch_tag: i64,
+) -> rusqlite::Result<bool> {
+    let (row_id, is_shown, kind): (i64, bool, u16) = connection
+        .prepare_cached("SELECT id, timeline_position NOT NULL, kind FROM messages WHERE log = ? AND sequence = ?")?
+        .query_row(params![encode_log(message.id.log), message.id.sequence], |row| row.try_into())?;
+    if is_shown || kind != encode_kind(message.kind) {
+        return Ok(false);
+    }
+    if message.addressing.is_encrypted() {
+        store_plaintext(connection, row_id, message)?;
+    }
+    let set_position = |position| {
+        connection.prepare_cached("UPDATE messages SET timeline_position = ? WHERE id = ?")?.execute([position, row_id])
+    };
+    if let Some(position) = lost_messages::fill_gap(connection, message.id, row_id)? {
+        return set_position(position).map(|_| false);
+    }
+    let preview_position = find_preview_position(connection, message.id)?.map(|position| position as i64);
+    if let Some(position) = preview_position {
+        connection.prepare_cached("DELETE FROM timeline WHERE position = ?")?.execute([position])?;
+    }
+    let rank = match message.kind.is_acknowledgement() {
+        true => get_last_rank(connection, message.room)? as u64,
+        false => origin_ranks.assign_rank(connection, message, delivery)?,
+    };
+    // Like a gap, a disk loss concerns every room of its origin.
+    let room = if message.kind == MessageKind::DISK_LOSS { GAP_ROOM } else { message.room };
+    let (room, is_urgent) = (room.0 as i64, message.priority == Priority::Urgent);
+    let position = connection
+        .prepare_cached(
+            "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, preview_position, rank)
+                     VALUES (?, ?, ?, ?, ?, ?, ?)",
+        )?
+        .insert(params![
+            room,
+            unix_time_ms,
+            row_id,
+            encode_delivery(delivery),
+            is_urgent,
+            preview_position,
+            rank as i64
+        ])?;
+    set_position(position)?;
+    record_epoch(connection, position, epoch_tag)?;
+    Ok(true)
+}
+
 impl Storage for SqliteStorage {
     fn load_state(&mut self) -> Result<Vec<StateEntry>, StorageError> {
         self.read(|connection| {
@@ -304,72 +366,23 @@ impl Storage for SqliteStorage {
 
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError> {
         let (unix_time_ms, epoch_tag) = (self.unix_time_ms as i64, self.epoch_tag);
-        let mut origin_ranks = std::mem::take(&mut self.origin_ranks);
-        let result = self.write(|connection| {
-            let (row_id, is_shown, kind): (i64, bool, u16) = connection
-                .prepare_cached(
-                    "SELECT id, timeline_position NOT NULL, kind FROM messages WHERE log = ? AND sequence = ?",
-                )?
-                .query_row(params![encode_log(message.id.log), message.id.sequence], |row| row.try_into())?;
-            if is_shown || kind != encode_kind(message.kind) {
-                return Ok(false);
-            }
-            if message.addressing.is_encrypted() {
-                store_plaintext(connection, row_id, message)?;
-            }
-            let set_position = |position| {
-                connection
-                    .prepare_cached("UPDATE messages SET timeline_position = ? WHERE id = ?")?
-                    .execute([position, row_id])
-            };
-            if let Some(position) = lost_messages::fill_gap(connection, message.id, row_id)? {
-                return set_position(position).map(|_| false);
-            }
-            let preview_position = find_preview_position(connection, message.id)?.map(|position| position as i64);
-            if let Some(position) = preview_position {
-                connection.prepare_cached("DELETE FROM timeline WHERE position = ?")?.execute([position])?;
-            }
-            let rank = match message.kind.is_acknowledgement() {
-                true => get_last_rank(connection, message.room)? as u64,
-                false => origin_ranks.assign_rank(connection, message, delivery)?,
-            };
-            // Like a gap, a disk loss concerns every room of its origin.
-            let room = if message.kind == MessageKind::DISK_LOSS { GAP_ROOM } else { message.room };
-            let (room, is_urgent) = (room.0 as i64, message.priority == Priority::Urgent);
-            let position = connection
-                .prepare_cached(
-                    "INSERT INTO timeline (room, shown_at_ms, message, delivery, is_urgent, preview_position, rank)
-                     VALUES (?, ?, ?, ?, ?, ?, ?)",
-                )?
-                .insert(params![
-                    room,
-                    unix_time_ms,
-                    row_id,
-                    encode_delivery(delivery),
-                    is_urgent,
-                    preview_position,
-                    rank as i64
-                ])?;
-            set_position(position)?;
-            record_epoch(connection, position, epoch_tag)?;
-            Ok(true)
-        });
-        self.origin_ranks = origin_ranks;
-        result
+        self.call_with_origin_ranks(|storage, origin_ranks| {
+            storage.write(|connection| {
+                append_to_timeline(connection, origin_ranks, message, delivery, unix_time_ms, epoch_tag)
+            })
+        })
     }
 
     fn needs_send_order(&mut self, message: &Message, delivery: Delivery) -> Result<bool, StorageError> {
-        let mut origin_ranks = std::mem::take(&mut self.origin_ranks);
-        let result = self.read(|connection| origin_ranks.needs_send_order(connection, message, delivery));
-        self.origin_ranks = origin_ranks;
-        result
+        self.call_with_origin_ranks(|storage, origin_ranks| {
+            storage.read(|connection| origin_ranks.needs_send_order(connection, message, delivery))
+        })
     }
 
     fn apply_send_order(&mut self, message: &Message, order: &SendOrder) -> Result<(), StorageError> {
-        let mut origin_ranks = std::mem::take(&mut self.origin_ranks);
-        let result = self.write(|connection| origin_ranks.apply_send_order(connection, message, order));
-        self.origin_ranks = origin_ranks;
-        result
+        self.call_with_origin_ranks(|storage, origin_ranks| {
+            storage.write(|connection| origin_ranks.apply_send_order(connection, message, order))
+        })
     }
 
     fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError> {

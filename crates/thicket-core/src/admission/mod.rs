@@ -91,7 +91,7 @@ impl Admission {
     /// Counts a new live message of another server, which advanced its log by `sequence_count`.
     pub fn record_message(&mut self, now: Instant, message: &Message, sequence_count: u32) {
         if let Some(general_price) = self.signal.general_price.as_mut().filter(|_| message.kind.expires()) {
-            let age_s = now.get_seconds_since(Instant::default()) - 60.0 * f64::from(message.sent_minute);
+            let age_s = now.as_seconds() - 60.0 * f64::from(message.sent_minute);
             general_price.traffic.record_message(message.id.log.origin, message.priority, sequence_count, age_s);
         }
     }

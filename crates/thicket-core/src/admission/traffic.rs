@@ -8,7 +8,7 @@ use crate::message::{Priority, ServerId};
 struct OriginState {
     /// The messages that were counted, less [`MAX_ORIGIN_RATE`] a second.
     message_count: f64,
-    /// The least `age_s` of its messages, plus [`MIN_AGE_GROWTH`] a second. It stands for the offset between the two clocks.
+    /// The least `age_s` of its messages, plus [`CLOCK_OFFSET_DRIFT`] a second. It stands for the offset between the two clocks.
     min_age_s: f64,
 }
 
@@ -56,12 +56,12 @@ impl Traffic {
     pub fn update_rates(&mut self, elapsed_s: f64) {
         self.mean_connected_share +=
             (self.connected_share - self.mean_connected_share) * (elapsed_s / REJOIN_MEMORY_S).min(1.0);
-        if elapsed_s >= MIN_PAUSE_S && self.recent_rate >= MIN_SURGE_RATE / SURGE_FACTOR {
+        if elapsed_s >= MIN_PROCESS_PAUSE_S && self.recent_rate >= MIN_SURGE_RATE / SURGE_FACTOR {
             self.mean_connected_share *= ELECTION_CONNECTED_FACTOR;
         }
         for state in self.origins.values_mut() {
             state.message_count = (state.message_count - MAX_ORIGIN_RATE * elapsed_s).max(0.0);
-            state.min_age_s += MIN_AGE_GROWTH * elapsed_s;
+            state.min_age_s += CLOCK_OFFSET_DRIFT * elapsed_s;
         }
         if elapsed_s > 0.0 && (self.observed_s > 0.0 || self.message_count > 0.0) {
             self.observed_s = (self.observed_s + elapsed_s).min(MEAN_RATE_MEMORY_S);

@@ -51,7 +51,7 @@ pub const MAX_PRICE_S: f64 = 300.0;
 pub const ONSET_SHARE: f64 = 0.25;
 pub const ONSET_DELAY_S: f64 = 40.0;
 pub const ONSET_MARGIN_S: f64 = 400.0;
-/// Outside a general overload, its traffic must also be at least this multiple of that of the delayed members' larger rooms.
+/// Outside a general overload, a configured room's traffic must also be at least this share of that of the delayed members' larger rooms.
 pub const MINOR_ROOM_TRAFFIC_RATIO: f64 = 0.25;
 /// The room stays congested for this long afterwards. That costs nothing while no member is delayed.
 pub const CONGESTION_TIMEOUT_S: f64 = 3600.0;
@@ -103,14 +103,14 @@ pub const MAX_SEQUENCE_STEP: u32 = 32;
 /// A message is late if its age exceeds the least of its origin's messages by this. Send times have a resolution of 60 s.
 pub const LATE_MESSAGE_AGE_S: f64 = 70.0;
 /// That least age rises by this in each second, so that it follows a clock that drifts or is set back.
-pub const MIN_AGE_GROWTH: f64 = 0.01;
+pub const CLOCK_OFFSET_DRIFT: f64 = 0.01;
 /// There is no surge while the share of servers that are connected exceeds its mean over this time by this much.
 pub const REJOIN_MEMORY_S: f64 = 120.0;
 pub const REJOIN_SHARE: f64 = 0.025;
 /// That share counts with this factor while a tree elects a new root, so the backlog of the repair is no surge either.
 pub const ELECTION_CONNECTED_FACTOR: f64 = 0.5;
 /// Its mean is reduced alike after this long without an update at a busy root, whose process was then paused.
-pub const MIN_PAUSE_S: f64 = 25.0;
+pub const MIN_PROCESS_PAUSE_S: f64 = 25.0;
 /// A smaller federation ignores surges, since its few origins are limited by slow start and learn of delays soon.
 pub const MIN_SURGE_SERVER_COUNT: usize = 30;
 /// In a surge the recent rate of messages is at least this multiple of the mean, and at least this many a second.

@@ -11,11 +11,13 @@ use crate::log::Log;
 use crate::message::{LogId, Message, MessageId, Payload, RoomId};
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::wire::bits::{BitReader, BitWriter, DecodeError, DecodeResult, check_below};
-use crate::wire::item::{Body, MAX_BODY_BYTES, RoomCode, UserCode};
+use crate::wire::body::{Body, MAX_BODY_BYTES};
 use crate::wire::net_frame::SYMBOL_BITS;
 use crate::wire::net_item::{Answer, NetItem};
 use crate::wire::room_clock::{ClockCode, is_clock_reference};
+use crate::wire::room_code::RoomCode;
 use crate::wire::stream_coder::StreamCoder;
+use crate::wire::user_code::UserCode;
 use crate::wire::user_table::{UserKey, UserTable};
 
 /// Further rooms are sent in full each time. A stream that names more logs is malformed.

@@ -11,7 +11,7 @@ use super::marks::{Mark, MarkKind, Marks};
 use super::state::Member;
 use crate::message::ServerId;
 use crate::wire::bits::{BitReader, BitWriter, DecodeResult, check_below};
-use crate::wire::item::{read_user_name, write_user_name};
+use crate::wire::user_code::{read_user_name, write_user_name};
 
 /// Only this many marks are copied from the previous member, which bounds the size of a decoded list.
 const MAX_COPIED_MARKS: usize = 4;

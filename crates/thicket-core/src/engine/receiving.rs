@@ -157,7 +157,7 @@ impl Engine {
             ));
         } else {
             if self.forest.is_isolated() {
-                self.links.dial_at_once(now);
+                self.links.end_dial_backoffs(now);
             }
             self.forest.add_neighbor(now, link, self.config.links[link.0].peer, self.build_link_profile(now, link));
             self.call_replicator(now, store, |replicator, view| replicator.start_session(view, link));

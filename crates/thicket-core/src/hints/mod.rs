@@ -19,7 +19,9 @@ use crate::status::BitClass;
 use crate::time::Instant;
 use crate::wire::bits::{BitReader, DecodeResult};
 use crate::wire::hint::{AGE_STEP_COUNT, HintCode, HintItem};
-use crate::wire::item::{NO_DATA_CODE, RoomCode, UserCode};
+use crate::wire::item::NO_DATA_CODE;
+use crate::wire::room_code::RoomCode;
+use crate::wire::user_code::UserCode;
 
 const MAX_QUEUED_HINTS: usize = 24;
 /// The origin ignores a repetition of one of its last [`MAX_QUEUED_HINTS`] hints for this long.

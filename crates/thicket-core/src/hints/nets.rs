@@ -7,7 +7,7 @@ use crate::net::StreamId;
 use crate::replication::View;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::hint::{HintCode, HintItem};
-use crate::wire::item::UserCode;
+use crate::wire::user_code::UserCode;
 
 impl Hints {
     /// Offers the hints since the last call to the nets that lead to their receivers.

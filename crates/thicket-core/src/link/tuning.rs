@@ -352,9 +352,10 @@ pub const GUARANTEED_SHARE: f64 = 0.6;
 /// A bulk transfer starts at this share, or at an equal one if that is larger. It ends after the timeout without a frame.
 pub const INITIAL_BULK_SHARE: f64 = 0.3;
 pub const BULK_TIMEOUT_S: f64 = 40.0;
-/// The suppliers that a receiver has counted start with the first of these shares in total, and stay below the second. The rest is
-/// for its other links and for acknowledgements.
-pub const DIVIDED_BULK_SHARES: [f64; 2] = [0.68, 0.77];
+/// The suppliers that a receiver has counted start with the first share in total, and stay below the second. The rest is for its
+/// other links and for acknowledgements.
+pub const INITIAL_DIVIDED_SHARE: f64 = 0.68;
+pub const MAX_DIVIDED_SHARE: f64 = 0.77;
 /// The whole modem is available again this long after the last sign of a queue.
 pub const THROTTLE_TIMEOUT_S: f64 = 150.0;
 /// The longest pause after a frame, which is part of the healthy-path bound. A lower share shortens the frames instead.

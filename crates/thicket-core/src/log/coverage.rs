@@ -108,18 +108,23 @@ impl Coverage {
         covered
     }
 
+    /// Returns whether merging segment `index` with the next would forget that a sequence number is covered for `rooms`.
+    fn would_merge_lose_rooms(&self, index: usize, rooms: &RoomSet) -> bool {
+        let (first, second) = (&self.0[index], &self.0[index + 1]);
+        match (first.rooms.is_superset(rooms), second.rooms.is_superset(rooms)) {
+            (false, false) => false,
+            (true, true) => first.sequences.end != second.sequences.start,
+            _ => true,
+        }
+    }
+
     /// Bounds the memory used for the sequence numbers below `settled_end`, by forgetting rooms. Returns whether it did.
     /// It forgets nothing about `gaps`, which would be requested again, and no segment that has all of `kept_rooms`.
     pub fn compact(&mut self, settled_end: u32, gaps: &[Range<u32>], kept_rooms: Option<&RoomSet>) -> bool {
         let (initial_count, mut index) = (self.0.len(), 0);
         while self.0.len() - index > MAX_SETTLED_SEGMENTS && self.0[index + 1].sequences.end <= settled_end {
             let (start, end) = (self.0[index].sequences.start, self.0[index + 1].sequences.end);
-            let [oldest, next] = [&self.0[index], &self.0[index + 1]];
-            let kept_count = [oldest, next]
-                .iter()
-                .filter(|segment| kept_rooms.is_some_and(|rooms| segment.rooms.is_superset(rooms)))
-                .count();
-            let loses_kept_rooms = kept_count == 1 || kept_count == 2 && oldest.sequences.end != next.sequences.start;
+            let loses_kept_rooms = kept_rooms.is_some_and(|rooms| self.would_merge_lose_rooms(index, rooms));
             if loses_kept_rooms || gaps.iter().any(|gap| gap.start < end && start < gap.end) {
                 index += 1;
                 continue;

@@ -160,9 +160,10 @@ impl Election {
             return None;
         }
         let mut turn = schedule.find_turn(self.own, time_s);
-        // An orphan whose clock is off may itself destroy each plan, so it soon leaves out every third turn.
+        // An orphan whose clock is off may itself destroy each plan, so it soon skips some turns.
         let cycle_index = ((turn.cycle_start_s - schedule.start_s) / schedule.cycle_s).round() as u64;
-        if cycle_index % 3 == 2 && now >= self.get_orphan_time(medium).add_seconds(self.get_silence_timeout_s(medium)) {
+        let is_skipped_cycle = cycle_index % ORPHAN_SKIP_INTERVAL_CYCLES == ORPHAN_SKIP_INTERVAL_CYCLES - 1;
+        if is_skipped_cycle && now >= self.get_orphan_time(medium).add_seconds(self.get_silence_timeout_s(medium)) {
             turn = schedule.find_turn(self.own, turn.start_s + schedule.cycle_s);
         }
         let may_repeat = self.source.is_some() && (schedule.is_repeating || self.is_orphan(now, medium));
@@ -291,7 +292,10 @@ impl Election {
         // Two stations that both lose many plans would often confirm each other.
         let memory_s = FALSE_ALARM_MEMORY_BEACONS * beacon_s;
         let repeated_alarm_count = (self.false_alarms.get_deficit_s(orphaned_at) / memory_s - 1.0).max(0.0);
-        let wait_s = timeout_s * (f64::from(!is_confirmed) * 1.5 + f64::from(is_weaker) * 2.5 + repeated_alarm_count);
+        let timeout_count = f64::from(!is_confirmed) * UNCONFIRMED_CLAIM_TIMEOUT_COUNT
+            + f64::from(is_weaker) * WEAKER_CLAIM_TIMEOUT_COUNT
+            + repeated_alarm_count;
+        let wait_s = timeout_s * timeout_count;
         let order_s = match self.capacity_class {
             _ if own_turn.is_some() => 0.0,
             // By then the stations that do not hear the successor have heard its followers.

@@ -100,7 +100,7 @@ pub enum Opened {
     Grants,
     KeyRequest(usize),
     /// A request from a station that has the current key, and has heard noise or another term.
-    OtherKeyRequest,
+    RedundantKeyRequest,
     /// Noise, another network's frame, or a frame of a term that this station does not know.
     Unreadable,
 }
@@ -199,7 +199,7 @@ impl KeyRing {
             && let Some(station) = self.key_requests.iter().position(|request| request == start)
         {
             let is_known = current.map(Term::compute_fingerprint) == Some(fingerprint);
-            return if is_known { Opened::OtherKeyRequest } else { Opened::KeyRequest(station) };
+            return if is_known { Opened::RedundantKeyRequest } else { Opened::KeyRequest(station) };
         }
         if datagram.is_empty() || !datagram.len().is_multiple_of(GRANT_BYTES) {
             return Opened::Unreadable;

@@ -188,8 +188,8 @@ impl Router {
                 let is_expected = neighbor.report.is_none() || neighbor.is_feeding;
                 let timeout_count = match other == term.coordinator {
                     true if is_coordinator_heard_by_others(now, station) => FADE_TIMEOUT_COUNT,
-                    false if neighbor.report.is_none() => 0.8,
-                    _ => 3.0,
+                    false if neighbor.report.is_none() => REPLACED_COORDINATOR_TIMEOUT_COUNT,
+                    _ => PARENT_TIMEOUT_COUNT,
                 };
                 let is_lost = is_expected && is_silent(now, stations, parent, timeout_count);
                 let is_child = neighbor.parent == Some(station.neighbors.own) && neighbor.path.depth > 0;

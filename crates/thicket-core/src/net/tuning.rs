@@ -47,6 +47,12 @@ pub const CONTENTION_FRAMES: f64 = 4.0;
 /// A station stops waiting for plans after this many of their expected intervals, and at least this time.
 pub const ORPHAN_INTERVAL_COUNT: f64 = 2.2;
 pub const MIN_ORPHAN_TIMEOUT_S: f64 = 20.0;
+/// After a second timeout, an orphan skips its turn once in this many cycles.
+pub const ORPHAN_SKIP_INTERVAL_CYCLES: u64 = 3;
+/// An orphan delays its claim by this many timeouts if no other station confirms the loss, and if it is much weaker than the
+/// coordinator.
+pub const UNCONFIRMED_CLAIM_TIMEOUT_COUNT: f64 = 1.5;
+pub const WEAKER_CLAIM_TIMEOUT_COUNT: f64 = 2.5;
 /// An orphan waits one more timeout for each recent false alarm but the first. One is forgotten in this many beacon intervals, and
 /// further ones are ignored above the count below.
 pub const FALSE_ALARM_MEMORY_BEACONS: f64 = 100.0;
@@ -54,6 +60,10 @@ pub const MAX_FALSE_ALARM_COUNT: f64 = 4.0;
 /// A station replaces a working coordinator whose capacity class, a binary logarithm, is lower by this much.
 pub const PREEMPTION_CLASS_COUNT: u8 = 3;
 
+/// A parent or a coordinator is no candidate after this many timeouts of silence, or the second number once it is replaced as the
+/// coordinator.
+pub const PARENT_TIMEOUT_COUNT: f64 = 3.0;
+pub const REPLACED_COORDINATOR_TIMEOUT_COUNT: f64 = 0.8;
 /// A station keeps a coordinator that only the others hear as its parent for this many timeouts. That is probably a fade, and a
 /// second parent would transmit all traffic again.
 pub const FADE_TIMEOUT_COUNT: f64 = 6.0;

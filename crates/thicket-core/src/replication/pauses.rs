@@ -1,8 +1,8 @@
 //! Divides a shared modem among the links that bring catch-up, the urgent part first.
 //!
 //! Only the receiver sees all its suppliers. On their own they overrun its modem, and its queue then delays their corrections
-//! by a minute. So a camp that has just returned tells them how many they are. Every receiver pauses
-//! normal catch-up while any has an urgent backlog.
+//! by a minute. So a camp that has just returned tells them how many they are. Every receiver pauses normal catch-up while any
+//! supplier has an urgent backlog.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +26,18 @@ struct Supplier {
     sent_count: u32,
 }
 
+impl Supplier {
+    /// Returns a `Pause` unless the last one had the same `is_paused` and about the same `supplier_count`.
+    fn poll_pause(&mut self, supplier_count: u32) -> Option<LogRecord> {
+        let tolerance = SUPPLIER_COUNT_TOLERANCE * f64::from(supplier_count.min(self.sent_count));
+        if self.is_paused == self.is_pause_sent && f64::from(supplier_count.abs_diff(self.sent_count)) <= tolerance {
+            return None;
+        }
+        (self.is_pause_sent, self.sent_count) = (self.is_paused, supplier_count);
+        Some(LogRecord::Pause { is_paused: self.is_paused, supplier_count })
+    }
+}
+
 #[derive(Default)]
 pub struct Pauses(BTreeMap<LinkId, Supplier>);
 
@@ -46,7 +58,7 @@ impl Pauses {
         if get_modem(view, link).is_none() || message_count < min_message_count {
             return;
         }
-        let has_urgent_rival =
+        let has_other_urgent_backlog =
             self.list_suppliers(view, link).any(|(other, supplier)| other != link && view.now < supplier.urgent_until);
         let supplier = self.0.entry(link).or_default();
         if message_count >= MIN_URGENT_RUN_LENGTH {
@@ -55,7 +67,7 @@ impl Pauses {
             supplier.urgent_until = view.now.add_seconds(URGENT_BACKLOG_TIMEOUT_S);
         }
         if catch_up.clone().any(|message| message.priority == Priority::Normal) {
-            (supplier.urgent_until, supplier.is_paused) = (view.now, has_urgent_rival);
+            (supplier.urgent_until, supplier.is_paused) = (view.now, has_other_urgent_backlog);
         }
     }
 
@@ -79,13 +91,13 @@ impl Pauses {
         }
         for link in links {
             let active_count = self.list_suppliers(view, link).filter(|(_, other)| !other.is_paused).count() as u32;
-            let Supplier { is_paused, is_pause_sent, sent_count, .. } = self.0.entry(link).or_default();
+            let supplier = self.0.entry(link).or_default();
             // A relay's suppliers have unequal live traffic, which equal shares would delay.
-            let supplier_count = if view.forest.is_kept_as_leaf() && !*is_paused { active_count } else { 0 };
-            let has_new_count = 4 * sent_count.abs_diff(supplier_count) > supplier_count.min(*sent_count);
-            if let Some(peer) = peers.get_mut(&link).filter(|_| is_paused != is_pause_sent || has_new_count) {
-                (*is_pause_sent, *sent_count) = (*is_paused, supplier_count);
-                peer.session.send_record(LogRecord::Pause { is_paused: *is_paused, supplier_count });
+            let supplier_count = if view.forest.is_kept_as_leaf() && !supplier.is_paused { active_count } else { 0 };
+            if let Some(peer) = peers.get_mut(&link)
+                && let Some(record) = supplier.poll_pause(supplier_count)
+            {
+                peer.session.send_record(record);
             }
         }
     }

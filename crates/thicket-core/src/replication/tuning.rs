@@ -64,6 +64,8 @@ pub const MIN_URGENT_RUN_LENGTH: usize = 3;
 pub const URGENT_BACKLOG_TIMEOUT_S: f64 = 20.0;
 /// The same for its whole catch-up, and frames with that many messages of any priority.
 pub const SUPPLIER_TIMEOUT_S: f64 = 30.0;
+/// A new count of suppliers is sent only if it differs from the last by more than this share of the smaller one.
+pub const SUPPLIER_COUNT_TOLERANCE: f64 = 0.25;
 /// A message on its way to the root has most of its room waiting, so it is queued as if it had arrived this much earlier.
 pub const UPWARD_LEAD_S: f64 = 200.0;
 /// A message that has already waited elsewhere has a lead too: this much for each minute of its age beyond the first.

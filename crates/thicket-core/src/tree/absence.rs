@@ -2,9 +2,6 @@
 //!
 //! A camp may run only while its region is cut off. It can then get its messages only from a neighbour that fetched them while
 //! the camp was off. The parent carried those rooms before, so the trees have the capacity for them.
-//!
-//! In the next partition that camp may have another parent, and requests lead only to the root. A filtered range must hold for all
-//! rooms of a subtree, so the root of a minority that has lost a server fetches for all servers of that minority.
 
 use std::collections::BTreeSet;
 
@@ -51,7 +48,7 @@ impl Forest {
         }
     }
 
-    fn start_absence(&mut self, now: Instant, index: usize, server: ServerId) {
+    pub(super) fn start_absence(&mut self, now: Instant, index: usize, server: ServerId) {
         let previous = self.absent_servers.extract_if(.., |absent| absent.server == server).next();
         let (trees, has_left_minority) = (previous.map_or(0, |absent| absent.trees), self.is_in_long_partition(now));
         self.absent_servers.push(AbsentServer { server, since: now, trees: trees | 1 << index, has_left_minority });
@@ -61,7 +58,11 @@ impl Forest {
         self.absent_servers.iter().filter(move |absent| absent.trees >> index & 1 == 1)
     }
 
-    fn has_lost_minority_server(&self, index: usize) -> bool {
+    pub(super) fn is_absent(&self, index: usize, server: ServerId) -> bool {
+        self.list_absent_servers(index).any(|absent| absent.server == server)
+    }
+
+    pub(super) fn has_lost_minority_server(&self, index: usize) -> bool {
         self.list_absent_servers(index).any(|absent| absent.has_left_minority)
     }
 
@@ -94,42 +95,14 @@ impl Forest {
         };
         own.absent_servers.extend(self.list_absent_servers(index).filter(is_listed).map(|absent| absent.server));
         interest.absent_servers.extend(&own.absent_servers);
-        self.update_minority_servers(now, index, interest);
+        self.update_minority(now, index, interest);
         if minority_since.is_none() && self.absences_suspended_at.is_none() {
-            own.absent_servers.extend(self.trees[index].minority_servers.keys());
+            own.absent_servers.extend(self.trees[index].minority.list_servers());
         }
         let rooms = (!own.absent_servers.is_empty()).then(|| own.build_room_set(&self.federation));
         self.changed_trees |= u32::from(self.trees[index].absent_rooms != rooms) << index;
         self.trees[index].absent_rooms = rooms;
         interest.absent_servers.append(&mut own.absent_servers);
-    }
-
-    /// Records the servers of `interest` while this node is the root of a minority in tree `index`, and adopts their absences.
-    /// After the partition, it keeps that list until those absences have ended.
-    fn update_minority_servers(&mut self, now: Instant, index: usize, interest: &Interest) {
-        let mut servers = std::mem::take(&mut self.trees[index].minority_servers);
-        let is_member = |joined_at: &Instant| now.get_seconds_since(*joined_at) >= MIN_MINORITY_MEMBERSHIP_S;
-        if self.is_root(index) && self.is_in_long_partition(now) {
-            for server in interest.list_servers().chain(interest.absent_servers.iter().copied()) {
-                if is_member(servers.entry(server).or_insert(now))
-                    && !interest.contains_server(server)
-                    && self.list_absent_servers(index).all(|absent| absent.server != server)
-                {
-                    self.start_absence(now, index, server);
-                }
-            }
-            if self.has_lost_minority_server(index)
-                && !std::mem::replace(&mut self.trees[index].fetches_for_minority, true)
-            {
-                self.changed_trees |= 1 << index;
-            }
-        } else if self.fetches_for_minority(index) && (self.is_in_minority() || self.has_lost_minority_server(index)) {
-            servers.retain(|_, joined_at| is_member(joined_at));
-        } else {
-            servers.clear();
-            self.changed_trees |= u32::from(std::mem::take(&mut self.trees[index].fetches_for_minority)) << index;
-        }
-        self.trees[index].minority_servers = servers;
     }
 
     /// Suspends the fetching for absent servers while messages for the present ones are delayed. Called periodically.
@@ -153,14 +126,9 @@ impl Forest {
         self.list_absent_servers(index).next().is_some() || self.fetches_for_minority(index)
     }
 
-    /// Returns whether this node is or was the root, in tree `index`, of a minority that has lost a server.
-    pub fn fetches_for_minority(&self, index: usize) -> bool {
-        self.trees[index].fetches_for_minority
-    }
-
     /// Returns the rooms whose coverage the absent servers of tree `index` will need, also while the fetching is suspended.
     pub fn build_carried_rooms(&self, index: usize) -> Option<RoomSet> {
-        let mut servers = Vec::from_iter(self.trees[index].minority_servers.keys().copied());
+        let mut servers = Vec::from_iter(self.trees[index].minority.list_servers());
         if servers.is_empty() {
             servers.extend(self.list_absent_servers(index).map(|absent| absent.server));
         }

@@ -17,6 +17,7 @@ mod interest;
 mod layout;
 mod loads;
 mod metric;
+mod minority;
 mod moves;
 mod neighbors;
 mod nets;
@@ -122,9 +123,7 @@ struct Tree {
     rooms: Arc<RoomSet>,
     /// The part of `rooms` that stands for this node's lost children; see `absence`.
     absent_rooms: Option<RoomSet>,
-    /// The servers of a minority whose root this node is or was, each with the time at which it joined; see `absence`.
-    minority_servers: BTreeMap<ServerId, Instant>,
-    fetches_for_minority: bool,
+    minority: minority::Minority,
     /// The last parent that acknowledged a graft in a majority. See `returning`.
     confirmed_parent: Option<LinkId>,
     /// The estimated traffic of `rooms`.
@@ -339,7 +338,7 @@ impl Forest {
         }
     }
 
-    /// A root's claim of a majority outlasts this by minutes.
+    /// Returns whether this node's subtree in tree `index` has a majority. A root's claim of one outlasts that by minutes.
     pub fn has_majority_in_subtree(&self, index: usize) -> bool {
         self.is_majority(self.trees[index].interest.count_servers())
     }

@@ -22,7 +22,7 @@ impl Forest {
         }
     }
 
-    /// Returns whether the first neighbour after a long isolation is less than [`FORMER_PARENT_TIMEOUT_S`] old.
+    /// Returns whether the node has had a long isolation, and no neighbour has been usable for [`FORMER_PARENT_TIMEOUT_S`] since.
     pub(super) fn is_returning(&self, now: Instant) -> bool {
         let mut neighbors = self.neighbors.values().filter(|neighbor| neighbor.is_usable);
         (self.probation.is_isolated && self.is_in_long_partition(now) || self.is_kept_as_leaf())

@@ -112,7 +112,7 @@ impl BatchCoder {
                 writer.write_flag(*is_paused);
                 writer.write_golomb(*supplier_count, 0);
             }
-            LogRecord::DigestReply { is_match: flag } => writer.write_bits(*flag, 1),
+            LogRecord::DigestReply { is_match } => writer.write_bits(*is_match, 1),
             LogRecord::Flush { tree } => writer.write_bounded(*tree as u32, self.tree_count),
             LogRecord::Open { log, replica, is_unfiltered } => {
                 self.write_name(*log, writer);

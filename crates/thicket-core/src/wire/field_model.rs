@@ -3,8 +3,6 @@
 //! Each field keeps its prefix code. The model counts, at each node of that code's tree, how often a zero and a one followed.
 //! An empty model therefore spends one bit on each bit, and a trained one approaches the entropy of the link's own traffic.
 
-use rustc_hash::FxHashMap;
-
 /// Probabilities are multiples of `2 ^ -PROBABILITY_BITS`.
 pub const PROBABILITY_BITS: u32 = 8;
 /// The node before the first bit of a field. The children of node `n` are `2n` and `2n + 1`.
@@ -132,46 +130,4 @@ fn scale_counts(mut counts: [u32; 2]) -> [u8; 2] {
         counts = counts.map(|count| count / 2);
     }
     counts.map(|count| count as u8)
-}
-
-/// The models of one direction of a session. The model of epoch `e` has the received frames of the epochs up to `e - 2`.
-///
-/// The sender begins epoch `e` only after a frame of `e - 1` is acknowledged. Acknowledgements are cumulative and losses are
-/// final, so both ends then know which frames of `e - 2` count, and only frames of `e - 1` and `e` can still arrive.
-#[derive(Default)]
-pub struct EpochModels {
-    epoch: u64,
-    model: FieldModel,
-    previous_model: FieldModel,
-    /// Indexed by the parity of the epoch.
-    observed: [FxHashMap<Observation, u16>; 2],
-}
-
-impl EpochModels {
-    /// `epoch` differs by at most 1 from the highest one so far.
-    pub fn begin_epoch(&mut self, epoch: u64) {
-        if epoch > self.epoch {
-            (self.previous_model, self.epoch) = (self.model.clone(), epoch);
-            self.model.add_observations(std::mem::take(&mut self.observed[(epoch % 2) as usize]));
-        }
-    }
-
-    pub fn get_model(&self, epoch: u64) -> &FieldModel {
-        if epoch == self.epoch { &self.model } else { &self.previous_model }
-    }
-
-    /// Frees the model that no frame of `first_epoch` or a later one needs.
-    pub fn discard_earlier_model(&mut self, first_epoch: u64) {
-        if first_epoch == self.epoch {
-            self.previous_model = FieldModel::default();
-        }
-    }
-
-    /// Records the fields of a frame of `epoch` that has arrived.
-    pub fn record_frame(&mut self, epoch: u64, observations: &[Observation]) {
-        for &observation in observations {
-            let count = self.observed[(epoch % 2) as usize].entry(observation).or_default();
-            *count = count.saturating_add(1);
-        }
-    }
 }

@@ -2,7 +2,8 @@
 
 use super::bits::{BitReader, BitWriter, DecodeResult};
 use super::fields::{read_server, read_servers, write_server, write_servers};
-use super::item::{RoomCode, UserCode, read_escaped_room, write_escaped_room};
+use super::room_code::{RoomCode, read_escaped_room, write_escaped_room};
+use super::user_code::UserCode;
 use crate::message::{Presence, ServerId};
 
 const AGE_BITS: u32 = 4;

@@ -6,10 +6,11 @@ use super::item::{Item, ItemContext};
 use super::modelled_bits::{ModelCursor, ModelledSink, ModelledSource};
 use super::range_coder::{RangeDecoder, RangeEncoder};
 
-/// The probability that the items start with a zero, which says that they are coded with an empty model.
+/// The probability, in 256ths, that the items start with a zero, which says that they are coded with an empty model.
 const EMPTY_MODEL_PROBABILITY: u32 = 4;
 /// A probable item takes far less than a bit, so the length of a frame does not bound the work of reading it.
 const MAX_ITEM_COUNT: usize = 1024;
+/// A longer section is more likely to end, so each multiple of this length selects other counts for the [`Continuation`].
 const LENGTH_CLASS_BITS: usize = 192;
 const MAX_LENGTH_CLASS: usize = 9;
 

@@ -2,6 +2,7 @@
 
 pub mod batch;
 pub mod bits;
+pub mod body;
 pub mod congestion;
 pub mod control;
 pub mod descriptor;
@@ -23,10 +24,12 @@ mod range_coder;
 pub mod receipt;
 pub mod relation;
 pub mod room_clock;
+pub mod room_code;
 pub mod spending;
 pub mod stream_coder;
 pub mod survey;
 mod type_code;
+pub mod user_code;
 pub mod user_table;
 pub mod window_code;
 

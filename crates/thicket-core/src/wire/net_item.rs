@@ -1,13 +1,13 @@
 //! The items of a stream on a net. A stream arrives whole and in order, so items refer to tables that earlier ones built.
 
 use super::bits::{BitSink, BitSource, DecodeResult, Reader, Writer, check_below};
+use super::body::Body;
 use super::descriptor::LogDescriptor;
 use super::field_model::Field;
 use super::fields::{
     read_created_room, read_ranges, read_sequence, read_server, read_servers, write_created_room, write_ranges,
     write_server, write_servers,
 };
-use super::item::Body;
 use crate::config::MAX_NET_STATIONS;
 use crate::message::{LogId, Payload, RoomId, ServerId};
 use crate::range_set::RangeSet;

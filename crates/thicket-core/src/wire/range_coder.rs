@@ -13,6 +13,13 @@ struct Interval {
     width: u64,
 }
 
+/// The bits that leave the window when the interval narrows.
+struct ShiftedBits {
+    /// Bit `count` is a carry into the earlier output.
+    value: u64,
+    count: u32,
+}
+
 impl Interval {
     const FULL: Self = Self { low: 0, width: WINDOW };
 
@@ -21,20 +28,19 @@ impl Interval {
         (self.width * u64::from(zero_probability)) >> PROBABILITY_BITS
     }
 
-    fn select_bit(&mut self, bit: bool, split: u64) -> (u64, u32) {
+    fn select_bit(&mut self, bit: bool, split: u64) -> ShiftedBits {
         if bit { self.select_part(split, self.width - split) } else { self.select_part(0, split) }
     }
 
-    /// Returns the bits that leave the window, with a carry above them, and their number.
-    fn select_part(&mut self, offset: u64, width: u64) -> (u64, u32) {
+    fn select_part(&mut self, offset: u64, width: u64) -> ShiftedBits {
         let shift = (width - 1).leading_zeros() - (u64::BITS - WINDOW_BITS);
         let low = (self.low + offset) << shift;
         *self = Self { low: low % WINDOW, width: width << shift };
-        (low / WINDOW, shift)
+        ShiftedBits { value: low / WINDOW, count: shift }
     }
 
     /// Selects the first aligned half of the window that lies in the interval, or else the first such quarter.
-    fn select_end(mut self) -> (u64, u32) {
+    fn select_end(mut self) -> ShiftedBits {
         let (offset, width) = self.find_end();
         self.select_part(offset, width)
     }
@@ -80,11 +86,11 @@ impl RangeEncoder {
         self.output
     }
 
-    fn write_shifted(&mut self, (bits, bit_count): (u64, u32)) {
-        if bits >> bit_count != 0 {
+    fn write_shifted(&mut self, ShiftedBits { value, count }: ShiftedBits) {
+        if value >> count != 0 {
             self.output.add_carry();
         }
-        self.output.write_bits(bits, bit_count);
+        self.output.write_bits(value, count);
     }
 }
 
@@ -113,7 +119,7 @@ impl<'a> RangeDecoder<'a> {
 
     /// Returns the length of the encoder's output if it ended after the symbols so far.
     pub fn get_end_position(&self) -> usize {
-        self.position + self.interval.select_end().1 as usize
+        self.position + self.interval.select_end().count as usize
     }
 
     /// Fails unless the input has the bits with which the encoder ends after the symbols so far.
@@ -134,7 +140,7 @@ impl<'a> RangeDecoder<'a> {
         let split = self.interval.compute_split(zero_probability);
         let bit = self.offset >= split;
         self.offset -= if bit { split } else { 0 };
-        let (_, shift) = self.interval.select_bit(bit, split);
+        let shift = self.interval.select_bit(bit, split).count;
         self.advance_window(shift).map(|()| bit)
     }
 
@@ -142,7 +148,7 @@ impl<'a> RangeDecoder<'a> {
         let width = self.interval.width >> bit_count;
         let value = check_below("uniform symbol", self.offset / width, 1 << bit_count)?;
         self.offset %= width;
-        let (_, shift) = self.interval.select_part(u64::from(value) * width, width);
+        let shift = self.interval.select_part(u64::from(value) * width, width).count;
         self.advance_window(shift).map(|()| value)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::bits::{BitReader, BitWriter, DecodeError, DecodeResult};
 use super::fields::{read_room, read_sequence, read_server, write_room, write_server};
-use super::item::{read_user_name, write_user_name};
+use super::user_code::{read_user_name, write_user_name};
 use crate::message::{Acknowledgement, LogId, Message, MessageId, MessageKind, Payload, RoomId};
 
 const DISTANCE_ORDER: u32 = 2;

@@ -57,6 +57,7 @@ impl ClockCode {
         }
     }
 
+    /// Reads a [`Self::Window`]. Only the frame's earlier messages tell that a code is a [`Self::Difference`].
     pub fn decode(reader: &mut Reader<impl BitSource>) -> DecodeResult<Self> {
         CLOCK_WINDOWS.read_code(reader).map(Self::Window)
     }

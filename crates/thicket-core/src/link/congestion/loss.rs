@@ -59,7 +59,8 @@ impl LossEstimator {
         is_lost: bool,
         is_ambiguous: bool,
     ) -> bool {
-        if std::mem::replace(&mut self.follows_loss, is_lost) && airtime_s < INDEPENDENT_FRAME_S || is_ambiguous {
+        let may_share_fade = std::mem::replace(&mut self.follows_loss, is_lost) && airtime_s < INDEPENDENT_FRAME_S;
+        if may_share_fade || is_ambiguous {
             return false;
         }
         self.update_length_limit(now, wire_bytes, is_lost);

@@ -62,7 +62,8 @@ impl Throttle {
     /// Limits the bulk transfer to an equal share among the `supplier_count` links that bring the peer catch-up. 0 changes nothing.
     pub fn set_supplier_count(&mut self, now: Instant, supplier_count: u32) {
         if supplier_count > 0 {
-            [self.share, self.max_bulk_share] = DIVIDED_BULK_SHARES.map(|share| share / f64::from(supplier_count));
+            self.share = INITIAL_DIVIDED_SHARE / f64::from(supplier_count);
+            self.max_bulk_share = MAX_DIVIDED_SHARE / f64::from(supplier_count);
             self.bulk_until = now.add_seconds(BULK_TIMEOUT_S);
             self.record_queue(now);
         }

@@ -68,14 +68,13 @@ impl NetStation {
         let start_s = round_up_to_unit(start_s - 1e-3);
         let mut schedule = self.planner.plan_cycle(now, &self.medium, &self.neighbors, start_s, previous, demand);
         schedule.successor = self.election.choose_successor(now, &self.medium, &self.neighbors);
-        let repeated = previous.filter(|previous| previous.is_repeating);
-        if schedule.is_repeating && repeated.is_none() {
+        let was_repeating = previous.is_some_and(|previous| previous.is_repeating);
+        let has_changed = previous
+            .is_none_or(|previous| previous.layout != schedule.layout || previous.successor != schedule.successor);
+        if schedule.is_repeating && !was_repeating {
             // A station that has missed the change still expects a plan in each cycle.
             self.owed_report_count = IDLE_PLAN_REPEAT_COUNT;
-        } else if !schedule.is_repeating
-            || repeated
-                .is_some_and(|previous| previous.layout != schedule.layout || previous.successor != schedule.successor)
-        {
+        } else if !schedule.is_repeating || has_changed {
             self.request_report();
         }
         self.election.schedule = Some(schedule);

@@ -37,7 +37,7 @@ impl NetStation {
                 }
                 return false;
             }
-            Opened::OtherKeyRequest => return false,
+            Opened::RedundantKeyRequest => return false,
             Opened::Grants => {
                 self.election.record_activity(now);
                 return false;

@@ -51,6 +51,7 @@ pub struct StreamSender {
     sent_end: u64,
     receivers: BTreeMap<usize, ReceiverState>,
     frames: VecDeque<FrameRecord>,
+    /// The symbols that a repair has beyond the reported lack.
     reserve_count: usize,
 }
 

@@ -5,6 +5,8 @@ use crate::message::Payload;
 use crate::time::Instant;
 use crate::wire::net_frame::Segment;
 
+const FRAME_SYMBOLS: usize = 56;
+
 fn send_frame(sender: &mut StreamSender, time: u16, source: usize, repair: usize) -> Segment {
     let mut segment = sender.build_segment(SymbolCounts { source, repair }, Instant::from_micros(time.into()));
     sender.fill_repairs(&mut segment, time);
@@ -13,7 +15,8 @@ fn send_frame(sender: &mut StreamSender, time: u16, source: usize, repair: usize
 
 #[test]
 fn repairs_different_loss_at_each_receiver_with_one_frame() {
-    let (mut sender, bytes) = (StreamSender::new(u32::MAX - 30, 56), Vec::from_iter((0..240).map(|byte| byte as u8)));
+    let (mut sender, bytes) =
+        (StreamSender::new(u32::MAX - 30, FRAME_SYMBOLS), Vec::from_iter((0..240).map(|byte| byte as u8)));
     let mut receivers = Vec::from_iter((0..3).map(|station| StreamReceiver::new(sender.add_receiver(station))));
     sender.append_bits(&Payload::from(bytes.clone()));
     let mut segments = Vec::from_iter((0..3).map(|time| send_frame(&mut sender, time, 20, 0)));
@@ -27,7 +30,7 @@ fn repairs_different_loss_at_each_receiver_with_one_frame() {
 
 #[test]
 fn rejects_segment_and_acknowledgement_of_another_stream() {
-    let (mut sender, mut receiver) = (StreamSender::new(1_000_000, 56), StreamReceiver::new(5));
+    let (mut sender, mut receiver) = (StreamSender::new(1_000_000, FRAME_SYMBOLS), StreamReceiver::new(5));
     sender.add_receiver(0);
     sender.append_bits(&Payload::from(vec![1; 8]));
     assert_eq!(receiver.handle_segment(0, &send_frame(&mut sender, 0, 2, 0)), None);
@@ -43,7 +46,7 @@ proptest! {
         losses in prop::collection::vec(0..4u8, 60),
         join_round in 0..6u16,
     ) {
-        let mut sender = StreamSender::new(start, 56);
+        let mut sender = StreamSender::new(start, FRAME_SYMBOLS);
         let mut receivers = vec![(StreamReceiver::new(sender.add_receiver(0)), Vec::new(), Vec::new())];
         let mut chunks = symbols.chunks(50);
         for round in 0..200u16 {

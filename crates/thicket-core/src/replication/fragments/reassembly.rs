@@ -7,7 +7,7 @@ use crate::log::LogIndex;
 use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::tuning::MAX_ACTIVE_TRANSFERS;
 use crate::wire::bits::{BitReader, DecodeResult, check_below};
-use crate::wire::item::Body;
+use crate::wire::body::Body;
 
 struct PartialMessage {
     encoding: Vec<u8>,

@@ -12,8 +12,11 @@ use crate::range_set::{OPEN_END, RangeSet};
 use crate::replication::tuning::PAUSED_TRANSFER_TIMEOUT_S;
 use crate::time::Instant;
 use crate::wire::bits::BitWriter;
-use crate::wire::item::{Body, Item, RoomCode, UserCode};
+use crate::wire::body::Body;
+use crate::wire::item::Item;
 use crate::wire::room_clock::ClockCode;
+use crate::wire::room_code::RoomCode;
+use crate::wire::user_code::UserCode;
 
 pub struct Transfer {
     pub log: LogIndex,

@@ -15,7 +15,10 @@ use crate::replication::session::Session;
 use crate::replication::subscriptions::{Answer, ScanKind, SubscriptionKey, Subscriptions, Supply};
 use crate::replication::tuning::*;
 use crate::replication::view::View;
-use crate::wire::item::{Body, Item, RoomCode, StartCode, UserCode};
+use crate::wire::body::Body;
+use crate::wire::item::{Item, StartCode};
+use crate::wire::room_code::RoomCode;
+use crate::wire::user_code::UserCode;
 use crate::wire::user_table::UserKey;
 
 #[derive(PartialEq)]
@@ -65,11 +68,9 @@ impl<'a, 'b> FrameFiller<'a, 'b> {
         let (now, scheduler) = (self.view.now, &mut *self.scheduler);
         let path = &self.view.links[self.session.link].path;
         let dedicated_bps = path.has_own_transmitter().then(|| path.get_sustained_bps());
-        if scheduler.prefers_full_frame(now, dedicated_bps)
-            || dedicated_bps.is_some_and(|bps| {
-                self.subscriptions.count_catch_up(self.view) as f64 > FULL_FRAME_CATCH_UP_PER_BPS * bps
-            })
-        {
+        let is_long_catch_up =
+            |bps| self.subscriptions.count_catch_up(self.view) as f64 > FULL_FRAME_CATCH_UP_PER_BPS * bps;
+        if scheduler.prefers_full_frame(now, dedicated_bps) || dedicated_bps.is_some_and(is_long_catch_up) {
             self.writer.frame.target_bits = self.writer.frame.limit_bits;
         }
         let (has_credit, is_transfer_turn) = (scheduler.catch_up_credit > 0, scheduler.transfers.take_turn());

@@ -13,8 +13,9 @@ use crate::replication::subscriptions::Answer;
 use crate::status::BitClass;
 use crate::wire::bits::BitWriter;
 use crate::wire::field_model::Observation;
-use crate::wire::item::{Item, RoomCode};
+use crate::wire::item::Item;
 use crate::wire::item_coder::{Continuation, EncodedItems, ItemEncoder};
+use crate::wire::room_code::RoomCode;
 use crate::wire::user_table::UserKey;
 
 pub enum SentItem {
@@ -67,7 +68,8 @@ impl<'a> DataWriter<'a> {
         }
     }
 
-    /// The first element is `None` if no item was written.
+    /// Ends the section so that waiting hints can follow, if `may_add_hints` and they can fit. The [`SentData`] is `None` if no
+    /// item was written.
     pub fn finish_section(mut self, compressor: &Compressor, may_add_hints: bool) -> (Option<SentData>, FrameContents) {
         if self.frame.has_data && self.frame.has_waiting_hints && may_add_hints {
             let encoded = self.encoder.finish_code(compressor.get_field_model(), Continuation::Hints);
@@ -116,7 +118,7 @@ impl<'a> DataWriter<'a> {
             && matches!(self.data.items.last(), Some(SentItem::Answer { answer, .. }) if answer.sequences.end == start)
     }
 
-    /// See [`EarlierMessages::has_room`](crate::wire::item::EarlierMessages::has_room).
+    /// See [`EarlierMessages::has_room`](crate::wire::body::EarlierMessages::has_room).
     pub fn has_room(&self, room: RoomCode) -> bool {
         self.encoder.context.earlier.has_room(room)
     }

@@ -8,16 +8,18 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::epochs::EpochModels;
 use super::references::{ReceivedReferences, SentReference};
 use crate::log::LogIndex;
 use crate::message::{Message, RoomId, ServerId};
 use crate::range_set::OPEN_END;
 use crate::wire::bits::{BitReader, DecodeError, DecodeResult, check_below};
-use crate::wire::field_model::{EpochModels, FieldModel, Observation};
+use crate::wire::field_model::{FieldModel, Observation};
 use crate::wire::frame::expand_number;
-use crate::wire::item::{ContextCode, Item, ItemContext, NEAR_MINUTE_BITS, START_WINDOWS, StartCode, UserCode};
+use crate::wire::item::{ContextCode, Item, ItemContext, NEAR_MINUTE_BITS, START_WINDOWS, StartCode};
 use crate::wire::item_coder::decode_items;
 use crate::wire::room_clock::{ClockCode, is_clock_reference};
+use crate::wire::user_code::UserCode;
 use crate::wire::user_table::{MAX_USER_COUNT, UserKey, UserTable};
 
 /// What an `Open` record defines.

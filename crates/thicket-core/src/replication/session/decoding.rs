@@ -8,8 +8,9 @@ use crate::message::{LinkId, Message, MessageId, MessageKind, RoomId};
 use crate::replication::view::View;
 use crate::room_set::RoomSet;
 use crate::wire::bits::{BitReader, DecodeResult};
-use crate::wire::item::{Item, RoomCode};
+use crate::wire::item::Item;
 use crate::wire::room_clock::{ClockCode, is_clock_reference};
+use crate::wire::room_code::RoomCode;
 
 /// The peer's statement that this node holds every message of `rooms` within `sequences`, once it has stored `message`.
 pub struct ReceivedAnswer {

@@ -3,6 +3,7 @@
 mod compression;
 mod decoding;
 mod digests;
+mod epochs;
 mod references;
 mod successors;
 

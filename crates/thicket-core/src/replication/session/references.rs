@@ -23,6 +23,7 @@ impl SentReference {
         if self.last_frame == frame { self.in_last_frame } else { 0 }
     }
 
+    /// Returns the value of the last item of `frame`, or 0.
     pub fn get_last_in_frame(&self, frame: u64) -> u32 {
         if self.last_frame == frame { self.last_value } else { 0 }
     }
