@@ -102,3 +102,28 @@ One was misread silently: a Markdown fence around the list of camps becomes a ca
 `scripts/test` ran eleven times on successive commits, at load averages of 75 to 250 on 32 cores, once confined to 2 of them. Ten runs passed. In the other, a restore found its
 directory locked: another test thread was spawning a process, which held a copy of the lock's descriptor. The lock is now released explicitly.
 A second unreliable test, which those runs did not show, is in [relations.md](relations.md#a-preview-that-matrix-never-redacted).
+
+## The fourth review
+
+A fourth model that wrote none of the code read the product code from 0d93f33 to 7b27eda, and the manual's changes. The protocol was frozen, so each change here leaves the simulator's
+history identical, byte for byte, on nine presets with 40 servers and seed 7. Of 25 new pairs of places with four similar lines, one was repeated logic in the product.
+
+| Problem | Change |
+| --- | --- |
+| `wire/item.rs` had 623 lines, with the codes of items, bodies, rooms and users | One file for each |
+| The epochs of the field model are session state, but were in `wire` | `replication/session/epochs.rs` |
+| `tree/absence.rs` also held the fetching of a minority's root, whose state was two loose fields of `Tree` | `tree/minority.rs`, with one type |
+| The store moved its cache of ranks out and back in three places | `call_with_origin_ranks` |
+| Item types, the shares of a divided modem, the tolerance of a supplier count and five factors of nets were bare numbers | Named constants |
+| The conditions for a `Pause`, a merge of coverage and the report of a plan were hard to follow, and the range coder passed unnamed pairs | Named functions and values |
+| The manual still started hints with `unary(4)`, and lacked four new rules | Corrected |
+
+Reading found no fault in the arithmetic coder or its epochs. They depend on three properties of the link: acknowledgements are cumulative, a frame that was declared lost
+is never read, and a frame that fails to decode ends the session. `tests/upgrade/run_upgrade.py` passes from 574a35f to 7b27eda, which has the table `replaced_ranks`.
+
+| Found and left | Effect |
+| --- | --- |
+| The directory takes any record about its own server in another log for a join from a lost disk | A server that has restarted fetches a room's whole history when the room grows past 12 servers, since it then declares its subscription |
+| A raised rank is the previous one plus 1, and the sequence part of a rank saturates at 2^20 - 1 | Behind a log of a million messages and a disk loss, the sum carries into the origin part, so later corrections miss that row. Not reproduced |
+| `StreamCoder` decodes an incomplete item again whenever symbols arrive | Quadratic work in the length of an item, which `MAX_ITEM_BITS` bounds |
+| A returning camp has special cases in `tree`, `replication` and `link`, under four conditions: `is_kept_as_leaf`, `is_returning`, `has_rejoined` and `has_peer_returned` | Merging them would change behaviour |
