@@ -121,9 +121,11 @@ history identical, byte for byte, on nine presets with 40 servers and seed 7. Of
 Reading found no fault in the arithmetic coder or its epochs. They depend on three properties of the link: acknowledgements are cumulative, a frame that was declared lost
 is never read, and a frame that fails to decode ends the session. `tests/upgrade/run_upgrade.py` passes from 574a35f to 7b27eda, which has the table `replaced_ranks`.
 
+One fix changes behaviour. The directory took any record about its own server in another log for a join from a lost disk. A restarted server therefore fetched
+a room's whole history when the room grew past 12 servers, since it then declares its subscription. Such a declaration no longer counts.
+
 | Found and left | Effect |
 | --- | --- |
-| The directory takes any record about its own server in another log for a join from a lost disk | A server that has restarted fetches a room's whole history when the room grows past 12 servers, since it then declares its subscription |
 | A raised rank is the previous one plus 1, and the sequence part of a rank saturates at 2^20 - 1 | Behind a log of a million messages and a disk loss, the sum carries into the origin part, so later corrections miss that row. Not reproduced |
 | `StreamCoder` decodes an incomplete item again whenever symbols arrive | Quadratic work in the length of an item, which `MAX_ITEM_BITS` bounds |
 | A returning camp has special cases in `tree`, `replication` and `link`, under four conditions: `is_kept_as_leaf`, `is_returning`, `has_rejoined` and `has_peer_returned` | Merging them would change behaviour |

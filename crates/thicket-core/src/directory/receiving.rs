@@ -233,7 +233,9 @@ impl Directory {
                 // A fetch of history releases old records again.
                 if origin == self.server
                     && delivery != Delivery::History
-                    && state.find_member(&UserId::from_server(origin)).is_some()
+                    && state
+                        .find_member(&UserId::from_server(origin))
+                        .is_some_and(|member| !member.is_subscription_only())
                 {
                     self.handle_own_membership(now, store, id, message.id.log);
                 }

@@ -98,6 +98,11 @@ impl Member {
         marks.any(|mark| mark.kind == MarkKind::INVITED || mark.is_cancelled && MarkKind::EXITS.contains(&mark.kind))
     }
 
+    /// For a server in a difference between two states: returns whether that only declares a subscription.
+    pub fn is_subscription_only(&self) -> bool {
+        self.marks.iter().all(|mark| mark.kind == MarkKind::SUBSCRIBED)
+    }
+
     pub fn is_bound(&self) -> bool {
         self.marks.has_active(&[MarkKind::ACCOUNT])
     }

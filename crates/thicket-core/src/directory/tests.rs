@@ -486,3 +486,21 @@ fn recovering_server_fetches_the_whole_history_of_a_room_from_a_roster_update() 
     cluster.edit_roster(|roster| roster.rooms.push(Arc::new(seed)));
     assert_eq!([0, 1].map(|index| cluster.servers[index].backfill_depth), [1000, u32::MAX]);
 }
+
+#[test]
+fn declaring_a_subscription_after_a_restart_fetches_no_further_history() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Open, &[]);
+    cluster.synchronize_all();
+    cluster.change_room("amina@1", room, Change::Join).unwrap();
+    let (depth, log) = (cluster.servers[1].backfill_depth, LogId { origin: ServerId(1), incarnation: 0 });
+    cluster.call_directory(1, |directory, _, store| directory.mark_history_truncated(store, room, depth, log));
+    cluster.synchronize_all();
+
+    cluster.servers[1].incarnation += 1;
+    (2..cluster.servers.len())
+        .for_each(|index| cluster.change_room(&format!("amina@{index}"), room, Change::Join).unwrap());
+    cluster.synchronize_all();
+    assert!(cluster.get_room(0, room).state.is_subscribed(ServerId(1)));
+    assert_eq!(cluster.servers[1].backfill_depth, depth);
+}
