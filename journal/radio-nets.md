@@ -207,6 +207,9 @@ The campaigns for those fixes also found lost deliveries, about one in 5,000 see
 | 24173733, 24185544 | A delayed request to join made the parent accept a child again at a later position, and the child lacked the symbols between for ever | The child starts a new session |
 | 24243159 | A relay's header filled its slot, and its last message was too short to raise its demand | The demand counts that header |
 | 43012392, 43020368 | With 4 s of latency, a relayed plan arrived after the hidden station's slot, in every cycle of a busy net | That slot waits for the plan |
+| 24426969 | A restored origin and its parent each took a lost message for overtaken in the other's stream | A supplier requests such numbers |
+| 24401679, 24414279 | A length was announced to a child with an open request, while the numbers below it stayed deferred | The announcement flushes them |
+| 24394185, a frame one byte over the MTU | A frame may end in the guard time, where the plan's phase had a longer code than was reserved | The reserve covers the latest end |
 | 24029375 | A station advertised a parent that could not hear it, so its children never sought the working path | It withdraws the path, and tries failed parents in turn |
 | 24023676, 24034959 | A small budget's bucket held one symbol more than a header | It holds a whole frame |
 | 23012571, 24079915 | Starvation: the reserve of each repair filled frames of five symbols, and a relay got one frame a cycle | The reserve is at most half a frame, and slots get what the burst leaves |
@@ -217,11 +220,11 @@ Each item passes through the arithmetic coder of the links, and ends its own cod
 
 | Mean, s | Before | After |
 |---|---|---|
-| `nets` p99, seeds 21 to 36. The fixes alone gave 115 | 115 | 109 |
-| The same with 12,000 synthetic user names, seeds 21 to 24 | 140 | 125 |
-| `nets-rejoin` bystander p99, seeds 21 to 24 | 187 | 167 |
+| `nets` p99, seeds 21 to 36. The fixes alone gave 115 | 115 | 110 |
+| The same with 12,000 synthetic user names, seeds 21 to 24 | 140 | 118 |
+| `nets-rejoin` bystander p99, seeds 21 to 24 | 187 | 176 |
 
-The last column has 10, 2 and 2 of those seeds.
+The last column includes the same model on the links that feed the nets.
 
 ## A second copy of a child's frame
 

@@ -74,6 +74,11 @@ impl Incoming {
         }
     }
 
+    /// Makes the overtaken numbers of `log` subject to requests.
+    pub fn forget_overtaken(&mut self, log: LogId) {
+        self.logs.entry(log).and_modify(|expected| expected.overtaken = RangeSet::default());
+    }
+
     /// Returns those of `needs` that are not on their way. The sender defers filtered numbers after its last live answer, so
     /// any that are known to exist there have to be requested too.
     pub fn find_unrequested(&self, log: &Log, needs: &RangeSet) -> RangeSet {

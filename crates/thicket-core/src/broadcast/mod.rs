@@ -273,6 +273,10 @@ impl Broadcaster {
             if let Some(upstream) =
                 upstream.as_mut().filter(|upstream| upstream.is_subscribed() && upstream.is_confirmed)
             {
+                // The parent waits for what this station supplies.
+                if upstream.supplies_origin(origin) {
+                    upstream.incoming.forget_overtaken(view.logs[log].id);
+                }
                 let is_supplied = view.logs[log].is_own || !upstream.supplies_origin(origin);
                 let mut needs = if is_supplied { find_needs() } else { origin_requests.clone() };
                 needs.union_with(&upstream.take_lost_sequences(log));

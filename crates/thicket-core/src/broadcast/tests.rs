@@ -268,6 +268,32 @@ fn supplier_requests_lost_message_again_after_live_answer_has_skipped_it() {
 }
 
 #[test]
+fn announced_length_ends_deferral_for_open_request() {
+    let mut stream = Stream::new(1);
+    stream.outgoing.add_request(stream.log, &(1..OPEN_END).into(), 0b10);
+    stream.store_normal_messages([1]);
+    stream.store_message(2, OTHER_ROOM, Priority::Normal, 8);
+    assert_eq!(stream.receive_answers(), [(1..2, true, None)]);
+    stream.outgoing.control.push_back(Control::ExtentForOrigin(stream.log));
+    assert_eq!(stream.receive_answers(), [(2..3, false, None)]);
+}
+
+#[test]
+fn origin_requests_its_lost_message_although_parent_has_sent_later_one() {
+    let (mut node, _, mut upstream) = build_supplier();
+    let id = LogId { origin: ServerId(0), incarnation: 77 };
+    let log = node.logs.find_or_add_log(&mut node.store, id, LogDescriptor::default());
+    node.logs.raise_known_end(log, 3);
+    upstream.confirm_subscriptions(1);
+    upstream.incoming.record_name(id, 1, true);
+    upstream.incoming.record_answer(id, 2..3, true, false);
+    let mut broadcaster = Broadcaster::new(1);
+    broadcaster.nets[0].upstream = Some(upstream);
+    broadcaster.request_needs(&node.get_view(), log, || (1..2).into());
+    assert_eq!(broadcaster.list_upstreams().next().unwrap().outgoing.requests_to_send.len(), 1);
+}
+
+#[test]
 fn supplier_fetches_from_origin_what_its_parent_queries() {
     let (mut node, log, mut upstream) = build_supplier();
     upstream.queries.insert(log, ((3..6).into(), Instant::default()));

@@ -96,7 +96,10 @@ impl Outgoing {
             live.queued = previous.queued;
             live.queued.remove(0..previous.deferred_header.is_some().into());
         }
-        self.requests.get(&log).into_iter().for_each(|request| live.flush_requested(&request.sequences));
+        if let Some(request) = self.requests.get(&log) {
+            live.flush_requested(&request.sequences);
+            live.flush_requested(&request.sequences.get_intersection(&(0..view.logs[log].state.known_end).into()));
+        }
         self.live.insert(log, live);
         self.writer.forget_announcement(view.logs[log].id);
         if is_prompt {

@@ -60,7 +60,15 @@ impl Outgoing {
         match self.control.pop_front() {
             Some(Control::Item(item)) => self.writer.write_item(&item),
             Some(Control::Extent(log) | Control::ExtentForOrigin(log)) => {
-                self.writer.write_name(&view.logs[log], view.logs[log].state.known_end, false)
+                let end = view.logs[log].state.known_end;
+                self.writer.write_name(&view.logs[log], end, false);
+                // A receiver with an open request now expects answers up to that end.
+                if self.requests.get(&log).is_some_and(|request| request.sequences.is_open())
+                    && let Some(live) = self.live.get_mut(&log)
+                {
+                    live.flush_end = live.flush_end.max(end);
+                    self.due_logs.insert(log);
+                }
             }
             None => return false,
         }

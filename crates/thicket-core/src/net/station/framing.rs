@@ -37,13 +37,15 @@ impl NetStation {
         }
         self.children.admit_children(source);
         let (has_plan, is_plan_due) = self.check_plan(now);
+        let frame_s = self.medium.estimate_transmission_s(self.medium.count_frame_symbols() + 1);
+        let latest_end_s = turn.end_s + self.medium.get_guard_s() + frame_s;
         let mut frame = NetFrame {
             sender: self.neighbors.own,
             time: 0,
             path,
             is_feeding: source.is_feeding(self.id),
             // The longest phase stands in until the frame's length gives the real one.
-            plan: if has_plan { self.build_plan(now, turn, turn.end_s + 1.0) } else { None },
+            plan: if has_plan { self.build_plan(now, turn, latest_end_s) } else { None },
             report: (!self.election.is_coordinator()).then(|| self.build_report(now, source, 0)),
             session: self.parent.as_ref().map(|session| (session.parent, session.get_state())),
             replies: Vec::new(),
