@@ -259,6 +259,10 @@ impl Directory {
                     }
                     return Err(obstacle);
                 }
+                // A record that is yet to be recovered may remove the origin, whose answer is then an exit notice.
+                if self.table.are_private_rooms_closed {
+                    return Err(Obstacle::RequestedKey);
+                }
                 room.local.outdated_servers.insert(origin);
                 self.save_room(now, store, room);
             }

@@ -504,3 +504,30 @@ fn declaring_a_subscription_after_a_restart_fetches_no_further_history() {
     assert!(cluster.get_room(0, room).state.is_subscribed(ServerId(1)));
     assert_eq!(cluster.servers[1].backfill_depth, depth);
 }
+
+#[test]
+fn key_request_during_recovery_gets_exit_notice_if_removal_is_recovered_later() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_joined_room(&["jean@1"]);
+    // The removal is encrypted with a room key that is wrapped for a server key which server 1 never uses.
+    let original_entry = cluster.roster.servers[1];
+    cluster.edit_roster(|roster| {
+        roster.servers[1] = RosterServer { public_key: derive_public_key(&[99; 32]), version: 1, is_retired: false }
+    });
+    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@1"))).unwrap();
+    let removal_index = cluster.messages.len() - 1;
+    cluster.edit_roster(|roster| roster.servers[1] = RosterServer { version: 2, ..original_entry });
+    cluster.edit_roster(|roster| roster.replaced_keys.push((ServerId(1), derive_public_key(&[99; 32]))));
+    cluster.pass_log(1, ServerId(0), removal_index + 1);
+    cluster.synchronize_servers(&[1]);
+    assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Joined));
+
+    cluster.wipe_server(0);
+    cluster.call_directory(0, |directory, _, store| directory.handle_rollback(store));
+    cluster.pass_log(0, ServerId(0), removal_index);
+    cluster.pass_log(0, ServerId(1), cluster.messages.len());
+    cluster.deliver_message(0, removal_index);
+    cluster.call_directory(0, |directory, now, store| directory.finish_recovery(now, store));
+    cluster.synchronize_all();
+    assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Removed));
+}
