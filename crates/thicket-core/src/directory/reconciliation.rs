@@ -144,6 +144,8 @@ impl Directory {
             self.actions.push_back(Action::SetSubscription { room: room.id, is_subscribed: is_needed });
             room.local.has_skipped_messages |=
                 is_needed && !is_open && (room.local.has_legacy_messages || self.table.are_private_rooms_closed);
+            // A restored creator may have skipped messages whose origins knew of a subscription that its disk has lost.
+            room.local.has_history &= room.is_seeded() || room.local.has_legacy_messages;
             room.local.subscription = is_needed.then(Subscription::default);
         }
         self.request_history(now, room, is_requested);

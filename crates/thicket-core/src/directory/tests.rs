@@ -531,3 +531,20 @@ fn key_request_during_recovery_gets_exit_notice_if_removal_is_recovered_later() 
     cluster.synchronize_all();
     assert_eq!(cluster.get_membership(1, room, "jean@1"), Some(Membership::Removed));
 }
+
+#[test]
+fn restored_creator_of_large_open_room_fetches_messages_of_its_lost_subscription() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Open, &[]);
+    cluster.synchronize_all();
+    let snapshot = cluster.servers[0].store.storage.clone();
+    (1..SERVER_COUNT).for_each(|index| cluster.change_room(&format!("jean@{index}"), room, Change::Join).unwrap());
+    cluster.synchronize_all();
+    cluster.send_text("jean@1", room, "report").unwrap();
+
+    cluster.servers[0] = cluster.start_server(0, cluster.servers[0].private_key, snapshot);
+    cluster.pass_log(0, ServerId(1), cluster.messages.len());
+    assert!(cluster.list_texts(0).is_empty());
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(0), ["report"]);
+}
