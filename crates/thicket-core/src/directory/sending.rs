@@ -132,7 +132,9 @@ impl Directory {
                 let mut room = Room::clone(&room);
                 self.send_deferred_records(&mut room, draft.priority);
                 // An acknowledgement reaches one server, so it does not introduce its author to the others.
-                let is_author_known = match draft.kind.is_acknowledgement() {
+                // Nor does a signed withdrawal, which may be pending until its origin's authority is known.
+                let is_signed_withdrawal = draft.kind == MessageKind::WITHDRAWAL && room.is_signed();
+                let is_author_known = match draft.kind.is_acknowledgement() || is_signed_withdrawal {
                     true => draft.user.is_empty(),
                     false => !self.introduce_author(&room, &draft.user),
                 };

@@ -253,3 +253,19 @@ fn acknowledgement_has_no_signature_and_cannot_be_forged() {
         );
     }
 }
+
+#[test]
+fn text_does_not_wait_for_author_name_in_unauthorized_withdrawal() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_signed_room(Access::InviteOnly, &["jean@1"]);
+    let target = cluster.send_text("amina@0", room, "report").unwrap().id;
+    cluster.change_room("amina@0", room, Change::Invite(get_user("jean@2"))).unwrap();
+    cluster.synchronize_servers(&[0, 1]);
+    cluster.force_relation("jean@1", room, MessageKind::WITHDRAWAL, target);
+    cluster.send_text("jean@1", room, "reply").unwrap();
+
+    // The log of server 1 overtakes the invitation.
+    cluster.pass_log(2, ServerId(1), cluster.messages.len());
+    assert_eq!(cluster.list_texts(2), ["reply"]);
+    assert_eq!(cluster.servers[2].shown[0].1, Delivery::InOrder);
+}
