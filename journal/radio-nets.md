@@ -210,6 +210,7 @@ The campaigns for those fixes also found lost deliveries, about one in 5,000 see
 | 24426969 | A restored origin and its parent each took a lost message for overtaken in the other's stream | A supplier requests such numbers |
 | 24401679, 24414279 | A length was announced to a child with an open request, while the numbers below it stayed deferred | The announcement flushes them |
 | 24394185, a frame one byte over the MTU | A frame may end in the guard time, where the plan's phase had a longer code than was reserved | The reserve covers the latest end |
+| 24633830, 43014055 | Without carrier sense, a hidden station's old slot destroyed each long frame in which its relay passed on a new plan | A relay's first frame fits its old slot, as the coordinator's does |
 | 24029375 | A station advertised a parent that could not hear it, so its children never sought the working path | It withdraws the path, and tries failed parents in turn |
 | 24023676, 24034959 | A small budget's bucket held one symbol more than a header | It holds a whole frame |
 | 23012571, 24079915 | Starvation: the reserve of each repair filled frames of five symbols, and a relay got one frame a cycle | The reserve is at most half a frame, and slots get what the burst leaves |

@@ -215,9 +215,10 @@ fn station_that_hears_most_others_coordinates_and_is_succeeded_once() {
 fn fixed_fuzz_seeds_pass() {
     assert_seeds_pass(0..24, FuzzMode::Nets);
     // Each of these left messages undelivered or not restored. In the last, a station that nobody heard filled its net.
-    for seed in
-        [4150, 8_007_078, 8_009_217, 8_010_134, 8_004_229, 8_006_591, 8_011_208, 8_010_436, 23_014_207, 8_000_734]
-    {
+    for seed in [
+        4150, 8_007_078, 8_009_217, 8_010_134, 8_004_229, 8_006_591, 8_011_208, 8_010_436, 23_014_207, 24_633_830,
+        8_000_734,
+    ] {
         assert_seeds_pass(seed..seed + 1, FuzzMode::Nets);
     }
 }

@@ -74,7 +74,7 @@ impl NetStation {
             self.start_turn(turn, source);
         }
         let remaining_s = (turn.end_s - self.election.clock.get_time_s(self.transmitter.get_frame_start(now)))
-            .min(self.get_max_frame_s());
+            .min(self.get_max_frame_s(now));
         // The tolerance keeps rounding or a late timer from costing a modem with fixed frames its only block.
         let tolerance_s = self.medium.get_guard_s() - MIN_GUARD_S / 2.0;
         let turn_bytes = self.medium.fit_datagram_bytes(self.medium.count_wire_bytes(remaining_s + tolerance_s));
@@ -88,12 +88,18 @@ impl NetStation {
     }
 
     /// Returns the longest airtime of the next frame. Other stations keep their old slots until they hear a new plan. Without
-    /// carrier sense they would destroy a first frame that outlasts the old burst, and then all later ones.
-    fn get_max_frame_s(&self) -> f64 {
-        let is_exposed =
-            self.election.is_coordinator() && self.turn_frame_count == 0 && !self.medium.config.has_carrier_sense;
-        let old_layout = self.relayed_layout.as_ref().filter(|_| is_exposed);
-        old_layout.map_or(f64::INFINITY, |layout| layout.burst_s - self.medium.preamble_s - self.medium.get_transit_s())
+    /// carrier sense they would destroy a first frame that outlasts the old turn, and then all later ones.
+    fn get_max_frame_s(&self, now: Instant) -> f64 {
+        let medium = &self.medium;
+        let is_exposed = self.turn_frame_count == 0 && !medium.config.has_carrier_sense;
+        let old_turn_s = match self.relayed_layout.as_ref().filter(|_| is_exposed) {
+            Some(layout) if self.election.is_coordinator() => layout.burst_s - medium.get_transit_s(),
+            Some(layout) if self.neighbors.has_followers(now, medium) => {
+                medium.get_slot_s(layout.classes[self.neighbors.own]) - 2.0 * medium.get_guard_s()
+            }
+            _ => f64::INFINITY,
+        };
+        old_turn_s - medium.preamble_s
     }
 
     fn start_turn(&mut self, turn: Turn, source: &dyn StreamSource) {
