@@ -12,6 +12,8 @@ from removals import remove_guest, revoke_token
 
 FAULT_KINDS = ["kill_server", "run_crash_loop", "pause_server", "cut_links", "wipe_disk", "restore_backup"]
 FAULT_KINDS += ["fill_disk", "step_clock", "cut_one_direction", "restore_without_database", "roll_back_disk"]
+# Injected only if --faults names them, so that a seed keeps its sequence of the other faults.
+EXTRA_FAULT_KINDS = ["allow_short_contacts", "distort_frames", "wipe_disk_repeatedly"]
 CLOCK_OFFSETS_S = [-2e9, -86400, -90, 90, 200 * 86400, 3e9]  # From before 1970 to beyond 2106.
 
 
@@ -49,12 +51,29 @@ class FaultInjector:
 
     def cut_links(self, server):
         links = [link for link in self.links if server.name in link.ends]
-        links = self.random.choice([links, links, links[:1]])
+        self.interrupt_links(self.random.choice([links, links, links[:1]]), self.random.uniform(10, 25))
+
+    def interrupt_links(self, links, duration_s):
         for link in links:
             link.cut_count += 1
-        self.stop.wait(self.random.uniform(10, 25))
+        self.stop.wait(duration_s)
         for link in links:
             link.cut_count -= 1
+
+    def allow_short_contacts(self, server):
+        """Isolates `server`, except for contacts that can end before its backlog has arrived."""
+        links = [link for link in self.links if server.name in link.ends]
+        for duration_s in (40, 15, 15):
+            self.interrupt_links(links, duration_s)
+            self.stop.wait(self.random.uniform(2, 8))
+
+    def distort_frames(self, server):
+        links = [link for link in self.links if server.name in link.ends]
+        for link in links:
+            link.distortion_count += 1
+        self.stop.wait(self.random.uniform(10, 25))
+        for link in links:
+            link.distortion_count -= 1
 
     def cut_one_direction(self, server):
         directions = [(link, self.random.choice(link.ends)) for link in self.links if server.name in link.ends]
@@ -94,6 +113,13 @@ class FaultInjector:
         shutil.rmtree(server.directory / "data")
         server.recreate_accounts()
         self.restart_after_disk_loss(server, "wipe", backup_time=0)
+
+    def wipe_disk_repeatedly(self, server):
+        """Each later wipe interrupts the recovery from the previous one."""
+        for _ in range(3):
+            self.wipe_disk(server)
+            if self.stop.wait(self.random.uniform(2, 8)):
+                return
 
     def restore_backup(self, server, kind="restore"):
         token = server.run_command("user", "token", USER)

@@ -17,6 +17,8 @@ LOOPBACK = "127.0.0.1"
 FRAME_OVERHEAD_BYTES = 28
 JITTER = 0.4
 LOSS = 0.03
+DISTORTION_PROBABILITY = 0.3
+MAX_DISTORTION_DELAY_S = 120  # On the protocol's clock.
 BUDGET_WINDOW_S = 60
 SO_TIMESTAMPNS = 35  # Linux; the socket module has no name for it.
 
@@ -29,6 +31,7 @@ class Link:
     budget_bytes: int | None
     server_ports: dict[str, int]
     cut_count: int = 0
+    distortion_count: int = 0  # While positive, some datagrams are corrupted, duplicated or delayed.
     cut_senders: list[str] = field(default_factory=list)
     drop_filter: Callable[[str, bytes], bool] | None = None  # Replaces random loss. Takes sender and datagram.
     sockets: dict[str, socket.socket] = field(default_factory=dict)
@@ -114,6 +117,17 @@ class LinkProxy(threading.Thread):
             self.deliver_datagram(link, receiver, datagram)
 
     def deliver_datagram(self, link, receiver, datagram):
+        if link.distortion_count and self.random.random() < DISTORTION_PROBABILITY:
+            distortion = self.random.choice(["corruption", "duplication", "delay"])
+            if distortion == "corruption":
+                datagram = bytearray(datagram)
+                datagram[self.random.randrange(len(datagram))] ^= 1 << self.random.randrange(8)
+            else:
+                delay_s = self.random.uniform(0, MAX_DISTORTION_DELAY_S) / self.time_scale
+                callback = partial(self.deliver_datagram, link, receiver, datagram)
+                self.schedule_arrival(link, time.time() + delay_s, callback)
+            if distortion == "delay":
+                return
         if not link.cut_count:
             link.sockets[receiver].sendto(datagram, (LOOPBACK, link.server_ports[receiver]))
 

@@ -23,7 +23,7 @@ from clients import (
 )
 from confirmations import query_deliveries
 from creations import CREATOR, create_creator_accounts, record_final_creations, use_new_rooms
-from faults import FAULT_KINDS, FaultInjector
+from faults import EXTRA_FAULT_KINDS, FAULT_KINDS, FaultInjector
 from federation import build_parser, run_federation
 from matrix import find_matrix_room_id, follow_sync
 from membership import change_membership, invite_former_members
@@ -54,7 +54,8 @@ BACKLOG_TIMEOUT_S = 9000  # A full backlog of 320 KiB takes 4,400 s at 600 bps, 
 def parse_options():
     parser = build_parser(__doc__)
     parser.add_argument("--load-seconds", type=float, default=240, help="real duration of the load and the faults")
-    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS, help="the kinds to inject")
+    fault_kinds = FAULT_KINDS + EXTRA_FAULT_KINDS
+    parser.add_argument("--faults", nargs="+", choices=fault_kinds, default=FAULT_KINDS, help="the kinds to inject")
     parser.add_argument("--nets", action="store_true", help="put half of the servers on radio nets")
     parser.add_argument("--overload", choices=["congestion", "origin_backlog"], help="provoke `busy`, without faults")
     parser.add_argument(

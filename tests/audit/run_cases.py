@@ -10,11 +10,13 @@ import json
 import random
 import resource
 import shutil
+import string
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 from clients import submit_http_message
@@ -403,6 +405,41 @@ def test_last_message_of_retired_neighbour_reaches_other_neighbour(servers, link
     relay.run_command("roster", "apply", site_directory / "roster-updates.txt")  # Link de gets the index of link cd.
     links_by_ends["de"].cut_count = 0
     wait_until(lambda: "last" in list_bodies(receiver, "operations"), "delivery at e without further messages")
+
+
+def test_authors_are_correct_after_distorted_frames_and_restarts(servers, links):
+    """Each link learns its codes for user names, so both ends must agree on which frames they have learned from."""
+    generator, clients, expected = random.Random(1), [], {}
+    for server, index in itertools.product(servers.values(), range(12)):
+        user = "".join(generator.choices(string.ascii_lowercase, k=generator.randint(1, 12))) + str(index)
+        server.run_command("user", "add", user, "--room=operations")
+        server.tokens[user] = server.run_command("user", "token", user)
+        clients.append(server.create_client(user))
+    for link in links:
+        link.distortion_count = 1
+    for index in range(400):
+        client, body = generator.choice(clients), f"Report {index}"
+        status, reply, _ = client.send_request("POST", "/rooms/operations/messages", {"body": body})
+        assert status in (201, 429), f"a send returned status {status}"
+        if status == 201:
+            expected[reply["message_id"]] = (client.name, client.user, body)
+        time.sleep(0.1)
+        if index % 100 == 50:
+            server = generator.choice(list(servers.values()))
+            server.kill_process()
+            server.start_process()
+            wait_until(partial(get_status, server), "restart")
+    assert len(expected) > 300, f"precondition: only {len(expected)} sends were accepted"
+    for link in links:
+        link.distortion_count = 0
+
+    def read_messages(server):
+        messages = server.send_request("GET", "/rooms/operations/messages?limit=1000")[1]["messages"]
+        return {message["message_id"]: (message["origin"], message["user"], message["body"]) for message in messages}
+
+    wait_until(lambda: all(len(read_messages(server)) >= len(expected) for server in servers.values()), "delivery", 180)
+    for server in servers.values():
+        assert read_messages(server) == expected, f"server {server.name} shows a wrong origin, user or body"
 
 
 def main():
