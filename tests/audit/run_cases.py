@@ -389,6 +389,28 @@ def test_removal_that_restore_carried_over_reaches_removed_server(servers, links
     wait_until(lambda: list_bodies(server, room) is None, "removal at f")
 
 
+def test_join_of_open_room_that_restore_carried_over_reaches_other_servers(servers, links):
+    creator, server, newcomer = (servers[name] for name in "efa")
+    room = creator.send_request("POST", "/rooms", {"name": "public", "access": "open"})[1]["room"]
+    wait_until(lambda: server.send_request("GET", f"/rooms/{room}/messages")[0] == 403, "announcement")
+    wait_for_catch_up(server)
+    path, links[-1].cut_count = server.create_backup(), 1
+    change_room(server, room, "join")
+    server.kill_process()
+    server.run_command("restore", "--discard-unsent", path)
+    server.start_process()
+    links[-1].cut_count = 0
+    wait_for_catch_up(server)
+    change_room(server, room, "join")
+    post_bodies(server, room)
+    wait_until(lambda: list_bodies(creator, room) == BODIES, "delivery at e")
+    server.send_request("POST", "/rooms/medical/messages", {"body": "later"})
+    wait_until(lambda: list_bodies(newcomer) == ["later"], "delivery of a later message at a")
+    change_room(newcomer, room, "join")
+    wait_until(lambda: list_bodies(newcomer, room) == BODIES, "history at a", 30)
+    assert "f" in creator.send_request("GET", f"/rooms/{room}")[1]["servers"], "e does not list f"
+
+
 def test_last_message_of_retired_neighbour_reaches_other_neighbour(servers, links):
     retired, relay, receiver = (servers[name] for name in "cde")
     links_by_ends, site_directory = {"".join(link.ends): link for link in links}, relay.directory.parents[1]

@@ -10,7 +10,8 @@ use super::keys::PairwiseKeys;
 use super::marks::MarkKind;
 use super::pending::{KEY_REQUEST_DELAY_S, PendingMessage};
 use super::record::{decode_value, encode_value};
-use super::{Action, Directory, Room, RoomTable, Roster, legacy};
+use super::state::Member;
+use super::{Access, Action, Directory, Room, RoomTable, Roster, UserId, legacy};
 use crate::config::{Config, Key};
 use crate::message::{MessageId, RoomId, ServerId};
 use crate::storage::{StateEntry, StorageError, Store};
@@ -93,13 +94,13 @@ pub fn carry_over_entries(
     for (id, later) in replaced.rooms {
         let mut room = restored.rooms.remove(&id).unwrap_or_else(|| Room::new(id));
         // The records of these marks may not have left the server, so they are sent again.
-        let mut restrictions = later.state.get_difference(&room.state);
-        restrictions.members.retain(|member| {
-            let revocations = [MarkKind::DISABLED, MarkKind::DEMOTED, MarkKind::MUTED];
-            !member.is_server() && (member.marks.has_active(&MarkKind::EXITS) || member.marks.has_active(&revocations))
-        });
-        restrictions.description = None;
-        room.local.unsent.merge(&restrictions);
+        let mut unsent = later.state.get_difference(&room.state);
+        // A comparison spreads the other changes of a private room. Open rooms are never compared.
+        if later.get_access() != Some(Access::Open) {
+            unsent.members.retain(is_restriction);
+            unsent.description = None;
+        }
+        room.local.unsent.merge(&unsent);
         room.merge_difference(&later.state.get_difference(&room.state));
         room.local.is_compared |= room.is_private() || later.is_private();
         room.local.is_comparison_due = room.local.is_compared;
@@ -113,9 +114,29 @@ pub fn carry_over_entries(
     Ok(entries)
 }
 
+/// Removes another server's creation, joins and leaves of the open `room` from what a restore has queued at `server`.
+fn remove_foreign_announcements(room: &mut Room, server: ServerId) {
+    let unsent = &mut room.local.unsent;
+    unsent.description.take_if(|_| room.id.get_creator() != Some(server));
+    unsent.members.retain(|member| !member.is_server() || member.user.server == server);
+    // A server that was never in the room, and had none of its administrators, has changed nothing in it.
+    if room.state.find_member(&UserId::from_server(server)).is_none() && !room.is_administering_server(server) {
+        room.local.unsent.marks = Default::default();
+        room.local.unsent.members.retain(is_restriction);
+    }
+}
+
+fn is_restriction(member: &Member) -> bool {
+    let revocations = [MarkKind::DISABLED, MarkKind::DEMOTED, MarkKind::MUTED];
+    !member.is_server() && (member.marks.has_active(&MarkKind::EXITS) || member.marks.has_active(&revocations))
+}
+
 impl Directory {
     pub fn load(now: Instant, config: &Config, store: &mut Store, rng: ChaCha12Rng) -> Result<Self, StorageError> {
         let mut stored = StoredDirectory::decode(store.storage.load_directory_entries()?)?;
+        for room in stored.rooms.values_mut().filter(|room| room.get_access() == Some(Access::Open)) {
+            remove_foreign_announcements(room, config.server);
+        }
         let private_keys = config.list_private_keys();
         let pairwise_keys = PairwiseKeys::new(config.server, &private_keys, config.roster.clone());
         let request_at = now.add_seconds(KEY_REQUEST_DELAY_S);

@@ -383,18 +383,38 @@ fn server_whose_inviter_is_cut_off_gets_concurrent_change_through_comparison() {
 }
 
 #[test]
+fn changes_of_open_room_that_restore_carries_over_reach_other_servers() {
+    let mut cluster = Cluster::new();
+    let room = cluster.restore_after_unsent_change(0, |cluster| cluster.create_room("amina@0", Access::Open, &[]));
+    let changes =
+        [(1, "jean@1", Change::Join), (0, "amina@0", Change::SetRestricted(true)), (1, "jean@1", Change::Leave)];
+    for (index, author, change) in changes {
+        cluster
+            .restore_after_unsent_change(index, |cluster| cluster.change_room(author, room, change.clone()))
+            .unwrap();
+        assert_eq!(cluster.get_room(2, room).state, cluster.get_room(index, room).state, "{change:?}");
+    }
+}
+
+#[test]
+fn restore_repeats_no_other_servers_creation_or_join_of_open_room() {
+    let mut cluster = Cluster::new();
+    let backup = cluster.servers[2].store.storage.clone();
+    let room = cluster.create_room("amina@0", Access::Open, &[]);
+    cluster.synchronize_all();
+    cluster.change_room("jean@1", room, Change::Join).unwrap();
+    cluster.synchronize_all();
+    let message_count = cluster.messages.len();
+    cluster.restore_server(2, backup);
+    assert_eq!(cluster.messages.len(), message_count);
+}
+
+#[test]
 fn removal_that_restore_carries_over_reaches_the_removed_server() {
     let mut cluster = Cluster::new();
     let room = cluster.create_joined_room(&["jean@1", "jean@2"]);
-    let (mut backup, message_count) = (cluster.servers[0].store.storage.clone(), cluster.messages.len());
-    cluster.change_room("amina@0", room, Change::Remove(get_user("jean@2"))).unwrap();
-    cluster.messages.truncate(message_count);
-    let replaced = cluster.servers[0].store.storage.load_directory_entries().ok();
-    for (key, value) in carry_over_entries(backup.load_directory_entries().unwrap(), replaced).unwrap() {
-        backup.put_directory_entry(&key, Some(&value)).unwrap();
-    }
-    cluster.servers[0] = cluster.start_server(0, cluster.servers[0].private_key, backup);
-    cluster.synchronize_all();
+    let change = Change::Remove(get_user("jean@2"));
+    cluster.restore_after_unsent_change(0, |cluster| cluster.change_room("amina@0", room, change)).unwrap();
     assert_eq!([1, 2].map(|index| cluster.get_membership(index, room, "jean@2")), [Some(Membership::Removed); 2]);
 }
 

@@ -81,6 +81,25 @@ impl Cluster {
         self.wipe_server(index);
     }
 
+    /// Restores `backup` over the readable disk of server `index`, and synchronizes all servers.
+    pub fn restore_server(&mut self, index: usize, mut backup: MemoryStorage) {
+        let replaced = self.servers[index].store.storage.load_directory_entries().ok();
+        for (key, value) in carry_over_entries(backup.load_directory_entries().unwrap(), replaced).unwrap() {
+            backup.put_directory_entry(&key, Some(&value)).unwrap();
+        }
+        self.servers[index] = self.start_server(index, self.servers[index].private_key, backup);
+        self.synchronize_all();
+    }
+
+    /// Backs server `index` up, runs `change`, destroys the records that it has sent, and restores the backup.
+    pub fn restore_after_unsent_change<T>(&mut self, index: usize, change: impl FnOnce(&mut Self) -> T) -> T {
+        let (backup, message_count) = (self.servers[index].store.storage.clone(), self.messages.len());
+        let result = change(self);
+        self.messages.truncate(message_count);
+        self.restore_server(index, backup);
+        result
+    }
+
     pub fn set_account(&mut self, address: &str, id: u32, is_disabled: bool) {
         let user = get_user(address);
         let accounts = &mut self.servers[usize::from(user.server.0)].store.storage.accounts;
