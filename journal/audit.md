@@ -847,3 +847,48 @@ Still not audited on real processes: retention, allowances, and private rooms of
 
 The author of those fixes ran seeds 1100 to 1111 at 1de1c4d, the odd ones with `--nets`, with 120 s of load, beside a fuzz campaign. Eleven passed. On seed 1103 one server still had
 4 missing messages and closed private rooms when the 180 s for convergence ended. That run kept no data, and is **open**. Eight more runs of the seed, made to get such data, converged in 82 to 115 s.
+
+## The audits of 7b27eda and 2b2a744
+
+Another model that had written none of the code repeated the audit. It fixed finding 1 itself, so that fix has had no second reader.
+It added three optional faults for the newest mechanisms: short contacts, distorted frames and repeated wipes. A new case has 72 authors, for the codes that links learn.
+
+### Runs
+
+All ran as real processes, with `--load-seconds 120`, on a machine whose load average reached 124 on 32 cores. Two thirds of the runs with the default faults had `--nets`, and half of the others.
+
+| Build | Faults | Seeds | Runs | Passed | Failures |
+|---|---|---|---|---|---|
+| 7b27eda | Default | 1200 to 1223 | 24 | 21 | Finding 1 on 1215 and 1217; finding 2 on 1209 and 1215 |
+| 7b27eda | The new three, restores and kills | 1300 to 1311 | 12 | 11 | Finding 2 on 1308 |
+| A draft of the fix | Default | 1215, 1217, 1224, 1225 | 4 | 3 | Finding 3 on 1225 |
+| 2b2a744 | Default | 1215, 1217, 1230 to 1241 | 14 | 14 | |
+| 2b2a744 | The new three, restores and kills | 1320 to 1325 | 6 | 6 | |
+
+The 20 runs of 2b2a744 acknowledged 49,111 messages. Of those, 484 were destroyed with their origin's disk before any surviving disk had shown them.
+Both commits pass both overload runs, the upgrade from 574a35f, and 24 scripts that reproduce faults of that release. 2b2a744 passes all 21 cases, and 7b27eda all but the one for finding 1.
+The failure of seed 1103 did not recur, also not in five more runs of that seed and five others on a build shortly before 7b27eda. It stays **open**.
+Promises 5 and 7, retention, allowances and private rooms of over 12 servers were not audited on real processes.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | **A new member of an open room never got one origin's earlier messages.** A restore carried that origin's join over and destroyed its record. Only restrictions of users were sent again, so no other server listed it or fetched its history. A leave and a room's creation were lost in the same way | Fixed in 2b2a744, with a case and a unit test that fail without it |
+| 2 | `check_budgets` saw one frame 0.10 to 0.12 s early in each of three runs. No burst exceeded two frames, which promise 6 permits. One came as a paused server resumed. For the others, a stall on the loaded machine is inferred | The check is stricter than the promise, and is unchanged |
+| 3 | The auditor's shell ended, and two paused servers died of SIGHUP. One stayed down with the only copies of six of its messages. Three servers that had lost their disks rightly waited for those, but **kept all private rooms closed** for the remaining 30 minutes. They caught up once it was started | **Open.** The rooms wait for the whole catch-up, and not only for the server's own records. docs/rooms.md now says so |
+
+### Changed checks from 0d93f33 to 2b2a744
+
+| Change | Was the old check wrong, and is the new one as strict as the promise? |
+|---|---|
+| dd1f272: a server that joins a subtree exempts the display, not the arrival | Yes to both. A tree that changed within 300 s has not settled |
+| 54ab3b0: idle bursts are judged by their variance | Yes to both. The limit for a minute rises from 58 to 66 frames with 30 servers, and falls from 833 to 559 with 300. The limit on the variance is new |
+| 1ed7751, d71d821 | Stricter |
+| 5794074: two tests assume about 20% more capacity. 1ad03c6: a fade test has 63 servers instead of 100 | Yes to both. They follow the shorter headers and the higher assumed traffic, and keep their other assertions |
+| 56e89b6: an urgent message need only precede a long one | The old one was wrong, since one repair can complete both. **The new one was too loose:** it accepted both at the long one's end. 4942685 also requires a gain of 10 s at one station |
+| ff7e97d: the fuzzer's delivery timeout starts after its room changes | Yes to both. Promise 2 has no deadline, and a stall still fails |
+| bc43de0: messages may be withheld behind an unprovable removal | **No to both.** They are due, and the server's other users never get them. It is a real exception to promise 2, which guarantees.md states. The check also excused earlier messages, and took any server's gap for the cause; 7b44de8 ends that |
+| a68267a: the same after the user is invited again | **No to both.** It is within the stated exception, but promise 9 no longer requires the withholding. The product would fail a stricter check |
+
+The other edits of existing tests only follow changed interfaces or add cases.
