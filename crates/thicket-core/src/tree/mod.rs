@@ -366,7 +366,9 @@ impl Forest {
     }
 
     fn is_in_own_subtree(&self, index: usize) -> bool {
-        self.list_children(index).any(|(_, child)| child.interest.contains_server(self.server))
+        // A detached child counts, since a `Moved` that circles in a loop keeps it detached.
+        let mut children = self.trees[index].children.iter().filter(|(link, _)| self.neighbors[link].is_usable);
+        children.any(|(_, child)| child.interest.contains_server(self.server))
     }
 
     pub fn is_parent(&self, link: LinkId) -> bool {

@@ -110,3 +110,8 @@ fn tail_delay_is_attributed_to_lossy_link() {
 fn fixed_fuzz_seeds_pass() {
     assert_seeds_pass(0..300, FuzzMode::Faults);
 }
+
+#[test]
+fn loop_through_detached_child_is_broken() {
+    assert_seeds_pass(50_016_060..50_016_061, FuzzMode::Faults);
+}
