@@ -325,3 +325,14 @@ In the last one a hub has 102 bps for all its links. Most frames to one leaf hav
 Seed 40024395 is the exception of 24112311, except that the origin had invited the removed user again. The other server cannot accept that invitation either, and goes on
 withholding the origin's messages. The check now accepts this, which exempts more. It is an **unmet part of promise 2**, since promise 9 does not require withholding what follows
 the invitation. A fix must tell those messages from the ones between the removal and the invitation, across stripes and restores, and was not attempted.
+
+## Two failures of rooms at 2b2a744
+
+Both are from the simulator, and both are fixed, each with a test that fails without its fix. No check changed.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 50000879 | The wiped creator of a large open room skipped a text before it knew of the room. On subscribing, it fetched the history of the servers that it knew. The join of that text's origin was in an older log, and arrived afterwards. Such an origin was assumed to need no fetch, but a message that is skipped need not wait for its origin's other logs | A server that recovers its own declaration of a subscription also fetches from the origins that it learns of later, as in a private room. That costs such a server one fetch for each later join |
+| 52022687, rooms | Both users left a direct room, so the second leave had no recipient. Its server was restored to before it, invited the other user again, and then recovered the leave. An own exit cancels the comparison, so the other server never learned of it | The inviter passes on the records that omit the invitee, as in an invite-only room |
+
+The fixes of the previous section caused neither. The second seed fails at 7b27eda too. The first passes there, but the assumption is older than those fixes.

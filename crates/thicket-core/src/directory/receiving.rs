@@ -192,8 +192,6 @@ impl Directory {
         }
         // A late invitee has seen no invitation after its own, and would otherwise break the ring of comparisons.
         room.local.is_compared |= is_whole_state && room.get_description().is_some();
-        let own_entry = difference.find_member(&UserId::from_server(self.server));
-        let has_lost_subscription = own_entry.is_some_and(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]));
         let was_origin_absent = room.get_description().is_some() && !room.has_server(origin);
         let previous_servers = room.list_servers();
         room.merge_difference(&difference);
@@ -207,7 +205,7 @@ impl Directory {
         // An inviter that took this server for a subscriber sends it no history.
         let has_interrupted_subscription =
             message.room == room.id && !previous_servers.contains(&self.server) && room.has_server(self.server);
-        room.local.has_skipped_messages |= has_lost_subscription || has_interrupted_subscription;
+        room.local.has_skipped_messages |= self.has_lost_subscription(&difference) || has_interrupted_subscription;
         let mut dependent_servers = room.local.sponsored_servers.clone();
         // This is an own record that the disk had lost. The grant that followed an invitation in it may be destroyed.
         if origin == self.server {
@@ -218,6 +216,12 @@ impl Directory {
             .filter(|&server| room.has_server(server) && !room.is_recipient(server, message))
             .collect();
         room.local.outdated_servers.extend(missed_servers);
+    }
+
+    /// Returns whether `difference`, which has only new marks, declares a subscription of this server.
+    fn has_lost_subscription(&self, difference: &RoomState) -> bool {
+        let own_entry = difference.find_member(&UserId::from_server(self.server));
+        own_entry.is_some_and(|member| member.marks.has_active(&[MarkKind::SUBSCRIBED]))
     }
 
     fn apply_unencrypted_record(
@@ -303,6 +307,7 @@ impl Directory {
             .remove_unauthorized_changes(self.server, origin, &mut difference)
             .then_some(Obstacle::Authority(room.id));
         room.state.merge(&difference);
+        room.local.has_skipped_messages |= self.has_lost_subscription(&difference);
         self.save_room(now, store, room);
         obstacle.map_or(Ok(()), Err)
     }

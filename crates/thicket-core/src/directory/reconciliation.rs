@@ -162,7 +162,7 @@ impl Directory {
         let mut origins = if is_seeded { room.list_servers() } else { room.state.list_known_servers() };
         origins.extend(room.id.get_creator());
         let Some(subscription) = &mut room.local.subscription else { return };
-        // A server's messages in an open room follow its own record, so one that is learned of later needs no fetch.
+        // A server that is learned of later needs a fetch only if it has relied on a subscription that this one lost.
         let is_first_request = !is_private && !room.local.has_history && subscription.backfilled_origins.is_empty();
         if !is_first_request && !room.local.has_skipped_messages {
             return;

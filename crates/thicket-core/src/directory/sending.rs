@@ -197,8 +197,11 @@ impl Directory {
             }
             self.send_whole_state(&mut room, &new_servers, priority);
         }
-        if !is_new && room.get_access() == Some(Access::InviteOnly) {
+        if !is_new {
+            // In a direct room, the only records that can omit the invitee are those that this server recovers later.
             room.local.sponsored_servers.extend(&new_servers);
+        }
+        if !is_new && room.get_access() == Some(Access::InviteOnly) {
             self.send_history(store, &mut room, &new_servers);
         }
         if difference.find_member(&self.get_local_user(&author)).is_some() {

@@ -568,3 +568,39 @@ fn restored_creator_of_large_open_room_fetches_messages_of_its_lost_subscription
     cluster.synchronize_all();
     assert_eq!(cluster.list_texts(0), ["report"]);
 }
+
+#[test]
+fn recovered_leave_of_direct_room_reaches_peer_that_was_invited_again_meanwhile() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Direct, &["jean@1"]);
+    cluster.synchronize_all();
+    cluster.change_room("amina@0", room, Change::Leave).unwrap();
+    cluster.synchronize_all();
+    let snapshot = cluster.servers[1].store.storage.clone();
+    // The record has no recipient, since server 0 has left.
+    cluster.change_room("jean@1", room, Change::Leave).unwrap();
+
+    cluster.servers[1] = cluster.start_server(1, cluster.servers[1].private_key, snapshot);
+    cluster.change_room("jean@1", room, Change::Invite(get_user("amina@0"))).unwrap();
+    cluster.synchronize_all();
+    assert_eq!([0, 1].map(|index| cluster.get_membership(index, room, "jean@1")), [Some(Membership::Left); 2]);
+}
+
+#[test]
+fn wiped_subscriber_of_open_room_fetches_messages_of_origin_whose_join_arrives_last() {
+    let mut cluster = Cluster::new();
+    let room = cluster.create_room("amina@0", Access::Open, &[]);
+    cluster.synchronize_all();
+    (1..SERVER_COUNT).for_each(|index| cluster.change_room(&format!("jean@{index}"), room, Change::Join).unwrap());
+    cluster.synchronize_all();
+    cluster.send_text("jean@1", room, "report").unwrap();
+
+    cluster.wipe_server(2);
+    // The text is skipped before its origin's join arrives, which is possible if they are in different logs.
+    cluster.servers[2].skipped.insert(cluster.messages.len() - 1);
+    cluster.synchronize_servers(&[0, 2]);
+    assert!(cluster.servers[2].subscriptions.contains(&room));
+    cluster.pass_log(2, ServerId(1), cluster.messages.len());
+    cluster.synchronize_all();
+    assert_eq!(cluster.list_texts(2), ["report"]);
+}
