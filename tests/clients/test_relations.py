@@ -47,6 +47,13 @@ def find_row(page, body):
     return page.locator("#timeline .message").filter(has=page.locator(f'.body:text-is("{body}")')).first
 
 
+async def press_row_button(page, body, name):
+    """Uses the keyboard, since a row may move between a click's mousedown and mouseup while the page is updated."""
+    button = find_row(page, body).get_by_role("button", name=name, exact=True)
+    await expect(button).to_be_enabled()
+    await button.press("Enter")
+
+
 async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation, open_page, open_sdk_client):
     federation = start_federation(["hq", "relay", "field"])
     amina, jean = federation.add_user("hq", "amina"), federation.add_user("field", "jean")
@@ -65,14 +72,14 @@ async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation,
     await expect(page.locator("#timeline .body")).to_have_count(6)
 
     federation.stop_server("relay")
-    await click_button(find_row(page, "3 trucks"), "Reply")
+    await press_row_button(page, "3 trucks", "Reply")
     await expect(page.locator("#reply-target")).to_contain_text("Reply to jean@field: 3 trucks")
     await send_from_page(page, "send them north")
-    await click_button(find_row(page, "12 injured"), "Correct")
+    await press_row_button(page, "12 injured", "Correct")
     await page.get_by_label("Correct text").fill("21 injured")
     await click_button(page, "Send correction")
-    await click_button(find_row(page, "patient Okoro"), "Withdraw")
-    await click_button(find_row(page, "@room hold position"), "Acknowledge")
+    await press_row_button(page, "patient Okoro", "Withdraw")
+    await press_row_button(page, "@room hold position", "Acknowledge")
     await expect(find_row(page, "@room hold position")).to_contain_text("You acknowledged this")
     await expect(find_row(page, "3 trucks").get_by_role("button")).to_have_text(["Reply"])
     await client.send_request("reply", "12 injured", "medics coming")
@@ -108,7 +115,7 @@ async def test_page_and_js_sdk_exchange_relations_across_a_cut(start_federation,
         await expect(page.locator("body")).not_to_contain_text("patient")
 
     for body, expected_user in [("evacuate", "jean"), ("@room hold position", "amina")]:
-        await click_button(find_row(page, body), "Who acknowledged?")
+        await press_row_button(page, body, "Who acknowledged?")
         await expect(page.locator("#dialog-title")).to_have_text("Acknowledged by 1 of 2 camps")
         await expect(page.locator("#acknowledged")).to_contain_text(expected_user)
         await expect(page.locator("#unacknowledged p")).to_have_text("relay")
