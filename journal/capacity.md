@@ -171,3 +171,7 @@ These gained nothing beside the limit of 1.05, which had 140/298. They are means
 | Trees leave a queue one at a time. It also doubled the live delay in a test of catch-up | 151/335 |
 
 Counting 28 header bits instead of 38, as the adaptive coder needs, gave 111/283 against 112/308, and failed that same test.
+
+## Fresh seeds at 2b2a744
+
+11 messages/s holds on seeds 401 and 402, and on none of 403 to 407. The worst server of `headquarters` exceeds 180 s on two of seeds 401 to 409, with 205 and 181 s.

@@ -336,3 +336,24 @@ Both are from the simulator, and both are fixed, each with a test that fails wit
 | 52022687, rooms | Both users left a direct room, so the second leave had no recipient. Its server was restored to before it, invited the other user again, and then recovered the leave. An own exit cancels the comparison, so the other server never learned of it | The inviter passes on the records that omit the invitee, as in an invite-only room |
 
 The fixes of the previous section caused neither. The second seed fails at 7b27eda too. The first passes there, but the assumption is older than those fixes.
+
+## The campaigns at 7b27eda and 2b2a744
+
+Each has 100,000 seeds: 30,000 default, 16,000 `--healthy`, 24,000 `--rooms` and 30,000 `--nets`. The first takes them from 40, 41, 42 and 43 million upwards, and the second from 50 to 53 million.
+The first had seven failures. Six are fixed, and 40024395 passes only because the check was widened. The second also had seven:
+
+| Seeds | Failure | State |
+|---|---|---|
+| 50016060 | A loop in a tree ran through a detached child, and was never detected | Fixed |
+| 50000879; 52022687, rooms | See above | Fixed |
+| 51010908, healthy | A delivery took 65 s against a bound of 39 s. The check used the server's new parent, while a slow earlier supplier still held its requests | **Open.** We did not decide whether the handover or the check is at fault |
+| 53005246, 53008707, nets | Everything is delivered, but a net stays 23 or 35% busy | **Open**, not traced |
+| 53014146, nets | A station keeps a `missing_count` of 1. The likely cause is a join penalty of up to 16 hours, which keeps a lone station apart | **Open** |
+
+Three failures of intermediate commits are open too. In 24390274, two coordinators that cannot hear each other jam a station between them, and a message is **not delivered**.
+In 24153485, beacons arrive in one direction only. In 32203966, a restored hub never calls one leaf, whose own keep-alive interval is about 10 hours at its share of 1 bps.
+
+## Repeated test runs
+
+At 7b27eda, ten runs in three fresh clones all passed, at a load of 50 to 90 on 32 cores. The one on 2 cores took 2,605 s. One run at 2b2a744 then lost a click in the
+test of relations. With a press of 300 ms, 7 of 36 runs lose it, because the row moves by 40 pixels between `mousedown` and `mouseup`. With the keyboard, none of 36 does.

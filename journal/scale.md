@@ -116,3 +116,5 @@ hour, and a daemon would exceed 32 MB.
 
 With 1,000 servers, the worst server has a p99 of 126, 2,131 and 186 s on seeds 301 to 303. [The causes](layout.md#cascades-of-moves)
 were found later. On `rejoin` seed 301, the bystanders' worst window is 750 s, against 60 s at 574a35f. Seeds 302 and 303 have 81 and 64 s.
+
+At 7b27eda, on the fresh seeds 401 to 403, the worst of 1,000 servers has 150, 329 and 121 s, so one seed still misses 180 s. The window of `rejoin` is 81, 74 and 70 s, against 90, 84 and 76 s at 574a35f.
