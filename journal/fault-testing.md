@@ -347,7 +347,7 @@ The first had seven failures. Six are fixed, and 40024395 passes only because th
 | 50016060 | A loop in a tree ran through a detached child, and was never detected | Fixed |
 | 50000879; 52022687, rooms | See above | Fixed |
 | 51010908, healthy | A delivery took 65 s against a bound of 39 s. The check used the server's new parent, while a slow earlier supplier still held its requests | **Open.** We did not decide whether the handover or the check is at fault |
-| 53005246, 53008707, nets | Everything is delivered, but a net stays 23 or 35% busy | **Open**, not traced |
+| 53005246, 53008707, nets | Everything is delivered, but a net stays 23 or 35% busy. In both, a path between two stations is cut in one direction for good | **Open**, and traced no further |
 | 53014146, nets | A station keeps a `missing_count` of 1. The likely cause is a join penalty of up to 16 hours, which keeps a lone station apart | **Open** |
 
 Three failures of intermediate commits are open too. In 24390274, two coordinators that cannot hear each other jam a station between them, and a message is **not delivered**.
