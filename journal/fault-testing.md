@@ -350,8 +350,11 @@ The first had seven failures. Six are fixed, and 40024395 passes only because th
 | 53005246, 53008707, nets | Everything is delivered, but a net stays 23 or 35% busy. In both, a path between two stations is cut in one direction for good | **Open**, and traced no further |
 | 53014146, nets | A station keeps a `missing_count` of 1. The likely cause is a join penalty of up to 16 hours, which keeps a lone station apart | **Open** |
 
-Three failures of intermediate commits are open too. In 24390274, two coordinators that cannot hear each other jam a station between them, and a message is **not delivered**.
-In 24153485, beacons arrive in one direction only. In 32203966, a restored hub never calls one leaf, whose own keep-alive interval is about 10 hours at its share of 1 bps.
+Of 30,000 more seeds at dd61cb4, one failed. In 63076101, two coordinators could not hear each other, and a message was not delivered. The stations between them
+spent every turn on a grant for the inferior one, and so never sent it the plan. Such a grant is now repeated only after a frame. Seed 24390274 had looked
+the same on an intermediate commit. It passes now, but we did not show that it had the same cause.
+
+Two failures of intermediate commits are open too. In 24153485, beacons arrive in one direction only. In 32203966, a restored hub never calls one leaf, whose own keep-alive interval is about 10 hours at its share of 1 bps.
 
 ## Repeated test runs
 

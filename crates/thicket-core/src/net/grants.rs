@@ -13,6 +13,8 @@ const MAX_REQUEST_DOUBLINGS: u32 = 5;
 pub struct Grants {
     /// The bit set of the stations that the next turn sends a grant to.
     pub owed_stations: u32,
+    /// The stations that were sent a grant since this station's last frame.
+    pub granted_stations: u32,
     /// The bit set of the stations that the coordinator has not heard in its term.
     pub unconfirmed_stations: u32,
     /// The bit set of the stations whose request was left to another station.
@@ -27,6 +29,7 @@ impl Grants {
     pub fn new(request_at: Instant) -> Self {
         Self {
             owed_stations: 0,
+            granted_stations: 0,
             unconfirmed_stations: 0,
             requesting_stations: 0,
             unreadable_count: 0,

@@ -29,7 +29,7 @@ use crate::time::Instant;
 pub struct NetStation {
     id: NetId,
     pub medium: Medium,
-    keys: KeyRing,
+    pub keys: KeyRing,
     grants: Grants,
     pub neighbors: Neighbors,
     pub election: Election,

@@ -73,7 +73,7 @@ impl NetStation {
         true
     }
 
-    fn handle_access(&mut self, now: Instant, term: Term, frame: &NetFrame, has_plans: bool, was_orphan: bool) {
+    pub fn handle_access(&mut self, now: Instant, term: Term, frame: &NetFrame, has_plans: bool, was_orphan: bool) {
         let previous_term = self.election.term;
         let mut is_inferior = previous_term != Some(term) && self.election.is_coordinator();
         if let Some(plan) = &frame.plan {
@@ -97,7 +97,8 @@ impl NetStation {
             && (is_inferior
                 || needs_plan && !self.election.is_term_new(now) && !self.election.is_orphan(now, &self.medium))
         {
-            self.grants.owed_stations |= 1 << frame.sender;
+            // A grant can fill a short slot, so repeating it in every turn would leave no room for the plan.
+            self.grants.owed_stations |= (1 << frame.sender) & !self.grants.granted_stations;
             self.owed_plan_count = self.owed_plan_count.max(if is_inferior { OWED_PLAN_COUNT } else { 1 });
         }
         if self.election.term == Some(term) {

@@ -84,7 +84,9 @@ impl NetStation {
                 return Some(datagram);
             }
         }
-        self.build_frame(now, (turn, term), path, source, FrameLimits { turn_bytes, available_bytes })
+        let frame = self.build_frame(now, (turn, term), path, source, FrameLimits { turn_bytes, available_bytes })?;
+        self.grants.granted_stations = 0;
+        Some(frame)
     }
 
     /// Returns the longest airtime of the next frame. Other stations keep their old slots until they hear a new plan. Without
@@ -114,6 +116,7 @@ impl NetStation {
         while self.grants.owed_stations != 0 && datagram.len() + GRANT_BYTES <= max_bytes {
             let station = self.grants.owed_stations.trailing_zeros() as usize;
             self.grants.owed_stations &= !(1 << station);
+            self.grants.granted_stations |= 1 << station;
             datagram.extend(self.keys.build_grant(term, station));
         }
         datagram

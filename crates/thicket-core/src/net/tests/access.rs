@@ -1,12 +1,14 @@
 //! Tests the parts that decide who may transmit, each alone.
 
 use proptest::prelude::*;
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 
 use super::channel::ByteSource;
 use super::*;
 use crate::net::election::Election;
 use crate::net::grants::Grants;
-use crate::net::keys::{KeyRing, Opened, TAG_BYTES, Term};
+use crate::net::keys::{GRANT_BYTES, KeyRing, Opened, TAG_BYTES, Term};
 use crate::net::medium::Medium;
 use crate::net::neighbors::Neighbors;
 use crate::net::planner::{BurstDemand, Planner};
@@ -199,4 +201,32 @@ fn relay_with_one_symbol_asks_for_longer_slot_on_slow_net() {
         NetFrame { report: Some(Report { source: Some(1), ..Report::default() }), ..build_frame(3, 0, 0) };
     station.neighbors.record_frame(now, &station.medium, start_term().1, &follower_frame);
     assert_eq!(station.build_report(now, &source, 0).demand_class, 1);
+}
+
+#[test]
+fn plan_follows_grant_although_rival_coordinator_is_heard_in_every_cycle() {
+    let (config, mut now) = (build_config(1, &NetConfig { bps: 200.0, ..build_net_config() }), Instant::default());
+    let (mut station, mut rng) = (NetStation::new(now, &config, NetId(0)), ChaCha12Rng::seed_from_u64(1));
+    let rival_term = station.keys.start_term([8; 16], 2, (0, 0));
+    let term = station.keys.start_term([7; 16], 0, (0, 1));
+    let layout = Layout { burst_s: 5.0, classes: vec![0; STATION_COUNT], order: 0, hidden_stations: 0, overlaps: 0 };
+    let schedule = Schedule::new(&station.medium, 0, 0.0, layout, true);
+    let build_plan_frame =
+        |sender| NetFrame { plan: Some(schedule.build_plan(0.0, 0.0, None)), ..build_frame(sender, 0, 0) };
+    let mut source = ByteSource { direction: Direction::Up, bytes: Vec::new() };
+    station.handle_access(now, term, &build_plan_frame(0), false, false);
+
+    let mut lengths = Vec::new();
+    for _ in 0..2 {
+        let rival_frame = build_plan_frame(2);
+        station.handle_access(now, rival_term, &rival_frame, true, false);
+        let cycle_end = now.add_seconds(schedule.cycle_s);
+        while now < cycle_end {
+            lengths.extend(
+                station.poll_transmit(now, rival_frame.path, &mut source, &mut rng).map(|datagram| datagram.len()),
+            );
+            now = now.add_seconds(0.01);
+        }
+    }
+    assert_eq!(Vec::from_iter(lengths.iter().map(|&length| length == GRANT_BYTES)), [true, false], "{lengths:?}");
 }
