@@ -351,7 +351,7 @@ The first had seven failures. Six are fixed, and 40024395 passes only because th
 | 53014146, nets | A station keeps a `missing_count` of 1. The likely cause is a join penalty of up to 16 hours, which keeps a lone station apart | **Open** |
 
 Of 30,000 more seeds at dd61cb4, one failed. In 63076101, two coordinators could not hear each other, and a message was not delivered. The stations between them
-spent every turn on a grant for the inferior one, and so never sent it the plan. Such a grant is now repeated only after a frame. Seed 24390274 had looked
+spent every turn on a grant for the inferior one, and so never sent it the plan. Such a grant is now repeated only after a frame, and 20,000 `--nets` seeds pass. Seed 24390274 had looked
 the same on an intermediate commit. It passes now, but we did not show that it had the same cause.
 
 Two failures of intermediate commits are open too. In 24153485, beacons arrive in one direction only. In 32203966, a restored hub never calls one leaf, whose own keep-alive interval is about 10 hours at its share of 1 bps.
