@@ -385,6 +385,10 @@ impl Storage for SqliteStorage {
         })
     }
 
+    fn is_shown(&mut self, id: MessageId) -> Result<bool, StorageError> {
+        self.read(|connection| Ok(crate::timeline::find_position(connection, id)?.is_some()))
+    }
+
     fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError> {
         self.read(|connection| Ok(get_last_rank(connection, room)? as u64))
     }
@@ -468,7 +472,8 @@ impl Storage for SqliteStorage {
         self.read(|connection| {
             let mut statement = connection.prepare_cached(&format!(
                 "SELECT {MESSAGE_COLUMNS} FROM timeline JOIN messages ON messages.id = timeline.message
-                 WHERE timeline.room = ? AND (has_text OR kind IN (9, 10)) ORDER BY position DESC"
+                 WHERE timeline.room = ? AND delivery != {PREVIEW_DELIVERY} AND (has_text OR kind IN (9, 10))
+                 ORDER BY position DESC"
             ))?;
             let rows = statement.query_map([room.0 as i64], decode_wire_message)?;
             rows.take(limit).map(|message| message.map(Arc::new)).collect()

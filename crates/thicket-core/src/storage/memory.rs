@@ -170,6 +170,10 @@ impl Storage for MemoryStorage {
         Ok(is_new)
     }
 
+    fn is_shown(&mut self, id: MessageId) -> Result<bool, StorageError> {
+        Ok(matches!(self.find_row(id), (rows, Ok(index)) if rows[index].is_shown))
+    }
+
     fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError> {
         Ok(self.last_ranks.get(&room).copied().unwrap_or(0))
     }

@@ -68,6 +68,9 @@ pub trait Storage {
     /// If the stored message is encrypted, `message` is its plaintext. [`Self::read_messages`] still returns the former.
     fn show_message(&mut self, message: &Arc<Message>, delivery: Delivery) -> Result<bool, StorageError>;
 
+    /// Returns whether the timeline has message `id`. A preview does not count.
+    fn is_shown(&mut self, id: MessageId) -> Result<bool, StorageError>;
+
     /// Returns whether `message`, which has just been shown, needs [`Self::apply_send_order`]. The default is for a store that
     /// keeps only the order of arrival.
     fn needs_send_order(&mut self, _message: &Message, _delivery: Delivery) -> Result<bool, StorageError> {

@@ -74,6 +74,10 @@ impl Storage for Disk {
         self.contents.show_message(message, delivery)
     }
 
+    fn is_shown(&mut self, id: MessageId) -> Result<bool, StorageError> {
+        self.contents.is_shown(id)
+    }
+
     fn get_last_rank(&mut self, room: thicket_core::RoomId) -> Result<u64, StorageError> {
         self.contents.get_last_rank(room)
     }

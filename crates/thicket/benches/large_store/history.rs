@@ -79,6 +79,10 @@ impl Storage for OriginStorage {
         self.database.borrow_mut().show_message(message, delivery)
     }
 
+    fn is_shown(&mut self, id: MessageId) -> Result<bool, StorageError> {
+        self.database.borrow_mut().is_shown(id)
+    }
+
     fn get_last_rank(&mut self, room: RoomId) -> Result<u64, StorageError> {
         self.database.borrow_mut().get_last_rank(room)
     }
