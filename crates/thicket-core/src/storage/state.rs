@@ -11,7 +11,7 @@ use super::{StorageError, Store};
 use crate::message::{LogId, ServerId};
 
 /// A build reads the state of earlier versions, and refuses that of later ones.
-const STATE_VERSION: u32 = 4;
+const STATE_VERSION: u32 = 5;
 
 /// A key starts with the index of its variant, so new variants go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::OpenError;
 pub const FIRST_SCHEMA_VERSION: u32 = 2;
 
 /// The scripts of each version from [`FIRST_SCHEMA_VERSION`] on, in order. A released version never changes.
-const MIGRATIONS: [&[&str]; 2] = [
+const MIGRATIONS: [&[&str]; 3] = [
     &[
         include_str!("version_2/transport.sql"),
         include_str!("version_2/client.sql"),
@@ -28,6 +28,10 @@ const MIGRATIONS: [&[&str]; 2] = [
         include_str!("version_3/addressing.sql"),
         include_str!("version_3/rooms.sql"),
         include_str!("version_3/remote_users.sql"),
+    ],
+    &[
+        // One script for each subject.
+        include_str!("version_4/recovery.sql"),
     ],
 ];
 
