@@ -184,7 +184,7 @@ impl Admission {
             _ => Err(f64::INFINITY),
         };
         if let Err(quota_wait_s) = quota_result {
-            let result = if is_too_long(draft, price_s) {
+            let result = if is_too_long(draft, price_s.max(self.prices.get_min_length_price_s(now, draft.room))) {
                 Err(f64::INFINITY)
             } else if wait_s > 0.0 {
                 Err(wait_s)

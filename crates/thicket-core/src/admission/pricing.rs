@@ -22,6 +22,8 @@ struct CongestedRoom {
     price_s: f64,
     /// The result of [`limit_change`], before [`apply_proportional_term`].
     smoothed_price_s: f64,
+    /// Until when long messages are refused, because the room has had a price.
+    length_limit_until: Instant,
     expires_at: Instant,
 }
 
@@ -120,7 +122,9 @@ impl Prices {
     }
 
     fn update_room_price(&mut self, now: Instant, room: RoomId, member_count: usize, delays: &[f64]) {
-        if let Some(CongestedRoom { price_s, smoothed_price_s, .. }) = self.congested_rooms.get_mut(&room) {
+        if let Some(CongestedRoom { price_s, smoothed_price_s, length_limit_until, .. }) =
+            self.congested_rooms.get_mut(&room)
+        {
             let square_sum: f64 = delays.iter().map(|delay_s| delay_s * delay_s).sum();
             let full_price_s = square_sum / (PRICE_SCALE_S * (member_count as f64).sqrt());
             let target_s = (full_price_s * (full_price_s / LOW_PRICE_S).min(1.0)).min(MAX_PRICE_S);
@@ -129,6 +133,9 @@ impl Prices {
                 *price_s = apply_proportional_term(*smoothed_price_s, target_s);
             } else {
                 (*price_s, *smoothed_price_s) = (target_s, target_s);
+            }
+            if *price_s >= MIN_PRICE_S {
+                *length_limit_until = now.add_seconds(LENGTH_LIMIT_HOLD_S);
             }
         }
     }
@@ -145,6 +152,13 @@ impl Prices {
     pub fn get_price_s(&self, federation: &Federation, room: RoomId) -> f64 {
         let room_price_s = self.congested_rooms.get(&room).map_or(0.0, |state| state.price_s);
         room_price_s.max(self.get_base_price_s(federation, room))
+    }
+
+    /// Returns the least price that limits the length of a message in `room`. Under a lasting overload the price ends each time
+    /// that the queue has drained, and one long message would refill the queue for minutes.
+    pub fn get_min_length_price_s(&self, now: Instant, room: RoomId) -> f64 {
+        let is_held = self.congested_rooms.get(&room).is_some_and(|state| now < state.length_limit_until);
+        if is_held { MIN_PRICE_S } else { 0.0 }
     }
 
     /// Returns the price that `room` has even if it is not congested itself.

@@ -55,6 +55,8 @@ pub const ONSET_MARGIN_S: f64 = 400.0;
 pub const MINOR_ROOM_TRAFFIC_RATIO: f64 = 0.25;
 /// The room stays congested for this long afterwards. That costs nothing while no member is delayed.
 pub const CONGESTION_TIMEOUT_S: f64 = 3600.0;
+/// Long messages stay refused for this long after a room's price has ended.
+pub const LENGTH_LIMIT_HOLD_S: f64 = 240.0;
 /// The price is the sum of the members' squared delays, divided by this and by the square root of their number.
 pub const PRICE_SCALE_S: f64 = 300.0;
 /// A price below this is reduced by its ratio to this, which gives fine steps where only the noisiest origins are refused.
